@@ -12,6 +12,9 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 curlew_add_subdirectories(src)
+# Only the directories that follow can include "bench/...".
+include_directories(${PROJECT_SOURCE_DIR})
+curlew_add_subdirectories(bench)
 include(cmake/link_time_optimization.cmake)
 if(CURLEW_BUILD_TESTS)
   enable_testing()

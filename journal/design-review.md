@@ -20,7 +20,7 @@ pointed upward.
 | Five functions and the Asio package had no user in the product | Removed |
 
 The old include check passed on all of this, because it rejected only cycles. It now reads the order
-from the table in `docs/architecture.md`, and also compares the type names in headers.
+from the table in `docs/reference/architecture.md`, and also compares the type names in headers.
 
 ## Cost on the hot paths
 

@@ -2,7 +2,7 @@
 
 A model that had not written the code read the protocol, server, platform, host, daemon, history and
 result store code against the primary texts. Deliberate departures are in
-[protocol.md](../docs/protocol.md#departures-from-the-standards).
+[protocol.md](../docs/reference/protocol.md#departures-from-the-standards).
 
 ## Texts
 

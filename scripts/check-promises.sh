@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: check-promises.sh [full|short|planted|COMMAND] [OPTION...]
-# Checks the five promises from outside, under faults. See --help and docs/checking.md.
+# Checks the five promises from outside, under faults. See --help and docs/reference/checking.md.
 # With CURLEW_BUILD_DIRECTORY set, it uses that build and neither installs nor builds.
 set -euo pipefail
 scripts_directory=$(realpath "$(dirname "$0")")

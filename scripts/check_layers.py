@@ -9,7 +9,7 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 # The modules with ground truth, and the programs.
-BENCH_MODULES = {"sim", "bench", "apps"}
+BENCH_MODULES = {"bench", "apps"}
 PRODUCT_PROGRAMS = {"apps/curlewd", "apps/curlewctl"}
 # Modules without I/O, and the client library, with everything that they may include.
 RESTRICTED_MODULES: dict[str, set[str]] = {
@@ -22,8 +22,8 @@ RESTRICTED_MODULES: dict[str, set[str]] = {
 
 
 def read_module_order() -> list[str]:
-    """Returns the modules, lowest first, from the table in docs/architecture.md."""
-    text = (SOURCE_DIRECTORY / "docs/architecture.md").read_text()
+    """Returns the modules, lowest first, from the table in docs/reference/architecture.md."""
+    text = (SOURCE_DIRECTORY / "docs/reference/architecture.md").read_text()
     section = text.partition("## Source directories")[2].partition("\n## ")[0]
     first_column = "".join(re.findall(r"^\| `[^|]*", section, re.MULTILINE))
     return re.findall(r"`(?:include/)?(\w+)`", first_column)
@@ -31,10 +31,11 @@ def read_module_order() -> list[str]:
 
 def read_dependencies() -> dict[str, set[str]]:
     """Returns the project directories that each directory includes."""
-    roots = [SOURCE_DIRECTORY / "src", SOURCE_DIRECTORY / "include"]
+    roots = [SOURCE_DIRECTORY / "src", SOURCE_DIRECTORY / "include", SOURCE_DIRECTORY]
     dependencies: dict[str, set[str]] = defaultdict(set)
     for root in roots:
-        for path in [*root.rglob("*.h"), *root.rglob("*.cpp")]:
+        tree = root / "bench" if root == SOURCE_DIRECTORY else root
+        for path in [*tree.rglob("*.h"), *tree.rglob("*.cpp")]:
             directory = str(path.parent.relative_to(root))
             for included in re.findall(r'^#include ["<](.+)/', path.read_text(), re.MULTILINE):
                 if included != directory and any((other / included).is_dir() for other in roots):
@@ -60,7 +61,7 @@ def find_include_violations(dependencies: dict[str, set[str]]) -> Iterator[str]:
     modules = read_module_order()
     for directory, included_directories in dependencies.items():
         if (module := get_module(directory)) not in modules:
-            yield f"docs/architecture.md does not list {module}"
+            yield f"docs/reference/architecture.md does not list {module}"
             continue
         for included in included_directories:
             if not is_permitted(directory, included, modules[: modules.index(module)]):
@@ -88,7 +89,7 @@ def list_type_names(header: Path) -> Iterator[str]:
 def find_repeated_types() -> Iterator[str]:
     """The linker silently merges the inline functions of two types with one name."""
     headers: dict[str, Path] = {}
-    for root in ("include", "src", "tests", "benchmarks"):
+    for root in ("include", "src", "bench", "tests", "benchmarks"):
         for header in sorted((SOURCE_DIRECTORY / root).rglob("*.h")):
             for name in list_type_names(header):
                 if headers.setdefault(name, header) != header:

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "bench/sim/scenario_file.h"
 #include "bench/simulate/simulation.h"
 #include "cli/command.h"
-#include "sim/scenario_file.h"
 
 namespace curlew {
 namespace {

@@ -23,8 +23,8 @@ enum class CounterKind : std::uint32_t {
 
 using BootId = std::array<std::uint8_t, 16>;
 
-/// The shared memory that the daemon writes and applications read; see docs/clock-page.md. A zeroed
-/// page is unsynchronized.
+/// The shared memory that the daemon writes and applications read; see
+/// docs/reference/clock-page.md. A zeroed page is unsynchronized.
 struct alignas(64) ClockPage {
   std::uint64_t magic = 0;
   std::uint32_t version = 0;

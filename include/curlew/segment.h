@@ -14,7 +14,7 @@ inline constexpr std::uint64_t kMaxSpanTicks = (std::uint64_t{1} << kFractionBit
 inline constexpr std::uint32_t kRouteCompensatedFlag = 1;
 
 /// A function from counter to bounded time. It applies from `start_counter` to the start of the
-/// next segment. docs/clock-page.md specifies each field and the arithmetic.
+/// next segment. docs/reference/clock-page.md specifies each field and the arithmetic.
 struct Segment {
   std::uint64_t start_counter = 0;
   std::uint64_t span_ticks = 0;  ///< Unsynchronized from this many ticks after the start.

@@ -1,1 +1,1 @@
-"""Checks the five promises through public interfaces only. See docs/checking.md."""
+"""Checks the five promises through public interfaces only. See docs/reference/checking.md."""

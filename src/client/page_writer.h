@@ -12,7 +12,7 @@
 namespace curlew {
 
 /// The only writer of a page. Served time stays monotonic if the writer is paused or killed at any
-/// instruction; docs/clock-page.md describes the protocol. Not thread-safe.
+/// instruction; docs/reference/clock-page.md describes the protocol. Not thread-safe.
 ///
 /// A segment replaces one that is still answering 1 ms after its publication, and any other at
 /// once. The functions that publish return the page's newest segment.

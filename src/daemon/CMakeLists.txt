@@ -1,2 +1,1 @@
-curlew_add_library(curlew_daemon curlew_audit curlew_config curlew_host curlew_status
-                   curlew_transport spdlog::spdlog)
+curlew_add_library(curlew_daemon curlew_audit curlew_host curlew_udp spdlog::spdlog)

@@ -4,7 +4,7 @@
 #include <sys/time.h>
 #include <sys/un.h>
 
-#include "status/system_offset.h"
+#include "daemon/system_offset.h"
 
 namespace curlew {
 namespace {

@@ -12,10 +12,10 @@
 #include "daemon/server_link.h"
 #include "daemon/signal_receiver.h"
 #include "daemon/state_storage.h"
+#include "daemon/status_file.h"
 #include "daemon/suspend_monitor.h"
 #include "host/counter_scale.h"
 #include "host/host.h"
-#include "status/status_file.h"
 
 namespace curlew {
 

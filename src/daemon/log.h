@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 #include "platform/worker.h"
 
 namespace spdlog {

@@ -2,7 +2,7 @@
 
 #include "client/counter_source.h"
 #include "client/page_writer.h"
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 #include "platform/mapped_file.h"
 
 namespace curlew {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 
 namespace curlew {
 

@@ -4,10 +4,10 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/client_transport.h"
+#include "daemon/daemon_status.h"
 #include "daemon/log.h"
 #include "daemon/silence_detector.h"
-#include "status/daemon_status.h"
-#include "transport/client_transport.h"
 
 namespace curlew {
 

@@ -4,8 +4,8 @@
 
 #include <csignal>
 
+#include "daemon/status_file.h"
 #include "platform/signal_mask.h"
-#include "status/status_file.h"
 
 namespace curlew {
 

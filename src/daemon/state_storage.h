@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 #include "host/calibration_store.h"
 #include "platform/worker.h"
 

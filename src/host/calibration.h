@@ -45,7 +45,8 @@ struct TimeAnchor {
   bool operator==(const TimeAnchor&) const = default;
 };
 
-/// Everything that a host keeps across a restart. docs/calibration.md specifies the encoding.
+/// Everything that a host keeps across a restart. docs/reference/calibration.md specifies the
+/// encoding.
 struct Calibration {
   /// Increases with each save, across restarts too.
   std::uint64_t sequence = 0;

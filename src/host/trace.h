@@ -26,7 +26,7 @@ struct Trace {
   CounterTime min_counter = CounterTime::max();
 };
 
-/// Reads the format of docs/replay.md.
+/// Reads the format of docs/reference/replay.md.
 [[nodiscard]] Result<Trace> read_trace(CsvReader& reader);
 
 }  // namespace curlew

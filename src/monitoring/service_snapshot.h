@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "status/status_file.h"
-#include "status/system_offset.h"
+#include "daemon/status_file.h"
+#include "daemon/system_offset.h"
 
 namespace curlew {
 

@@ -214,7 +214,7 @@ TEST_F(PageWriterTest, ResumesFromVersion1Fixture) {
   ASSERT_TRUE(file.read(reinterpret_cast<char*>(&page), sizeof page));
   counter = 110 * kSecond;
   writer = make_writer();
-  // docs/clock-page.md lists these values.
+  // docs/reference/clock-page.md lists these values.
   const Reading reading = read_after(0);
   EXPECT_EQ(reading.status, ClockStatus::kHoldover);
   EXPECT_EQ(reading.get_stamp(),

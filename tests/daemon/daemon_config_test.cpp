@@ -1,4 +1,4 @@
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 
 #include <gmock/gmock.h>
 

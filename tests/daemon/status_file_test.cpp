@@ -1,4 +1,4 @@
-#include "status/status_file.h"
+#include "daemon/status_file.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

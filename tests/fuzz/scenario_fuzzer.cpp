@@ -2,8 +2,8 @@
 #include <cstdint>
 #include <string>
 
+#include "bench/sim/scenario_file.h"
 #include "fuzz/require_invariant.h"
-#include "sim/scenario_file.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace curlew;

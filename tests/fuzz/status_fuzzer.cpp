@@ -1,5 +1,5 @@
+#include "daemon/daemon_status.h"
 #include "fuzz/require_invariant.h"
-#include "status/daemon_status.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace curlew;

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "bench/sim/simulated_disk.h"
 #include "common/checksum.h"
 #include "host/calibration_store.h"
-#include "sim/simulated_disk.h"
 #include "support/fixture_file.h"
 
 namespace curlew {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/host_counter.h"
+#include "bench/sim/host_counter.h"
 #include "support/test_scenario.h"
 
 namespace curlew {

@@ -1,1 +1,1 @@
-curlew_add_test(server_test curlew_server curlew_transport)
+curlew_add_test(server_test curlew_server curlew_daemon)

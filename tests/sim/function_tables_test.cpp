@@ -1,8 +1,8 @@
-#include "sim/function_tables.h"
+#include "bench/sim/function_tables.h"
 
 #include <gtest/gtest.h>
 
-#include "sim/random.h"
+#include "bench/sim/random.h"
 
 namespace curlew::sim {
 namespace {

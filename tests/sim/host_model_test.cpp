@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "sim/host_counter.h"
-#include "sim/probe_schedule.h"
+#include "bench/sim/host_counter.h"
+#include "bench/sim/probe_schedule.h"
 #include "support/test_scenario.h"
 
 namespace curlew::sim {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "sim/network_path.h"
-#include "sim/server_model.h"
-#include "sim/server_queue.h"
+#include "bench/sim/network_path.h"
+#include "bench/sim/server_model.h"
+#include "bench/sim/server_queue.h"
 #include "support/test_scenario.h"
 
 namespace curlew::sim {

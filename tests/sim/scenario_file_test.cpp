@@ -1,4 +1,4 @@
-#include "sim/scenario_file.h"
+#include "bench/sim/scenario_file.h"
 
 #include <gmock/gmock.h>
 

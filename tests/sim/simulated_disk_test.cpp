@@ -1,4 +1,4 @@
-#include "sim/simulated_disk.h"
+#include "bench/sim/simulated_disk.h"
 
 #include <gtest/gtest.h>
 

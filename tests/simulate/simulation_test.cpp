@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "bench/score/score_format.h"
+#include "bench/sim/host_counter.h"
 #include "host/calibration_store.h"
-#include "sim/host_counter.h"
 #include "support/test_scenario.h"
 
 namespace curlew {

@@ -5,8 +5,8 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "daemon/client_transport.h"
 #include "platform/udp/datagram_batch.h"
-#include "transport/client_transport.h"
 
 namespace curlew {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "sim/scenario_file.h"
+#include "bench/sim/scenario_file.h"
 
 namespace curlew {
 

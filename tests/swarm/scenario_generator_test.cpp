@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "bench/sim/oscillator.h"
+#include "bench/sim/scenario_file.h"
+#include "bench/sim/server_model.h"
 #include "estimator/exchange.h"
-#include "sim/oscillator.h"
-#include "sim/scenario_file.h"
-#include "sim/server_model.h"
 
 namespace curlew {
 namespace {

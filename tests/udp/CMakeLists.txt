@@ -1,1 +1,1 @@
-curlew_add_test(udp_test curlew_transport)
+curlew_add_test(udp_test curlew_daemon)

@@ -1,4 +1,4 @@
-#include "transport/client_transport.h"
+#include "daemon/client_transport.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transport/timestamp_conversion.h"
+#include "daemon/timestamp_conversion.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-"""Writes files of a runtime directory, in the layouts of docs/clock-page.md."""
+"""Writes files of a runtime directory, in the layouts of docs/reference/clock-page.md."""
 
 import mmap
 import os

@@ -1,7 +1,7 @@
 #include "apps/curlew-server/simulated_reference.h"
 
-#include "sim/scenario_file.h"
-#include "sim/server_model.h"
+#include "bench/sim/scenario_file.h"
+#include "bench/sim/server_model.h"
 
 namespace curlew {
 namespace {

@@ -1,7 +1,7 @@
 #include "apps/curlewctl/commands.h"
 #include "common/json.h"
 #include "common/number_text.h"
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 
 namespace curlew {
 namespace {

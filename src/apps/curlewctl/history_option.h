@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "cli/command.h"
-#include "config/daemon_config.h"
+#include "daemon/daemon_config.h"
 
 namespace curlew {
 

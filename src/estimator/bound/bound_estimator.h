@@ -9,8 +9,8 @@
 
 namespace curlew {
 
-/// The worst-case layer of the estimator, described in docs/bound.md. It never reads the point
-/// estimate. Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
+/// The worst-case layer of the estimator, described in docs/reference/bound.md. It never reads the
+/// point estimate. Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
 class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings) : settings_(settings) {}

@@ -7,9 +7,9 @@
 #include <optional>
 #include <vector>
 
+#include "bench/sim/simulated_disk.h"
 #include "host/host.h"
 #include "ntp/server_responder.h"
-#include "sim/simulated_disk.h"
 
 namespace curlew {
 

@@ -1,0 +1,45 @@
+#include "bench/apps/curlew-bench/run_options.h"
+
+#include "bench/apps/curlew-bench/run_selection.h"
+#include "bench/score/score_format.h"
+#include "bench/sim/scenario_file.h"
+
+namespace curlew {
+
+void add_scenario_options(Command& command, ScenarioOptions& options) {
+  command.add_option("SCENARIO", options.path, "Scenario file").set_required();
+  command.add_option("--hosts", options.host_count, "Scale the scenario to this many hosts")
+      .set_range(1, sim::kMaxHostCount);
+  command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
+}
+
+void add_result_options(Command& command, ResultOptions& options) {
+  add_results_location_option(command, options.recorder.results_location);
+  command.add_option("--outbox-dir", options.recorder.outbox_directory,
+                     "Directory for batches that the result store has not acknowledged");
+  command.add_flag("--json", options.use_json, "Print the score as JSON");
+}
+
+void add_thread_option(Command& command, std::optional<std::size_t>& thread_count) {
+  constexpr int kMaxThreadCount = 1024;
+  command.add_option("--threads", thread_count, "Maximum number of threads (default: one per core)")
+      .set_range(1, kMaxThreadCount);
+}
+
+Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
+  if (options.seed && *options.seed < 0) {
+    return make_input_error("--seed must not be negative, got {}", *options.seed);
+  }
+  CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, sim::load_scenario(options.path));
+  if (options.seed) {
+    scenario.seed = *options.seed;
+  }
+  return options.host_count ? sim::scale_scenario(scenario, *options.host_count) : scenario;
+}
+
+int print_score(const Score& score, const ResultOptions& options) {
+  fmt::print("{}", options.use_json ? format_score_json(score) : format_score_text(score));
+  return get_exit_code(score);
+}
+
+}  // namespace curlew

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "bench/sim/scenario.h"
+#include "bench/store/run_recorder.h"
+#include "cli/command.h"
+
+namespace curlew {
+
+struct ScenarioOptions {
+  std::filesystem::path path;
+  std::optional<std::int64_t> host_count;
+  std::optional<std::int64_t> seed;
+};
+
+struct ResultOptions {
+  RecorderOptions recorder;
+  bool use_json = false;
+};
+
+/// Adds SCENARIO, --hosts and --seed.
+void add_scenario_options(Command& command, ScenarioOptions& options);
+
+/// Adds --results, --outbox-dir and --json.
+void add_result_options(Command& command, ResultOptions& options);
+
+/// Adds --threads.
+void add_thread_option(Command& command, std::optional<std::size_t>& thread_count);
+
+/// Loads the scenario, and applies --hosts and --seed.
+[[nodiscard]] Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options);
+
+/// Prints `score` on standard output, and returns the exit code.
+[[nodiscard]] int print_score(const Score& score, const ResultOptions& options);
+
+}  // namespace curlew

@@ -1,0 +1,143 @@
+#include <cstdio>
+#include <memory>
+
+#include "bench/apps/curlew-bench/commands.h"
+#include "bench/apps/curlew-bench/estimator_option.h"
+#include "bench/apps/curlew-bench/run_options.h"
+#include "bench/sim/fault_schedule.h"
+#include "bench/simulate/scenario_description.h"
+#include "bench/simulate/simulation.h"
+#include "common/duration_text.h"
+#include "host/trace_writer.h"
+
+namespace curlew {
+namespace {
+
+struct TraceOptions {
+  ScenarioOptions scenario;
+  std::size_t host_index = 0;
+  std::string format = "probes";
+  std::string estimator_name;
+  bool runs_fleet = false;
+};
+
+/// Prints each probe with its ground truth.
+class ProbePrinter : public SimulationObserver {
+ public:
+  ProbePrinter() {
+    fmt::print(
+        "scenario_time_s,counter,true_time_ns,true_rate_ppb,liar_count,status,error_us,"
+        "earliest_error_us,latest_error_us,bound_us,rate_error_ppb,rate_bound_ppb,"
+        "route_compensated\n");
+  }
+
+  void handle_probe(const Probe& probe, const Reading& reading) override {
+    fmt::print("{:.6f},{},{},{:.3f},{},{},", to_seconds(probe.scenario_time), reading.counter,
+               probe.true_time.time_since_epoch().count(), probe.true_rate.ppb, probe.liar_count,
+               get_status_name(reading.status));
+    if (!probe.answer) {
+      fmt::print(",,,,,,\n");
+      return;
+    }
+    const ProbeAnswer& answer = *probe.answer;
+    fmt::print(
+        "{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:d}\n",
+        to_microseconds(answer.time - probe.true_time),
+        to_microseconds(answer.earliest - probe.true_time),
+        to_microseconds(answer.latest - probe.true_time),
+        to_microseconds(std::max(answer.latest - answer.time, answer.time - answer.earliest)),
+        answer.rate.ppb - probe.true_rate.ppb, reading.rate_bound_ppb, reading.route_compensated);
+  }
+};
+
+/// Prints each exchange, and a query for each probe, as input for `curlewctl replay`.
+class ReplayPrinter : public SimulationObserver {
+ public:
+  ReplayPrinter(const sim::Scenario& scenario, std::size_t host_index)
+      : scenario_(scenario),
+        server_indexes_(scenario.get_server_indexes(scenario.get_site_index(host_index))) {
+    append_trace_header(line_);
+    print_line();
+  }
+
+  void handle_exchange(const Exchange& exchange) override {
+    append_trace_exchange(line_, scenario_.servers[server_indexes_[exchange.server_index]].name,
+                          exchange);
+    print_line();
+  }
+
+  void handle_probe(const Probe& /*probe*/, const Reading& reading) override {
+    append_trace_query(line_, CounterTime{Duration{reading.counter}});
+    print_line();
+  }
+
+ private:
+  void print_line() {
+    fmt::print("{}", line_);
+    line_.clear();
+  }
+
+  const sim::Scenario& scenario_;
+  std::vector<std::size_t> server_indexes_;
+  std::string line_;
+};
+
+/// Replay sorts by counter, so it would mix up the exchanges before and after a counter reset.
+void end_before_counter_reset(sim::Scenario& scenario, std::size_t host_index) {
+  for (const sim::HostFault& fault : sim::build_fault_schedule(scenario, host_index)) {
+    if (fault.kind == sim::HostFaultKind::kPowerLoss ||
+        (fault.kind == sim::HostFaultKind::kCounterJump && fault.amount < Duration::zero())) {
+      fmt::print(stderr, "the trace ends at {}, where the counter of host {} is reset\n",
+                 format_duration(fault.time), host_index);
+      scenario.duration = fault.time;
+      scenario.warmup = std::min(scenario.warmup, fault.time);
+      return;
+    }
+  }
+}
+
+Result<int> run_trace_command(const TraceOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, load_selected_scenario(options.scenario));
+  if (options.host_index >= scenario.get_host_count()) {
+    return make_input_error("--host must be between 0 and {}, got {}",
+                            scenario.get_host_count() - 1, options.host_index);
+  }
+  const RunDescription run = describe_run(scenario, "trace");
+  std::unique_ptr<SimulationObserver> printer;
+  if (options.format == "replay") {
+    end_before_counter_reset(scenario, options.host_index);
+    printer = std::make_unique<ReplayPrinter>(scenario, options.host_index);
+  } else {
+    printer = std::make_unique<ProbePrinter>();
+  }
+  SimulationOptions simulation{.observers = {{options.host_index, printer.get()}}};
+  if (!options.runs_fleet) {
+    simulation.hosts = {options.host_index, options.host_index};
+  }
+  select_estimator(options.estimator_name, simulation);
+  run_simulation(scenario, run, simulation, [](const Tally& /*batch*/) {});
+  return kExitSuccess;
+}
+
+}  // namespace
+
+void add_trace_command(Command& program) {
+  Command command =
+      program.add_subcommand("trace", "Print one simulated host's probes or exchanges as CSV");
+  auto& options = command.make_options<TraceOptions>();
+  add_scenario_options(command, options.scenario);
+  command.add_option("--host", options.host_index, "Index of the host").set_required();
+  command
+      .add_option("--format", options.format,
+                  "probes: answers with ground truth; replay: input for curlewctl replay")
+      .set_choices({"probes", "replay"});
+  add_estimator_option(command, options.estimator_name);
+  // Reproduces the queue waits of `simulate` exactly. Off because it costs a whole run; turn it on
+  // to examine a rare failure. See journal/server-queues.md.
+  command.add_flag(
+      "--with-fleet", options.runs_fleet,
+      "Run the other hosts too, instead of background load, to match simulate exactly");
+  command.set_action([&options] { return run_trace_command(options); });
+}
+
+}  // namespace curlew

@@ -1,0 +1,2 @@
+curlew_add_library(curlew_live curlew_client curlew_process curlew_simulate curlew_daemon
+                   curlew_store curlew_stream curlew_udp Threads::Threads)

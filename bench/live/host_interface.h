@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "bench/sim/server_model.h"
+#include "platform/udp/datagram_batch.h"
+
+namespace curlew {
+
+struct HostRequest {
+  std::size_t host_index = 0;
+  sim::ScenarioTime send_time{};
+  ByteView payload;
+};
+
+struct HostReply {
+  std::size_t host_index = 0;
+  SocketAddress host_address;
+  /// When the request left the host.
+  sim::ScenarioTime departure_time{};
+  /// When the reply reaches the host in the model. It is never in the future.
+  sim::ScenarioTime arrival_time{};
+  ByteView payload;
+};
+
+/// The side of one server's relay that faces the hosts. It decides how modelled times become the
+/// hosts' timestamps. Only the relay's thread calls the non-const functions.
+class HostInterface {
+ public:
+  virtual ~HostInterface() = default;
+
+  [[nodiscard]] virtual std::span<const UdpSocket> get_sockets() const = 0;
+
+  /// Returns the address at which a host polls the server.
+  [[nodiscard]] virtual SocketAddress get_server_address(std::size_t host_index) const = 0;
+
+  /// Whether a host accepts a transmit timestamp that is later than its send call.
+  [[nodiscard]] virtual bool can_delay_departure() const = 0;
+
+  /// Returns what an adaptive liar knows of the host's bound.
+  [[nodiscard]] virtual sim::BoundOffsets read_host_bound(std::size_t host_index) const = 0;
+
+  /// Returns std::nullopt unless `datagram` is a request from one of this shard's hosts.
+  [[nodiscard]] virtual std::optional<HostRequest> decode_request(
+      std::size_t socket_index, const ReceivedDatagram& datagram) = 0;
+
+  /// Returns false if the kernel did not accept the datagram.
+  virtual bool send_reply(const HostReply& reply) = 0;
+};
+
+}  // namespace curlew

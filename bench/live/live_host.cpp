@@ -1,0 +1,215 @@
+#include "bench/live/live_host.h"
+
+#include <fcntl.h>
+
+#include <bit>
+
+#include "bench/live/daemon_launch.h"
+#include "bench/live/host_disk.h"
+#include "bench/live/scored_host.h"
+#include "bench/process/scratch_files.h"
+#include "daemon/status_file.h"
+#include "host/counter_identification.h"
+#include "platform/fault_injection.h"
+
+namespace curlew {
+namespace {
+
+BootId make_boot_id(std::size_t host_index, std::size_t boot_index) {
+  return std::bit_cast<BootId>(std::array<std::uint64_t, 2>{host_index, boot_index});
+}
+
+InjectedDiskFault to_injected_fault(std::optional<sim::DiskFaultMode> mode) {
+  constexpr std::array kFaultsByMode{InjectedDiskFault::kFull, InjectedDiskFault::kError,
+                                     InjectedDiskFault::kStall};
+  return mode ? kFaultsByMode[static_cast<std::size_t>(*mode)] : InjectedDiskFault::kNone;
+}
+
+class LiveHost final : public ScoredHost {
+ public:
+  LiveHost(RunContext& run_context, std::size_t index, HostEnvironment environment,
+           HostMachine& machine, WarmHostState state)
+      : ScoredHost(run_context, index),
+        environment_(std::move(environment)),
+        machine_(machine),
+        state_(std::move(state)),
+        disk_random_(context.plan.scenario.seed, sim::RandomStream::kDisk, index) {}
+
+ private:
+  Result<> start_host() override {
+    const sim::ScenarioTime time = context.plan.daemon_start_time;
+    CURLEW_RETURN_IF_ERROR(
+        write_disk_image(environment_.get_state_directory(), std::exchange(state_.disk, {})));
+    CURLEW_RETURN_IF_ERROR(reset_memory(time));
+    if (!condition.is_daemon_down) {
+      CURLEW_RETURN_IF_ERROR(start_daemon());
+      signal_daemon_condition();
+    }
+    update_applications(time);
+    return {};
+  }
+
+  Result<> apply_fault(const sim::HostFault& fault, const sim::HostCondition& previous) override {
+    using enum sim::HostFaultKind;
+    switch (fault.kind) {
+      case kDiskSnapshot:
+        state_.disk_snapshots[fault.time] = read_disk_image(environment_.get_state_directory());
+        break;
+      case kCrash:
+        kill_daemon();
+        scorer.record_crash();
+        break;
+      case kPowerLoss:
+        machine_.stop_applications();
+        kill_daemon();
+        return reset_memory(fault.time);
+      case kStart:
+        CURLEW_RETURN_IF_ERROR(restart_daemon(fault, previous.is_powered_off));
+        break;
+      case kDiskMode:
+      case kThaw:
+        CURLEW_RETURN_IF_ERROR(write_fault_file());
+        [[fallthrough]];
+      case kPause:
+      case kResume:
+      case kFreeze:
+        signal_daemon_condition();
+        break;
+      case kCounterJump:  // The counter table has it.
+        break;
+    }
+    update_applications(fault.time);
+    return {};
+  }
+
+  Result<std::optional<Probe>> take_probe() override {
+    if (is_load_unchecked_) {
+      read_status(daemon.get_process_id());
+    }
+    const std::shared_ptr<const CheckedClock> clock = machine_.get_clock();
+    const std::optional<TimedReading> answer = clock ? clock->read_clock() : std::nullopt;
+    if (!answer) {
+      return std::nullopt;
+    }
+    return ground_truth.make_probe(answer->reading, answer->time,
+                                   clock->get_counter().get_rate(answer->time));
+  }
+
+  /// An application keeps its Clock across a crash of the daemon.
+  void update_applications(sim::ScenarioTime time) {
+    if (!condition.are_applications_running()) {
+      machine_.stop_applications();
+    } else if (!machine_.get_clock()) {
+      machine_.start_applications(environment_.runtime_directory, time, context.plan.clock);
+    }
+  }
+
+  /// Discards the clock page and sets up the counter of the boot that includes `time`.
+  Result<> reset_memory(sim::ScenarioTime time) {
+    CURLEW_RETURN_IF_ERROR(recreate_directory(environment_.runtime_directory));
+    if (const std::error_code error = write_counter_table(
+            environment_.runtime_directory, make_boot_id(host_index, condition.boot_index),
+            machine_.get_counter(time).make_table_knots(context.plan.clock))) {
+      return make_failure("cannot write a counter table in {}: {}",
+                          environment_.runtime_directory.string(), error.message());
+    }
+    return write_fault_file();
+  }
+
+  [[nodiscard]] std::filesystem::path get_fault_path() const {
+    return environment_.runtime_directory / "faults";
+  }
+
+  /// The daemon keeps the file open, so it has a fixed size and changes in place.
+  Result<> write_fault_file() {
+    const std::string text =
+        fmt::format("{} {:019}", static_cast<char>(to_injected_fault(condition.disk_mode)),
+                    condition.suspended_time.count());
+    CURLEW_ASSIGN_OR_RETURN(const auto file, open_file(get_fault_path(), O_WRONLY | O_CREAT));
+    return write_all(file, view_as_bytes(text), get_fault_path());
+  }
+
+  Result<> prepare_daemon() override {
+    const CounterIdentity identity = identify_live_counter(host_index, condition.boot_index);
+    CURLEW_ASSIGN_OR_RETURN(configuration_pipe_,
+                            load_daemon(daemon, environment_,
+                                        {.envelope_host_index = host_index,
+                                         .machine_id = identity.machine_id,
+                                         .disk_fault_file = get_fault_path()}));
+    return {};
+  }
+
+  Result<> start_daemon() {
+    if (!configuration_pipe_.is_open()) {
+      CURLEW_RETURN_IF_ERROR(prepare_daemon());
+    }
+    configuration_pipe_.reset();
+    return {};
+  }
+
+  void kill_daemon() {
+    const std::optional<pid_t> process_id = daemon.get_process_id();
+    daemon.kill_process();
+    read_status(process_id);
+    is_load_unchecked_ = false;
+  }
+
+  Result<> restart_daemon(const sim::HostFault& fault, bool is_reboot) {
+    const bool is_disk_kept = fault.disk == sim::DiskState::kKept;
+    if (!is_disk_kept) {
+      const std::filesystem::path directory = environment_.get_state_directory();
+      CURLEW_RETURN_IF_ERROR(write_disk_image(
+          directory, sim::replace_disk_image(read_disk_image(directory), fault,
+                                             state_.disk_snapshots, disk_random_)));
+      state_.last_saved.reset();
+    }
+    CURLEW_RETURN_IF_ERROR(start_daemon());
+    const ObservedRestart restart{context.plan.clock.read_time(), is_reboot, is_disk_kept,
+                                  state_.last_saved};
+    context.update_tally([&](Tally& tally) { scorer.record_restart(restart, tally); });
+    is_load_unchecked_ = true;
+    return {};
+  }
+
+  /// Notes what the process `process_id` has reported as loaded and as saved.
+  void read_status(std::optional<pid_t> process_id) {
+    const auto report = read_daemon_status(environment_.runtime_directory);
+    if (!report || report->status.process_id != process_id) {
+      return;
+    }
+    const HostStatus& status = report->status.host;
+    if (status.progress.saved_calibration) {
+      state_.last_saved = observe_calibration(status.progress.saved_calibration);
+    }
+    if (std::exchange(is_load_unchecked_, false)) {
+      context.update_tally([&](Tally& tally) {
+        scorer.record_loaded_calibration(
+            observe_calibration(status.progress.loaded_calibration, status.baseline_span), tally);
+      });
+    }
+  }
+
+  HostEnvironment environment_;
+  HostMachine& machine_;
+  WarmHostState state_;
+  sim::Random disk_random_;
+  /// Open while the daemon is loaded and waits for its start.
+  FileDescriptor configuration_pipe_;
+  bool is_load_unchecked_ = false;
+};
+
+}  // namespace
+
+CounterIdentity identify_live_counter(std::size_t host_index, std::size_t boot_index) {
+  return identify_counter({CounterKind::kTable, make_boot_id(host_index, boot_index)},
+                          fmt::format("host-{}", host_index));
+}
+
+std::unique_ptr<ScheduledTask> make_live_host(RunContext& context, std::size_t host_index,
+                                              HostEnvironment environment, HostMachine& machine,
+                                              WarmHostState state) {
+  return std::make_unique<LiveHost>(context, host_index, std::move(environment), machine,
+                                    std::move(state));
+}
+
+}  // namespace curlew

@@ -1,0 +1,359 @@
+#include "bench/live/relay.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "bench/live/request_window.h"
+#include "bench/sim/network_path.h"
+#include "bench/sim/server_queue.h"
+#include "platform/udp/wire_envelope.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+using sim::Direction;
+using sim::ScenarioTime;
+
+/// A request enters the queue this long after its modelled arrival, so that requests which the
+/// relay receives out of order enter it in order.
+constexpr Duration kReorderWindow = 1ms;
+
+/// The longest wait between two checks for a stop request.
+constexpr Duration kMaxPollTimeout = 50ms;
+
+/// Traffic counts are recorded this often, so that an interrupted run has them too.
+constexpr Duration kTrafficInterval = 1s;
+
+/// The relay alternates between handling due packets and reading its sockets. It takes fewer new
+/// requests than it can complete, so an overload cannot build an unbounded backlog in memory.
+constexpr std::size_t kDueBatchSize = 256;
+constexpr std::size_t kRequestBatchSize = kDueBatchSize / 4;
+
+/// Requests that leave this close to the end may find their server's shard stopped.
+constexpr Duration kShutdownMargin = 1s;
+
+/// This many enveloped requests with a MAC fit an Ethernet frame.
+constexpr std::size_t kMaxBundledCount = 12;
+
+/// Outstanding requests to one server from all shards. A network interface queues 1,000 datagrams.
+constexpr std::size_t kMaxOutstandingCount = 1000 * kMaxBundledCount;
+
+/// A request behind this many for each host is seconds late, and of no use to its host.
+constexpr std::size_t kMaxQueuedCountPerHost = 4;
+
+RequestWindow make_request_window(const RunPlan& plan) {
+  const std::size_t host_count = plan.hosts.get_host_count();
+  const std::size_t fleet_size = plan.scenario.get_host_count();
+  return RequestWindow(
+      {.outstanding_count = std::max(kMaxOutstandingCount * host_count / fleet_size, 1UL),
+       .queued_count = std::max(kMaxQueuedCountPerHost * host_count, kMaxOutstandingCount),
+       // A single shard may use kernel timestamps, which would include the wait for a full bundle.
+       .bundled_count = host_count == fleet_size ? 1 : kMaxBundledCount});
+}
+
+struct Path {
+  sim::NetworkPath network;
+  /// Tells the relay what the server process will do.
+  sim::ServerModel server;
+  SocketAddress host_address;
+  Bytes previous_reply;
+  /// The queue wait of this path's last placeholder.
+  Duration lockstep_wait{};
+};
+
+enum class Stage : std::uint8_t {
+  kRequest,
+  /// Takes a request's position in a lockstep burst if the request cannot be delayed.
+  kPlaceholder,
+  kReply,
+  kDuplicate,
+};
+
+struct Packet {
+  Stage stage = Stage::kRequest;
+  std::size_t host_index = 0;
+  /// When the request left the host.
+  ScenarioTime departure_time{};
+  /// When this packet reaches the server or the host.
+  ScenarioTime arrival_time{};
+  Bytes payload;
+};
+
+class Relay {
+ public:
+  Relay(RunContext& context, const ServerEndpoint& server, HostInterface& hosts,
+        UdpSocket server_socket)
+      : context_(context),
+        plan_(context.plan),
+        server_(server),
+        hosts_(hosts),
+        server_socket_(std::move(server_socket)),
+        queue_(plan_.scenario, server.server_index, plan_.hosts),
+        window_(make_request_window(plan_)),
+        traffic_time_(plan_.scenario.warmup) {
+    const sim::Scenario& scenario = plan_.scenario;
+    for (std::size_t index = plan_.hosts.first; index <= plan_.hosts.last; ++index) {
+      if (scenario.servers[server.server_index].serves_site(scenario.get_site_index(index))) {
+        paths_.emplace(index, Path{.network = {scenario, index, server.server_index},
+                                   .server = {scenario, index, server.server_index}});
+      }
+    }
+  }
+
+  void relay_packets(const std::stop_token& stop_token) {
+    std::vector<pollfd> descriptors;
+    for (const UdpSocket& socket : hosts_.get_sockets()) {
+      descriptors.push_back({.fd = socket.get_descriptor(), .events = POLLIN});
+    }
+    descriptors.push_back({.fd = server_socket_.get_descriptor(), .events = POLLIN});
+    while (!stop_token.stop_requested()) {
+      Duration wait_time = process_due_packets();
+      if (window_.has_queued_requests()) {
+        wait_time = std::min(wait_time, RequestWindow::kBundleDelay);
+      }
+      const timespec timeout{.tv_nsec = wait_time.count()};
+      if (ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr) > 0) {
+        receive_packets(descriptors);
+      }
+      send_requests();
+      if (plan_.clock.read_time() >= traffic_time_ + kTrafficInterval) {
+        record_traffic();
+      }
+    }
+    record_traffic();
+    record_losses();
+  }
+
+ private:
+  void receive_packets(std::span<const pollfd> descriptors) {
+    const std::span<const UdpSocket> sockets = hosts_.get_sockets();
+    for (std::size_t index = 0; index < sockets.size(); ++index) {
+      if (descriptors[index].revents == 0) {
+        continue;
+      }
+      for (const ReceivedDatagram& datagram : request_batch_.receive_datagrams(sockets[index])) {
+        const std::optional<HostRequest> request = hosts_.decode_request(index, datagram);
+        if (request && paths_.contains(request->host_index)) {
+          paths_.at(request->host_index).host_address = datagram.sender;
+          schedule_request(*request);
+        }
+      }
+    }
+    if (descriptors.back().revents != 0) {
+      for (const ReceivedDatagram& datagram : reply_batch_.receive_datagrams(server_socket_)) {
+        if (datagram.sender == server_.get_address()) {
+          std::ranges::for_each(split_bundle(datagram.bytes),
+                                std::bind_front(&Relay::receive_reply, this));
+        }
+      }
+    }
+  }
+
+  void schedule_request(const HostRequest& request) {
+    Path& path = paths_.at(request.host_index);
+    traffic_.request_count += is_scored(request.send_time) ? 1 : 0;
+    Packet packet{.host_index = request.host_index,
+                  .departure_time = path.network.draw_departure_time(request.send_time),
+                  .payload = {request.payload.begin(), request.payload.end()}};
+    packet.arrival_time =
+        path.network.draw_arrival_time(Direction::kForward, packet.departure_time);
+    if (packet.arrival_time == sim::kNever) {
+      return;
+    }
+    const Duration departure_delay = packet.departure_time - request.send_time;
+    if (departure_delay > 0ns && !hosts_.can_delay_departure()) {
+      packet.departure_time = request.send_time;
+      forward_request(packet, packet.arrival_time - departure_delay + path.lockstep_wait);
+      packet.stage = Stage::kPlaceholder;
+    }
+    const ScenarioTime due_time = packet.arrival_time + kReorderWindow;
+    pending_packets_.emplace(due_time, std::move(packet));
+  }
+
+  /// Returns the time until the next packet is due.
+  Duration process_due_packets() {
+    for (std::size_t count = 0; count < kDueBatchSize; ++count) {
+      if (pending_packets_.empty()) {
+        return kMaxPollTimeout;
+      }
+      const Duration lag = plan_.clock.read_time() - pending_packets_.begin()->first;
+      if (lag < 0ns) {
+        return std::min(-lag, kMaxPollTimeout);
+      }
+      const Packet packet = std::move(pending_packets_.extract(pending_packets_.begin()).mapped());
+      if (packet.stage == Stage::kRequest) {
+        forward_request(packet, packet.arrival_time + enqueue_request(packet.arrival_time));
+      } else if (packet.stage == Stage::kPlaceholder) {
+        paths_.at(packet.host_index).lockstep_wait = enqueue_request(packet.arrival_time);
+      } else {
+        context_.packet_lag.record_lag(lag);
+        deliver_reply(packet);
+      }
+    }
+    return 0ns;
+  }
+
+  /// Returns the wait. A request that missed the reorder window gets its predecessor's, because
+  /// queueing it behind later arrivals would turn the bench's lag into modelled delay.
+  Duration enqueue_request(ScenarioTime arrival_time) {
+    if (arrival_time >= last_arrival_time_) {
+      last_arrival_time_ = arrival_time;
+      last_wait_ = queue_.enqueue_request(arrival_time) - arrival_time;
+    }
+    queue_waits_.emplace_back(arrival_time, last_wait_);
+    return last_wait_;
+  }
+
+  void forward_request(const Packet& packet, ScenarioTime dequeue_time) {
+    sim::ServerModel& model = paths_.at(packet.host_index).server;
+    const sim::BoundOffsets bound = model.is_adaptive(dequeue_time)
+                                        ? hosts_.read_host_bound(packet.host_index)
+                                        : sim::BoundOffsets{};
+    encode_envelope({.host_index = static_cast<std::uint32_t>(packet.host_index),
+                     .request_time = packet.departure_time.count(),
+                     .wire_time = dequeue_time.count(),
+                     .context = {bound.earliest.count(), bound.latest.count()}},
+                    packet.payload, datagram_);
+    std::optional<RequestWindow::RequestId> id;
+    if (!model.draw_response({dequeue_time, dequeue_time}).is_down) {
+      id = {packet.host_index, packet.departure_time};
+      expected_reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
+    }
+    window_.enqueue_request(id, datagram_, plan_.clock.read_time());
+    send_requests();
+  }
+
+  void send_requests() {
+    while (const std::optional<Bytes> bundle = window_.take_bundle(plan_.clock.read_time())) {
+      server_socket_.send_datagram(*bundle, server_.get_address());
+    }
+  }
+
+  void receive_reply(ByteView bytes) {
+    const std::optional<EnvelopedPacket> reply = decode_envelope(bytes);
+    if (!reply || !paths_.contains(reply->envelope.host_index)) {
+      return;
+    }
+    const ScenarioTime transmit_time{reply->envelope.wire_time};
+    if (transmit_time < 0ns || transmit_time >= plan_.scenario.duration) {
+      return;
+    }
+    Packet packet{.stage = Stage::kReply,
+                  .host_index = reply->envelope.host_index,
+                  .departure_time = ScenarioTime{reply->envelope.request_time}};
+    reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
+    window_.record_reply({packet.host_index, packet.departure_time});
+
+    Path& path = paths_.at(packet.host_index);
+    if (!path.server.draw_response({transmit_time, transmit_time}).replays_packet) {
+      path.previous_reply.assign(reply->payload.begin(), reply->payload.end());
+    }
+    packet.payload = path.previous_reply;
+    packet.arrival_time = path.network.draw_arrival_time(Direction::kReverse, transmit_time);
+    if (packet.arrival_time == sim::kNever || packet.payload.empty()) {
+      return;
+    }
+    pending_packets_.emplace(packet.arrival_time, packet);
+    if (const std::optional<Duration> delay = path.network.draw_duplicate_delay(transmit_time)) {
+      packet.stage = Stage::kDuplicate;
+      packet.arrival_time += *delay;
+      pending_packets_.emplace(packet.arrival_time, packet);
+    }
+  }
+
+  void deliver_reply(const Packet& packet) {
+    if (!hosts_.send_reply({.host_index = packet.host_index,
+                            .host_address = paths_.at(packet.host_index).host_address,
+                            .departure_time = packet.departure_time,
+                            .arrival_time = packet.arrival_time,
+                            .payload = packet.payload})) {
+      ++send_failure_count_;
+    } else if (packet.stage == Stage::kReply && is_scored(packet.arrival_time)) {
+      ++traffic_.exchange_count;
+    }
+  }
+
+  void record_traffic() {
+    const ScenarioTime now =
+        std::clamp(plan_.clock.read_time(), traffic_time_, plan_.scenario.duration);
+    traffic_.path_count = std::ssize(paths_);
+    traffic_.elapsed = now - std::exchange(traffic_time_, now);
+    context_.update_tally([&](Tally& tally) {
+      tally.record_traffic(std::exchange(traffic_, {}));
+      for (const auto& [arrival_time, wait] : std::exchange(queue_waits_, {})) {
+        tally.record_queue_wait(static_cast<std::uint32_t>(server_.server_index), arrival_time,
+                                wait);
+      }
+    });
+  }
+
+  void record_losses() {
+    std::int64_t drop_count =
+        std::max<std::int64_t>(expected_reply_count_ - reply_count_, 0) + send_failure_count_;
+    for (const UdpSocket& socket : hosts_.get_sockets()) {
+      drop_count += socket.get_drop_count();
+    }
+    context_.update_tally([&](Tally& tally) {
+      tally.record_metric("dropped_packet_count", drop_count, MetricMerge::kSum);
+      if (exceeds_miss_limit(drop_count, expected_reply_count_)) {
+        tally.record_invalid_reason(fmt::format(
+            "hosts {}-{} lost {} of {} exchanges with server {} at {}, outside the scenario",
+            plan_.hosts.first, plan_.hosts.last, drop_count, reply_count_ + drop_count,
+            plan_.scenario.servers[server_.server_index].name, server_.get_address().to_string()));
+      }
+    });
+  }
+
+  [[nodiscard]] bool is_scored(ScenarioTime time) const {
+    return time >= plan_.scenario.warmup && time < plan_.scenario.duration;
+  }
+
+  [[nodiscard]] bool is_reply_counted(ScenarioTime departure_time) const {
+    return departure_time < plan_.scenario.duration - kShutdownMargin;
+  }
+
+  RunContext& context_;
+  const RunPlan& plan_;
+  const ServerEndpoint& server_;
+  HostInterface& hosts_;
+  UdpSocket server_socket_;
+  ReceiveBatch request_batch_{kRequestBatchSize};
+  ReceiveBatch reply_batch_{kDueBatchSize};
+  Bytes datagram_;
+
+  /// By host index.
+  std::unordered_map<std::size_t, Path> paths_;
+  /// By due time.
+  std::multimap<ScenarioTime, Packet> pending_packets_;
+  sim::ServerQueue queue_;
+  RequestWindow window_;
+  ScenarioTime last_arrival_time_{};
+  Duration last_wait_{};
+
+  /// The observations since `traffic_time_`.
+  ObservedTraffic traffic_;
+  std::vector<std::pair<ScenarioTime, Duration>> queue_waits_;
+  ScenarioTime traffic_time_;
+  std::int64_t expected_reply_count_ = 0;
+  std::int64_t reply_count_ = 0;
+  std::int64_t send_failure_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::jthread> start_relay_thread(RunContext& context, const ServerEndpoint& server,
+                                        HostInterface& host_interface) {
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
+                          UdpSocket::open_bound_socket(server.relay_address,
+                                                       {.receive_buffer_size = kRelayBufferSize}));
+  return std::jthread([&, socket = std::move(socket)](const std::stop_token& stop_token) mutable {
+    Relay(context, server, host_interface, std::move(socket)).relay_packets(stop_token);
+  });
+}
+
+}  // namespace curlew

@@ -1,0 +1,182 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/units.h"
+
+// The fields of these types are the keys of docs/reference/scenarios.md.
+
+namespace curlew::sim {
+
+/// True time since the start of the scenario. It has no leap seconds.
+using ScenarioTime = Duration;
+
+inline constexpr ScenarioTime kNever = ScenarioTime::max();
+
+/// Forward is host to server.
+enum class Direction : std::uint8_t { kForward, kReverse, kBoth };
+enum class QueueDistribution : std::uint8_t { kExponential, kPareto };
+enum class RestartMode : std::uint8_t { kCrash, kReboot };
+enum class DiskState : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
+enum class DiskFaultMode : std::uint8_t { kFull, kError, kStall };
+enum class BoundEdge : std::uint8_t { kEarliest, kLatest };
+enum class ReplayMode : std::uint8_t { kPacket, kTimestamps };
+/// In the order of NTP's leap indicator values.
+enum class LeapFlag : std::uint8_t { kNone, kInsert, kDelete, kUnsynchronized };
+enum class KissCode : std::uint8_t { kRate, kDeny, kRestrict };
+
+struct RouteChange {
+  Duration forward{};
+  Duration reverse{};
+};
+
+struct Congestion {
+  Direction direction = Direction::kBoth;
+  double utilization = 0;
+  Duration queue_mean{};
+  QueueDistribution distribution = QueueDistribution::kExponential;
+  Duration standing{};
+  Duration ramp{};
+};
+
+struct Loss {
+  double probability = 0;
+  Direction direction = Direction::kBoth;
+};
+
+struct Duplicate {
+  double probability = 0;
+};
+
+struct PollLockstep {
+  Duration window{};
+};
+
+struct ServerError {
+  Duration step{};
+  double rate_ppm = 0;
+  std::optional<Duration> limit;
+  Duration amplitude{};
+  std::optional<Duration> period;
+  Duration noise{};
+  /// Replaces the advertised root dispersion.
+  std::optional<Duration> dispersion;
+};
+
+/// The server's error is `fraction` of the distance from true time to an edge of the host's bound.
+struct AdaptiveError {
+  BoundEdge edge = BoundEdge::kLatest;
+  double fraction = 1;
+};
+
+/// The server shifts its timestamps so that the one-way delays appear to change by these amounts.
+struct FakeDelay {
+  Duration forward{};
+  Duration reverse{};
+};
+
+struct Replay {
+  ReplayMode mode = ReplayMode::kPacket;
+};
+
+struct FalseLeap {
+  LeapFlag flag = LeapFlag::kInsert;
+};
+
+struct KissReply {
+  KissCode code = KissCode::kRate;
+};
+
+struct ServerOutage {};
+
+struct TemperatureStep {
+  double celsius = 0;
+};
+
+struct Restart {
+  RestartMode mode = RestartMode::kCrash;
+  DiskState disk = DiskState::kKept;
+};
+
+struct Pause {};
+
+struct DiskFault {
+  DiskFaultMode mode = DiskFaultMode::kFull;
+};
+
+/// The machine and its counter stop, and the host gets no evidence of it.
+struct Freeze {};
+
+/// Like Freeze, but the kernel reports the elapsed time afterwards.
+struct Suspend {};
+
+struct CounterJump {
+  Duration step{};
+};
+
+struct FrequencyStep {
+  double ppm = 0;
+};
+
+/// UTC inserts a second, which honest servers announce.
+struct LeapSecond {};
+
+using Effect =
+    std::variant<RouteChange, Congestion, Loss, Duplicate, PollLockstep, ServerError, AdaptiveError,
+                 FakeDelay, Replay, FalseLeap, KissReply, ServerOutage, TemperatureStep, Restart,
+                 Pause, DiskFault, Freeze, Suspend, CounterJump, FrequencyStep, LeapSecond>;
+
+/// Both ends are inclusive.
+struct HostRange {
+  std::size_t first = 0;
+  std::size_t last = 0;
+
+  [[nodiscard]] bool contains_host(std::size_t host_index) const {
+    return host_index >= first && host_index <= last;
+  }
+  [[nodiscard]] std::size_t get_host_count() const { return last - first + 1; }
+};
+
+/// The interval [start, end).
+struct TimeSpan {
+  ScenarioTime start{};
+  ScenarioTime end{};
+
+  [[nodiscard]] bool contains_time(ScenarioTime time) const { return time >= start && time < end; }
+};
+
+/// Whether `selector` is empty, which selects everything, or contains `index`.
+[[nodiscard]] bool selects_index(const std::vector<std::size_t>& selector, std::size_t index);
+
+struct Event {
+  Effect effect;
+  ScenarioTime at{};
+  std::optional<Duration> duration;
+  std::optional<Duration> every;
+  std::size_t count = 1;
+  std::vector<std::size_t> site_indexes;
+  std::optional<HostRange> hosts;
+  std::vector<std::size_t> server_indexes;
+
+  template <typename... Kinds>
+  [[nodiscard]] bool has_kind() const {
+    return (std::holds_alternative<Kinds>(effect) || ...);
+  }
+  /// Whether the selected servers count as liars while the event is active.
+  [[nodiscard]] bool is_lie() const {
+    return has_kind<ServerError, AdaptiveError, FakeDelay, Replay, FalseLeap, KissReply>();
+  }
+  [[nodiscard]] bool is_instantaneous() const { return has_kind<CounterJump, LeapSecond>(); }
+  [[nodiscard]] bool selects_site(std::size_t site_index) const;
+  [[nodiscard]] bool selects_server(std::size_t server_index) const;
+  /// `index` is less than `count`. Without a duration the end is kNever.
+  [[nodiscard]] TimeSpan get_occurrence(std::size_t index) const;
+  /// Returns the number of occurrences that start at or before `time`.
+  [[nodiscard]] std::size_t count_started_occurrences(ScenarioTime time) const;
+};
+
+}  // namespace curlew::sim

@@ -1,0 +1,43 @@
+#include "bench/sim/event_timeline.h"
+
+#include <algorithm>
+
+namespace curlew::sim {
+
+EventTimeline::EventTimeline(const Scenario& scenario,
+                             const std::function<bool(const Event&)>& is_included) {
+  for (const Event& event : scenario.events) {
+    if (is_included(event)) {
+      events_.push_back(&event);
+    }
+  }
+}
+
+void EventTimeline::find_active_events(ScenarioTime time) {
+  active_events_.clear();
+  constant_span_ = {ScenarioTime::min(), kNever};
+  const auto add_boundary = [&](ScenarioTime boundary) {
+    if (boundary <= time) {
+      constant_span_.start = std::max(constant_span_.start, boundary);
+    } else {
+      constant_span_.end = std::min(constant_span_.end, boundary);
+    }
+  };
+  for (const Event* event : events_) {
+    const std::size_t ended_count =
+        event->duration ? event->count_started_occurrences(time - *event->duration) : 0;
+    const std::size_t end_index =
+        std::min(event->count, event->count_started_occurrences(time) + 1);
+    // Visits the last ended occurrence, the active ones and the next one.
+    for (std::size_t index = ended_count > 0 ? ended_count - 1 : 0; index < end_index; ++index) {
+      const TimeSpan occurrence = event->get_occurrence(index);
+      add_boundary(occurrence.start);
+      add_boundary(occurrence.end);
+      if (occurrence.contains_time(time)) {
+        active_events_.push_back({event, occurrence});
+      }
+    }
+  }
+}
+
+}  // namespace curlew::sim

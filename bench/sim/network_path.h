@@ -1,0 +1,94 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "bench/sim/event_timeline.h"
+#include "bench/sim/random.h"
+#include "bench/sim/scenario.h"
+
+namespace curlew::sim {
+
+/// The network between one host and one server. A packet meets the events that are active when it
+/// leaves. Times may come in any order; each draw advances the path's random stream. A `direction`
+/// is kForward or kReverse.
+class NetworkPath {
+ public:
+  /// `server_index` is an index into scenario.servers.
+  NetworkPath(const Scenario& scenario, std::size_t host_index, std::size_t server_index);
+
+  /// Returns when a request that the daemon sends at `time` leaves the host: at `time`, or under
+  /// poll_lockstep within the window after the next whole second.
+  ScenarioTime draw_departure_time(ScenarioTime time) {
+    seek_time(time);
+    return lockstep_window_ ? std::chrono::ceil<std::chrono::seconds>(time) +
+                                  random_.draw_duration(*lockstep_window_)
+                            : time;
+  }
+
+  /// Returns when a packet that leaves at `time` arrives, or kNever if it is lost.
+  ScenarioTime draw_arrival_time(Direction direction, ScenarioTime time) {
+    seek_time(time);
+    const DirectionState& state = directions_[static_cast<std::size_t>(direction)];
+    if (!random_.draw_bernoulli(state.delivery_probability)) {
+      return kNever;
+    }
+    double wait_ns = jitter_ns_ * random_.draw_exponential();
+    // An exponential variable exceeds -log(p) with probability p, and the excess is exponential
+    // again. This form needs no unpredictable branch.
+    const double excess = random_.draw_exponential() + log_utilization_;
+    wait_ns += queue_mean_ns_ * 0.5 * (excess + std::abs(excess));
+    if (state.is_congested) {
+      wait_ns += draw_congestion_wait_ns(direction, time);
+    }
+    return time + state.min_delay + round_to_duration(wait_ns);
+  }
+
+  /// Returns how long after a reply that leaves at `time` its duplicate arrives, if it has one.
+  std::optional<Duration> draw_duplicate_delay(ScenarioTime time) {
+    seek_time(time);
+    if (duplicate_probability_ > 0 && random_.draw_bernoulli(duplicate_probability_)) {
+      return random_.draw_duration(kMaxDuplicateDelay);
+    }
+    return std::nullopt;
+  }
+
+  /// Returns the one-way delay without jitter or queues.
+  Duration get_min_delay(Direction direction, ScenarioTime time) {
+    seek_time(time);
+    return directions_[static_cast<std::size_t>(direction)].min_delay;
+  }
+
+ private:
+  static constexpr Duration kMaxDuplicateDelay = std::chrono::seconds{2};
+
+  struct DirectionState {
+    Duration min_delay{};
+    double delivery_probability = 1;
+    bool is_congested = false;
+  };
+
+  void seek_time(ScenarioTime time) {
+    if (timeline_.seek_time(time)) {
+      apply_active_events();
+    }
+  }
+  void apply_active_events();
+  void apply_effect(const Effect& effect, Direction direction);
+  double draw_congestion_wait_ns(Direction direction, ScenarioTime time);
+
+  Random random_;
+  std::array<DirectionState, 2> directions_;
+  double jitter_ns_;
+  double queue_mean_ns_;
+  double log_utilization_;
+  double duplicate_probability_ = 0;
+  std::optional<Duration> lockstep_window_;
+  EventTimeline timeline_;
+  /// The state with no event active.
+  std::array<DirectionState, 2> base_directions_;
+};
+
+}  // namespace curlew::sim

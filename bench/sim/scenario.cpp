@@ -1,0 +1,90 @@
+#include "bench/sim/scenario.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace curlew::sim {
+
+bool Server::serves_site(std::size_t client_site_index) const {
+  return selects_index(client_site_indexes, client_site_index);
+}
+
+Duration Link::get_lowest_delay() const {
+  return round_to_duration(to_nanoseconds(delay) * (1 - asymmetry - std::abs(asymmetry_bias)));
+}
+
+Duration Link::get_mean_delay() const {
+  return delay + jitter + round_to_duration(utilization * to_nanoseconds(queue_mean));
+}
+
+std::size_t Scenario::get_host_count() const {
+  std::size_t host_count = 0;
+  for (const Site& site : sites) {
+    host_count += site.host_count;
+  }
+  return host_count;
+}
+
+std::size_t Scenario::get_site_index(std::size_t host_index) const {
+  std::size_t site_index = 0;
+  while (host_index >= sites[site_index].host_count) {
+    host_index -= sites[site_index++].host_count;
+  }
+  return site_index;
+}
+
+std::vector<std::size_t> Scenario::get_server_indexes(std::size_t site_index) const {
+  std::vector<std::size_t> server_indexes;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (servers[index].serves_site(site_index)) {
+      server_indexes.push_back(index);
+    }
+  }
+  return server_indexes;
+}
+
+const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_index) const {
+  const auto match = std::ranges::find_if(links, [&](const Link& link) {
+    return std::minmax(link.site_indexes[0], link.site_indexes[1]) ==
+           std::minmax(site_index, other_site_index);
+  });
+  return match == links.end() ? nullptr : &*match;
+}
+
+bool Scenario::is_host_selected(const Event& event, std::size_t host_index) const {
+  return (!event.hosts || event.hosts->contains_host(host_index)) &&
+         event.selects_site(get_site_index(host_index));
+}
+
+Scenario scale_scenario(Scenario scenario, std::size_t host_count) {
+  const std::size_t original_count = scenario.get_host_count();
+  // Sites and ranges scale by their boundaries, so a range that covers a site still covers it.
+  const auto scale_boundary = [&](std::size_t boundary) {
+    return (boundary * host_count + original_count / 2) / original_count;
+  };
+  std::size_t site_start = 0;
+  for (Site& site : scenario.sites) {
+    const std::size_t site_end = site_start + site.host_count;
+    const std::size_t total_count = site.host_count + site.background_host_count;
+    site.host_count = scale_boundary(site_end) - scale_boundary(site_start);
+    site.background_host_count = total_count - std::min(total_count, site.host_count);
+    site_start = site_end;
+  }
+  for (Event& event : scenario.events) {
+    if (event.hosts) {
+      const std::size_t first = std::min(scale_boundary(event.hosts->first), host_count - 1);
+      event.hosts = {first, std::max(scale_boundary(event.hosts->last + 1), first + 1) - 1};
+    }
+  }
+  return scenario;
+}
+
+TrueClock::TrueClock(const Scenario& scenario) : start_time_(scenario.start_time) {
+  for (const Event& event : scenario.events) {
+    if (event.has_kind<LeapSecond>()) {
+      leap_time_ = event.at;
+    }
+  }
+}
+
+}  // namespace curlew::sim

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bench/sim/event.h"
+#include "common/units.h"
+
+// The fields and their defaults are the keys of docs/reference/scenarios.md. Every model keeps
+// references into its Scenario, which must outlive it, and is deterministic for a seed, host and
+// server.
+
+namespace curlew::sim {
+
+/// A value that each host draws uniformly.
+struct UniformRange {
+  double low = 0;
+  double high = 0;
+};
+
+struct TemperatureCycle {
+  double celsius = 0;
+  Duration period{};
+};
+
+struct OscillatorSettings {
+  UniformRange frequency_error_ppm{-50, 50};
+  UniformRange drift_ppm_per_day{-0.05, 0.05};
+  double random_walk_ppb = 0.5;
+  UniformRange temperature_coefficient_ppm{-0.3, 0.3};
+  Duration thermal_time_constant = std::chrono::seconds{120};
+  std::vector<TemperatureCycle> temperature_cycles{{2.0, std::chrono::hours{24}},
+                                                   {0.5, std::chrono::minutes{20}}};
+};
+
+struct Site {
+  std::string name;
+  std::size_t host_count = 0;
+  /// Further hosts that only load the server queues.
+  std::size_t background_host_count = 0;
+};
+
+struct Server {
+  std::string name;
+  std::size_t site_index = 0;
+  /// Empty means all sites.
+  std::vector<std::size_t> client_site_indexes;
+  Duration error = std::chrono::microseconds{1};
+  Duration service_time = std::chrono::microseconds{5};
+
+  [[nodiscard]] bool serves_site(std::size_t client_site_index) const;
+};
+
+struct Link {
+  /// Two elements.
+  std::vector<std::size_t> site_indexes;
+  Duration delay{};
+  double asymmetry = 0.05;
+  /// Added to the asymmetry of paths from the first site to the second, and subtracted from that
+  /// of paths from the second to the first.
+  double asymmetry_bias = 0;
+  Duration jitter = std::chrono::microseconds{2};
+  double utilization = 0.3;
+  Duration queue_mean = std::chrono::microseconds{20};
+  double loss = 0.001;
+
+  /// Returns the lowest minimum one-way delay that a path can draw.
+  [[nodiscard]] Duration get_lowest_delay() const;
+  /// Returns the mean one-way delay, with jitter and queueing.
+  [[nodiscard]] Duration get_mean_delay() const;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Duration duration{};
+  Duration warmup{};
+  Duration probe_interval = std::chrono::seconds{1};
+  UnixTime start_time{std::chrono::seconds{1'800'000'000}};
+  OscillatorSettings oscillator;
+  std::vector<Site> sites;
+  std::vector<Server> servers;
+  std::vector<Link> links;
+  std::vector<Event> events;
+
+  [[nodiscard]] std::size_t get_host_count() const;
+  [[nodiscard]] std::size_t get_site_index(std::size_t host_index) const;
+  /// Returns the indexes of the servers that the hosts of a site poll, in file order.
+  [[nodiscard]] std::vector<std::size_t> get_server_indexes(std::size_t site_index) const;
+  /// Returns null if there is no link. The order of the sites does not matter.
+  [[nodiscard]] const Link* find_link(std::size_t site_index, std::size_t other_site_index) const;
+  [[nodiscard]] bool is_host_selected(const Event& event, std::size_t host_index) const;
+};
+
+inline constexpr std::size_t kMaxHostCount = 100'000;
+
+/// Scales site sizes and event host ranges to `host_count` hosts, from 1 to kMaxHostCount. A range
+/// keeps at least one host. Hosts that are left out become background hosts.
+[[nodiscard]] Scenario scale_scenario(Scenario scenario, std::size_t host_count);
+
+/// Converts scenario time to true Unix time, which repeats the second before a leap second.
+class TrueClock {
+ public:
+  explicit TrueClock(const Scenario& scenario);
+
+  [[nodiscard]] UnixTime get_time(ScenarioTime time) const {
+    return start_time_ + time - std::chrono::seconds{time >= leap_time_ ? 1 : 0};
+  }
+  /// Whether honest servers announce a leap second: during the day that it ends.
+  [[nodiscard]] bool is_leap_pending(ScenarioTime time) const {
+    return time < leap_time_ && time >= leap_time_ - std::chrono::days{1};
+  }
+
+ private:
+  UnixTime start_time_;
+  ScenarioTime leap_time_ = kNever;
+};
+
+}  // namespace curlew::sim

@@ -1,0 +1,204 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <limits>
+#include <string_view>
+#include <type_traits>
+
+#include "bench/sim/scenario.h"
+
+// The keys and limits of the scenario format. visit_fields() passes each key of one table to a
+// visitor, so that the reader and the writer share one definition.
+
+namespace curlew::sim::schema {
+
+using namespace std::chrono_literals;
+
+enum class Presence : std::uint8_t { kOptional, kRequired };
+using enum Presence;
+
+/// In the order of Effect's alternatives.
+inline constexpr std::array<std::string_view, std::variant_size_v<Effect>> kKindNames = {
+    "route_change",     "congestion",   "loss",           "duplicate",
+    "poll_lockstep",    "server_error", "adaptive_error", "fake_delay",
+    "replay",           "false_leap",   "kiss_code",      "server_outage",
+    "temperature_step", "restart",      "pause",          "disk_fault",
+    "freeze",           "suspend",      "counter_jump",   "frequency_step",
+    "leap_second"};
+
+inline constexpr std::size_t kMaxSiteCount = 1'000;
+inline constexpr std::size_t kMaxTotalServerCount = 1'000;
+inline constexpr std::size_t kMaxLinkCount = 20'000;
+inline constexpr std::size_t kMaxCycleCount = 16;
+inline constexpr std::size_t kMaxEventCount = 10'000;
+inline constexpr std::size_t kMaxOccurrenceCount = 100'000;
+inline constexpr Duration kMaxTime = std::chrono::days{366};
+inline constexpr Duration kMaxDelay = 1h;
+/// NTP timestamps are ambiguous beyond 68 years.
+inline constexpr Duration kMaxStep = std::chrono::days{24'800};
+inline constexpr double kMaxFrequencyPpm = 10'000;
+inline constexpr double kMaxCelsius = 200;
+
+void visit_fields(auto& visitor, Scenario& scenario) {
+  visitor.visit_name("name", scenario.name);
+  visitor.visit_integer("seed", scenario.seed, 0, std::numeric_limits<std::int64_t>::max());
+  visitor.visit_duration("duration", scenario.duration, 1s, kMaxTime, kRequired);
+  visitor.visit_duration("warmup", scenario.warmup, 0s, kMaxTime);
+  visitor.visit_duration("probe_interval", scenario.probe_interval, 100us, kMaxTime);
+  visitor.visit_time("start_time", scenario.start_time);
+}
+
+void visit_fields(auto& visitor, OscillatorSettings& settings) {
+  visitor.visit_range("frequency_error_ppm", settings.frequency_error_ppm, kMaxFrequencyPpm);
+  visitor.visit_range("drift_ppm_per_day", settings.drift_ppm_per_day, kMaxFrequencyPpm);
+  visitor.visit_number("random_walk_ppb", settings.random_walk_ppb, 0, 10'000);
+  visitor.visit_range("temperature_coefficient_ppm", settings.temperature_coefficient_ppm, 100);
+  visitor.visit_duration("thermal_time_constant", settings.thermal_time_constant, 0s, kMaxTime);
+}
+
+void visit_fields(auto& visitor, TemperatureCycle& cycle) {
+  visitor.visit_number("celsius", cycle.celsius, -kMaxCelsius, kMaxCelsius, kRequired);
+  // The oscillator samples the temperature once a second.
+  visitor.visit_duration("period", cycle.period, 4s, kMaxTime, kRequired);
+}
+
+void visit_fields(auto& visitor, Site& site) {
+  visitor.visit_name("name", site.name);
+  visitor.visit_integer("hosts", site.host_count, 0, kMaxHostCount, kRequired);
+  visitor.visit_integer("background_hosts", site.background_host_count, 0, kMaxHostCount);
+}
+
+void visit_fields(auto& visitor, Server& server) {
+  visitor.visit_name("name", server.name);
+  visitor.visit_site("site", server.site_index);
+  visitor.visit_sites("clients", server.client_site_indexes, 0, kMaxSiteCount);
+  visitor.visit_duration("error", server.error, 0s, 10s);
+  visitor.visit_duration("service_time", server.service_time, 0s, 1s);
+}
+
+void visit_fields(auto& visitor, Link& link) {
+  visitor.visit_sites("between", link.site_indexes, 2, 2);
+  visitor.visit_duration("delay", link.delay, 1ns, kMaxDelay, kRequired);
+  visitor.visit_number("asymmetry", link.asymmetry, 0, 1);
+  visitor.visit_number("asymmetry_bias", link.asymmetry_bias, link.asymmetry - 1,
+                       1 - link.asymmetry);
+  visitor.visit_duration("jitter", link.jitter, 0s, kMaxDelay);
+  visitor.visit_number("utilization", link.utilization, 0, 1);
+  visitor.visit_duration("queue_mean", link.queue_mean, 0s, kMaxDelay);
+  visitor.visit_number("loss", link.loss, 0, 1);
+}
+
+void visit_selectors(auto& visitor, Event& event) {
+  visitor.visit_sites("sites", event.site_indexes, 0, kMaxSiteCount);
+  visitor.visit_hosts("hosts", event.hosts);
+  visitor.visit_servers("servers", event.server_indexes);
+}
+
+/// The keys that all kinds have, except `kind`.
+void visit_fields(auto& visitor, Event& event) {
+  visitor.visit_duration("at", event.at, 0s, kMaxTime, kRequired);
+  if (event.has_kind<LeapSecond>()) {
+    return;
+  }
+  if (!event.is_instantaneous()) {
+    visitor.visit_duration(
+        "duration", event.duration, 0s, kMaxTime,
+        event.has_kind<Restart, Pause, Freeze, Suspend>() ? kRequired : kOptional);
+  }
+  visitor.visit_duration("every", event.every, 1ns, kMaxTime);
+  visitor.visit_integer("count", event.count, 1, kMaxOccurrenceCount,
+                        event.every ? kRequired : kOptional);
+  visit_selectors(visitor, event);
+}
+
+void visit_direction(auto& visitor, Direction& direction) {
+  visitor.visit_choice("direction", direction, {"forward", "reverse", "both"});
+}
+
+template <typename Change>
+requires std::is_same_v<Change, RouteChange> || std::is_same_v<Change, FakeDelay>
+void visit_fields(auto& visitor, Change& change) {
+  visitor.visit_duration("forward", change.forward, -kMaxDelay, kMaxDelay);
+  visitor.visit_duration("reverse", change.reverse, -kMaxDelay, kMaxDelay);
+}
+
+void visit_fields(auto& visitor, Congestion& congestion) {
+  visit_direction(visitor, congestion.direction);
+  visitor.visit_duration("standing", congestion.standing, 0s, kMaxDelay);
+  visitor.visit_duration("queue_mean", congestion.queue_mean, 0s, 10s,
+                         congestion.standing == 0s ? kRequired : kOptional);
+  visitor.visit_number("utilization", congestion.utilization, 0, 1,
+                       congestion.queue_mean > 0s ? kRequired : kOptional);
+  visitor.visit_choice("distribution", congestion.distribution, {"exponential", "pareto"});
+  visitor.visit_duration("ramp", congestion.ramp, 0s, kMaxTime);
+}
+
+void visit_fields(auto& visitor, Loss& loss) {
+  visitor.visit_number("probability", loss.probability, 0, 1, kRequired);
+  visit_direction(visitor, loss.direction);
+}
+
+void visit_fields(auto& visitor, Duplicate& duplicate) {
+  visitor.visit_number("probability", duplicate.probability, 0, 1, kRequired);
+}
+
+void visit_fields(auto& visitor, PollLockstep& lockstep) {
+  visitor.visit_duration("window", lockstep.window, 0s, 1s, kRequired);
+}
+
+void visit_fields(auto& visitor, ServerError& error) {
+  visitor.visit_duration("step", error.step, -kMaxStep, kMaxStep);
+  visitor.visit_number("rate_ppm", error.rate_ppm, -1e6, 1e6);
+  visitor.visit_duration("limit", error.limit, 0s, kMaxStep);
+  visitor.visit_duration("amplitude", error.amplitude, -kMaxTime, kMaxTime);
+  visitor.visit_duration("period", error.period, 1us, kMaxTime,
+                         error.amplitude != 0s ? kRequired : kOptional);
+  visitor.visit_duration("noise", error.noise, 0s, kMaxTime);
+  visitor.visit_duration("dispersion", error.dispersion, 0s, 1h);
+}
+
+void visit_fields(auto& visitor, AdaptiveError& error) {
+  visitor.visit_choice("edge", error.edge, {"earliest", "latest"});
+  visitor.visit_number("fraction", error.fraction, 0, 10);
+}
+
+void visit_fields(auto& visitor, Replay& replay) {
+  visitor.visit_choice("mode", replay.mode, {"packet", "timestamps"});
+}
+
+void visit_fields(auto& visitor, FalseLeap& leap) {
+  visitor.visit_choice("flag", leap.flag, {"none", "insert", "delete", "unsynchronized"});
+}
+
+void visit_fields(auto& visitor, KissReply& kiss) {
+  visitor.visit_choice("code", kiss.code, {"RATE", "DENY", "RSTR"});
+}
+
+void visit_fields(auto& visitor, TemperatureStep& step) {
+  visitor.visit_number("celsius", step.celsius, -kMaxCelsius, kMaxCelsius, kRequired);
+}
+
+void visit_fields(auto& visitor, Restart& restart) {
+  visitor.visit_choice("mode", restart.mode, {"crash", "reboot"}, kRequired);
+  visitor.visit_choice("disk", restart.disk, {"kept", "empty", "stale", "corrupt"});
+}
+
+void visit_fields(auto& visitor, DiskFault& fault) {
+  visitor.visit_choice("mode", fault.mode, {"full", "error", "stall"}, kRequired);
+}
+
+void visit_fields(auto& visitor, CounterJump& jump) {
+  visitor.visit_duration("step", jump.step, -12h, 12h, kRequired);
+}
+
+void visit_fields(auto& visitor, FrequencyStep& step) {
+  visitor.visit_number("ppm", step.ppm, -kMaxFrequencyPpm, kMaxFrequencyPpm, kRequired);
+}
+
+template <typename Kind>
+requires std::is_empty_v<Kind>
+void visit_fields(auto& /*visitor*/, Kind& /*effect*/) {}
+
+}  // namespace curlew::sim::schema

@@ -1,0 +1,153 @@
+#include "bench/sim/server_model.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cstdint>
+
+#include "bench/sim/function_tables.h"
+
+namespace curlew::sim {
+namespace {
+
+constexpr Duration kHonestErrorPeriod = std::chrono::seconds{1000};
+
+/// Keeps the sum of any number of overlapping errors from overflowing.
+constexpr Duration kMaxTotalError = std::chrono::years{68};
+
+Duration evaluate_sine(Duration amplitude, Duration period, Duration elapsed) {
+  // The product wraps around once in each period.
+  const std::uint64_t phase = UINT64_MAX / period.count() * elapsed.count();
+  return Duration{static_cast<std::int64_t>(to_nanoseconds(amplitude) * approximate_sine(phase))};
+}
+
+}  // namespace
+
+ReferenceReading to_reference_reading(const ServerResponse& response) {
+  ReferenceReading reading{.receive = std::max(response.receive_time, UnixTime{}),
+                           .transmit = std::max(response.transmit_time, UnixTime{}),
+                           .root_dispersion = response.root_dispersion,
+                           .leap = static_cast<LeapIndicator>(response.leap_flag)};
+  if (response.kiss_code) {
+    constexpr std::array kCodeNames = {"RATE", "DENY", "RSTR"};
+    reading.leap = LeapIndicator::kUnsynchronized;
+    reading.stratum = 0;
+    reading.reference_id =
+        make_reference_id(kCodeNames[static_cast<std::size_t>(*response.kiss_code)]);
+  }
+  return reading;
+}
+
+ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
+    : true_clock_(scenario),
+      honest_amplitude_(scenario.servers[server_index].error),
+      honest_phase_(Random(scenario.seed, RandomStream::kServerPhase, server_index)
+                        .draw_duration(kHonestErrorPeriod)),
+      timeline_(scenario,
+                [&](const Event& event) {
+                  return (event.is_lie() || event.has_kind<ServerOutage>()) &&
+                         event.selects_server(server_index) &&
+                         scenario.is_host_selected(event, host_index);
+                }),
+      random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index) {}
+
+ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {
+  const ScenarioTime time = service.start;
+  seek_time(time);
+  const Duration error = evaluate_sine(honest_amplitude_, kHonestErrorPeriod, time + honest_phase_);
+  ServerResponse response{
+      .receive_time = true_clock_.get_time(time) + error,
+      .transmit_time = true_clock_.get_time(service.end) + error,
+      .root_dispersion = honest_amplitude_,
+      .leap_flag = true_clock_.is_leap_pending(time) ? LeapFlag::kInsert : LeapFlag::kNone};
+  for (const ActiveEvent& active : timeline_.get_active_events()) {
+    apply_event(active, time, host_bound, response);
+  }
+  return response;
+}
+
+const NtpPacket* ServerModel::answer_request(ByteView request, TimeSpan service,
+                                             BoundOffsets host_bound, ServerResponder& responder) {
+  const ServerResponse response = draw_response(service, host_bound);
+  if (response.is_down) {
+    return nullptr;
+  }
+  const bool has_reply = response.replays_packet
+                             ? last_reply_.size > 0
+                             : is_answered(responder.answer_request(
+                                   request, to_reference_reading(response), last_reply_));
+  return has_reply ? &last_reply_ : nullptr;
+}
+
+bool ServerModel::has_adaptive_event() const {
+  return std::ranges::any_of(timeline_.get_active_events(), [](const ActiveEvent& active) {
+    return active.event->has_kind<AdaptiveError>();
+  });
+}
+
+void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, BoundOffsets host_bound,
+                              ServerResponse& response) {
+  const Effect& effect = active.event->effect;
+  const Duration elapsed = time - active.occurrence.start;
+  Duration shift{};
+  if (const auto* error = std::get_if<ServerError>(&effect)) {
+    shift = draw_error(*error, elapsed);
+    response.root_dispersion = error->dispersion.value_or(response.root_dispersion);
+  } else if (const auto* adaptive = std::get_if<AdaptiveError>(&effect)) {
+    const Duration edge =
+        adaptive->edge == BoundEdge::kLatest ? host_bound.latest : host_bound.earliest;
+    shift =
+        round_to_duration(adaptive->fraction * to_nanoseconds(std::clamp(edge, -kMaxTotalError / 10,
+                                                                         kMaxTotalError / 10)));
+  } else if (const auto* fake_delay = std::get_if<FakeDelay>(&effect)) {
+    response.receive_time += fake_delay->forward;
+    response.transmit_time -= fake_delay->reverse;
+  } else if (const auto* replay = std::get_if<Replay>(&effect)) {
+    response.replays_packet |= replay->mode == ReplayMode::kPacket;
+    shift = -elapsed;
+  } else if (const auto* false_leap = std::get_if<FalseLeap>(&effect)) {
+    response.leap_flag = false_leap->flag;
+  } else if (const auto* kiss = std::get_if<KissReply>(&effect)) {
+    response.kiss_code = kiss->code;
+  } else {
+    response.is_down = true;
+  }
+  const Duration earlier_error = response.receive_time - true_clock_.get_time(time);
+  shift = std::clamp(earlier_error + shift, -kMaxTotalError, kMaxTotalError) - earlier_error;
+  response.receive_time += shift;
+  response.transmit_time += shift;
+}
+
+Duration ServerModel::draw_error(const ServerError& error, Duration elapsed) {
+  Duration total = round_to_duration(error.rate_ppm * 1e-6 * to_nanoseconds(elapsed));
+  if (error.limit) {
+    total = std::clamp(total, -*error.limit, *error.limit);
+  }
+  if (error.period) {
+    total += evaluate_sine(error.amplitude, *error.period, elapsed);
+  }
+  if (error.noise > Duration::zero()) {
+    total += round_to_duration(to_nanoseconds(error.noise) * random_.draw_gaussian());
+  }
+  return total + error.step;
+}
+
+LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index)
+    : timeline_(scenario,
+                [&](const Event& event) {
+                  return event.is_lie() && scenario.is_host_selected(event, host_index);
+                }),
+      server_indexes_(scenario.get_server_indexes(scenario.get_site_index(host_index))) {}
+
+std::size_t LiarCounter::count_liars(ScenarioTime time) {
+  if (timeline_.seek_time(time)) {
+    liar_count_ = std::ranges::count_if(server_indexes_, [&](std::size_t server_index) {
+      return std::ranges::any_of(timeline_.get_active_events(), [&](const ActiveEvent& active) {
+        return active.event->selects_server(server_index);
+      });
+    });
+  }
+  return liar_count_;
+}
+
+}  // namespace curlew::sim

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "bench/sim/event_timeline.h"
+#include "bench/sim/random.h"
+#include "bench/sim/scenario.h"
+#include "ntp/server_responder.h"
+
+namespace curlew::sim {
+
+/// The ends of a host's interval minus true time. Both are 0 if the host is unsynchronized.
+struct BoundOffsets {
+  Duration earliest{};
+  Duration latest{};
+};
+
+/// What a server does with one request.
+struct ServerResponse {
+  UnixTime receive_time;
+  UnixTime transmit_time;
+  /// Not yet rounded up to NTP's resolution.
+  Duration root_dispersion{};
+  LeapFlag leap_flag = LeapFlag::kNone;
+  /// The server sends nothing.
+  bool is_down = false;
+  /// The server sends its previous reply to this host again.
+  bool replays_packet = false;
+  std::optional<KissCode> kiss_code;
+};
+
+/// Returns the input for a ServerResponder. Times before 1970 become 1970.
+[[nodiscard]] ReferenceReading to_reference_reading(const ServerResponse& response);
+
+/// One server as one host sees it. Times may come in any order.
+class ServerModel {
+ public:
+  /// `server_index` is an index into scenario.servers.
+  ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index);
+
+  /// Whether the response to a request that is dequeued at `time` depends on the host's bound.
+  bool is_adaptive(ScenarioTime time) {
+    seek_time(time);
+    return is_adaptive_;
+  }
+
+  /// `service` runs from the request's dequeue to the reply's departure. The events that are active
+  /// at the dequeue apply.
+  ServerResponse draw_response(TimeSpan service, BoundOffsets host_bound = {});
+
+  /// Encodes draw_response() with `responder`. Returns the reply, which is valid until the next
+  /// call, or null if the server sends none.
+  const NtpPacket* answer_request(ByteView request, TimeSpan service, BoundOffsets host_bound,
+                                  ServerResponder& responder);
+
+ private:
+  void seek_time(ScenarioTime time) {
+    if (timeline_.seek_time(time)) {
+      is_adaptive_ = has_adaptive_event();
+    }
+  }
+  [[nodiscard]] bool has_adaptive_event() const;
+  void apply_event(const ActiveEvent& active, ScenarioTime time, BoundOffsets host_bound,
+                   ServerResponse& response);
+  Duration draw_error(const ServerError& error, Duration elapsed);
+
+  TrueClock true_clock_;
+  Duration honest_amplitude_;
+  Duration honest_phase_;
+  bool is_adaptive_ = false;
+  EventTimeline timeline_;
+  Random random_;
+  NtpPacket last_reply_{};
+};
+
+/// Counts the servers of one host that lie to it.
+class LiarCounter {
+ public:
+  LiarCounter(const Scenario& scenario, std::size_t host_index);
+
+  std::size_t count_liars(ScenarioTime time);
+
+ private:
+  std::size_t liar_count_ = 0;
+  EventTimeline timeline_;
+  std::vector<std::size_t> server_indexes_;
+};
+
+}  // namespace curlew::sim

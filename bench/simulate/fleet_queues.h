@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "bench/sim/scenario.h"
+#include "bench/sim/server_queue.h"
+#include "bench/simulate/worker_pool.h"
+
+namespace curlew {
+
+/// Passes all requests that arrive during one epoch through the servers' FIFO queues, in an order
+/// that does not depend on which worker added them.
+class FleetQueues {
+ public:
+  /// Called concurrently, and only for requests that wait.
+  using WaitHandler =
+      std::function<void(std::size_t host_index, std::size_t request_index, Duration wait)>;
+
+  /// Exclusive limits of `request_index` and of an epoch's length.
+  static constexpr std::size_t kMaxRequestCount = 1 << 11;
+  static constexpr Duration kMaxEpochLength{std::int64_t{1} << 36};
+
+  FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts, std::size_t worker_count);
+
+  /// Starts collecting the requests of the epoch that follows the last resolved one.
+  void begin_epoch(sim::TimeSpan epoch);
+
+  /// `arrival_time` is inside the epoch. Thread-safe for different workers.
+  void add_request(std::size_t worker_index, std::size_t server_index,
+                   sim::ScenarioTime arrival_time, std::size_t host_index,
+                   std::size_t request_index) {
+    const auto offset = static_cast<std::uint64_t>((arrival_time - epoch_start_).count());
+    batches_[server_index * worker_count_ + worker_index].keys.push_back(
+        (offset << kHostBits | host_index) << kRequestBits | request_index);
+  }
+
+  void resolve_epoch(WorkerPool& workers, const WaitHandler& handle_wait);
+
+  /// Returns the backlog that a request meets if it arrives during the last resolved epoch without
+  /// having been added. It delays no other request.
+  [[nodiscard]] Duration find_backlog(std::size_t server_index,
+                                      sim::ScenarioTime arrival_time) const;
+
+ private:
+  /// From the highest bit down: a request's arrival time within the epoch, its host index and its
+  /// request index. The highest kSliceBits bits select a slice of about a second.
+  using Keys = std::vector<std::uint64_t>;
+  static constexpr int kHostBits = 17;
+  static constexpr int kRequestBits = 11;
+  static constexpr int kTimeShift = kHostBits + kRequestBits;
+  static constexpr int kSliceBits = 6;
+  static_assert(sim::kMaxHostCount <= 1 << kHostBits && kMaxRequestCount <= 1 << kRequestBits &&
+                kMaxEpochLength.count() <= std::int64_t{1} << (64 - kTimeShift));
+
+  /// What one worker added for one server.
+  struct alignas(64) Batch {
+    Keys keys;
+    /// Where each slice ends, once the keys are grouped by slice.
+    std::array<std::uint32_t, 1 << kSliceBits> slice_ends;
+  };
+
+  struct DelayedRequest {
+    std::uint64_t key;
+    sim::ScenarioTime dequeue_time;
+  };
+
+  struct alignas(64) ServerState {
+    sim::ServerQueue queue;
+    Duration service_time;
+    std::array<Keys, 1 << kSliceBits> sorted_slices;
+    std::vector<DelayedRequest> delayed_requests;
+  };
+
+  [[nodiscard]] sim::ScenarioTime get_arrival_time(std::uint64_t key) const {
+    return resolved_epoch_start_ + Duration(key >> kTimeShift);
+  }
+  void sort_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch);
+  void serve_requests(ServerState& server) const;
+  void report_waits(const ServerState& server, std::size_t part_index,
+                    const WaitHandler& handle_wait) const;
+
+  std::size_t worker_count_;
+  sim::ScenarioTime epoch_start_{};
+  sim::ScenarioTime resolved_epoch_start_{};
+  std::size_t slice_count_ = 0;
+  /// By server, then by worker.
+  std::vector<Batch> batches_;
+  /// By worker.
+  std::vector<Keys> scratch_keys_;
+  std::vector<ServerState> servers_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "bench/score/tally.h"
+#include "bench/sim/host_counter.h"
+#include "bench/sim/network_path.h"
+#include "bench/sim/server_model.h"
+#include "bench/simulate/fleet_queues.h"
+#include "host/counter_identity.h"
+#include "ntp/server_responder.h"
+
+namespace curlew {
+
+struct IncomingReply {
+  IncomingReply(sim::ScenarioTime time, std::size_t index, const NtpPacket& reply)
+      : arrival_time(time), path_index(index), packet(reply) {}
+
+  sim::ScenarioTime arrival_time{};
+  /// The index among the host's servers.
+  std::size_t path_index = 0;
+  /// Set if poll_lockstep delayed the request.
+  std::optional<CounterTicks> transmit_counter;
+  NtpPacket packet;
+};
+
+/// Carries one host's requests to its servers, and their replies back.
+///
+/// Before each epoch, the host's predicted polls are added with plan_request(), and FleetQueues
+/// works out their waits. During the epoch, a request that matches the plan takes its delay and
+/// wait from it; any other gets a fresh delay and the backlog at its arrival.
+class HostNetwork {
+ public:
+  using BoundReader = std::function<sim::BoundOffsets()>;
+
+  /// `counter` and `queues` must outlive the network. Adaptive liars call `read_bound`.
+  HostNetwork(const sim::Scenario& scenario, std::size_t host_index, sim::HostCounter& counter,
+              FleetQueues& queues, BoundReader read_bound);
+
+  /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
+  void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
+  /// Calls come in time order.
+  void plan_request(std::size_t path_index, CounterTicks send_counter, sim::ScenarioTime send_time);
+  void set_queue_wait(std::size_t request_index, Duration wait) {
+    plan_[request_index].queue_wait = wait;
+  }
+
+  /// Call once the queue waits are set. They are recorded in `tally` until the next call.
+  void begin_epoch(Tally& tally);
+
+  /// Returns the time of the next planned request if it is due at `counter`, and otherwise kNever.
+  [[nodiscard]] sim::ScenarioTime find_planned_time(CounterTicks counter) const {
+    return next_index_ < plan_.size() && plan_[next_index_].send_counter == counter
+               ? plan_[next_index_].send_time
+               : sim::kNever;
+  }
+
+  void send_request(std::size_t path_index, ByteView packet, CounterTicks send_counter,
+                    sim::ScenarioTime send_time);
+
+  [[nodiscard]] sim::ScenarioTime get_next_reply_time() const {
+    return replies_.empty() ? sim::kNever : replies_.front().arrival_time;
+  }
+  [[nodiscard]] const IncomingReply& get_next_reply() const { return replies_.front(); }
+  void remove_next_reply();
+
+  /// Drops everything in flight, as closing the sockets does.
+  void discard_packets();
+
+  [[nodiscard]] std::size_t get_path_count() const { return paths_.size(); }
+  [[nodiscard]] std::int64_t get_unplanned_request_count() const {
+    return unplanned_request_count_;
+  }
+
+ private:
+  struct Path {
+    std::uint32_t server_index;
+    Duration service_time;
+    sim::NetworkPath network;
+    sim::ServerModel server;
+  };
+
+  struct Request {
+    Request(std::size_t index, CounterTicks counter, sim::ScenarioTime time)
+        : path_index(index), send_counter(counter), send_time(time), transmit_counter(counter) {}
+
+    std::size_t path_index;
+    CounterTicks send_counter;
+    sim::ScenarioTime send_time;
+    /// The counter when the request leaves the host.
+    CounterTicks transmit_counter;
+    sim::ScenarioTime arrival_time{};
+    Duration queue_wait{};
+  };
+
+  /// A sent request that arrives after the current epoch.
+  struct DeferredRequest {
+    Request request;
+    Bytes packet;
+  };
+
+  void draw_forward_delay(Request& request);
+  void queue_last_planned_request();
+  void deliver_request(const Request& request, ByteView packet);
+  void add_reply(const Request& request, sim::ScenarioTime arrival_time, const NtpPacket& packet);
+
+  std::size_t host_index_;
+  sim::HostCounter& counter_;
+  FleetQueues& queues_;
+  Tally* tally_ = nullptr;
+  std::size_t worker_index_ = 0;
+  sim::ScenarioTime epoch_end_{};
+  std::vector<Path> paths_;
+  /// Begins with one element for each of deferred_requests_.
+  std::vector<Request> plan_;
+  std::size_t next_index_ = 0;
+  /// A heap with the earliest arrival first.
+  std::vector<IncomingReply> replies_;
+  std::vector<DeferredRequest> deferred_requests_;
+  ServerResponder responder_;
+  BoundReader read_bound_;
+  std::int64_t unplanned_request_count_ = 0;
+};
+
+}  // namespace curlew

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "bench/score/host_scorer.h"
+#include "bench/sim/host_condition.h"
+#include "bench/sim/host_counter.h"
+#include "bench/sim/probe_schedule.h"
+#include "bench/sim/simulated_disk.h"
+#include "bench/simulate/ground_truth.h"
+#include "bench/simulate/host_network.h"
+#include "bench/simulate/simulation.h"
+#include "curlew/clock_page.h"
+#include "host/host.h"
+
+namespace curlew {
+
+/// One machine in virtual time: the production Host, its disk and clock page, and an application
+/// that probes the page. The Host sees only counter values, packets and files.
+class SimulatedHost final : private HostActions {
+ public:
+  /// `scenario`, `options` and `queues` must outlive the host.
+  SimulatedHost(const sim::Scenario& scenario, const RunDescription& run,
+                const SimulationOptions& options, std::size_t host_index, FleetQueues& queues);
+  ~SimulatedHost() override;
+
+  [[nodiscard]] const std::vector<sim::HostFault>& get_faults() const { return faults_; }
+  [[nodiscard]] HostNetwork& get_network() { return network_; }
+
+  /// Handles the events before `epoch_end`. No fault may be due before then.
+  void run_epoch(sim::ScenarioTime epoch_end, Tally& tally);
+
+  /// Applies the faults that are due now, and adds the polls before `epoch_end` to the queues.
+  /// Call it after run_epoch(), on the same worker.
+  void plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_index);
+
+  /// Records the traffic of the whole run.
+  void record_totals(Tally& tally);
+
+  /// Lets a running daemon save at once, and returns the disk.
+  [[nodiscard]] WarmHostState export_state(Tally& tally);
+
+ private:
+  /// The state that ends with the daemon's process.
+  struct Daemon;
+
+  void send_packet(std::size_t server_index, ByteView packet) override;
+  void start_save(ByteView encoded_calibration) override;
+  void handle_exchange(const Exchange& exchange) override;
+  void handle_alarm(const Alarm& alarm) override;
+
+  void advance_clock(sim::ScenarioTime time);
+  sim::ScenarioTime find_timer_time();
+  void receive_reply();
+  void complete_save();
+  void take_probe(bool is_scored);
+  void take_resync_probe();
+  Probe read_page(Reading& reading);
+  sim::BoundOffsets read_bound();
+
+  void apply_fault(const sim::HostFault& fault);
+  void start_daemon();
+  void restart_daemon(const sim::HostFault& fault, bool is_reboot);
+  void stop_daemon();
+  void deliver_waiting_events();
+
+  const sim::Scenario& scenario_;
+  const SimulationOptions& options_;
+  std::size_t host_index_;
+  SimulationObserver* observer_ = nullptr;
+  Tally* tally_ = nullptr;
+
+  sim::ScenarioTime now_{};
+  CounterTicks now_counter_ = 0;
+  std::unique_ptr<Daemon> daemon_;
+  sim::HostCondition condition_;
+  bool has_counter_jumped_ = false;
+  sim::HostCounter counter_;
+  HostNetwork network_;
+
+  sim::ProbeSchedule probe_schedule_;
+  sim::ScenarioTime probe_time_;
+  sim::ScenarioTime resync_probe_time_ = sim::kNever;
+  sim::ScenarioTime restart_time_{};
+  GroundTruth ground_truth_;
+  HostScorer scorer_;
+  ObservedTraffic traffic_;
+  std::optional<ObservedCalibration> last_saved_;
+
+  std::vector<sim::HostFault> faults_;
+  std::size_t next_fault_index_ = 0;
+  sim::SimulatedDisk disk_;
+  sim::Random disk_random_;
+  std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots_;
+  ClockPage page_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "bench/score/observations.h"
+#include "bench/score/run_description.h"
+#include "bench/score/score.h"
+#include "bench/sim/scenario.h"
+#include "bench/sim/simulated_disk.h"
+#include "curlew/reading.h"
+#include "host/host_observer.h"
+#include "host/host_settings.h"
+
+namespace curlew {
+
+/// Receives one host's events in time order, possibly on different threads.
+class SimulationObserver : public HostObserver {
+ public:
+  /// Reports each scored probe.
+  virtual void handle_probe(const Probe& /*probe*/, const Reading& /*reading*/) {}
+};
+
+struct SimulationOptions {
+  /// The hosts to run; by default, all. The others only load the server queues.
+  std::optional<sim::HostRange> hosts;
+  /// By default, one for each core. Small fleets use fewer. No result depends on it.
+  std::optional<std::size_t> thread_count;
+  /// Adjusts a daemon's settings before each start; `boot_index` counts the host's power losses.
+  /// Servers have their scenario names and order. Called concurrently.
+  std::function<void(std::size_t host_index, std::size_t boot_index, HostSettings& settings)>
+      configure_host;
+  /// By host index.
+  std::map<std::size_t, SimulationObserver*> observers;
+  std::function<void(double completed_fraction)> report_progress;
+};
+
+/// Runs `scenario` in virtual time, and passes the observations to `submit_batch` in several
+/// batches. `run` describes the same scenario.
+void run_simulation(const sim::Scenario& scenario, const RunDescription& run,
+                    const SimulationOptions& options,
+                    const std::function<void(const Tally&)>& submit_batch);
+
+/// Runs and scores `scenario` without a result store.
+[[nodiscard]] Score score_simulation(const sim::Scenario& scenario,
+                                     const SimulationOptions& options = {});
+
+/// A host's disk at the end of the warmup.
+struct WarmHostState {
+  sim::DiskImage disk;
+  /// The warmup's kDiskSnapshot faults that a later kStart needs, by time.
+  std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots;
+  std::optional<ObservedCalibration> last_saved;
+  std::size_t boot_index = 0;
+};
+
+/// Runs the warmup only, with the faults before its end, and lets each running daemon save once
+/// more. Returns one element for each host of `options.hosts`.
+[[nodiscard]] std::vector<WarmHostState> run_warmup(const sim::Scenario& scenario,
+                                                    const SimulationOptions& options);
+
+}  // namespace curlew

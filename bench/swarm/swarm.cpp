@@ -1,0 +1,137 @@
+#include "bench/swarm/swarm.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <mutex>
+#include <numeric>
+
+#include "bench/score/score_limits.h"
+#include "bench/sim/scenario_file.h"
+#include "bench/simulate/worker_pool.h"
+#include "bench/swarm/scenario_generator.h"
+#include "bench/swarm/scenario_shrinker.h"
+
+namespace curlew {
+namespace {
+
+constexpr double kMinCoverage = 1 - 1.0 / score_limits::kAnswersPerPermittedMiss;
+
+std::string format_evidence(const Score& score) {
+  return fmt::format(
+      "{} violated: worst host coverage {:.5f}, worst host rate coverage {:.5f}, {} backward "
+      "steps, {} lost calibrations, {} unused rates",
+      fmt::join(list_violations(score), ", "), score.worst_host_coverage.value_or(1),
+      score.worst_host_rate_coverage.value_or(1), score.backward_step_count,
+      score.restarts.lost_calibration_count, score.restarts.unused_rate_count);
+}
+
+double compute_mean(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+class Swarm {
+ public:
+  explicit Swarm(const SwarmOptions& options)
+      : options_(options),
+        availabilities_(options.scenario_count),
+        within_target_shares_(options.scenario_count) {
+    options_.simulation.thread_count = 1;
+  }
+
+  Result<SwarmReport> run_scenarios() {
+    WorkerPool pool(options_.thread_count.value_or(count_available_cores()));
+    pool.run_tasks(options_.scenario_count,
+                   [&](std::size_t index, std::size_t /*worker_index*/) { check_scenario(index); });
+    std::ranges::sort(report_.failures, {}, &SwarmFailure::scenario_index);
+    pool.run_tasks(std::min(options_.max_shrink_count, report_.failures.size()),
+                   [&](std::size_t index, std::size_t /*worker_index*/) {
+                     shrink_failure(report_.failures[index]);
+                   });
+    CURLEW_RETURN_IF_ERROR(write_result_);
+    report_.mean_availability = compute_mean(availabilities_);
+    report_.mean_within_target = compute_mean(within_target_shares_);
+    return report_;
+  }
+
+ private:
+  void check_scenario(std::size_t task_index) {
+    const std::size_t scenario_index = options_.first_index + task_index;
+    const sim::Scenario scenario =
+        generate_scenario(options_.seed, scenario_index, options_.host_count);
+    const Score score = score_simulation(scenario, options_.simulation);
+    availabilities_[task_index] = score.fleet.availability.value_or(0);
+    within_target_shares_[task_index] = score.fleet.within_target.value_or(0);
+
+    const std::scoped_lock lock(mutex_);
+    report_.probe_count += score.fleet.probe_count;
+    report_.worst_host_coverage =
+        std::min(report_.worst_host_coverage, score.worst_host_coverage.value_or(1));
+    report_.worst_host_rate_coverage =
+        std::min(report_.worst_host_rate_coverage, score.worst_host_rate_coverage.value_or(1));
+    if (const auto violations = list_violations(score); !violations.empty()) {
+      report_.failures.push_back({scenario_index, violations, format_evidence(score),
+                                  options_.output_directory / (scenario.name + ".toml")});
+      write_scenario(report_.failures.back().scenario_path, scenario, score);
+    }
+    if (options_.report_progress) {
+      options_.report_progress(++finished_count_, report_.failures.size());
+    }
+  }
+
+  void shrink_failure(const SwarmFailure& failure) {
+    const sim::Scenario scenario = shrink_scenario(
+        generate_scenario(options_.seed, failure.scenario_index, options_.host_count),
+        [&](const sim::Scenario& candidate) {
+          const auto violations = list_violations(score_simulation(candidate, options_.simulation));
+          return std::ranges::count(violations, failure.violations.front()) > 0;
+        });
+    const Score score = score_simulation(scenario, options_.simulation);
+    const std::scoped_lock lock(mutex_);
+    write_scenario(failure.scenario_path, scenario, score);
+  }
+
+  void write_scenario(const std::filesystem::path& path, const sim::Scenario& scenario,
+                      const Score& score) {
+    // If this fails, so does the stream.
+    std::error_code ignored_error;
+    std::filesystem::create_directories(options_.output_directory, ignored_error);
+    std::ofstream stream(path);
+    stream << "# " << format_evidence(score) << '\n' << sim::format_scenario(scenario);
+    stream.close();
+    if (!stream) {
+      write_result_ = make_errno_failure("cannot write the failing scenario {}", path.string());
+    }
+  }
+
+  SwarmOptions options_;
+  /// By task index, so that their sums do not depend on the order of completion.
+  std::vector<double> availabilities_;
+  std::vector<double> within_target_shares_;
+  std::mutex mutex_;
+  SwarmReport report_;
+  std::size_t finished_count_ = 0;
+  Result<> write_result_;
+};
+
+}  // namespace
+
+std::vector<std::string_view> list_violations(const Score& score) {
+  std::vector<std::string_view> violations;
+  for (const PromiseVerdict& promise : score.promises) {
+    if (promise.status == PromiseStatus::kBroken) {
+      violations.push_back(promise.name);
+    }
+  }
+  if (score.worst_host_rate_coverage.value_or(1) < kMinCoverage) {
+    violations.emplace_back("rate");
+  }
+  return violations;
+}
+
+Result<SwarmReport> run_swarm(const SwarmOptions& options) {
+  return Swarm(options).run_scenarios();
+}
+
+}  // namespace curlew

@@ -1,2 +1,0 @@
-curlew_add_library(curlew_live curlew_client curlew_process curlew_simulate curlew_status
-                   curlew_store curlew_stream curlew_udp Threads::Threads)

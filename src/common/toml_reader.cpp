@@ -1,0 +1,266 @@
+#include "common/toml_reader.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "common/duration_text.h"
+#include "common/text.h"
+
+namespace curlew {
+
+struct TomlDocument;
+
+struct TomlNode {
+  TomlDocument* document;
+  /// Null for an absent key.
+  const toml::node* value;
+  /// Dotted key from the root.
+  std::string key;
+  std::size_t line;
+};
+
+struct TomlDocument {
+  struct VisitedTable {
+    std::string key_prefix;
+    std::set<std::string> known_keys;
+  };
+
+  std::string_view file_name;
+  std::deque<TomlNode> nodes;
+  std::map<const toml::table*, VisitedTable> visited_tables;
+  std::optional<std::string> first_error;
+  /// Set if first_error is about a missing key.
+  const toml::table* incomplete_table = nullptr;
+};
+
+namespace {
+
+/// toml++ recurses once for each part of a dotted key, without a limit of its own.
+constexpr std::ptrdiff_t kMaxDotsPerLine = 1000;
+
+/// Returns the node's value as a toml++ `Type`. Returns null if it is absent or has another type.
+template <typename Type>
+auto get_typed_value(const TomlNode& node, std::string_view description) {
+  const auto* typed_value = node.value != nullptr ? node.value->as<Type>() : nullptr;
+  if (node.value != nullptr && typed_value == nullptr) {
+    std::ostringstream type_name;
+    type_name << node.value->type();
+    TomlValue(node).report_error(fmt::format("expected {}, got {}", description, type_name.str()));
+  }
+  return typed_value;
+}
+
+template <typename Value, typename Formatter = std::identity>
+Value check_range(TomlValue source, Value value, Value min, Value max, Value default_value,
+                  Formatter format_value = {}) {
+  if (value >= min && value <= max) {
+    return value;
+  }
+  source.report_error(fmt::format("must be between {} and {}, got {}", format_value(min),
+                                  format_value(max), format_value(value)));
+  return default_value;
+}
+
+/// Returns the message for the unknown key with the lowest line number, in `only_table` if set.
+std::optional<std::string> find_unknown_key(const TomlDocument& document,
+                                            const toml::table* only_table) {
+  std::optional<std::string> message;
+  toml::source_position first_position{};
+  for (const auto& [table, visited_table] : document.visited_tables) {
+    if (only_table != nullptr && table != only_table) {
+      continue;
+    }
+    for (const auto& [key, value] : *table) {
+      if (!visited_table.known_keys.contains(to_lower_case(key.str())) &&
+          (!message || key.source().begin < first_position)) {
+        first_position = key.source().begin;
+        message = fmt::format("{}:{}: {}{}: unknown key; expected one of: {}", document.file_name,
+                              first_position.line, visited_table.key_prefix, key.str(),
+                              fmt::join(visited_table.known_keys, ", "));
+      }
+    }
+  }
+  return message;
+}
+
+Result<toml::table> parse_table(std::string_view text, std::string_view file_name) {
+  const std::vector<std::string_view> lines = split_lines(text);
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    if (std::ranges::count(lines[index], '.') > kMaxDotsPerLine) {
+      return make_input_error("{}:{}: line exceeds the limit of {} '.' characters", file_name,
+                              index + 1, kMaxDotsPerLine);
+    }
+  }
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    const std::size_t line_index = error.source().begin.line - 1;
+    const std::string_view line = line_index < lines.size() ? lines[line_index] : "end of file";
+    return make_input_error("{}:{}: {}: {}", file_name, line_index + 1,
+                            trim_whitespace(line.substr(0, std::min(line.find('='), 60UL))),
+                            error.description());
+  }
+}
+
+}  // namespace
+
+TomlValue TomlValue::find_key(std::string_view key) const {
+  TomlDocument& document = *node_->document;
+  const std::string key_prefix = node_->key.empty() ? "" : node_->key + ".";
+  TomlNode& child = document.nodes.emplace_back(
+      TomlNode{&document, nullptr, key_prefix + std::string(key), node_->line});
+  const toml::table* table = get_typed_value<toml::table>(*node_, "a table");
+  if (table == nullptr) {
+    return TomlValue(child);
+  }
+  TomlDocument::VisitedTable& visited_table = document.visited_tables[table];
+  visited_table.key_prefix = key_prefix;
+  visited_table.known_keys.insert(to_lower_case(key));
+  for (const auto& [table_key, value] : *table) {
+    if (equals_ignoring_case(table_key.str(), key)) {
+      child.line = table_key.source().begin.line;
+      if (child.value != nullptr) {
+        TomlValue(child).report_error("duplicate key (letter case is ignored)");
+      }
+      child.value = &value;
+    }
+  }
+  return TomlValue(child);
+}
+
+TomlValue TomlValue::require_key(std::string_view key) const {
+  const TomlValue child = find_key(key);
+  if (!child.is_present() && !has_error()) {
+    child.report_error("required key is missing");
+    node_->document->incomplete_table = is_present() ? node_->value->as_table() : nullptr;
+  }
+  return child;
+}
+
+bool TomlValue::is_present() const { return node_->value != nullptr; }
+
+bool TomlValue::is_array() const { return is_present() && node_->value->is_array(); }
+
+bool TomlValue::is_table() const { return is_present() && node_->value->is_table(); }
+
+std::string TomlValue::get_string(std::string_view default_value) const {
+  const auto* value = get_typed_value<std::string>(*node_, "a quoted string");
+  return value != nullptr ? value->get() : std::string(default_value);
+}
+
+bool TomlValue::get_boolean(bool default_value) const {
+  const auto* value = get_typed_value<bool>(*node_, "true or false");
+  return value != nullptr ? value->get() : default_value;
+}
+
+std::int64_t TomlValue::get_integer(std::int64_t min, std::int64_t max,
+                                    std::int64_t default_value) const {
+  const auto* value = get_typed_value<std::int64_t>(*node_, "an integer");
+  return value != nullptr ? check_range(*this, value->get(), min, max, default_value)
+                          : default_value;
+}
+
+double TomlValue::get_number(double min, double max, double default_value) const {
+  if (is_present() && node_->value->is_integer()) {
+    const auto number = static_cast<double>(node_->value->as_integer()->get());
+    return check_range(*this, number, min, max, default_value);
+  }
+  const auto* value = get_typed_value<double>(*node_, "a number");
+  return value != nullptr ? check_range(*this, value->get(), min, max, default_value)
+                          : default_value;
+}
+
+Duration TomlValue::get_duration(Duration min, Duration max, Duration default_value) const {
+  if (is_present() && node_->value->value_exact<std::int64_t>() == 0) {
+    return check_range(*this, Duration::zero(), min, max, default_value, format_duration);
+  }
+  const auto* text = get_typed_value<std::string>(*node_, R"(a quoted duration such as "10s")");
+  if (text == nullptr) {
+    return default_value;
+  }
+  const Result<Duration> duration = parse_duration(text->get());
+  if (!duration) {
+    report_error(duration.error().message);
+    return default_value;
+  }
+  return check_range(*this, *duration, min, max, default_value, format_duration);
+}
+
+std::size_t TomlValue::get_choice(std::span<const std::string_view> choices,
+                                  std::size_t default_index) const {
+  if (!is_present()) {
+    return default_index;
+  }
+  const std::string text = get_string();
+  for (std::size_t index = 0; index < choices.size(); ++index) {
+    if (equals_ignoring_case(choices[index], trim_whitespace(text))) {
+      return index;
+    }
+  }
+  report_error(
+      fmt::format(R"(unknown value "{}"; expected one of: {})", text, fmt::join(choices, ", ")));
+  return default_index;
+}
+
+std::vector<TomlValue> TomlValue::get_elements(std::size_t min_count, std::size_t max_count) const {
+  const toml::array* array = get_typed_value<toml::array>(*node_, "an array");
+  if (array == nullptr) {
+    return {};
+  }
+  if (array->size() < min_count || array->size() > max_count) {
+    report_error(min_count == max_count
+                     ? fmt::format("expected {} elements, got {}", min_count, array->size())
+                     : fmt::format("expected {} to {} elements, got {}", min_count, max_count,
+                                   array->size()));
+    return {};
+  }
+  std::vector<TomlValue> elements;
+  for (const toml::node& element : *array) {
+    elements.emplace_back(node_->document->nodes.emplace_back(
+        TomlNode{node_->document, &element, node_->key, element.source().begin.line}));
+  }
+  return elements;
+}
+
+void TomlValue::report_error(std::string_view cause) const {
+  TomlDocument& document = *node_->document;
+  if (!document.first_error) {
+    document.first_error =
+        fmt::format("{}:{}: {}: {}", document.file_name, node_->line, node_->key, cause);
+  }
+}
+
+bool TomlValue::has_error() const { return node_->document->first_error.has_value(); }
+
+Result<> read_toml_text(std::string_view text, std::string_view file_name,
+                        const TomlVisitor& visitor) {
+  CURLEW_ASSIGN_OR_RETURN(const toml::table table, parse_table(text, file_name));
+  TomlDocument document{.file_name = file_name};
+  const TomlNode root{&document, &table, "", 1};
+  visitor(TomlValue(root));
+
+  const std::optional<std::string> unknown_key_error =
+      find_unknown_key(document, document.incomplete_table);
+  if (unknown_key_error && document.incomplete_table != nullptr) {
+    return make_input_error("{}\n{}", *unknown_key_error, *document.first_error);
+  }
+  if (document.first_error || unknown_key_error) {
+    return make_input_error("{}",
+                            document.first_error ? *document.first_error : *unknown_key_error);
+  }
+  return {};
+}
+
+Result<> read_toml_file(const std::filesystem::path& path, const TomlVisitor& visitor) {
+  CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxTomlByteCount));
+  return read_toml_text(text, path.string(), visitor);
+}
+
+}  // namespace curlew

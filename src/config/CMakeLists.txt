@@ -1,1 +1,0 @@
-curlew_add_library(curlew_config curlew_ntp curlew_toml_input curlew_udp)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "common/byte_stream.h"
+#include "common/result.h"
+#include "daemon/timestamp_conversion.h"
+#include "platform/udp/socket_address.h"
+
+namespace curlew {
+
+/// The arguments of ClientAssociation::process_reply().
+struct ReceivedReply {
+  /// Valid until the next call of the transport. Not validated.
+  ByteView bytes;
+  /// Not before the reply's arrival.
+  std::uint64_t counter_receive = 0;
+  /// Not after the departure of the request that `bytes` answers; unset if unknown.
+  std::optional<std::uint64_t> counter_send;
+};
+
+/// A client's socket for one server, with packet times in raw counter ticks. Never blocks.
+class ClientTransport {
+ public:
+  virtual ~ClientTransport() = default;
+
+  /// When this descriptor has POLLIN or POLLERR, call receive_reply() until it returns nothing.
+  [[nodiscard]] virtual int get_descriptor() const = 0;
+
+  /// Returns false, with `errno` set, if the kernel did not accept the request.
+  virtual bool send_request(ByteView bytes) = 0;
+
+  [[nodiscard]] virtual std::optional<ReceivedReply> receive_reply() = 0;
+};
+
+/// Plain NTP over UDP, with kernel timestamps where the network driver supplies them.
+[[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
+    const SocketAddress& server_address, TransportClocks clocks);
+
+/// The live bench's transport: each packet travels in a WireEnvelope, which supplies its times.
+[[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_envelope_transport(
+    const SocketAddress& relay_address, TransportClocks clocks, std::uint32_t host_index);
+
+}  // namespace curlew

@@ -1,0 +1,234 @@
+#include "daemon/daemon_config.h"
+
+#include <sys/un.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/text.h"
+#include "common/toml_reader.h"
+#include "ntp/key_file.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinPollInterval = 100ms;
+// Leaves about ten samples of each server in the 3-minute window of the vote.
+constexpr Duration kMaxPollInterval = 16s;
+// The longest DNS name with a port.
+constexpr std::size_t kMaxNameSize = 260;
+constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
+constexpr std::int64_t kMaxUnsigned32 = std::numeric_limits<std::uint32_t>::max();
+
+bool has_control_character(std::string_view text) {
+  return std::ranges::any_of(text, is_control_character);
+}
+
+Result<std::string> parse_name(std::string_view text) {
+  const std::string_view name = trim_whitespace(text);
+  if (name.empty() || name.size() > kMaxNameSize) {
+    return make_input_error("must have 1 to {} bytes, got {}", kMaxNameSize, name.size());
+  }
+  if (has_control_character(name)) {
+    return make_input_error("must not contain control characters");
+  }
+  return std::string(name);
+}
+
+Result<ServerConfig> parse_server(std::string_view address_text) {
+  CURLEW_ASSIGN_OR_RETURN(const std::string name, parse_name(address_text));
+  CURLEW_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(name, kNtpPort));
+  if (address.port == 0) {
+    return make_input_error("port of address \"{}\" must not be 0", name);
+  }
+  if (const auto numeric = parse_socket_address(name, kNtpPort);
+      numeric && numeric->is_wildcard()) {
+    return make_input_error("\"{}\" is a wildcard address, which names no server", name);
+  }
+  return ServerConfig{.name = to_lower_case(name),
+                      .address = address,
+                      .association = {.use_interleaved_mode = true}};
+}
+
+/// Returns the same text for all spellings of one numeric address or DNS name.
+std::string normalize_address(const HostAndPort& address) {
+  if (const auto numeric = parse_socket_address(address.host, address.port)) {
+    return numeric->to_string();
+  }
+  std::string_view host = address.host;
+  host.remove_suffix(host.ends_with('.') ? 1 : 0);
+  return fmt::format("{}:{}", to_lower_case(host), address.port);
+}
+
+Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
+  if (servers.size() == kMaxServerCount) {
+    return make_input_error("the limit is {} servers", kMaxServerCount);
+  }
+  const std::string address = normalize_address(server.address);
+  for (const ServerConfig& other : servers) {
+    if (normalize_address(other.address) == address) {
+      return make_input_error("{} is listed twice, but a server has only one vote", address);
+    }
+    if (equals_ignoring_case(other.name, server.name)) {
+      return make_input_error("two servers have the name \"{}\"", server.name);
+    }
+  }
+  servers.push_back(std::move(server));
+  return {};
+}
+
+/// Records the error of `result`, if any, at the location of `value`.
+template <typename Value>
+Result<Value> check_result(const TomlValue& value, Result<Value> result) {
+  if (!result) {
+    value.report_error(result.error().message);
+  }
+  return result;
+}
+
+class ConfigReader {
+ public:
+  ConfigReader(const std::filesystem::path& path, DaemonConfig& config)
+      : base_directory_(path.parent_path()), config_(config) {}
+
+  void read_root(const TomlValue& root) {
+    read_path(root.find_key("state_dir"), config_.state_directory);
+    read_path(root.find_key("runtime_dir"), config_.runtime_directory);
+    read_path(root.find_key("trace_file"), config_.trace_file);
+    read_chrony_socket(root.find_key("chrony_socket"));
+    config_.poll_interval =
+        root.find_key("poll_interval")
+            .get_duration(kMinPollInterval, kMaxPollInterval, config_.poll_interval);
+    config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
+    config_.log_level =
+        static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));
+    read_counter(root.find_key("counter"), "monotonic_raw", CounterKind::kMonotonicRaw);
+    read_oscillator(root.find_key("oscillator"));
+    read_history(root.find_key("history"));
+    read_bench(root.find_key("bench"));
+    read_key_file(root.find_key("key_file"));
+    for (const TomlValue& table : root.require_key("server").get_elements(1, kMaxServerCount)) {
+      read_server(table);
+    }
+  }
+
+ private:
+  void read_path(const TomlValue& value, std::filesystem::path& path) const {
+    if (!value.is_present()) {
+      return;
+    }
+    const std::string text = value.get_string();
+    if (text.empty() || has_control_character(text)) {
+      value.report_error("must be a non-empty path without control characters");
+    }
+    path = base_directory_ / text;
+  }
+
+  void read_chrony_socket(const TomlValue& value) {
+    read_path(value, config_.chrony_socket);
+    if (const std::size_t size = config_.chrony_socket.native().size(); size > kMaxSocketPathSize) {
+      value.report_error(
+          fmt::format("a socket path has at most {} bytes, got {}", kMaxSocketPathSize, size));
+    }
+  }
+
+  void read_counter(const TomlValue& value, std::string_view name, CounterKind kind) {
+    if (value.get_choice(std::to_array<std::string_view>({"auto", name})) != 0) {
+      config_.counter_kind = kind;
+    }
+  }
+
+  void read_oscillator(const TomlValue& table) {
+    const auto read_ppm = [&table](std::string_view key, double min, double max, double& ppb) {
+      ppb = 1e3 * table.find_key(key).get_number(min, max, ppb / 1e3);
+    };
+    // The ranges span oven-controlled crystals to the worst commodity ones.
+    OscillatorEnvelope& envelope = config_.envelope;
+    read_ppm("max_nominal_error_ppm", 100, 2000, envelope.max_nominal_error.ppb);
+    read_ppm("max_baseline_deviation_ppm", 0.1, 500, envelope.max_baseline_deviation.ppb);
+    read_ppm("max_rate_change_ppm_per_s", 0.001, 10, envelope.rate_change_limit_ppb_per_s);
+  }
+
+  void read_history(const TomlValue& table) {
+    config_.history.is_enabled = table.find_key("enabled").get_boolean(true);
+    if (const TomlValue size = table.find_key("max_size_mib"); size.is_present()) {
+      config_.history.max_byte_count = size.get_integer(1, kMaxUnsigned32) << 20;
+    }
+  }
+
+  void read_bench(const TomlValue& table) {
+    if (const TomlValue index = table.find_key("envelope_host_index"); index.is_present()) {
+      config_.bench.envelope_host_index = index.get_integer(0, kMaxUnsigned32);
+    }
+    read_counter(table.find_key("counter"), "table", CounterKind::kTable);
+    config_.bench.machine_id = table.find_key("machine_id").get_string();
+    read_path(table.find_key("disk_fault_file"), config_.bench.disk_fault_file);
+  }
+
+  void read_key_file(const TomlValue& value) {
+    std::filesystem::path path;
+    read_path(value, path);
+    if (path.empty() || value.has_error()) {
+      return;
+    }
+    if (auto key_file = check_result(value, KeyFile::load_file(path))) {
+      key_file_ = std::move(*key_file);
+    }
+  }
+
+  std::optional<SymmetricKey> read_key(const TomlValue& value) const {
+    if (!value.is_present()) {
+      return std::nullopt;
+    }
+    const auto key_id = static_cast<std::uint32_t>(value.get_integer(1, kMaxUnsigned32));
+    if (!key_file_) {
+      value.report_error("requires the top-level key key_file");
+    } else if (auto key = check_result(value, key_file_->find_key(key_id))) {
+      return std::move(*key);
+    }
+    return std::nullopt;
+  }
+
+  void read_server(const TomlValue& table) {
+    const TomlValue address = table.require_key("address");
+    ServerConfig server =
+        check_result(address, parse_server(address.get_string())).value_or(ServerConfig{});
+    if (const TomlValue name = table.find_key("name"); name.is_present()) {
+      server.name = check_result(name, parse_name(name.get_string())).value_or("");
+    }
+    server.association.key = read_key(table.find_key("key"));
+    // An envelope carries exact wire times, so interleaved mode would only add latency.
+    server.association.use_interleaved_mode =
+        table.find_key("interleaved").get_boolean(!config_.bench.envelope_host_index);
+    check_result(address, add_server(std::move(server), config_.servers));
+  }
+
+  std::filesystem::path base_directory_;
+  DaemonConfig& config_;
+  std::optional<KeyFile> key_file_;
+};
+
+}  // namespace
+
+Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path) {
+  DaemonConfig config;
+  CURLEW_RETURN_IF_ERROR(
+      read_toml_file(path, [&](TomlValue root) { ConfigReader(path, config).read_root(root); }));
+  return config;
+}
+
+Result<DaemonConfig> make_daemon_config(const std::vector<std::string>& addresses) {
+  DaemonConfig config;
+  for (const std::string& address : addresses) {
+    const Result<> result = parse_server(address).and_then(
+        [&](ServerConfig server) { return add_server(std::move(server), config.servers); });
+    if (!result) {
+      return make_input_error("--server: {}", result.error().message);
+    }
+  }
+  return config;
+}
+
+}  // namespace curlew

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/result.h"
+#include "curlew/clock_page.h"
+#include "estimator/estimator.h"
+#include "ntp/client_association.h"
+#include "platform/udp/socket_address.h"
+
+namespace curlew {
+
+inline constexpr std::string_view kDefaultStateDirectory = "/var/lib/curlew";
+
+enum class LogLevel : std::uint8_t { kInfo, kWarn };
+inline constexpr auto kLogLevelNames = std::to_array<std::string_view>({"info", "warn"});
+
+struct ServerConfig {
+  std::string name;
+  HostAndPort address;
+  AssociationSettings association;
+};
+
+struct HistoryConfig {
+  bool is_enabled = true;
+  /// Unset selects kDefaultHistorySize.
+  std::optional<std::uint64_t> max_byte_count;
+};
+
+/// Replaces parts of the machine with simulated ones, for the live bench and for tests. Each is off
+/// by default because a production host needs the real part. See journal/daemon-fault-injection.md.
+struct BenchConfig {
+  /// If set, packets travel in a WireEnvelope with this host index.
+  std::optional<std::uint32_t> envelope_host_index;
+  /// If not empty, replaces /etc/machine-id.
+  std::string machine_id;
+  /// If not empty, the path of a FaultFile.
+  std::filesystem::path disk_fault_file;
+};
+
+/// The settings of curlewd; see docs/reference/configuration.md.
+struct DaemonConfig {
+  std::vector<ServerConfig> servers;
+  std::filesystem::path state_directory = kDefaultStateDirectory;
+  std::filesystem::path runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR;
+  Duration poll_interval = std::chrono::seconds{1};
+  OscillatorEnvelope envelope;
+  bool use_route_floors = true;
+  /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.
+  std::optional<CounterKind> counter_kind;
+  LogLevel log_level = LogLevel::kInfo;
+  /// An empty path turns the output off.
+  std::filesystem::path trace_file;
+  std::filesystem::path chrony_socket;
+  HistoryConfig history;
+  BenchConfig bench;
+};
+
+/// Reads a configuration file and the key file that it names. Queries no resolver.
+[[nodiscard]] Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path);
+
+/// Returns the default configuration for the HOST[:PORT] values of --server.
+[[nodiscard]] Result<DaemonConfig> make_daemon_config(const std::vector<std::string>& addresses);
+
+}  // namespace curlew

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/byte_stream.h"
+#include "host/host_status.h"
+
+namespace curlew {
+
+struct LinkStatus {
+  /// The numeric address in use; empty until the name resolves.
+  std::string address;
+  /// The current resolver or socket error; otherwise empty.
+  std::string error;
+};
+
+/// What one curlewd process reports about itself.
+struct DaemonStatus {
+  std::int32_t process_id = 0;
+  /// CLOCK_MONOTONIC when the process started, and when it wrote this status.
+  Duration start_time{};
+  Duration update_time{};
+  std::string counter_name;
+  std::uint64_t ticks_per_second = 0;
+  /// Whether the page has given a time since the process started.
+  bool has_synchronized = false;
+  HostStatus host;
+  /// One for each element of `host.servers`.
+  std::vector<LinkStatus> links;
+  /// The current errors of the history, the trace and the chrony socket.
+  std::vector<std::string> output_errors;
+};
+
+/// Appends the payload that docs/reference/status-file.md specifies.
+void encode_status(const DaemonStatus& status, ByteWriter& writer);
+
+/// Accepts any bytes, and returns std::nullopt unless they are a valid payload.
+[[nodiscard]] std::optional<DaemonStatus> decode_status(ByteReader& reader);
+
+}  // namespace curlew

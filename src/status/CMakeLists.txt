@@ -1,1 +1,0 @@
-curlew_add_library(curlew_status curlew_platform)

@@ -1,2 +1,0 @@
-curlew_add_library(curlew_toml_input curlew_common)
-target_link_libraries(curlew_toml_input PRIVATE tomlplusplus::tomlplusplus)

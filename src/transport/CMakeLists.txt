@@ -1,1 +1,0 @@
-curlew_add_library(curlew_transport curlew_ntp curlew_udp)

@@ -1,1 +1,0 @@
-curlew_add_test(toml_input_test curlew_toml_input)
