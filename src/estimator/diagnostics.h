@@ -24,6 +24,8 @@ struct SourceDiagnostics {
   /// Lowest round-trip time of the current route.
   std::optional<Duration> min_round_trip;
   bool route_compensated = false;
+  /// A round trip was shorter than the path's MinDelays, which are therefore ignored.
+  bool is_declaration_disproved = false;
 };
 
 /// Why an estimator has no estimate.

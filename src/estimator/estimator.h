@@ -26,6 +26,12 @@ struct EstimatorSettings {
   OscillatorEnvelope envelope;
   /// Whether the bound may subtract learned one-way delay floors.
   bool use_route_floors = true;
+  /// At most get_tolerated_liar_count(server_count), which is also the default.
+  std::optional<std::size_t> tolerated_liars;
+
+  [[nodiscard]] std::size_t get_liar_count() const {
+    return tolerated_liars.value_or(get_tolerated_liar_count(server_count));
+  }
 };
 
 /// How saved state relates to the running host.

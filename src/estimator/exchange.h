@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "common/units.h"
 
@@ -9,8 +10,19 @@ namespace curlew {
 /// Largest number of servers that one host can poll.
 inline constexpr std::size_t kMaxServerCount = 16;
 
+/// Counter values and times are below this limit, so that their differences cannot overflow.
+inline constexpr Duration kTimestampLimit{std::int64_t{1} << 62};
+
+/// The operator's declaration that no packet crosses a path faster. Each value is in [0, 1 s].
+struct MinDelays {
+  Duration forward{};
+  Duration reverse{};
+
+  bool operator==(const MinDelays&) const = default;
+};
+
 /// One request and its reply. Server times are on a continuous scale: the caller removes leap
-/// seconds. The caller guarantees that all four timestamps are in [0, 2^62) ns, that
+/// seconds. The caller guarantees that all four timestamps are in [0, kTimestampLimit), that
 /// counter_send <= counter_receive, and that root_distance is in [0, 16 s]. Within these ranges a
 /// lying server chooses its three fields freely.
 struct Exchange {
@@ -21,6 +33,7 @@ struct Exchange {
   CounterTime counter_receive;
   /// The server's advertised maximum error: root delay / 2 + root dispersion.
   Duration root_distance{};
+  MinDelays min_delays;
 };
 
 /// Returns how many of `server_count` configured servers may lie.

@@ -16,6 +16,7 @@ struct ServerSettings {
   /// Unique among the host's servers. Saved state follows this name when the server list changes.
   std::string name;
   AssociationSettings association;
+  MinDelays min_delays;
 };
 
 struct HostSettings {
@@ -26,6 +27,10 @@ struct HostSettings {
   bool use_route_floors = true;
   /// Mean time between two requests to one server.
   Duration poll_interval = std::chrono::seconds{1};
+  /// The shortest mean time between them while faster polls narrow the bound; unset for the
+  /// default.
+  std::optional<Duration> min_poll_interval;
+  std::optional<std::size_t> tolerated_liars;
   /// Seeds the poll jitter and the save phase. It must differ between hosts.
   std::uint64_t seed = 0;
   /// The system clock at start-up. It is only evidence of how long the host was down.
