@@ -35,6 +35,15 @@ enum class AcquisitionState : std::uint8_t {
   kContradiction,  ///< The vote left no point, so an assumption of the fault model is broken.
 };
 
+/// The parts of half of the causal bound's width. Each is the mean over the bound's two ends.
+struct BoundTerms {
+  /// One-way delay beyond the declared minimum, queueing included.
+  Duration path{};
+  Duration root_distance{};
+  /// Growth at the rate limits since the exchanges that decide the ends.
+  Duration rate_uncertainty{};
+};
+
 /// State for operators. No answer depends on it.
 struct EstimatorDiagnostics {
   AcquisitionState acquisition_state = AcquisitionState::kNoQuorum;
@@ -45,6 +54,8 @@ struct EstimatorDiagnostics {
   Duration baseline_span{};
   /// Current rate, also while there is no estimate; unset before it is learned or restored.
   std::optional<Rate> local_rate;
+  /// Unset while there is no bound.
+  std::optional<BoundTerms> bound_terms;
   /// One entry for each configured server, by server index.
   std::vector<SourceDiagnostics> sources;
 };

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "bound/scripted_network.h"
+#include "bound/bound_driver.h"
 
 namespace curlew {
 namespace {
@@ -11,7 +11,7 @@ constexpr EstimatorSettings kCausalSettings{.server_count = 6, .use_route_floors
 
 TEST(CausalBoundTest, FirstRoundGivesBoundDespiteLiarsAtEveryServerCount) {
   for (std::size_t server_count = 1; server_count <= kMaxServerCount; ++server_count) {
-    ScriptedNetwork network({.server_count = server_count});
+    BoundDriver network({.server_count = server_count});
     for (std::size_t index = 0; index < get_tolerated_liar_count(server_count); ++index) {
       network.paths[index].server_error = -std::chrono::years{41};
     }
@@ -20,7 +20,7 @@ TEST(CausalBoundTest, FirstRoundGivesBoundDespiteLiarsAtEveryServerCount) {
 }
 
 TEST(CausalBoundTest, NeedsMoreServersThanMayLie) {
-  ScriptedNetwork network;
+  BoundDriver network;
   for (const std::size_t index : {2, 3, 4, 5}) {
     network.paths[index].is_reachable = false;
   }
@@ -31,8 +31,19 @@ TEST(CausalBoundTest, NeedsMoreServersThanMayLie) {
   EXPECT_EQ(network.run_for(60s), 0);
 }
 
+TEST(CausalBoundTest, LiarCountSelectsServerThatDecides) {
+  for (const int liar_count : {0, 1, 2}) {
+    BoundDriver network({.server_count = 6, .tolerated_liars = liar_count});
+    for (int index = 0; index < 6; ++index) {
+      network.paths[index].forward_delay = network.paths[index].reverse_delay = index * 100us;
+    }
+    EXPECT_EQ(network.run_for(1min), 0);
+    EXPECT_NEAR(to_microseconds(network.get_max_error()), liar_count * 100 + 22, 8);
+  }
+}
+
 TEST(CausalBoundTest, RateLimitsReachTheoreticalMinimum) {
-  ScriptedNetwork network;
+  BoundDriver network;
   network.run_for(5min);
   // sqrt(2 * 100 ppb/s * 331 us), where the width is twice the delay and the root distance.
   constexpr double kExpectedPpb = 8'136;
@@ -43,7 +54,7 @@ TEST(CausalBoundTest, RateLimitsReachTheoreticalMinimum) {
 
 TEST(CausalBoundTest, CoversOscillatorAtLimitsOfEnvelope) {
   for (const double sign : {-1.0, 1.0}) {
-    ScriptedNetwork network;
+    BoundDriver network;
     network.add_delay_to_all_paths(-150us, -150us);
     network.rate.ppb = sign * 470'000;
     network.run_for(5min);
@@ -57,8 +68,8 @@ TEST(CausalBoundTest, CoversOscillatorAtLimitsOfEnvelope) {
 }
 
 TEST(CausalBoundTest, AdaptiveLiarsNeverWidenBound) {
-  ScriptedNetwork attacked(kCausalSettings);
-  ScriptedNetwork reference(kCausalSettings);
+  BoundDriver attacked(kCausalSettings);
+  BoundDriver reference(kCausalSettings);
   reference.paths[0].is_reachable = reference.paths[1].is_reachable = false;
   constexpr Duration kRoundingError = 2ns;
   std::mt19937 random(1);
@@ -78,7 +89,7 @@ TEST(CausalBoundTest, AdaptiveLiarsNeverWidenBound) {
 
 TEST(CausalBoundTest, FreshnessFollowsPollInterval) {
   for (const std::chrono::seconds poll_interval : {1s, 16s}) {
-    ScriptedNetwork network;
+    BoundDriver network;
     network.poll_interval = poll_interval;
     network.run_for(10 * poll_interval);
     for (const std::size_t index : {0, 1, 2}) {
@@ -93,7 +104,7 @@ TEST(CausalBoundTest, FreshnessFollowsPollInterval) {
 }
 
 TEST(CausalBoundTest, ReportsVerdictOfEachServer) {
-  ScriptedNetwork network;
+  BoundDriver network;
   network.paths[0].is_reachable = false;
   network.paths[1].server_error = network.paths[2].server_error = 5ms;
   network.run_for(1min);

@@ -1,13 +1,13 @@
 #include <gtest/gtest.h>
 
-#include "bound/scripted_network.h"
+#include "bound/bound_driver.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
 
-class CompensatedBoundTest : public testing::Test, public ScriptedNetwork {
+class CompensatedBoundTest : public testing::Test, public BoundDriver {
  protected:
   void SetUp() override { run_for(5min); }
 
@@ -64,7 +64,7 @@ TEST_F(CompensatedBoundTest, DetourSurvivesOutage) {
 TEST_F(CompensatedBoundTest, SwapDuringOutageDiscardsFloors) {
   start_detour();
   for (const Duration outage : {170s, 600s}) {
-    ScriptedNetwork copy = static_cast<const ScriptedNetwork&>(*this);
+    BoundDriver copy = static_cast<const BoundDriver&>(*this);
     copy.advance_time(outage);
     copy.add_delay_to_all_paths(-1ms, 1ms);
     EXPECT_EQ(copy.run_for(60s), 60);

@@ -1,13 +1,13 @@
 #include <gtest/gtest.h>
 
-#include "bound/scripted_network.h"
+#include "bound/bound_driver.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
 
-class ContradictionTest : public testing::Test, public ScriptedNetwork {
+class ContradictionTest : public testing::Test, public BoundDriver {
  protected:
   void SetUp() override { run_for(5min); }
 
@@ -31,7 +31,6 @@ class ContradictionTest : public testing::Test, public ScriptedNetwork {
 TEST_F(ContradictionTest, ThreeLiarsGiveNoBoundInAnyOrderOfReplies) {
   set_liars({0, 1, 2});
   EXPECT_EQ(run_for(1s), 1);
-  std::mt19937 random(1);
   for (int poll_count = 0; poll_count < 5'000; ++poll_count) {
     poll_server(random() % paths.size());
     update_bound();

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "bound/scripted_network.h"
+#include "bound/bound_driver.h"
 
 namespace curlew {
 namespace {
@@ -53,7 +53,7 @@ TEST(ExtremeInputTest, BoundsStayOrderedAndStateStaysRestorable) {
   int bound_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     ExtremeExchangeSource source(seed);
-    ScriptedNetwork network({.server_count = 1 + seed % 7});
+    BoundDriver network({.server_count = 1 + seed % 7});
     for (int step = 0; step < 3'000; ++step) {
       const Exchange exchange = source.draw_exchange(network.paths.size());
       network.counter = exchange.counter_receive;

@@ -49,7 +49,7 @@ Election draw_election(bool is_inside_fault_model) {
 
 std::optional<Range> find_hull(std::size_t server_count, const std::vector<Range>& intervals,
                                Range prior) {
-  IntervalVote<int> vote(server_count);
+  IntervalVote<int> vote(get_tolerated_liar_count(server_count));
   for (const Range& interval : intervals) {
     vote.add_interval(interval);
   }
@@ -96,7 +96,7 @@ TEST(IntervalVoteTest, LiarsAtMidpointOfDetouredServersExcludeNothing) {
 }
 
 TEST(IntervalVoteTest, AgreementNeedsCommonPoint) {
-  IntervalVote<int> vote(6);
+  IntervalVote<int> vote(2);
   for (const Range interval : {Range{0, 2}, Range{2, 4}, Range{4, 6}, Range{7, 9}}) {
     vote.add_interval(interval);
   }

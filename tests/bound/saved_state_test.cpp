@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "bound/scripted_network.h"
+#include "bound/bound_driver.h"
 #include "support/fixture_file.h"
 
 namespace curlew {
@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Starts five minutes into a detour on every path, where only saved floors give an answer.
-class SavedStateTest : public testing::Test, public ScriptedNetwork {
+class SavedStateTest : public testing::Test, public BoundDriver {
  protected:
   void SetUp() override {
     run_for(5min);
@@ -90,7 +90,7 @@ TEST_F(SavedStateTest, RecoversFromAnyCorruptByte) {
     for (const std::uint8_t mask : Bytes{0x20, 0x7f, 0x80}) {
       Bytes corrupt = state;
       corrupt[offset] ^= mask;
-      ScriptedNetwork copy = static_cast<const ScriptedNetwork&>(*this);
+      BoundDriver copy = static_cast<const BoundDriver&>(*this);
       std::ignore = copy.restart_from(corrupt);
       copy.run_for(20s);
       ASSERT_TRUE(copy.bound) << offset;

@@ -23,15 +23,15 @@ constexpr double kServedDriftMargin = 5'000;
 enum class SavedLayers : std::uint8_t { kNone, kCausal, kCausalAndCompensated };
 
 /// Whether enough of the configured servers voted on the saved bound to include an honest one.
-bool has_saved_quorum(const RestoreContext& context) {
+bool has_saved_quorum(const RestoreContext& context, std::size_t liar_count) {
   const auto& indexes = context.saved_server_indexes;
   const std::size_t new_server_count = std::count(indexes.begin(), indexes.end(), std::nullopt);
-  return indexes.size() - new_server_count > get_tolerated_liar_count(indexes.size());
+  return indexes.size() - new_server_count > liar_count;
 }
 
 }  // namespace
 
-void BoundEstimator::add_exchange(const Exchange& exchange) {
+void BoundEstimator::add_exchange(Exchange exchange) {
   if (!has_state_for(exchange.counter_receive)) {
     start_acquisition(exchange.counter_receive);
   }
@@ -39,6 +39,11 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
   if (exchange.counter_send < std::max(min_counter_send_, now - kLimitReplacementAge)) {
     return;
   }
+  DeclarationCheck& declaration = declarations_[exchange.server_index];
+  if (declaration.add_exchange(exchange, settings_.envelope)) {
+    handle_withdrawn_declaration(exchange.server_index, now);
+  }
+  exchange.min_delays = declaration.get_usable_delays();
   if (!causal_->add_exchange(exchange)) {
     handle_contradiction(now);
   } else if (compensated_) {
@@ -103,6 +108,15 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
   start_acquisition(counter);
 }
 
+void BoundEstimator::handle_withdrawn_declaration(std::size_t server_index, CounterTime counter) {
+  causal_->discard_source_limits(server_index);
+  // A path with a false declaration is a liar, so the votes so far hold unless there were too many.
+  if (std::cmp_greater(std::ranges::count_if(declarations_, &DeclarationCheck::is_disproved),
+                       settings_.get_liar_count())) {
+    start_acquisition(counter);
+  }
+}
+
 void BoundEstimator::save_state(ByteWriter& writer) const {
   const std::optional<BoundSnapshot> causal = causal_ ? causal_->get_snapshot() : std::nullopt;
   if (!causal) {
@@ -132,7 +146,8 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (reader.has_failed()) {
     return false;
   }
-  if (context.is_same_boot && causal.counter <= context.now && has_saved_quorum(context)) {
+  if (context.is_same_boot && causal.counter <= context.now &&
+      has_saved_quorum(context, settings_.get_liar_count())) {
     causal_.emplace(settings_, causal);
     if (settings_.use_route_floors) {
       compensated_ = std::move(compensated);
@@ -145,6 +160,9 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
   EstimatorDiagnostics diagnostics;
   diagnostics.contradiction_count = contradiction_count_;
   diagnostics.sources.resize(settings_.server_count);
+  for (std::size_t index = 0; index < settings_.server_count; ++index) {
+    diagnostics.sources[index].is_declaration_disproved = declarations_[index].is_disproved();
+  }
   if (is_contradicted_) {
     diagnostics.acquisition_state = AcquisitionState::kContradiction;
   }
@@ -153,6 +171,7 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
   }
   if (causal_->get_snapshot()) {
     diagnostics.acquisition_state = AcquisitionState::kAcquired;
+    diagnostics.bound_terms = causal_->get_terms(now);
   }
   for (std::size_t index = 0; index < settings_.server_count; ++index) {
     SourceDiagnostics& source = diagnostics.sources[index];

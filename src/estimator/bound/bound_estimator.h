@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "estimator/bound/causal_bound.h"
 #include "estimator/bound/compensated_bound.h"
+#include "estimator/bound/declaration_check.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
@@ -15,7 +17,7 @@ class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings) : settings_(settings) {}
 
-  void add_exchange(const Exchange& exchange);
+  void add_exchange(Exchange exchange);
 
   /// Returns the bound at `now`, or std::nullopt before a quorum and after a contradiction.
   [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
@@ -45,8 +47,10 @@ class BoundEstimator {
   [[nodiscard]] bool has_state_for(CounterTime counter) const;
   void start_acquisition(CounterTime counter);
   void handle_contradiction(CounterTime counter);
+  void handle_withdrawn_declaration(std::size_t server_index, CounterTime counter);
 
   EstimatorSettings settings_;
+  std::array<DeclarationCheck, kMaxServerCount> declarations_;
   /// Unset until the first counter value is known.
   std::optional<CausalBound> causal_;
   /// Set while there is a causal bound, unless floors are turned off.

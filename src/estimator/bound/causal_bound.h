@@ -24,6 +24,8 @@ class CausalBound {
   /// Returns false if more servers have contradicted themselves than may lie.
   [[nodiscard]] bool add_exchange(const Exchange& exchange);
 
+  void discard_source_limits(std::size_t server_index) { sources_[server_index].discard_limits(); }
+
   /// Votes at `now`. Returns false if no time or no drift survives.
   [[nodiscard]] bool update_limits(CounterTime now);
 
@@ -49,10 +51,14 @@ class CausalBound {
     return sources_[server_index].get_interval(now, integrator_.get_integral(now));
   }
 
+  /// Splits the bound of the last update, advanced to `now`. Requires a snapshot.
+  [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
+
  private:
   void update_verdicts(const TimeInterval& bound);
   [[nodiscard]] std::size_t get_acquisition_quorum() const;
 
+  std::size_t liar_count_;
   DriftIntegrator integrator_;
   std::optional<TimeInterval> time_;
   std::vector<CausalSource> sources_;

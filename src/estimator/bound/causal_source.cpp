@@ -13,13 +13,16 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   last_counter_ = counter;
 
   const Interval<Duration> integral = integrator.get_integral(counter);
+  const LimitOrigin origin{get_max_honest_error(exchange), integral.get_width()};
   const TimeInterval normalized =
-      integrator.normalize_exchange(exchange).widen_by(get_max_honest_error(exchange));
+      integrator.normalize_exchange(exchange)
+          .advance_by(Interval<Duration>{exchange.min_delays.reverse, -exchange.min_delays.forward})
+          .widen_by(origin.root_distance);
   const TimeInterval measured = normalized.advance_by(integral);
   const CounterTime expiry = exchange.counter_send + kLiarWindow;
   if (measured.is_empty()) {
     mark_expiry_ = expiry;
-    low_expiry_ = high_expiry_ = CounterTime{};
+    discard_limits();
     return;
   }
 
@@ -32,11 +35,13 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   if (!is_consistent || normalized.low >= normalized_limits_.low ||
       expiry - low_expiry_ > kLimitReplacementAge) {
     normalized_limits_.low = normalized.low;
+    low_origin_ = origin;
     low_expiry_ = expiry;
   }
   if (!is_consistent || normalized.high <= normalized_limits_.high ||
       expiry - high_expiry_ > kLimitReplacementAge) {
     normalized_limits_.high = normalized.high;
+    high_origin_ = origin;
     high_expiry_ = expiry;
   }
 }

@@ -14,6 +14,18 @@ class CausalSource {
   /// An exchange that contradicts the stored limits replaces them and marks the server.
   void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator);
 
+  void discard_limits() { low_expiry_ = high_expiry_ = CounterTime{}; }
+
+  /// The exchange behind one stored limit.
+  struct LimitOrigin {
+    Duration root_distance{};
+    /// Width of the integrals at that exchange.
+    Duration integral_width{};
+  };
+
+  [[nodiscard]] const LimitOrigin& get_low_origin() const { return low_origin_; }
+  [[nodiscard]] const LimitOrigin& get_high_origin() const { return high_origin_; }
+
   /// Returns the limits at `counter`, where the integrals are `integral`, or std::nullopt if the
   /// server is silent. `counter` does not precede any added exchange.
   [[nodiscard]] std::optional<TimeInterval> get_interval(CounterTime counter,
@@ -37,6 +49,8 @@ class CausalSource {
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
 
   TimeInterval normalized_limits_;
+  LimitOrigin low_origin_;
+  LimitOrigin high_origin_;
   CounterTime low_expiry_;
   CounterTime high_expiry_;
   CounterTime mark_expiry_;

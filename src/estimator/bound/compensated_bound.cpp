@@ -14,7 +14,8 @@ constexpr Duration kDriftVoteInterval = std::chrono::seconds{4};
 }  // namespace
 
 CompensatedBound::CompensatedBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot)
-    : integrator_(settings.envelope, snapshot.counter),
+    : liar_count_(settings.get_liar_count()),
+      integrator_(settings.envelope, snapshot.counter),
       normalized_time_(snapshot.time),
       paths_(settings.server_count) {
   integrator_.reset_drift(snapshot.drift);
@@ -29,7 +30,7 @@ void CompensatedBound::update_limits(const BoundSnapshot& causal) {
     time.reset();
   } else if (causal.time.get_width() > kMaxUncompensatedWidth ||
              std::ranges::any_of(paths_, &CompensatedPath::has_usable_floor)) {
-    IntervalVote<UnixTime> vote(paths_.size());
+    IntervalVote<UnixTime> vote(liar_count_);
     for (const CompensatedPath& path : paths_) {
       if (path.is_silent(causal.counter)) {
         continue;
@@ -52,7 +53,7 @@ void CompensatedBound::update_drift(const DriftInterval& causal_drift) {
   bool is_consistent = integrator_.narrow_drift(causal_drift);
   if (const CounterTime now = integrator_.get_counter(); is_consistent && now >= next_drift_vote_) {
     next_drift_vote_ = now + kDriftVoteInterval;
-    IntervalVote<double> vote(paths_.size());
+    IntervalVote<double> vote(liar_count_);
     for (const CompensatedPath& path : paths_) {
       if (path.is_silent(now)) {
         continue;

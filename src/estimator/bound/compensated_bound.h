@@ -39,6 +39,7 @@ class CompensatedBound {
   void update_drift(const DriftInterval& causal_drift);
   void set_time(const TimeInterval& time);
 
+  std::size_t liar_count_;
   DriftIntegrator integrator_;
   TimeInterval normalized_time_;
   CounterTime next_drift_vote_;

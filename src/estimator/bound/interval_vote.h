@@ -14,8 +14,8 @@ namespace curlew {
 template <typename Value>
 class IntervalVote {
  public:
-  explicit IntervalVote(std::size_t server_count)
-      : tolerated_liar_count_(get_tolerated_liar_count(server_count)) {}
+  explicit IntervalVote(std::size_t tolerated_liar_count)
+      : tolerated_liar_count_(tolerated_liar_count) {}
 
   /// Call at most once for each server.
   void add_interval(const Interval<Value>& interval) { intervals_[interval_count_++] = interval; }
