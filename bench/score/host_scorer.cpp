@@ -71,6 +71,8 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
   accumulators::HostCell& host = data.hosts.get_cell(host_index_);
   accumulators::BoundChecks checks{.request_count = {1}};
   accumulators::SpanCell span{.probe_count = {1}};
+  accumulators::ProofCell& proofs = data.site_proofs.get_cell(site_index_);
+  proofs.probe_count.add_value(1);
 
   if (probe.answer) {
     const ProbeAnswer& answer = *probe.answer;
@@ -88,7 +90,12 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
     host.within_target_count.add_value(is_within_target(error_ns));
     host.bound_within_target_count.add_value(is_within_target(bound_ns));
     host.max_error_ns.add_value(std::abs(error_ns));
+    proofs.bound_within_100us_count.add_value(bound_ns <= score_limits::kRegulatoryError.count());
+    proofs.route_compensated_count.add_value(answer.route_compensated);
+    proofs.proved_within_target_count.add_value(is_within_target(bound_ns) &&
+                                                !answer.route_compensated);
     if (answer.rate_bound_ppb) {
+      proofs.rate_bound_ppt.add_value(convert_to_ppt(std::abs(*answer.rate_bound_ppb)));
       host.rate_bound_count.add_value(1);
       host.rate_uncovered_count.add_value(!(rate_error_ppb <= *answer.rate_bound_ppb));
     }

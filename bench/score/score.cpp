@@ -24,31 +24,38 @@ void keep_lower_share(Share& lowest, Share candidate) {
   }
 }
 
-ProbeSummary summarize_probes(const HostCell& hosts, const TallyData::SiteHistograms& histograms) {
+ProbeSummary summarize_probes(const HostCell& hosts, const TallyData::SiteHistograms& histograms,
+                              const accumulators::ProofCell& proofs) {
   const accumulators::Sum probe_count = hosts.probes.request_count;
-  return {.probe_count = probe_count.value,
-          .within_target = compute_ratio(hosts.within_target_count, probe_count),
-          .bound_within_target = compute_ratio(hosts.bound_within_target_count, probe_count),
-          .availability = compute_ratio(hosts.probes.answer_count, probe_count),
-          .coverage = compute_coverage(hosts.probes),
-          .rate_coverage = compute_coverage(hosts.rate_uncovered_count, hosts.rate_bound_count),
-          .error_us = compute_quantiles(histograms.error_ns, kNanosecondsPerMicrosecond),
-          .bound_us = compute_quantiles(histograms.bound_ns, kNanosecondsPerMicrosecond),
-          .rate_error_ppb = compute_quantiles(histograms.rate_error_ppt, kPptPerPpb)};
+  return {
+      .probe_count = probe_count.value,
+      .within_target = compute_ratio(hosts.within_target_count, probe_count),
+      .bound_within_target = compute_ratio(hosts.bound_within_target_count, probe_count),
+      .bound_within_100us = compute_ratio(proofs.bound_within_100us_count, proofs.probe_count),
+      .proved_within_target = compute_ratio(proofs.proved_within_target_count, proofs.probe_count),
+      .route_compensated_share = compute_ratio(proofs.route_compensated_count, proofs.probe_count),
+      .availability = compute_ratio(hosts.probes.answer_count, probe_count),
+      .coverage = compute_coverage(hosts.probes),
+      .rate_coverage = compute_coverage(hosts.rate_uncovered_count, hosts.rate_bound_count),
+      .error_us = compute_quantiles(histograms.error_ns, kNanosecondsPerMicrosecond),
+      .bound_us = compute_quantiles(histograms.bound_ns, kNanosecondsPerMicrosecond),
+      .rate_error_ppb = compute_quantiles(histograms.rate_error_ppt, kPptPerPpb),
+      .rate_bound_ppb = compute_quantiles(proofs.rate_bound_ppt, kPptPerPpb)};
 }
 
 void summarize_fleet_and_sites(const TallyData& data, Score& score) {
   const HostCell fleet = merge_all_cells(data.hosts);
-  score.fleet = summarize_probes(fleet, merge_all_cells(data.sites));
+  score.fleet =
+      summarize_probes(fleet, merge_all_cells(data.sites), merge_all_cells(data.site_proofs));
   score.backward_step_count = fleet.backward_step_count.value;
   score.oversized_bound_count = fleet.probes.oversized_count.value;
   score.checked_stamp_count = fleet.stamps.answer_count.value;
 
   std::size_t first_host_index = 0;
   for (const SiteDescription& site : score.run.sites) {
-    score.sites.push_back(
-        summarize_probes(merge_cells(data.hosts, first_host_index, site.host_count),
-                         data.sites.read_cell(score.sites.size())));
+    score.sites.push_back(summarize_probes(
+        merge_cells(data.hosts, first_host_index, site.host_count),
+        data.sites.read_cell(score.sites.size()), data.site_proofs.read_cell(score.sites.size())));
     first_host_index += site.host_count;
   }
 }
@@ -158,7 +165,7 @@ std::vector<HostSummary> summarize_hosts(const Tally& tally) {
   std::vector<HostSummary> hosts;
   for (std::uint32_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
     const HostCell& host = data.hosts.read_cell(host_index);
-    if (const ProbeSummary probes = summarize_probes(host, {}); probes.probe_count > 0) {
+    if (const ProbeSummary probes = summarize_probes(host, {}, {}); probes.probe_count > 0) {
       hosts.push_back({.host_index = host_index,
                        .within_target = probes.within_target,
                        .availability = probes.availability,
@@ -192,9 +199,7 @@ Score compute_score(const RunDescription& run, const Tally& tally, const Storage
   return score;
 }
 
-int get_exit_code(const Score& score) {
-  return score.verdict == RunVerdict::kPassed || score.verdict == RunVerdict::kInconclusive ? 0 : 1;
-}
+int get_exit_code(const Score& score) { return score.verdict == RunVerdict::kPassed ? 0 : 1; }
 
 std::string_view get_status_name(PromiseStatus status) {
   constexpr std::array kNames{"held", "broken", "not_exercised"};

@@ -31,12 +31,16 @@ struct ProbeSummary {
   std::int64_t probe_count = 0;
   Share within_target;
   Share bound_within_target;
+  Share bound_within_100us;
+  Share proved_within_target;
+  Share route_compensated_share;
   Share availability;
   Share coverage;
   Share rate_coverage;
   Quantiles error_us;
   Quantiles bound_us;
   Quantiles rate_error_ppb;
+  Quantiles rate_bound_ppb;
 };
 
 struct HostSummary {
@@ -132,7 +136,7 @@ struct ScoredRun {
 [[nodiscard]] Score compute_score(const RunDescription& run, const Tally& tally,
                                   const StorageSummary& storage = {});
 
-/// Returns 0 if the run is complete and valid and broke no promise, and 1 otherwise.
+/// Returns 0 if the run is complete and valid, has answers and broke no promise, and 1 otherwise.
 [[nodiscard]] int get_exit_code(const Score& score);
 
 /// Returns the hosts that have a scored probe, in index order.

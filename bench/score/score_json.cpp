@@ -22,12 +22,16 @@ Json convert_probes(const ProbeSummary& probes) {
   return {{"probe_count", probes.probe_count},
           {"within_target", probes.within_target},
           {"bound_within_target", probes.bound_within_target},
+          {"bound_within_100us", probes.bound_within_100us},
+          {"proved_within_target", probes.proved_within_target},
+          {"route_compensated_share", probes.route_compensated_share},
           {"availability", probes.availability},
           {"coverage", probes.coverage},
           {"rate_coverage", probes.rate_coverage},
           {"error_us", convert_quantiles(probes.error_us)},
           {"bound_us", convert_quantiles(probes.bound_us)},
-          {"rate_error_ppb", convert_quantiles(probes.rate_error_ppb)}};
+          {"rate_error_ppb", convert_quantiles(probes.rate_error_ppb)},
+          {"rate_bound_ppb", convert_quantiles(probes.rate_bound_ppb)}};
 }
 
 Json convert_restarts(const RestartSummary& restarts) {

@@ -63,6 +63,21 @@ inline constexpr unsigned kScorePrecisionBits = 8;
 /// Quantiles of a time series are within 3.2%, about a pixel on a logarithmic axis.
 inline constexpr unsigned kSeriesPrecisionBits = 4;
 
+/// What the bounds of one site's answers prove.
+struct ProofCell {
+  Sum probe_count;
+  Sum bound_within_100us_count;
+  Sum route_compensated_count;
+  /// Bounds within the target that do not rest on learned delay floors.
+  Sum proved_within_target_count;
+  Histogram<kScorePrecisionBits> rate_bound_ppt;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.probe_count, self.bound_within_100us_count, self.route_compensated_count,
+                    self.proved_within_target_count, self.rate_bound_ppt);
+  }
+};
+
 /// The probes of several hosts in a span of time. The errors are signed.
 struct SpanCell {
   Sum probe_count;
@@ -191,8 +206,13 @@ struct TallyData {
   std::map<std::string, accumulators::Maximum> max_metrics;
   std::map<std::string, accumulators::Minimum> min_metrics;
   std::map<std::string, accumulators::Sum> invalid_reasons;
+  Array<accumulators::ProofCell> site_proofs{layout.site_count};
 
   static auto tie_fields(auto& self) {
+    return std::tuple_cat(tie_version_1_fields(self), std::tie(self.site_proofs));
+  }
+
+  static auto tie_version_1_fields(auto& self) {
     return std::tie(self.hosts, self.sites, self.seconds, self.periods, self.site_periods,
                     self.server_periods, self.restarts, self.traffic, self.alarms, self.sum_metrics,
                     self.max_metrics, self.min_metrics, self.invalid_reasons);

@@ -51,6 +51,16 @@ const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_i
   return match == links.end() ? nullptr : &*match;
 }
 
+MinDelays Scenario::get_declared_delays(std::size_t site_index, std::size_t server_index) const {
+  const Duration min_delay =
+      find_link(site_index, servers[server_index].site_index)->min_delay.value_or(Duration{});
+  return {min_delay, min_delay};
+}
+
+std::size_t Scenario::get_liar_limit(std::size_t site_index) const {
+  return tolerated_liars.value_or(get_tolerated_liar_count(get_server_indexes(site_index).size()));
+}
+
 bool Scenario::is_host_selected(const Event& event, std::size_t host_index) const {
   return (!event.hosts || event.hosts->contains_host(host_index)) &&
          event.selects_site(get_site_index(host_index));
@@ -75,6 +85,17 @@ Scenario scale_scenario(Scenario scenario, std::size_t host_count) {
       const std::size_t first = std::min(scale_boundary(event.hosts->first), host_count - 1);
       event.hosts = {first, std::max(scale_boundary(event.hosts->last + 1), first + 1) - 1};
     }
+  }
+  return scenario;
+}
+
+Scenario declare_min_delays(Scenario scenario, double share) {
+  for (Link& link : scenario.links) {
+    link.min_delay = link.min_delay.value_or(
+        std::min(round_to_duration(share * to_nanoseconds(link.delay)), kMaxDeclaredDelay));
+  }
+  for (Server& server : scenario.servers) {
+    server.fine_root_distance = true;
   }
   return scenario;
 }

@@ -3,11 +3,13 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "bench/sim/event.h"
 #include "common/units.h"
+#include "estimator/exchange.h"
 
 // The fields and their defaults are the keys of docs/reference/scenarios.md. Every model keeps
 // references into its Scenario, which must outlive it, and is deterministic for a seed, host and
@@ -50,6 +52,7 @@ struct Server {
   std::vector<std::size_t> client_site_indexes;
   Duration error = std::chrono::microseconds{1};
   Duration service_time = std::chrono::microseconds{5};
+  bool fine_root_distance = false;
 
   [[nodiscard]] bool serves_site(std::size_t client_site_index) const;
 };
@@ -66,6 +69,8 @@ struct Link {
   double utilization = 0.3;
   Duration queue_mean = std::chrono::microseconds{20};
   double loss = 0.001;
+  /// What the hosts declare for each direction. It need not be true.
+  std::optional<Duration> min_delay;
 
   /// Returns the lowest minimum one-way delay that a path can draw.
   [[nodiscard]] Duration get_lowest_delay() const;
@@ -80,6 +85,9 @@ struct Scenario {
   Duration warmup{};
   Duration probe_interval = std::chrono::seconds{1};
   UnixTime start_time{std::chrono::seconds{1'800'000'000}};
+  Duration poll_interval = std::chrono::seconds{1};
+  std::optional<Duration> min_poll_interval;
+  std::optional<std::size_t> tolerated_liars;
   OscillatorSettings oscillator;
   std::vector<Site> sites;
   std::vector<Server> servers;
@@ -92,14 +100,24 @@ struct Scenario {
   [[nodiscard]] std::vector<std::size_t> get_server_indexes(std::size_t site_index) const;
   /// Returns null if there is no link. The order of the sites does not matter.
   [[nodiscard]] const Link* find_link(std::size_t site_index, std::size_t other_site_index) const;
+  /// Returns what the hosts of a site declare for one of their servers.
+  [[nodiscard]] MinDelays get_declared_delays(std::size_t site_index,
+                                              std::size_t server_index) const;
+  /// Returns f for the hosts of a site.
+  [[nodiscard]] std::size_t get_liar_limit(std::size_t site_index) const;
   [[nodiscard]] bool is_host_selected(const Event& event, std::size_t host_index) const;
 };
 
 inline constexpr std::size_t kMaxHostCount = 100'000;
+inline constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
 
 /// Scales site sizes and event host ranges to `host_count` hosts, from 1 to kMaxHostCount. A range
 /// keeps at least one host. Hosts that are left out become background hosts.
 [[nodiscard]] Scenario scale_scenario(Scenario scenario, std::size_t host_count);
+
+/// Gives each link without a min_delay one of `share` x its delay, and every server the fine root
+/// distance.
+[[nodiscard]] Scenario declare_min_delays(Scenario scenario, double share);
 
 /// Converts scenario time to true Unix time, which repeats the second before a leap second.
 class TrueClock {

@@ -39,6 +39,17 @@ class FieldReader {
     field = get_value(key, presence).get_integer(min, max, static_cast<std::int64_t>(field));
   }
 
+  void visit_integer(std::string_view key, std::optional<std::size_t>& field, std::int64_t min,
+                     std::int64_t max) {
+    if (table_.find_key(key).is_present()) {
+      visit_integer(key, field.emplace(), min, max);
+    }
+  }
+
+  void visit_boolean(std::string_view key, bool& field) {
+    field = table_.find_key(key).get_boolean(field);
+  }
+
   void visit_number(std::string_view key, double& field, double min, double max,
                     Presence presence = kOptional) {
     field = get_value(key, presence).get_number(min, max, field);

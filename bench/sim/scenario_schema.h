@@ -36,6 +36,8 @@ inline constexpr std::size_t kMaxEventCount = 10'000;
 inline constexpr std::size_t kMaxOccurrenceCount = 100'000;
 inline constexpr Duration kMaxTime = std::chrono::days{366};
 inline constexpr Duration kMaxDelay = 1h;
+inline constexpr Duration kMinPollInterval = 100ms;
+inline constexpr Duration kMaxPollInterval = 16s;
 /// NTP timestamps are ambiguous beyond 68 years.
 inline constexpr Duration kMaxStep = std::chrono::days{24'800};
 inline constexpr double kMaxFrequencyPpm = 10'000;
@@ -48,6 +50,12 @@ void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_duration("warmup", scenario.warmup, 0s, kMaxTime);
   visitor.visit_duration("probe_interval", scenario.probe_interval, 100us, kMaxTime);
   visitor.visit_time("start_time", scenario.start_time);
+  visitor.visit_duration("poll_interval", scenario.poll_interval, kMinPollInterval,
+                         kMaxPollInterval);
+  visitor.visit_duration("min_poll_interval", scenario.min_poll_interval, kMinPollInterval,
+                         scenario.poll_interval);
+  visitor.visit_integer("tolerated_liars", scenario.tolerated_liars, 0,
+                        get_tolerated_liar_count(kMaxServerCount));
 }
 
 void visit_fields(auto& visitor, OscillatorSettings& settings) {
@@ -76,6 +84,7 @@ void visit_fields(auto& visitor, Server& server) {
   visitor.visit_sites("clients", server.client_site_indexes, 0, kMaxSiteCount);
   visitor.visit_duration("error", server.error, 0s, 10s);
   visitor.visit_duration("service_time", server.service_time, 0s, 1s);
+  visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
 }
 
 void visit_fields(auto& visitor, Link& link) {
@@ -88,6 +97,7 @@ void visit_fields(auto& visitor, Link& link) {
   visitor.visit_number("utilization", link.utilization, 0, 1);
   visitor.visit_duration("queue_mean", link.queue_mean, 0s, kMaxDelay);
   visitor.visit_number("loss", link.loss, 0, 1);
+  visitor.visit_duration("min_delay", link.min_delay, 0s, kMaxDeclaredDelay);
 }
 
 void visit_selectors(auto& visitor, Event& event) {

@@ -65,6 +65,11 @@ void check_topology(const Scenario& scenario, const ScenarioTables& tables) {
       tables.sites[index].find_key("name").report_error(fmt::format(
           R"(the hosts of site "{}" must poll 1 to {} servers, got {}; see server.clients)",
           site.name, kMaxServerCount, server_indexes.size()));
+    } else if (scenario.tolerated_liars > get_tolerated_liar_count(server_indexes.size())) {
+      tables.root.find_key("tolerated_liars")
+          .report_error(fmt::format(R"(must be at most {} for the {} servers of site "{}", got {})",
+                                    get_tolerated_liar_count(server_indexes.size()),
+                                    server_indexes.size(), site.name, *scenario.tolerated_liars));
     }
     for (const std::size_t server_index : server_indexes) {
       const Server& server = scenario.servers[server_index];

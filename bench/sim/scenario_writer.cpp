@@ -36,7 +36,12 @@ class FieldWriter {
   }
 
   void visit_name(std::string_view key, std::string_view name) { write_key(key, quote_text(name)); }
-  void visit_integer(std::string_view key, std::uint64_t value, auto...) { write_key(key, value); }
+  void visit_integer(std::string_view key, std::optional<std::uint64_t> value, auto...) {
+    if (value) {
+      write_key(key, *value);
+    }
+  }
+  void visit_boolean(std::string_view key, bool value) { write_key(key, value); }
   void visit_number(std::string_view key, double value, auto...) { write_key(key, value); }
   void visit_time(std::string_view key, UnixTime time) { visit_name(key, format_time(time)); }
   void visit_duration(std::string_view key, std::optional<Duration> duration, auto...) {

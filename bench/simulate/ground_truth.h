@@ -38,9 +38,12 @@ class GroundTruth {
     Probe probe{time, true_clock_.get_time(time), true_rate,
                 static_cast<std::uint32_t>(liar_counter_.count_liars(time))};
     if (reading.has_time()) {
-      probe.answer = {UnixTime{Duration{reading.time_ns}}, UnixTime{Duration{reading.earliest_ns}},
-                      UnixTime{Duration{reading.latest_ns}}, Rate{reading.rate_ppb},
-                      reading.rate_bound_ppb};
+      probe.answer = {UnixTime{Duration{reading.time_ns}},
+                      UnixTime{Duration{reading.earliest_ns}},
+                      UnixTime{Duration{reading.latest_ns}},
+                      Rate{reading.rate_ppb},
+                      reading.rate_bound_ppb,
+                      reading.route_compensated};
     }
     return probe;
   }

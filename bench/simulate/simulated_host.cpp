@@ -295,9 +295,13 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
 
 void SimulatedHost::start_daemon() {
   HostSettings settings;
-  for (const std::size_t index :
-       scenario_.get_server_indexes(scenario_.get_site_index(host_index_))) {
-    settings.servers.push_back({.name = scenario_.servers[index].name});
+  settings.poll_interval = scenario_.poll_interval;
+  settings.min_poll_interval = scenario_.min_poll_interval;
+  settings.tolerated_liars = scenario_.tolerated_liars;
+  const std::size_t site_index = scenario_.get_site_index(host_index_);
+  for (const std::size_t index : scenario_.get_server_indexes(site_index)) {
+    settings.servers.push_back({.name = scenario_.servers[index].name,
+                                .min_delays = scenario_.get_declared_delays(site_index, index)});
   }
   settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index_),
                                .boot_id = fmt::format("boot-{}", condition_.boot_index),

@@ -13,6 +13,9 @@ namespace {
 constexpr std::uint64_t kMaxHostCount = 10'000'000;
 constexpr Duration kMaxDuration = std::chrono::years{2};
 
+/// A tally of version 1 has no tag. It starts with a host index, which is below kMaxHostCount.
+constexpr std::uint64_t kTallyVersion2Tag = (std::uint64_t{1} << 32) + 2;
+
 Bytes encode_fields(const auto&... fields) {
   Bytes payload;
   ByteWriter writer(payload);
@@ -48,7 +51,9 @@ Bytes encode_shard_header(const ShardHeader& header) {
   return encode_fields(header.start_time.time_since_epoch(), header.run);
 }
 
-Bytes encode_tally(const Tally& tally) { return encode_fields(tally.get_data()); }
+Bytes encode_tally(const Tally& tally) {
+  return encode_fields(kTallyVersion2Tag, tally.get_data());
+}
 
 Bytes encode_wall_time(Duration wall_time) { return encode_fields(wall_time); }
 
@@ -63,7 +68,14 @@ std::optional<ShardHeader> decode_shard_header(ByteView payload) {
 
 std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   Tally tally(run);
-  return decode_fields(payload, tally.get_data()) ? std::optional{std::move(tally)} : std::nullopt;
+  ByteReader reader(payload);
+  std::uint64_t tag = field_codec::read_unsigned(reader);
+  const auto decode_version_1 = [&](auto&... fields) { return decode_fields(payload, fields...); };
+  const bool is_valid =
+      tag == kTallyVersion2Tag
+          ? decode_fields(payload, tag, tally.get_data())
+          : std::apply(decode_version_1, TallyData::tie_version_1_fields(tally.get_data()));
+  return is_valid ? std::optional{std::move(tally)} : std::nullopt;
 }
 
 std::optional<Duration> decode_wall_time(ByteView payload) {

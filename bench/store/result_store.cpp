@@ -6,8 +6,9 @@
 namespace curlew {
 namespace {
 
-/// Covers the tables and the encoding of payloads.
-constexpr std::uint32_t kSchemaVersion = 1;
+/// Covers the tables and the encoding of payloads. Each version reads the payloads of the earlier
+/// ones.
+constexpr std::uint32_t kSchemaVersion = 2;
 
 // Each statement is idempotent and the version is inserted last, so the next writer completes an
 // interrupted creation.
@@ -69,17 +70,21 @@ Result<> ResultStore::prepare_schema(StoreAccess access) {
         rows, execute_statement("SELECT version FROM curlew_schema ORDER BY version DESC"));
   }
   if (!rows.empty()) {
-    if (parse_column(rows[0][0]) != kSchemaVersion) {
-      return make_input_error("{}: the schema has version {}, and this program supports version {}",
-                              name_, rows[0][0], kSchemaVersion);
+    const std::uint32_t version = parse_column(rows[0][0]);
+    if (version < 1 || version > kSchemaVersion) {
+      return make_input_error(
+          "{}: the schema has version {}, and this program supports versions 1 to {}", name_,
+          rows[0][0], kSchemaVersion);
     }
-    return {};
-  }
-  if (access == StoreAccess::kRead) {
+    if (version == kSchemaVersion || access == StoreAccess::kRead) {
+      return {};
+    }
+  } else if (access == StoreAccess::kRead) {
     return make_input_error("{}: no run is recorded", name_);
-  }
-  for (const char* statement : kCreateTables) {
-    CURLEW_RETURN_IF_ERROR(execute_statement(statement));
+  } else {
+    for (const char* statement : kCreateTables) {
+      CURLEW_RETURN_IF_ERROR(execute_statement(statement));
+    }
   }
   CURLEW_RETURN_IF_ERROR(execute_statement(
       "INSERT INTO curlew_schema (version) VALUES ($1) ON CONFLICT DO NOTHING", {kSchemaVersion}));

@@ -122,10 +122,23 @@ void draw_oscillator(ParameterSampler& sampler, sim::Scenario& scenario) {
       std::max(sampler.draw_choice({1s, 120s, 120s, 400s}), min_time_constant);
 }
 
+void declare_true_delays(double share, sim::Scenario& scenario) {
+  Duration shortening{};
+  for (const sim::Event& event : scenario.events) {
+    if (const auto* change = std::get_if<sim::RouteChange>(&event.effect)) {
+      shortening -= std::min({change->forward, change->reverse, Duration{}});
+    }
+  }
+  scenario = sim::declare_min_delays(scenario, share);
+  for (sim::Link& link : scenario.links) {
+    link.min_delay = std::min(*link.min_delay, link.get_lowest_delay() - shortening);
+  }
+}
+
 }  // namespace
 
 sim::Scenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
-                                std::size_t host_count) {
+                                std::size_t host_count, std::optional<double> declared_share) {
   ParameterSampler sampler(seed, sim::RandomStream::kSwarm, scenario_index);
   sim::Scenario scenario{.name = fmt::format("swarm-{}-{}", seed, scenario_index),
                          .seed = sampler.draw_index(INT32_MAX)};
@@ -139,6 +152,9 @@ sim::Scenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
   }
   scenario.events = generate_events(sampler, scenario);
   draw_oscillator(sampler, scenario);
+  if (declared_share) {
+    declare_true_delays(*declared_share, scenario);
+  }
   return scenario;
 }
 

@@ -58,8 +58,8 @@ class Swarm {
  private:
   void check_scenario(std::size_t task_index) {
     const std::size_t scenario_index = options_.first_index + task_index;
-    const sim::Scenario scenario =
-        generate_scenario(options_.seed, scenario_index, options_.host_count);
+    const sim::Scenario scenario = generate_scenario(options_.seed, scenario_index,
+                                                     options_.host_count, options_.declared_share);
     const Score score = score_simulation(scenario, options_.simulation);
     availabilities_[task_index] = score.fleet.availability.value_or(0);
     within_target_shares_[task_index] = score.fleet.within_target.value_or(0);
@@ -82,7 +82,8 @@ class Swarm {
 
   void shrink_failure(const SwarmFailure& failure) {
     const sim::Scenario scenario = shrink_scenario(
-        generate_scenario(options_.seed, failure.scenario_index, options_.host_count),
+        generate_scenario(options_.seed, failure.scenario_index, options_.host_count,
+                          options_.declared_share),
         [&](const sim::Scenario& candidate) {
           const auto violations = list_violations(score_simulation(candidate, options_.simulation));
           return std::ranges::count(violations, failure.violations.front()) > 0;

@@ -159,9 +159,9 @@ TEST_F(RunRecorderTest, BatchesForALockedStoreGoToTheOutboxAndAreDeliveredOnce) 
 
 TEST_F(RunRecorderTest, RefusesANewerSchema) {
   record_run();
-  execute_sql("UPDATE curlew_schema SET version = 2");
+  execute_sql("UPDATE curlew_schema SET version = 3");
   ASSERT_FALSE(open_store());
-  EXPECT_THAT(open_store().error().message, HasSubstr("results.db: the schema has version 2"));
+  EXPECT_THAT(open_store().error().message, HasSubstr("results.db: the schema has version 3"));
 }
 
 TEST_F(RunRecorderTest, SqliteSynchronizesItsLogAtEveryCommit) {

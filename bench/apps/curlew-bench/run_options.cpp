@@ -11,6 +11,16 @@ void add_scenario_options(Command& command, ScenarioOptions& options) {
   command.add_option("--hosts", options.host_count, "Scale the scenario to this many hosts")
       .set_range(1, sim::kMaxHostCount);
   command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
+  add_declare_option(command, options.declared_share);
+}
+
+void add_declare_option(Command& command, std::optional<double>& declared_share) {
+  command
+      .add_option("--declare", declared_share,
+                  "Declare SHARE x delay on each link without min_delay, and give every server the "
+                  "fine root distance")
+      .set_range(0, 1)
+      .set_value_name("SHARE");
 }
 
 void add_result_options(Command& command, ResultOptions& options) {
@@ -33,6 +43,9 @@ Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(sim::Scenario scenario, sim::load_scenario(options.path));
   if (options.seed) {
     scenario.seed = *options.seed;
+  }
+  if (options.declared_share) {
+    scenario = sim::declare_min_delays(scenario, *options.declared_share);
   }
   return options.host_count ? sim::scale_scenario(scenario, *options.host_count) : scenario;
 }

@@ -15,6 +15,7 @@ struct ScenarioOptions {
   std::filesystem::path path;
   std::optional<std::int64_t> host_count;
   std::optional<std::int64_t> seed;
+  std::optional<double> declared_share;
 };
 
 struct ResultOptions {
@@ -22,8 +23,11 @@ struct ResultOptions {
   bool use_json = false;
 };
 
-/// Adds SCENARIO, --hosts and --seed.
+/// Adds SCENARIO, --hosts, --seed and --declare.
 void add_scenario_options(Command& command, ScenarioOptions& options);
+
+/// Adds --declare.
+void add_declare_option(Command& command, std::optional<double>& declared_share);
 
 /// Adds --results, --outbox-dir and --json.
 void add_result_options(Command& command, ResultOptions& options);
@@ -31,7 +35,7 @@ void add_result_options(Command& command, ResultOptions& options);
 /// Adds --threads.
 void add_thread_option(Command& command, std::optional<std::size_t>& thread_count);
 
-/// Loads the scenario, and applies --hosts and --seed.
+/// Loads the scenario, and applies --hosts, --seed and --declare.
 [[nodiscard]] Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options);
 
 /// Prints `score` on standard output, and returns the exit code.
