@@ -43,8 +43,8 @@ Authenticator::Authenticator(const SymmetricKey& key)
 }
 
 void Authenticator::sign_packet(NtpPacket& packet) {
-  std::ranges::copy(compute_mac(packet.get_bytes()), packet.storage.begin() + kNtpHeaderSize);
-  packet.size = kNtpHeaderSize + kNtpMacSize;
+  std::ranges::copy(compute_mac(packet.get_bytes()), packet.storage.begin() + packet.size);
+  packet.size += kNtpMacSize;
 }
 
 bool Authenticator::verify_packet(ByteView bytes) {

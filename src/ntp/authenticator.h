@@ -32,7 +32,7 @@ class Authenticator {
  public:
   explicit Authenticator(const SymmetricKey& key);
 
-  /// Appends the MAC to `packet`, which must hold only a header.
+  /// Appends the MAC to `packet`, which must not have one.
   void sign_packet(NtpPacket& packet);
 
   /// Returns whether `bytes` ends with this key's MAC of all preceding bytes.

@@ -18,9 +18,18 @@ Duration decode_precision(int precision_log2) {
                   std::clamp(kMaxRootDistanceLog2 - precision_log2, 0, 63)};
 }
 
-Duration compute_root_distance(const NtpHeader& header) {
-  return (from_ntp_short(header.root_delay) + Duration{1}) / 2 +
-         from_ntp_short(header.root_dispersion) + decode_precision(header.precision_log2);
+Duration compute_root_distance(const NtpHeader& header,
+                               const std::optional<FineRootDistance>& fine) {
+  const Duration delay =
+      fine ? from_ntp_fine_short(fine->root_delay) : from_ntp_short(header.root_delay);
+  const Duration dispersion =
+      fine ? from_ntp_fine_short(fine->root_dispersion) : from_ntp_short(header.root_dispersion);
+  return (delay + Duration{1}) / 2 + dispersion + decode_precision(header.precision_log2);
+}
+
+/// A saturated value is no limit; the header then has the real one.
+bool is_saturated(FineRootDistance distance) {
+  return std::max(distance.root_delay, distance.root_dispersion) == UINT32_MAX;
 }
 
 ReplyStatus classify_kiss_code(std::uint32_t reference_id) {
@@ -46,7 +55,9 @@ NtpTimestamp generate_nonzero_nonce(NonceSource& nonce_source, NtpTimestamp excl
 }  // namespace
 
 ClientAssociation::ClientAssociation(const AssociationSettings& settings)
-    : authenticator_(settings.key), use_interleaved_mode_(settings.use_interleaved_mode) {}
+    : authenticator_(settings.key),
+      use_interleaved_mode_(settings.use_interleaved_mode),
+      use_fine_root_distance_(settings.use_fine_root_distance) {}
 
 NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSource& nonce_source) {
   NtpHeader header{.transmit = generate_nonzero_nonce(nonce_source, 0)};
@@ -62,6 +73,9 @@ NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSourc
                                                       .counter_send = counter_send};
   NtpPacket packet;
   encode_header(header, packet);
+  if (use_fine_root_distance_ && extension_fallback_.select_next_request()) {
+    append_fine_root_distance({}, packet);
+  }
   if (authenticator_) {
     authenticator_->sign_packet(packet);
   }
@@ -92,12 +106,17 @@ ClientAssociation::Request* ClientAssociation::find_request(NtpTimestamp origin)
   return nullptr;
 }
 
-std::optional<ReplyStatus> ClientAssociation::check_mac(ByteView bytes) {
-  const std::optional<ByteView> mac = find_mac(bytes);
-  if (!mac) {
+std::optional<ReplyStatus> ClientAssociation::check_trailer(
+    ByteView bytes, std::optional<FineRootDistance>& fine_root_distance) {
+  const std::optional<NtpTrailer> trailer = decode_trailer(bytes);
+  if (!trailer) {
     return ReplyStatus::kMalformed;
   }
-  const bool is_authentic = authenticator_ ? authenticator_->verify_packet(bytes) : mac->empty();
+  if (trailer->fine_root_distance && !is_saturated(*trailer->fine_root_distance)) {
+    fine_root_distance = trailer->fine_root_distance;
+  }
+  const bool is_authentic =
+      authenticator_ ? authenticator_->verify_packet(bytes) : trailer->mac.empty();
   return is_authentic ? std::nullopt : std::optional(ReplyStatus::kAuthenticationFailed);
 }
 
@@ -109,8 +128,9 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
       header->version > kNtpVersion) {
     return ReplyStatus::kMalformed;
   }
+  std::optional<FineRootDistance> fine_root_distance;
   if (authenticator_ || bytes.size() != kNtpHeaderSize) {
-    if (const std::optional<ReplyStatus> drop_reason = check_mac(bytes)) {
+    if (const std::optional<ReplyStatus> drop_reason = check_trailer(bytes, fine_root_distance)) {
       return *drop_reason;
     }
   }
@@ -133,10 +153,11 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .server_receive = from_ntp_timestamp(header->receive),
                  .server_transmit = from_ntp_timestamp(header->transmit),
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
-                 .root_distance = compute_root_distance(*header),
+                 .root_distance = compute_root_distance(*header, fine_root_distance),
                  .reference_id = header->reference_id,
                  .leap = header->leap,
-                 .stratum = header->stratum};
+                 .stratum = header->stratum,
+                 .has_fine_root_distance = fine_root_distance.has_value()};
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
     return ReplyStatus::kInvalidTimestamp;
   }
@@ -144,6 +165,7 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
     return ReplyStatus::kExcessiveDistance;
   }
   last_counter_receive_ = measurement.counter_receive;
+  extension_fallback_.record_reply(measurement.has_fine_root_distance);
   if (!use_interleaved_mode_) {
     return ReplyStatus::kMeasured;
   }
@@ -173,6 +195,7 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   measurement.leap = completed->measurement.leap;
   measurement.root_distance =
       std::max(measurement.root_distance, completed->measurement.root_distance);
+  measurement.has_fine_root_distance &= completed->measurement.has_fine_root_distance;
   return ReplyStatus::kMeasured;
 }
 

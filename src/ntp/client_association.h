@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "ntp/authenticator.h"
+#include "ntp/extension_fallback.h"
 #include "ntp/nonce_source.h"
 #include "ntp/packet.h"
 #include "ntp/reply_status.h"
@@ -19,6 +20,8 @@ struct AssociationSettings {
   /// then arrives one poll late and a simulated server has no such latency; turn it on with a real
   /// network. See journal/packet-timestamps.md.
   bool use_interleaved_mode = false;
+  /// Asks for the extension field 0xF323, and falls back if the server drops or ignores it.
+  bool use_fine_root_distance = true;
 };
 
 /// One completed exchange. Counter values are in the caller's ticks. Server times are UTC, from
@@ -35,6 +38,9 @@ struct Measurement {
   /// Never kUnsynchronized.
   LeapIndicator leap = LeapIndicator::kNone;
   std::uint8_t stratum = 0;
+  /// Whether `root_distance` comes from the extension field 0xF323, which is rounded up. Otherwise
+  /// the server may have truncated it to a multiple of 15.26 us.
+  bool has_fine_root_distance = false;
 };
 
 struct ReplyResult {
@@ -88,7 +94,8 @@ class ClientAssociation {
   };
 
   [[nodiscard]] Request* find_request(NtpTimestamp origin);
-  [[nodiscard]] std::optional<ReplyStatus> check_mac(ByteView bytes);
+  [[nodiscard]] std::optional<ReplyStatus> check_trailer(
+      ByteView bytes, std::optional<FineRootDistance>& fine_root_distance);
   [[nodiscard]] ReplyStatus measure_reply(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send,
                                           Measurement& measurement);
@@ -98,6 +105,8 @@ class ClientAssociation {
 
   std::optional<Authenticator> authenticator_;
   bool use_interleaved_mode_;
+  bool use_fine_root_distance_;
+  ExtensionFallback extension_fallback_;
   std::uint64_t request_count_ = 0;
   std::uint64_t last_counter_receive_ = 0;
   ReplyCounts reply_counts_{};

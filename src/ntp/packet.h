@@ -17,6 +17,8 @@ namespace curlew {
 inline constexpr std::uint16_t kNtpPort = 123;
 inline constexpr std::uint8_t kNtpVersion = 4;
 inline constexpr std::size_t kNtpHeaderSize = 48;
+/// The size of the extension field 0xF323.
+inline constexpr std::size_t kFineRootFieldSize = 28;
 /// A 4-byte key ID and a 16-byte AES-CMAC.
 inline constexpr std::size_t kNtpMacSize = 20;
 inline constexpr std::uint8_t kMaxStratum = 15;
@@ -55,15 +57,32 @@ struct NtpHeader {
   bool operator==(const NtpHeader&) const = default;
 };
 
-/// An outgoing packet: a header and an optional MAC.
+/// The values of the extension field 0xF323 that replace the header's. A request has zeros.
+struct FineRootDistance {
+  NtpFineShort root_delay = 0;
+  NtpFineShort root_dispersion = 0;
+};
+
+/// What follows the header of a received packet.
+struct NtpTrailer {
+  std::optional<FineRootDistance> fine_root_distance;
+  /// Includes the key ID. Empty in an unauthenticated packet.
+  ByteView mac;
+};
+
+/// An outgoing packet: a header, an optional extension field 0xF323 and an optional MAC.
 struct NtpPacket {
-  std::array<std::uint8_t, kNtpHeaderSize + kNtpMacSize> storage;
+  std::array<std::uint8_t, kNtpHeaderSize + kFineRootFieldSize + kNtpMacSize> storage;
   std::size_t size = 0;
 
   [[nodiscard]] ByteView get_bytes() const { return {storage.data(), size}; }
 };
 
 namespace ntp_detail {
+
+/// Type, length, and the magic number that distinguishes this use of an experimental type.
+inline constexpr std::uint64_t kFineRootFieldPrefix =
+    0xF323ULL << 48 | std::uint64_t{kFineRootFieldSize} << 32 | 0xF5BE'DD9A;
 
 [[nodiscard]] inline std::uint64_t load_word(ByteView bytes, std::size_t word_index) {
   std::uint64_t word = 0;
@@ -97,6 +116,15 @@ inline void encode_header(const NtpHeader& header, NtpPacket& packet) {
   packet.size = kNtpHeaderSize;
 }
 
+/// `packet` must hold only a header. The field's monotonic timestamp and epoch are zero: unknown.
+inline void append_fine_root_distance(FineRootDistance distance, NtpPacket& packet) {
+  using namespace ntp_detail;
+  std::memset(packet.storage.data() + kNtpHeaderSize, 0, kFineRootFieldSize);
+  store_word(packet, 6, kFineRootFieldPrefix);
+  store_word(packet, 7, std::uint64_t{distance.root_delay} << 32 | distance.root_dispersion);
+  packet.size = kNtpHeaderSize + kFineRootFieldSize;
+}
+
 /// Returns std::nullopt if `bytes` is shorter than a header. Validates no field.
 [[nodiscard]] inline std::optional<NtpHeader> decode_header(ByteView bytes) {
   using ntp_detail::load_word;
@@ -118,8 +146,7 @@ inline void encode_header(const NtpHeader& header, NtpPacket& packet) {
                    .transmit = load_word(bytes, 5)};
 }
 
-/// Skips the header and the extension fields (RFC 7822) and returns the MAC with its key ID, which
-/// is empty in an unauthenticated packet. Returns std::nullopt if a length is invalid.
-[[nodiscard]] std::optional<ByteView> find_mac(ByteView bytes);
+/// Skips unknown extension fields (RFC 7822). Returns std::nullopt if a length is invalid.
+[[nodiscard]] std::optional<NtpTrailer> decode_trailer(ByteView bytes);
 
 }  // namespace curlew

@@ -44,15 +44,19 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
     return RequestStatus::kMalformed;
   }
   Authenticator* authenticator = nullptr;
+  bool has_fine_root_field = false;
   if (request.size() != kNtpHeaderSize) {
-    const std::optional<ByteView> mac = find_mac(request);
-    if (!mac) {
+    const std::optional<NtpTrailer> trailer = decode_trailer(request);
+    if (!trailer) {
       return RequestStatus::kMalformed;
     }
-    authenticator = authenticate_request(request, *mac);
-    if (authenticator == nullptr && !mac->empty()) {
-      return RequestStatus::kAuthenticationFailed;
+    if (!trailer->mac.empty()) {
+      authenticator = authenticate_request(request, trailer->mac);
+      if (authenticator == nullptr) {
+        return RequestStatus::kAuthenticationFailed;
+      }
     }
+    has_fine_root_field = trailer->fine_root_distance && header->version == kNtpVersion;
   }
 
   NtpHeader reply_header = make_basic_reply(*header, reading);
@@ -80,6 +84,10 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
     reply_header.transmit += 2 * kStoredBit;
   }
   encode_header(reply_header, reply);
+  if (has_fine_root_field && reading.has_fine_root_distance) {
+    append_fine_root_distance({.root_dispersion = to_ntp_fine_short(reading.root_dispersion)},
+                              reply);
+  }
   if (authenticator != nullptr) {
     authenticator->sign_packet(reply);
   }

@@ -23,6 +23,8 @@ struct ReferenceReading {
   std::uint8_t stratum = 1;
   /// The default is the 1 ns resolution of the two times.
   std::int8_t precision_log2 = -30;
+  /// Whether the server answers the extension field 0xF323. Otherwise it ignores the field.
+  bool has_fine_root_distance = false;
   std::uint32_t reference_id = make_reference_id("LOCL");
 };
 

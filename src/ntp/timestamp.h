@@ -13,6 +13,9 @@ using NtpTimestamp = std::uint64_t;
 /// Unsigned 16.16 seconds.
 using NtpShort = std::uint32_t;
 
+/// Unsigned 4.28 seconds.
+using NtpFineShort = std::uint32_t;
+
 namespace ntp_detail {
 inline constexpr std::uint64_t kUnixEpochSeconds = 2'208'988'800;
 inline constexpr std::uint64_t kNanosecondsPerSecond = std::nano::den;
@@ -51,6 +54,21 @@ inline constexpr std::uint64_t kNanosecondsPerSecond = std::nano::den;
 /// Rounds up to a whole nanosecond.
 [[nodiscard]] constexpr Duration from_ntp_short(NtpShort value) {
   return Duration{(value * ntp_detail::kNanosecondsPerSecond + UINT16_MAX) >> 16};
+}
+
+/// Rounds up, because the value is an error limit. Saturates at 0 and just below 16 s.
+[[nodiscard]] constexpr NtpFineShort to_ntp_fine_short(Duration duration) {
+  using namespace ntp_detail;
+  constexpr Duration kMaxDuration{(UINT32_MAX * kNanosecondsPerSecond) >> 28};
+  const auto nanoseconds =
+      static_cast<std::uint64_t>(std::clamp(duration, Duration{0}, kMaxDuration).count());
+  return static_cast<NtpFineShort>(((nanoseconds << 28) + kNanosecondsPerSecond - 1) /
+                                   kNanosecondsPerSecond);
+}
+
+/// Rounds up to a whole nanosecond.
+[[nodiscard]] constexpr Duration from_ntp_fine_short(NtpFineShort value) {
+  return Duration{(value * ntp_detail::kNanosecondsPerSecond + (1U << 28) - 1) >> 28};
 }
 
 }  // namespace curlew

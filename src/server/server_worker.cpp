@@ -11,6 +11,9 @@ namespace {
 
 // Requests carry kernel timestamps, so a large receive batch costs no accuracy.
 constexpr std::size_t kReceiveBatchSize = 64;
+constexpr std::array kReplySizes{kNtpHeaderSize, kNtpHeaderSize + kNtpMacSize,
+                                 kNtpHeaderSize + kFineRootFieldSize,
+                                 kNtpHeaderSize + kFineRootFieldSize + kNtpMacSize};
 
 void add_counts(const ServerStatistics& increment, ServerStatistics& total) {
   total.answered_count += increment.answered_count;
@@ -145,7 +148,7 @@ void ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {
   for (const ReceivedDatagram& frame : receive_batch_.receive_transmit_timestamps(socket)) {
     // A reply ends its frame, and the lengths of the preceding headers depend on the device. At the
     // wrong size, the receive field holds other bytes, which match no entry.
-    for (const std::size_t reply_size : {kNtpHeaderSize, kNtpHeaderSize + kNtpMacSize}) {
+    for (const std::size_t reply_size : kReplySizes) {
       const auto header = decode_header(frame.bytes.last(std::min(reply_size, frame.bytes.size())));
       if (header && header->mode == NtpMode::kServer && frame.kernel_time) {
         interleaved_table_->update_transmit_timestamp(header->receive,

@@ -57,6 +57,7 @@ std::optional<ReferenceReading> SystemReference::read_reference(const RequestTim
     cached_reading_ = describe_clock();
   }
   ReferenceReading reading = cached_reading_;
+  reading.has_fine_root_distance = true;
   reading.transmit = timing.system_transmit;
   // After a backward step, the kernel's receive timestamp is on the old scale.
   reading.receive = std::min(timing.system_receive, timing.system_transmit);

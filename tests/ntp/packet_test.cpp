@@ -72,12 +72,12 @@ TEST(PacketTest, FindsTheMacAfterExtensionFields) {
   Bytes bytes(kNtpHeaderSize + 28 + kNtpMacSize);
   std::uint8_t& field_size = bytes[kNtpHeaderSize + 3];
   field_size = 28;
-  EXPECT_EQ(find_mac(bytes).value().size(), kNtpMacSize);
+  EXPECT_EQ(decode_trailer(bytes).value().mac.size(), kNtpMacSize);
   field_size = 48;
-  EXPECT_TRUE(find_mac(bytes).value().empty());
+  EXPECT_TRUE(decode_trailer(bytes).value().mac.empty());
   for (const int invalid_size : {0, 12, 30, 52}) {
     field_size = static_cast<std::uint8_t>(invalid_size);
-    EXPECT_FALSE(find_mac(bytes).has_value()) << invalid_size;
+    EXPECT_FALSE(decode_trailer(bytes).has_value()) << invalid_size;
   }
 }
 
