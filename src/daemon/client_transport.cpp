@@ -138,9 +138,11 @@ class EnvelopeTransport final : public ClientTransport {
 }  // namespace
 
 Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddress& server_address,
-                                                               TransportClocks clocks) {
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(
-                                                server_address, {.use_kernel_timestamps = true}));
+                                                               TransportClocks clocks,
+                                                               std::uint8_t dscp) {
+  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
+                          UdpSocket::open_connected_socket(
+                              server_address, {.use_kernel_timestamps = true, .dscp = dscp}));
   return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
 }
 

@@ -37,7 +37,7 @@ class ClientTransport {
 
 /// Plain NTP over UDP, with kernel timestamps where the network driver supplies them.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
-    const SocketAddress& server_address, TransportClocks clocks);
+    const SocketAddress& server_address, TransportClocks clocks, std::uint8_t dscp = 0);
 
 /// The live bench's transport: each packet travels in a WireEnvelope, which supplies its times.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_envelope_transport(

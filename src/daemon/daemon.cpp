@@ -34,9 +34,14 @@ HostSettings make_host_settings(const DaemonConfig& config, const CounterDescrip
                         .envelope = config.envelope,
                         .use_route_floors = config.use_route_floors,
                         .poll_interval = config.poll_interval,
+                        .min_poll_interval = config.min_poll_interval,
+                        .tolerated_liars = config.tolerated_liars,
                         .seed = SecureNonceSource().generate_nonce()};
   for (const ServerConfig& server : config.servers) {
-    settings.servers.push_back({server.name, server.association});
+    settings.servers.push_back({.name = server.name,
+                                .association = server.association,
+                                .min_delays = server.min_delays,
+                                .max_error = server.max_error});
   }
   return settings;
 }
@@ -169,7 +174,7 @@ LinkEnvironment Daemon::make_link_environment() {
   const auto open_transport = [this](const SocketAddress& address) {
     const std::optional<std::uint32_t>& host_index = config_.bench.envelope_host_index;
     return host_index ? open_envelope_transport(address, clocks_, *host_index)
-                      : open_kernel_transport(address, clocks_);
+                      : open_kernel_transport(address, clocks_, config_.dscp);
   };
   const auto handle_addresses = [this](std::size_t index,
                                        const std::vector<SocketAddress>& addresses) {

@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "ntp/key_file.h"
+#include "platform/udp/udp_socket.h"
 
 namespace curlew {
 namespace {
@@ -17,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinPollInterval = 100ms;
 // Leaves about ten samples of each server in the 3-minute window of the vote.
 constexpr Duration kMaxPollInterval = 16s;
+constexpr Duration kMaxDeclaredDuration = 1s;
 // The longest DNS name with a port.
 constexpr std::size_t kMaxNameSize = 260;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
@@ -88,6 +90,22 @@ Result<Value> check_result(const TomlValue& value, Result<Value> result) {
   return result;
 }
 
+std::optional<Duration> read_optional_duration(const TomlValue& value, Duration min, Duration max) {
+  return value.is_present() ? std::optional(value.get_duration(min, max)) : std::nullopt;
+}
+
+MinDelays read_min_delays(const TomlValue& table) {
+  const auto common = read_optional_duration(table.find_key("min_delay"), 0s, kMaxDeclaredDuration);
+  const auto read_direction = [&](std::string_view key) {
+    const TomlValue value = table.find_key(key);
+    if (common && value.is_present()) {
+      value.report_error("conflicts with min_delay, which sets both directions");
+    }
+    return value.get_duration(0s, kMaxDeclaredDuration, common.value_or(0s));
+  };
+  return {read_direction("min_forward_delay"), read_direction("min_reverse_delay")};
+}
+
 class ConfigReader {
  public:
   ConfigReader(const std::filesystem::path& path, DaemonConfig& config)
@@ -101,6 +119,9 @@ class ConfigReader {
     config_.poll_interval =
         root.find_key("poll_interval")
             .get_duration(kMinPollInterval, kMaxPollInterval, config_.poll_interval);
+    config_.min_poll_interval = read_optional_duration(root.find_key("min_poll_interval"),
+                                                       kMinPollInterval, config_.poll_interval);
+    config_.dscp = static_cast<std::uint8_t>(root.find_key("dscp").get_integer(0, kMaxDscp));
     config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));
@@ -112,6 +133,7 @@ class ConfigReader {
     for (const TomlValue& table : root.require_key("server").get_elements(1, kMaxServerCount)) {
       read_server(table);
     }
+    read_tolerated_liars(root.find_key("tolerated_liars"));
   }
 
  private:
@@ -124,6 +146,18 @@ class ConfigReader {
       value.report_error("must be a non-empty path without control characters");
     }
     path = base_directory_ / text;
+  }
+
+  void read_tolerated_liars(const TomlValue& value) {
+    if (!value.is_present()) {
+      return;
+    }
+    const auto liar_count = static_cast<std::size_t>(value.get_integer(0, kMaxServerCount));
+    if (liar_count > get_tolerated_liar_count(config_.servers.size())) {
+      value.report_error(fmt::format("{} requires at least {} servers, got {}", liar_count,
+                                     2 * liar_count + 1, config_.servers.size()));
+    }
+    config_.tolerated_liars = liar_count;
   }
 
   void read_chrony_socket(const TomlValue& value) {
@@ -198,6 +232,9 @@ class ConfigReader {
     if (const TomlValue name = table.find_key("name"); name.is_present()) {
       server.name = check_result(name, parse_name(name.get_string())).value_or("");
     }
+    server.min_delays = read_min_delays(table);
+    server.max_error =
+        read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);
     server.association.key = read_key(table.find_key("key"));
     // An envelope carries exact wire times, so interleaved mode would only add latency.
     server.association.use_interleaved_mode =

@@ -25,6 +25,8 @@ struct ServerConfig {
   std::string name;
   HostAndPort address;
   AssociationSettings association;
+  MinDelays min_delays;
+  std::optional<Duration> max_error;
 };
 
 struct HistoryConfig {
@@ -50,6 +52,9 @@ struct DaemonConfig {
   std::filesystem::path state_directory = kDefaultStateDirectory;
   std::filesystem::path runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR;
   Duration poll_interval = std::chrono::seconds{1};
+  std::optional<Duration> min_poll_interval;
+  std::optional<std::size_t> tolerated_liars;
+  std::uint8_t dscp = 0;
   OscillatorEnvelope envelope;
   bool use_route_floors = true;
   /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.

@@ -17,6 +17,8 @@ struct ServerSettings {
   std::string name;
   AssociationSettings association;
   MinDelays min_delays;
+  /// The operator's limit on the error of this server while it is healthy.
+  std::optional<Duration> max_error;
 };
 
 struct HostSettings {

@@ -51,6 +51,25 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
 }
 
+TEST_F(DaemonConfigTest, ReadsDeclarations) {
+  const DaemonConfig config = load_text(R"(
+    tolerated_liars = 0
+    min_poll_interval = "500ms"
+    dscp = 46
+    server = [{address = "127.0.0.1", min_delay = "20us", max_error = "1us"},
+              {address = "127.0.0.2", min_reverse_delay = "170us"}, {address = "127.0.0.3"}]
+  )")
+                                  .value();
+  EXPECT_EQ(config.tolerated_liars, 0U);
+  EXPECT_EQ(config.min_poll_interval, 500ms);
+  EXPECT_EQ(config.dscp, 46);
+  EXPECT_EQ(config.servers.at(0).min_delays, (MinDelays{20us, 20us}));
+  EXPECT_EQ(config.servers.at(0).max_error, 1us);
+  EXPECT_EQ(config.servers.at(1).min_delays, (MinDelays{0us, 170us}));
+  EXPECT_EQ(config.servers.at(2).min_delays, MinDelays{});
+  EXPECT_EQ(config.servers.at(2).max_error, std::nullopt);
+}
+
 TEST_F(DaemonConfigTest, IgnoresByteOrderMarkLineEndsAndLetterCase) {
   const DaemonConfig config =
       load_text("\xEF\xBB\xBFLog_Level = \"WARN\"\r\n\r\n[[Server]]\r\nADDRESS = ' LocalHost '")
@@ -63,6 +82,12 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
   const std::string server = "[[server]]\naddress = '127.0.0.1'\n";
   const std::vector<std::pair<std::string, std::string>> cases{
       {"poll_interval = '1ms'\n" + server, "1: poll_interval: .*100ms"},
+      {"min_poll_interval = '2s'\n" + server, "1: min_poll_interval: .*1s"},
+      {"tolerated_liars = 1\n" + server, "1: tolerated_liars: .*3 servers, got 1"},
+      {"dscp = 64\n" + server, "1: dscp: .*63"},
+      {server + "min_delay = '1us'\nmin_forward_delay = '2us'", "4: .*conflicts with min_delay"},
+      {server + "min_delay = '2s'", "3: .*min_delay: .*1s"},
+      {server + "max_error = '0s'", "3: .*max_error: .*1ns"},
       {"state_dir = ''\n" + server, "1: state_dir: .*non-empty"},
       {"key_file = 'missing'\n" + server, "1: key_file: .*No such file"},
       {"chrony_socket = '/" + std::string(107, 's') + "'\n" + server, "1: chrony_socket: .*108"},

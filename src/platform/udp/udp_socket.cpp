@@ -70,6 +70,13 @@ Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& opt
       (family == AF_INET6 && !result.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 1))) {
     return make_errno_failure("cannot open an {} UDP socket", family == AF_INET ? "IPv4" : "IPv6");
   }
+  // The two low bits of the traffic class belong to ECN.
+  if (const int traffic_class = options.dscp << 2;
+      traffic_class != 0 &&
+      !(family == AF_INET ? result.set_option(IPPROTO_IP, IP_TOS, traffic_class)
+                          : result.set_option(IPPROTO_IPV6, IPV6_TCLASS, traffic_class))) {
+    return make_errno_failure("cannot set DSCP {} on a UDP socket", options.dscp);
+  }
   // The remaining options are best effort: callers see their effect.
   if (options.use_kernel_timestamps) {
     result.set_option(SOL_SOCKET, SO_TIMESTAMPING,

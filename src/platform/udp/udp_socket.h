@@ -9,6 +9,8 @@
 
 namespace curlew {
 
+inline constexpr std::uint8_t kMaxDscp = 63;
+
 struct UdpSocketOptions {
   /// Asks the kernel for software timestamps. Where it has none, datagrams carry none.
   bool use_kernel_timestamps = false;
@@ -16,6 +18,8 @@ struct UdpSocketOptions {
   int receive_buffer_size = 0;
   /// Saves the kernel the choice of an IPv4 identification for each datagram.
   bool forbid_fragmentation = false;
+  /// The differentiated services code point (RFC 2474) of sent datagrams; at most kMaxDscp.
+  std::uint8_t dscp = 0;
 };
 
 /// A non-blocking UDP socket. An IPv6 socket carries only IPv6. ReceiveBatch reads from it.
