@@ -52,7 +52,7 @@ TEST_F(PromisesTest, RunWithoutAnswersIsInconclusive) {
   EXPECT_EQ(get_score().verdict, RunVerdict::kInconclusive);
   record_probe(make_unanswered_probe(0s));
   EXPECT_EQ(get_score().verdict, RunVerdict::kInconclusive);
-  EXPECT_EQ(get_exit_code(get_score()), 0);
+  EXPECT_EQ(get_exit_code(get_score()), 1);
   EXPECT_EQ(get_promise_status("bound"), "not_exercised");
   EXPECT_EQ(get_promise_status("monotonic"), "not_exercised");
 }

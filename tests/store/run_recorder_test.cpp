@@ -6,6 +6,7 @@
 #include <future>
 
 #include "bench/score/score_format.h"
+#include "bench/score/tally_data.h"
 #include "bench/store/outbox_delivery.h"
 #include "bench/store/run_reader.h"
 #include "score/example_run.h"
@@ -56,10 +57,15 @@ class RunRecorderTest : public testing::Test {
   }
 
   /// Compares with a score that never went through a store or a shard.
-  void expect_complete_score(const Score& score) const {
+  void expect_complete_score(const Score& score, bool is_version_1 = false) const {
     Tally tally(run);
     for (std::uint32_t second = 0; second < kTallyCount; ++second) {
       tally.merge_from(make_example_tally(run, {0, 4}, second));
+    }
+    if (is_version_1) {
+      const Tally whole = tally.take_observations();
+      TallyData::tie_version_1_fields(tally.get_data()) =
+          TallyData::tie_version_1_fields(whole.get_data());
     }
     EXPECT_EQ(score.verdict, RunVerdict::kPassed);
     EXPECT_EQ(score.promises.back().status, PromiseStatus::kHeld);
@@ -174,7 +180,22 @@ TEST_F(RunRecorderTest, SqliteSynchronizesItsLogAtEveryCommit) {
 TEST_F(RunRecorderTest, ReadsTheVersion1Fixture) {
   std::filesystem::copy_file(CURLEW_SOURCE_DIRECTORY "/tests/store/fixtures/results-v1.sqlite",
                              location.get_name());
-  expect_complete_score(read_score());
+  const auto read_version = [&] {
+    return execute_sql("SELECT 1")
+        ->execute_statement("SELECT max(version) FROM curlew_schema", {})
+        .value()
+        .at(0)
+        .at(0);
+  };
+  ResultStore store = ResultStore::open_store(location, StoreAccess::kRead).value();
+  const Score score = read_run(store, "run", {}).value().score;
+  expect_complete_score(score, true);
+  EXPECT_FALSE(score.fleet.bound_within_100us);
+  EXPECT_EQ(read_version(), "1");
+
+  // Opening the store for writing migrates it.
+  expect_complete_score(read_score(), true);
+  EXPECT_EQ(read_version(), "2");
 }
 
 }  // namespace
