@@ -8,6 +8,17 @@ bool selects_index(const std::vector<std::size_t>& selector, std::size_t index) 
   return selector.empty() || std::ranges::find(selector, index) != selector.end();
 }
 
+const DelayPlacement* Event::find_placement() const {
+  return std::visit(
+      [](const auto& fields) -> const DelayPlacement* {
+        if constexpr (requires { fields.placement; }) {
+          return &fields.placement;
+        }
+        return nullptr;
+      },
+      effect);
+}
+
 bool Event::selects_site(std::size_t site_index) const {
   return selects_index(site_indexes, site_index);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -17,9 +18,15 @@ using ScenarioTime = Duration;
 
 inline constexpr ScenarioTime kNever = ScenarioTime::max();
 
-/// Forward is host to server.
-enum class Direction : std::uint8_t { kForward, kReverse, kBoth };
+/// Forward is host to server. kEither is one direction, drawn for each DelayScope.
+enum class Direction : std::uint8_t { kForward, kReverse, kBoth, kEither };
 enum class QueueDistribution : std::uint8_t { kExponential, kPareto };
+enum class LatencyDistribution : std::uint8_t { kLognormal, kGaussian, kUniform, kTimer };
+/// The paths that share a queue, or a value that is drawn from a range.
+enum class DelayScope : std::uint8_t { kHost, kLink, kHostLink, kServer, kPath };
+enum class LoadSelector : std::uint8_t { kAny, kBusy, kIdle };
+enum class LinkSelector : std::uint8_t { kAll, kLocal, kRemote };
+enum class Balancing : std::uint8_t { kFlow, kPacket };
 enum class RestartMode : std::uint8_t { kCrash, kReboot };
 enum class DiskState : std::uint8_t { kKept, kEmpty, kStale, kCorrupt };
 enum class DiskFaultMode : std::uint8_t { kFull, kError, kStall };
@@ -28,6 +35,15 @@ enum class ReplayMode : std::uint8_t { kPacket, kTimestamps };
 /// In the order of NTP's leap indicator values.
 enum class LeapFlag : std::uint8_t { kNone, kInsert, kDelete, kUnsynchronized };
 enum class KissCode : std::uint8_t { kRate, kDeny, kRestrict };
+
+[[nodiscard]] constexpr bool includes_direction(Direction selector, Direction direction) {
+  return selector == Direction::kBoth || selector == direction;
+}
+
+struct DurationRange {
+  Duration low{};
+  Duration high{};
+};
 
 struct RouteChange {
   Duration forward{};
@@ -41,6 +57,55 @@ struct Congestion {
   QueueDistribution distribution = QueueDistribution::kExponential;
   Duration standing{};
   Duration ramp{};
+  std::optional<Duration> fill;
+  std::optional<Duration> drain;
+
+  [[nodiscard]] Duration get_fill_time() const { return fill.value_or(ramp); }
+  [[nodiscard]] Duration get_drain_time() const { return drain.value_or(ramp); }
+};
+
+/// Which packets meet a delay, and which of them share its state.
+struct DelayPlacement {
+  Direction direction = Direction::kBoth;
+  DelayScope scope = DelayScope::kHost;
+  LoadSelector load = LoadSelector::kAny;
+};
+
+/// A queue whose length follows a load that is correlated in time.
+struct CorrelatedQueue {
+  DelayPlacement placement;
+  DurationRange scale;
+  double utilization = 0.5;
+  double spectral_exponent = 1;
+  Duration correlation_time = std::chrono::hours{1};
+  double spread = 0.25;
+};
+
+/// The sawtooth of a bulk flow that fills a buffer until it loses a packet.
+struct TcpFlow {
+  DelayPlacement placement;
+  DurationRange buffer;
+  DurationRange period;
+  double min_fill = 0.2;
+};
+
+struct Multipath {
+  DelayPlacement placement;
+  DurationRange extra_delay;
+  std::size_t member_count = 4;
+  Balancing balancing = Balancing::kFlow;
+  std::optional<Duration> rehash_interval;
+};
+
+/// An independent delay for each packet, which need not have a sharp minimum.
+struct Latency {
+  DelayPlacement placement;
+  DurationRange delay;
+  LatencyDistribution distribution = LatencyDistribution::kLognormal;
+  double spread = 0;
+  double probability = 1;
+  std::optional<Duration> decay_time;
+  std::optional<Duration> buffer;
 };
 
 struct Loss {
@@ -58,6 +123,8 @@ struct PollLockstep {
 
 struct ServerError {
   Duration step{};
+  /// The rate at which `step` returns to zero.
+  double slew_ppm = 0;
   double rate_ppm = 0;
   std::optional<Duration> limit;
   Duration amplitude{};
@@ -92,6 +159,13 @@ struct KissReply {
 };
 
 struct ServerOutage {};
+
+/// An honest server's clock runs free, and its root dispersion grows to cover the error.
+struct ServerHoldover {
+  double dispersion_rate_ppm = 0;
+  double drift_ppm = 0;
+  std::optional<Duration> update_interval;
+};
 
 struct TemperatureStep {
   double celsius = 0;
@@ -128,7 +202,8 @@ struct LeapSecond {};
 using Effect =
     std::variant<RouteChange, Congestion, Loss, Duplicate, PollLockstep, ServerError, AdaptiveError,
                  FakeDelay, Replay, FalseLeap, KissReply, ServerOutage, TemperatureStep, Restart,
-                 Pause, DiskFault, Freeze, Suspend, CounterJump, FrequencyStep, LeapSecond>;
+                 Pause, DiskFault, Freeze, Suspend, CounterJump, FrequencyStep, LeapSecond,
+                 CorrelatedQueue, TcpFlow, Multipath, Latency, ServerHoldover>;
 
 /// Both ends are inclusive.
 struct HostRange {
@@ -161,6 +236,9 @@ struct Event {
   std::vector<std::size_t> site_indexes;
   std::optional<HostRange> hosts;
   std::vector<std::size_t> server_indexes;
+  LinkSelector links = LinkSelector::kAll;
+  /// From a [[condition]] table: it lasts for the whole run, and is not listed as a fault.
+  bool is_condition = false;
 
   template <typename... Kinds>
   [[nodiscard]] bool has_kind() const {
@@ -170,7 +248,16 @@ struct Event {
   [[nodiscard]] bool is_lie() const {
     return has_kind<ServerError, AdaptiveError, FakeDelay, Replay, FalseLeap, KissReply>();
   }
+  /// Whether the effect delays, drops or repeats packets.
+  [[nodiscard]] bool is_network_effect() const {
+    return has_kind<RouteChange, Congestion, Loss, Duplicate>() || find_placement() != nullptr;
+  }
+  [[nodiscard]] bool requires_duration() const {
+    return has_kind<Restart, Pause, Freeze, Suspend>();
+  }
   [[nodiscard]] bool is_instantaneous() const { return has_kind<CounterJump, LeapSecond>(); }
+  /// Returns null if the effect has no DelayPlacement.
+  [[nodiscard]] const DelayPlacement* find_placement() const;
   [[nodiscard]] bool selects_site(std::size_t site_index) const;
   [[nodiscard]] bool selects_server(std::size_t server_index) const;
   /// `index` is less than `count`. Without a duration the end is kNever.

@@ -26,7 +26,8 @@ class EventTimeline {
     return true;
   }
 
-  /// In file order.
+  /// Both lists are in file order.
+  [[nodiscard]] const std::vector<const Event*>& get_events() const { return events_; }
   [[nodiscard]] const std::vector<ActiveEvent>& get_active_events() const { return active_events_; }
   /// Returns the next time at which an occurrence starts or ends, or kNever.
   [[nodiscard]] ScenarioTime get_next_change_time() const { return constant_span_.end; }

@@ -2,16 +2,14 @@
 
 #include <cmath>
 #include <limits>
+#include <utility>
+
+#include "bench/sim/delay_recording.h"
 
 namespace curlew::sim {
 namespace {
 
-bool includes_direction(Direction selector, Direction direction) {
-  return selector == Direction::kBoth || selector == direction;
-}
-
-double compute_ramp_scale(Duration ramp, TimeSpan occurrence, ScenarioTime time) {
-  const Duration margin = std::min(time - occurrence.start, occurrence.end - time);
+double compute_ramp_scale(Duration ramp, Duration margin) {
   return margin >= ramp ? 1 : to_nanoseconds(margin) / to_nanoseconds(ramp);
 }
 
@@ -20,8 +18,8 @@ double compute_ramp_scale(Duration ramp, TimeSpan occurrence, ScenarioTime time)
 NetworkPath::NetworkPath(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
     : random_(scenario.seed, RandomStream::kPath, host_index, server_index),
       timeline_(scenario, [&](const Event& event) {
-        return event.has_kind<RouteChange, Congestion, Loss, Duplicate, PollLockstep>() &&
-               event.selects_server(server_index) && scenario.is_host_selected(event, host_index);
+        return (event.is_network_effect() || event.has_kind<PollLockstep>()) &&
+               scenario.is_path_selected(event, host_index, server_index);
       }) {
   const std::size_t site_index = scenario.get_site_index(host_index);
   const Link& link = *scenario.find_link(site_index, scenario.servers[server_index].site_index);
@@ -33,6 +31,35 @@ NetworkPath::NetworkPath(const Scenario& scenario, std::size_t host_index, std::
   jitter_ns_ = to_nanoseconds(link.jitter);
   queue_mean_ns_ = to_nanoseconds(link.queue_mean);
   log_utilization_ = std::log(std::max(link.utilization, std::numeric_limits<double>::min()));
+  build_extension(scenario, link, host_index, server_index);
+}
+
+void NetworkPath::build_extension(const Scenario& scenario, const Link& link,
+                                  std::size_t host_index, std::size_t server_index) {
+  const std::vector server_indexes =
+      scenario.get_server_indexes(scenario.get_site_index(host_index));
+  Extension extension{HostLoad(scenario, host_index), link.recording.get(),
+                      static_cast<std::size_t>(std::ranges::find(server_indexes, server_index) -
+                                               server_indexes.begin())};
+  for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
+    const auto index = static_cast<std::size_t>(direction);
+    for (const Event* event : timeline_.get_events()) {
+      if (auto source = make_delay_source(scenario, *event, host_index, server_index, direction)) {
+        extension.delays[index].push_back(
+            {event, event->find_placement()->load, std::move(source)});
+      }
+    }
+    if (link.recording) {
+      base_directions_[index] = {
+          .min_delay = link.recording->get_min_delay(extension.series_index, direction),
+          .has_further_wait = true};
+      jitter_ns_ = 0;
+      queue_mean_ns_ = 0;
+    }
+  }
+  if (link.recording || !extension.delays[0].empty() || !extension.delays[1].empty()) {
+    extension_ = std::make_unique<Extension>(std::move(extension));
+  }
 }
 
 void NetworkPath::apply_active_events() {
@@ -50,6 +77,13 @@ void NetworkPath::apply_active_events() {
       apply_effect(effect, Direction::kReverse);
     }
   }
+  for (std::size_t index = 0; extension_ && index < directions_.size(); ++index) {
+    for (EventDelay& delay : extension_->delays[index]) {
+      delay.active_count =
+          std::ranges::count(timeline_.get_active_events(), delay.event, &ActiveEvent::event);
+      directions_[index].has_further_wait |= delay.active_count > 0;
+    }
+  }
   // Validation rules this out, except where scaling made disjoint host ranges overlap.
   for (DirectionState& state : directions_) {
     state.min_delay = std::max(state.min_delay, Duration{1});
@@ -61,11 +95,34 @@ void NetworkPath::apply_effect(const Effect& effect, Direction direction) {
   if (const auto* change = std::get_if<RouteChange>(&effect)) {
     state.min_delay += direction == Direction::kForward ? change->forward : change->reverse;
   } else if (const auto* congestion = std::get_if<Congestion>(&effect)) {
-    state.is_congested |= includes_direction(congestion->direction, direction);
-  } else if (const auto& loss = std::get<Loss>(effect);
-             includes_direction(loss.direction, direction)) {
-    state.delivery_probability *= 1 - loss.probability;
+    state.has_further_wait |= includes_direction(congestion->direction, direction);
+  } else if (const auto* loss = std::get_if<Loss>(&effect);
+             loss != nullptr && includes_direction(loss->direction, direction)) {
+    state.delivery_probability *= 1 - loss->probability;
   }
+}
+
+double NetworkPath::draw_further_wait_ns(Direction direction, ScenarioTime time) {
+  double total_ns = draw_congestion_wait_ns(direction, time);
+  if (!extension_) {
+    return total_ns;
+  }
+  const auto index = static_cast<std::size_t>(direction);
+  if (extension_->recording != nullptr) {
+    const std::optional delay =
+        extension_->recording->find_delay(extension_->series_index, direction, time);
+    total_ns += delay ? to_nanoseconds(*delay - base_directions_[index].min_delay)
+                      : std::numeric_limits<double>::infinity();
+  }
+  const LoadSelector other_load =
+      extension_->load.is_busy(time) ? LoadSelector::kIdle : LoadSelector::kBusy;
+  for (const EventDelay& delay : extension_->delays[index]) {
+    for (std::size_t count = delay.load == other_load ? 0 : delay.active_count; count > 0;
+         --count) {
+      total_ns += delay.source->draw_delay_ns(time, random_);
+    }
+  }
+  return total_ns;
 }
 
 double NetworkPath::draw_congestion_wait_ns(Direction direction, ScenarioTime time) {
@@ -82,7 +139,9 @@ double NetworkPath::draw_congestion_wait_ns(Direction direction, ScenarioTime ti
           (congestion->distribution == QueueDistribution::kPareto ? random_.draw_pareto()
                                                                   : random_.draw_exponential());
     }
-    total_ns += wait_ns * compute_ramp_scale(congestion->ramp, occurrence, time);
+    total_ns +=
+        wait_ns * std::min(compute_ramp_scale(congestion->get_fill_time(), time - occurrence.start),
+                           compute_ramp_scale(congestion->get_drain_time(), occurrence.end - time));
   }
   return total_ns;
 }

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <memory>
 #include <optional>
+#include <vector>
 
+#include "bench/sim/delay_source.h"
 #include "bench/sim/event_timeline.h"
-#include "bench/sim/random.h"
+#include "bench/sim/random_process.h"
 #include "bench/sim/scenario.h"
 
 namespace curlew::sim {
@@ -40,8 +43,11 @@ class NetworkPath {
     // again. This form needs no unpredictable branch.
     const double excess = random_.draw_exponential() + log_utilization_;
     wait_ns += queue_mean_ns_ * 0.5 * (excess + std::abs(excess));
-    if (state.is_congested) {
-      wait_ns += draw_congestion_wait_ns(direction, time);
+    if (state.has_further_wait) {
+      wait_ns += draw_further_wait_ns(direction, time);
+      if (wait_ns > kMaxWaitNs) {
+        return kNever;
+      }
     }
     return time + state.min_delay + round_to_duration(wait_ns);
   }
@@ -63,11 +69,31 @@ class NetworkPath {
 
  private:
   static constexpr Duration kMaxDuplicateDelay = std::chrono::seconds{2};
+  /// A longer wait is a loss, so that times cannot overflow.
+  static constexpr double kMaxWaitNs = 1e18;
 
   struct DirectionState {
     Duration min_delay{};
     double delivery_probability = 1;
-    bool is_congested = false;
+    bool has_further_wait = false;
+  };
+
+  struct EventDelay {
+    const Event* event;
+    LoadSelector load;
+    std::unique_ptr<DelaySource> source;
+    /// Occurrences may overlap.
+    std::size_t active_count = 0;
+  };
+
+  /// The state that only a path with recorded delays or a DelaySource needs.
+  struct Extension {
+    HostLoad load;
+    const DelayRecording* recording;
+    /// The server's index among those that the host polls.
+    std::size_t series_index;
+    /// By direction.
+    std::array<std::vector<EventDelay>, 2> delays;
   };
 
   void seek_time(ScenarioTime time) {
@@ -75,8 +101,11 @@ class NetworkPath {
       apply_active_events();
     }
   }
+  void build_extension(const Scenario& scenario, const Link& link, std::size_t host_index,
+                       std::size_t server_index);
   void apply_active_events();
   void apply_effect(const Effect& effect, Direction direction);
+  double draw_further_wait_ns(Direction direction, ScenarioTime time);
   double draw_congestion_wait_ns(Direction direction, ScenarioTime time);
 
   Random random_;
@@ -89,6 +118,7 @@ class NetworkPath {
   EventTimeline timeline_;
   /// The state with no event active.
   std::array<DirectionState, 2> base_directions_;
+  std::unique_ptr<Extension> extension_;
 };
 
 }  // namespace curlew::sim

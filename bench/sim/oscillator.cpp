@@ -33,8 +33,11 @@ Oscillator::Oscillator(const Scenario& scenario, std::size_t host_index)
     cycles_.push_back(
         {cycle.celsius * std::polar(1.0, random_.draw_angle()), std::polar(1.0, angle)});
   }
+  if (CrystalNoise::is_enabled(*settings_)) {
+    noise_.emplace(scenario, host_index);
+  }
   seek_events(end_time_);
-  frequency_error_ = compute_frequency_error();
+  frequency_error_ = draw_frequency_error();
 }
 
 ScenarioTime Oscillator::find_time(Duration phase, ScenarioTime now) {
@@ -67,7 +70,7 @@ void Oscillator::append_segment() {
   end_time_ += kSegmentLength;
   advance_temperature({segment.start, end_time_});
   base_error_ppm_ += settings_->random_walk_ppb * 1e-3 * random_.draw_gaussian();
-  frequency_error_ = compute_frequency_error();
+  frequency_error_ = draw_frequency_error();
   segment.frequency_slope_per_ns =
       (frequency_error_ - segment.frequency_error) / to_nanoseconds(kSegmentLength);
   phase_error_ns_ = segment.get_phase_error_ns(end_time_);
@@ -109,7 +112,7 @@ void Oscillator::seek_events(ScenarioTime time) {
   }
 }
 
-double Oscillator::compute_frequency_error() const {
+double Oscillator::draw_frequency_error() {
   double celsius = lagged_step_celsius_;
   for (const Cycle& cycle : cycles_) {
     celsius += cycle.celsius.imag();
@@ -117,7 +120,8 @@ double Oscillator::compute_frequency_error() const {
   constexpr double kDaysPerSecond = 1 / to_seconds(std::chrono::days{1});
   const double error_ppm = base_error_ppm_ + frequency_step_ppm_ +
                            drift_ppm_per_day_ * to_seconds(end_time_) * kDaysPerSecond +
-                           temperature_coefficient_ppm_ * celsius;
+                           temperature_coefficient_ppm_ * celsius +
+                           (noise_ ? noise_->draw_error_ppm(end_time_) : 0);
   return std::clamp(error_ppm * 1e-6, -kMaxFrequencyError, kMaxFrequencyError);
 }
 

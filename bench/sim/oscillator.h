@@ -3,8 +3,10 @@
 #include <chrono>
 #include <complex>
 #include <cstddef>
+#include <optional>
 #include <vector>
 
+#include "bench/sim/crystal_noise.h"
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/random.h"
 #include "bench/sim/scenario.h"
@@ -73,7 +75,7 @@ class Oscillator {
   void append_segment();
   void advance_temperature(TimeSpan span);
   void seek_events(ScenarioTime time);
-  [[nodiscard]] double compute_frequency_error() const;
+  double draw_frequency_error();
 
   /// The segments cover [start_time_, end_time_). The state after them is that at end_time_.
   ScenarioTime start_time_{};
@@ -93,6 +95,7 @@ class Oscillator {
   double frequency_step_ppm_ = 0;
   std::vector<Cycle> cycles_;
   EventTimeline timeline_;
+  std::optional<CrystalNoise> noise_;
 };
 
 }  // namespace curlew::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cmath>
+#include <concepts>
 #include <cstddef>
 #include <cstdint>
 #include <numbers>
@@ -22,6 +23,9 @@ enum class RandomStream : std::uint8_t {
   kDisk,
   kDaemon,
   kSwarm,
+  kEvent,
+  kHostLoad,
+  kCrystalNoise,
 };
 
 /// SplitMix64 with distributions whose output, unlike that of <random>, does not depend on the
@@ -36,8 +40,16 @@ class Random {
     state_ = draw_bits();
   }
 
+  /// Returns an independent generator for each `key`, in constant time.
+  [[nodiscard]] Random derive_stream(std::integral auto key) const {
+    Random stream = *this;
+    stream.state_ += static_cast<std::uint64_t>(key) * kIncrement;
+    stream.state_ = stream.draw_bits();
+    return stream;
+  }
+
   std::uint64_t draw_bits() {
-    std::uint64_t bits = state_ += 0x9E3779B97F4A7C15;
+    std::uint64_t bits = state_ += kIncrement;
     bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
     bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
     return bits ^ (bits >> 31);
@@ -73,6 +85,8 @@ class Random {
   double draw_angle() { return 2 * std::numbers::pi * draw_uniform(); }
 
  private:
+  static constexpr std::uint64_t kIncrement = 0x9E3779B97F4A7C15;
+
   std::uint64_t state_;
 };
 

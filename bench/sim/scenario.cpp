@@ -54,7 +54,9 @@ const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_i
 MinDelays Scenario::get_declared_delays(std::size_t site_index, std::size_t server_index) const {
   const Duration min_delay =
       find_link(site_index, servers[server_index].site_index)->min_delay.value_or(Duration{});
-  return {min_delay, min_delay};
+  const MinDelays& error = servers[server_index].declaration_error;
+  return {std::clamp(min_delay + error.forward, Duration{}, kMaxDeclaredDelay),
+          std::clamp(min_delay + error.reverse, Duration{}, kMaxDeclaredDelay)};
 }
 
 std::size_t Scenario::get_liar_limit(std::size_t site_index) const {
@@ -64,6 +66,21 @@ std::size_t Scenario::get_liar_limit(std::size_t site_index) const {
 bool Scenario::is_host_selected(const Event& event, std::size_t host_index) const {
   return (!event.hosts || event.hosts->contains_host(host_index)) &&
          event.selects_site(get_site_index(host_index));
+}
+
+bool Scenario::is_path_selected(const Event& event, std::size_t host_index,
+                                std::size_t server_index) const {
+  const bool is_local = servers[server_index].site_index == get_site_index(host_index);
+  return event.selects_server(server_index) && is_host_selected(event, host_index) &&
+         event.links != (is_local ? LinkSelector::kRemote : LinkSelector::kLocal);
+}
+
+Random Scenario::make_event_stream(const Event& event) const {
+  const std::size_t kind_index = event.effect.index();
+  const std::size_t earlier_count = std::count_if(events.data(), &event, [&](const Event& other) {
+    return other.effect.index() == kind_index;
+  });
+  return {seed, RandomStream::kEvent, kind_index, earlier_count};
 }
 
 Scenario scale_scenario(Scenario scenario, std::size_t host_count) {

@@ -3,11 +3,14 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "bench/sim/event.h"
+#include "bench/sim/random.h"
 #include "common/units.h"
 #include "estimator/exchange.h"
 
@@ -16,6 +19,8 @@
 // server.
 
 namespace curlew::sim {
+
+class DelayRecording;
 
 /// A value that each host draws uniformly.
 struct UniformRange {
@@ -36,6 +41,14 @@ struct OscillatorSettings {
   Duration thermal_time_constant = std::chrono::seconds{120};
   std::vector<TemperatureCycle> temperature_cycles{{2.0, std::chrono::hours{24}},
                                                    {0.5, std::chrono::minutes{20}}};
+  double flicker_ppb = 0;
+  double jump_ppm = 0;
+  Duration jump_interval = std::chrono::minutes{5};
+  double dip_ppm = 0;
+  Duration dip_interval = std::chrono::minutes{20};
+  Duration dip_duration = std::chrono::minutes{4};
+  UniformRange load_step_ppm;
+  Duration load_time_constant = std::chrono::seconds{15};
 };
 
 struct Site {
@@ -53,6 +66,10 @@ struct Server {
   Duration error = std::chrono::microseconds{1};
   Duration service_time = std::chrono::microseconds{5};
   bool fine_root_distance = false;
+  Duration offset{};
+  Duration min_dispersion{};
+  /// Added to the min_delay that each host declares for this server.
+  MinDelays declaration_error;
 
   [[nodiscard]] bool serves_site(std::size_t client_site_index) const;
 };
@@ -71,6 +88,10 @@ struct Link {
   double loss = 0.001;
   /// What the hosts declare for each direction. It need not be true.
   std::optional<Duration> min_delay;
+  /// The file that replaces the delay and loss model above, if not empty. load_scenario() reads it
+  /// into `recording`.
+  std::filesystem::path recorded_delays;
+  std::shared_ptr<const DelayRecording> recording;
 
   /// Returns the lowest minimum one-way delay that a path can draw.
   [[nodiscard]] Duration get_lowest_delay() const;
@@ -88,10 +109,12 @@ struct Scenario {
   Duration poll_interval = std::chrono::seconds{1};
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
+  Duration load_interval = std::chrono::minutes{10};
   OscillatorSettings oscillator;
   std::vector<Site> sites;
   std::vector<Server> servers;
   std::vector<Link> links;
+  /// The conditions come first.
   std::vector<Event> events;
 
   [[nodiscard]] std::size_t get_host_count() const;
@@ -106,6 +129,10 @@ struct Scenario {
   /// Returns f for the hosts of a site.
   [[nodiscard]] std::size_t get_liar_limit(std::size_t site_index) const;
   [[nodiscard]] bool is_host_selected(const Event& event, std::size_t host_index) const;
+  [[nodiscard]] bool is_path_selected(const Event& event, std::size_t host_index,
+                                      std::size_t server_index) const;
+  /// Returns the generator of an element of `events`. Events of other kinds do not affect it.
+  [[nodiscard]] Random make_event_stream(const Event& event) const;
 };
 
 inline constexpr std::size_t kMaxHostCount = 100'000;

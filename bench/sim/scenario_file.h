@@ -12,6 +12,7 @@ namespace curlew::sim {
 /// Parses and validates a scenario. An error names `file_name`, the line and the key.
 [[nodiscard]] Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name);
 
+/// Also reads the recorded delays of the links, which parse_scenario() does not.
 [[nodiscard]] Result<Scenario> load_scenario(const std::filesystem::path& path);
 
 /// Returns TOML that parse_scenario() reads back as the same scenario.

@@ -1,8 +1,11 @@
 #include <algorithm>
 #include <chrono>
 #include <initializer_list>
+#include <iterator>
+#include <map>
 #include <utility>
 
+#include "bench/sim/delay_recording.h"
 #include "bench/sim/scenario_file.h"
 #include "bench/sim/scenario_schema.h"
 #include "bench/sim/scenario_validation.h"
@@ -86,11 +89,27 @@ class FieldReader {
   }
 
   void visit_range(std::string_view key, UniformRange& range, double limit) {
-    const TomlValue value = table_.find_key(key);
-    const std::vector ends = value.is_array() ? value.get_elements(2, 2) : std::vector(2, value);
-    if (!ends.empty()) {
+    if (const std::vector ends = get_range_ends(table_.find_key(key)); !ends.empty()) {
       range.low = ends[0].get_number(-limit, limit, range.low);
       range.high = ends[1].get_number(range.low, limit, range.high);
+    }
+  }
+
+  /// The key is required.
+  void visit_duration_range(std::string_view key, DurationRange& range, Duration min,
+                            Duration max) {
+    if (const std::vector ends = get_range_ends(table_.require_key(key)); !ends.empty()) {
+      range.low = ends[0].get_duration(min, max, min);
+      range.high = ends[1].get_duration(range.low, max, range.low);
+    }
+  }
+
+  void visit_path(std::string_view key, std::filesystem::path& path) {
+    const TomlValue value = table_.find_key(key);
+    path = value.get_string();
+    if (value.is_present() &&
+        (path.empty() || std::ranges::any_of(path.native(), is_control_character))) {
+      value.report_error("must be a file name without control characters");
     }
   }
 
@@ -124,6 +143,10 @@ class FieldReader {
   }
 
  private:
+  static std::vector<TomlValue> get_range_ends(TomlValue value) {
+    return value.is_array() ? value.get_elements(2, 2) : std::vector(2, value);
+  }
+
   static std::size_t find_name_index(TomlValue name, const auto& items) {
     std::vector<std::string_view> names;
     names.reserve(items.size());
@@ -160,10 +183,10 @@ std::vector<Item> read_items(const std::vector<TomlValue>& tables, const Scenari
   return items;
 }
 
-Event read_event(TomlValue table, const Scenario& scenario) {
+Event read_event(TomlValue table, const Scenario& scenario, bool is_condition) {
   const TomlValue kind = table.require_key("kind");
   const std::size_t kind_index = kind.get_choice(schema::kKindNames);
-  Event event;
+  Event event{.is_condition = is_condition};
   for (std::size_t index = 0; index < schema::kKindNames.size(); ++index) {
     // If `kind` is missing, the keys of every kind count as known.
     if (index == kind_index || !kind.is_present()) {
@@ -172,6 +195,11 @@ Event read_event(TomlValue table, const Scenario& scenario) {
       read_fields(table, scenario, event);
       std::visit([&](auto& effect) { read_fields(table, scenario, effect); }, event.effect);
     }
+  }
+  if (is_condition && kind.is_present() &&
+      (event.is_instantaneous() || event.requires_duration())) {
+    kind.report_error(fmt::format(R"("{}" cannot last for the whole run; use an [[event]])",
+                                  get_kind_name(event)));
   }
   // The timeline skips an empty interval, but a restart without downtime must still happen.
   if (event.duration == Duration::zero()) {
@@ -189,17 +217,21 @@ Scenario read_scenario(TomlValue root) {
     scenario.oscillator.temperature_cycles =
         read_items<TemperatureCycle>(cycles.get_elements(0, schema::kMaxCycleCount), scenario);
   }
-  const ScenarioTables tables{
+  ScenarioTables tables{
       .root = root,
       .sites = root.require_key("site").get_elements(1, schema::kMaxSiteCount),
       .servers = root.require_key("server").get_elements(1, schema::kMaxTotalServerCount),
       .links = root.find_key("link").get_elements(0, schema::kMaxLinkCount),
-      .events = root.find_key("event").get_elements(0, schema::kMaxEventCount)};
+      .events = root.find_key("condition").get_elements(0, schema::kMaxEventCount)};
+  const std::size_t condition_count = tables.events.size();
+  std::ranges::copy(
+      root.find_key("event").get_elements(0, schema::kMaxEventCount - condition_count),
+      std::back_inserter(tables.events));
   scenario.sites = read_items<Site>(tables.sites, scenario);
   scenario.servers = read_items<Server>(tables.servers, scenario);
   scenario.links = read_items<Link>(tables.links, scenario);
   for (std::size_t index = 0; index < tables.events.size() && !root.has_error(); ++index) {
-    scenario.events.push_back(read_event(tables.events[index], scenario));
+    scenario.events.push_back(read_event(tables.events[index], scenario, index < condition_count));
   }
   validate_scenario(scenario, tables);
   return scenario;
@@ -216,7 +248,23 @@ Result<Scenario> parse_scenario(std::string_view text, std::string_view file_nam
 
 Result<Scenario> load_scenario(const std::filesystem::path& path) {
   CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxTomlByteCount));
-  return parse_scenario(text, path.string());
+  CURLEW_ASSIGN_OR_RETURN(Scenario scenario, parse_scenario(text, path.string()));
+  std::map<std::filesystem::path, std::shared_ptr<const DelayRecording>> recordings;
+  for (Link& link : scenario.links) {
+    if (link.recorded_delays.empty()) {
+      continue;
+    }
+    // An absolute path stays valid in a copy of the scenario.
+    link.recorded_delays = std::filesystem::absolute(path.parent_path() / link.recorded_delays);
+    auto& recording = recordings[link.recorded_delays];
+    if (!recording) {
+      CURLEW_ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open_file(link.recorded_delays));
+      CURLEW_ASSIGN_OR_RETURN(DelayRecording rows, DelayRecording::read_rows(reader));
+      recording = std::make_shared<DelayRecording>(std::move(rows));
+    }
+    link.recording = recording;
+  }
+  return scenario;
 }
 
 }  // namespace curlew::sim

@@ -21,12 +21,13 @@ using enum Presence;
 
 /// In the order of Effect's alternatives.
 inline constexpr std::array<std::string_view, std::variant_size_v<Effect>> kKindNames = {
-    "route_change",     "congestion",   "loss",           "duplicate",
-    "poll_lockstep",    "server_error", "adaptive_error", "fake_delay",
-    "replay",           "false_leap",   "kiss_code",      "server_outage",
-    "temperature_step", "restart",      "pause",          "disk_fault",
-    "freeze",           "suspend",      "counter_jump",   "frequency_step",
-    "leap_second"};
+    "route_change",     "congestion",       "loss",           "duplicate",
+    "poll_lockstep",    "server_error",     "adaptive_error", "fake_delay",
+    "replay",           "false_leap",       "kiss_code",      "server_outage",
+    "temperature_step", "restart",          "pause",          "disk_fault",
+    "freeze",           "suspend",          "counter_jump",   "frequency_step",
+    "leap_second",      "correlated_queue", "tcp_flow",       "multipath",
+    "latency",          "server_holdover"};
 
 inline constexpr std::size_t kMaxSiteCount = 1'000;
 inline constexpr std::size_t kMaxTotalServerCount = 1'000;
@@ -56,6 +57,7 @@ void visit_fields(auto& visitor, Scenario& scenario) {
                          scenario.poll_interval);
   visitor.visit_integer("tolerated_liars", scenario.tolerated_liars, 0,
                         get_tolerated_liar_count(kMaxServerCount));
+  visitor.visit_duration("load_interval", scenario.load_interval, 1s, kMaxTime);
 }
 
 void visit_fields(auto& visitor, OscillatorSettings& settings) {
@@ -64,6 +66,15 @@ void visit_fields(auto& visitor, OscillatorSettings& settings) {
   visitor.visit_number("random_walk_ppb", settings.random_walk_ppb, 0, 10'000);
   visitor.visit_range("temperature_coefficient_ppm", settings.temperature_coefficient_ppm, 100);
   visitor.visit_duration("thermal_time_constant", settings.thermal_time_constant, 0s, kMaxTime);
+  visitor.visit_number("flicker_ppb", settings.flicker_ppb, 0, 10'000);
+  visitor.visit_number("jump_ppm", settings.jump_ppm, 0, 100);
+  visitor.visit_duration("jump_interval", settings.jump_interval, 1s, kMaxTime);
+  visitor.visit_number("dip_ppm", settings.dip_ppm, 0, 100);
+  visitor.visit_duration("dip_interval", settings.dip_interval, 4s, kMaxTime);
+  visitor.visit_duration("dip_duration", settings.dip_duration, 4s, settings.dip_interval,
+                         settings.dip_duration > settings.dip_interval ? kRequired : kOptional);
+  visitor.visit_range("load_step_ppm", settings.load_step_ppm, 100);
+  visitor.visit_duration("load_time_constant", settings.load_time_constant, 1s, kMaxTime);
 }
 
 void visit_fields(auto& visitor, TemperatureCycle& cycle) {
@@ -85,6 +96,12 @@ void visit_fields(auto& visitor, Server& server) {
   visitor.visit_duration("error", server.error, 0s, 10s);
   visitor.visit_duration("service_time", server.service_time, 0s, 1s);
   visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
+  visitor.visit_duration("offset", server.offset, -10s, 10s);
+  visitor.visit_duration("min_dispersion", server.min_dispersion, 0s, 10s);
+  visitor.visit_duration("forward_declaration_error", server.declaration_error.forward,
+                         -kMaxDeclaredDelay, kMaxDeclaredDelay);
+  visitor.visit_duration("reverse_declaration_error", server.declaration_error.reverse,
+                         -kMaxDeclaredDelay, kMaxDeclaredDelay);
 }
 
 void visit_fields(auto& visitor, Link& link) {
@@ -98,24 +115,31 @@ void visit_fields(auto& visitor, Link& link) {
   visitor.visit_duration("queue_mean", link.queue_mean, 0s, kMaxDelay);
   visitor.visit_number("loss", link.loss, 0, 1);
   visitor.visit_duration("min_delay", link.min_delay, 0s, kMaxDeclaredDelay);
+  visitor.visit_path("recorded_delays", link.recorded_delays);
 }
 
 void visit_selectors(auto& visitor, Event& event) {
   visitor.visit_sites("sites", event.site_indexes, 0, kMaxSiteCount);
   visitor.visit_hosts("hosts", event.hosts);
   visitor.visit_servers("servers", event.server_indexes);
+  if (event.is_network_effect()) {
+    visitor.visit_choice("links", event.links, {"all", "local", "remote"});
+  }
 }
 
 /// The keys that all kinds have, except `kind`.
 void visit_fields(auto& visitor, Event& event) {
+  if (event.is_condition) {
+    visit_selectors(visitor, event);
+    return;
+  }
   visitor.visit_duration("at", event.at, 0s, kMaxTime, kRequired);
   if (event.has_kind<LeapSecond>()) {
     return;
   }
   if (!event.is_instantaneous()) {
-    visitor.visit_duration(
-        "duration", event.duration, 0s, kMaxTime,
-        event.has_kind<Restart, Pause, Freeze, Suspend>() ? kRequired : kOptional);
+    visitor.visit_duration("duration", event.duration, 0s, kMaxTime,
+                           event.requires_duration() ? kRequired : kOptional);
   }
   visitor.visit_duration("every", event.every, 1ns, kMaxTime);
   visitor.visit_integer("count", event.count, 1, kMaxOccurrenceCount,
@@ -143,6 +167,51 @@ void visit_fields(auto& visitor, Congestion& congestion) {
                        congestion.queue_mean > 0s ? kRequired : kOptional);
   visitor.visit_choice("distribution", congestion.distribution, {"exponential", "pareto"});
   visitor.visit_duration("ramp", congestion.ramp, 0s, kMaxTime);
+  visitor.visit_duration("fill", congestion.fill, 0s, kMaxTime);
+  visitor.visit_duration("drain", congestion.drain, 0s, kMaxTime);
+}
+
+void visit_placement(auto& visitor, DelayPlacement& placement) {
+  visitor.visit_choice("direction", placement.direction, {"forward", "reverse", "both", "either"});
+  visitor.visit_choice("scope", placement.scope, {"host", "link", "host_link", "server", "path"});
+  visitor.visit_choice("load", placement.load, {"any", "busy", "idle"});
+}
+
+void visit_fields(auto& visitor, CorrelatedQueue& queue) {
+  visit_placement(visitor, queue.placement);
+  visitor.visit_duration_range("scale", queue.scale, 0s, 10s);
+  visitor.visit_number("utilization", queue.utilization, 0.01, 0.99);
+  visitor.visit_number("spectral_exponent", queue.spectral_exponent, 0, 3);
+  visitor.visit_duration("correlation_time", queue.correlation_time, 1s, kMaxTime);
+  visitor.visit_number("spread", queue.spread, 0, 1);
+}
+
+void visit_fields(auto& visitor, TcpFlow& flow) {
+  visit_placement(visitor, flow.placement);
+  visitor.visit_duration_range("buffer", flow.buffer, 0s, 10s);
+  visitor.visit_duration_range("period", flow.period, 1ms, kMaxTime);
+  visitor.visit_number("min_fill", flow.min_fill, 0, 1);
+}
+
+void visit_fields(auto& visitor, Multipath& multipath) {
+  visit_placement(visitor, multipath.placement);
+  visitor.visit_duration_range("extra_delay", multipath.extra_delay, 0s, 10s);
+  visitor.visit_integer("members", multipath.member_count, 2, 64);
+  visitor.visit_choice("balancing", multipath.balancing, {"flow", "packet"});
+  if (multipath.balancing == Balancing::kFlow) {
+    visitor.visit_duration("rehash_interval", multipath.rehash_interval, 1s, kMaxTime);
+  }
+}
+
+void visit_fields(auto& visitor, Latency& latency) {
+  visit_placement(visitor, latency.placement);
+  visitor.visit_duration_range("delay", latency.delay, 0s, 10s);
+  visitor.visit_choice("distribution", latency.distribution,
+                       {"lognormal", "gaussian", "uniform", "timer"});
+  visitor.visit_number("spread", latency.spread, 0, 2);
+  visitor.visit_number("probability", latency.probability, 0, 1);
+  visitor.visit_duration("decay_time", latency.decay_time, 1ms, kMaxTime);
+  visitor.visit_duration("buffer", latency.buffer, 0s, kMaxDelay);
 }
 
 void visit_fields(auto& visitor, Loss& loss) {
@@ -160,6 +229,7 @@ void visit_fields(auto& visitor, PollLockstep& lockstep) {
 
 void visit_fields(auto& visitor, ServerError& error) {
   visitor.visit_duration("step", error.step, -kMaxStep, kMaxStep);
+  visitor.visit_number("slew_ppm", error.slew_ppm, 0, 1e6);
   visitor.visit_number("rate_ppm", error.rate_ppm, -1e6, 1e6);
   visitor.visit_duration("limit", error.limit, 0s, kMaxStep);
   visitor.visit_duration("amplitude", error.amplitude, -kMaxTime, kMaxTime);
@@ -167,6 +237,12 @@ void visit_fields(auto& visitor, ServerError& error) {
                          error.amplitude != 0s ? kRequired : kOptional);
   visitor.visit_duration("noise", error.noise, 0s, kMaxTime);
   visitor.visit_duration("dispersion", error.dispersion, 0s, 1h);
+}
+
+void visit_fields(auto& visitor, ServerHoldover& holdover) {
+  visitor.visit_number("dispersion_rate_ppm", holdover.dispersion_rate_ppm, 0, 1000, kRequired);
+  visitor.visit_number("drift_ppm", holdover.drift_ppm, 0, holdover.dispersion_rate_ppm);
+  visitor.visit_duration("update_interval", holdover.update_interval, 1s, kMaxTime);
 }
 
 void visit_fields(auto& visitor, AdaptiveError& error) {

@@ -123,8 +123,8 @@ void check_path_delay(const Scenario& scenario, const ScenarioTables& tables,
   const Server& server = scenario.servers[server_index];
   const Link& link = *scenario.find_link(scenario.get_site_index(host_index), server.site_index);
   EventTimeline timeline(scenario, [&](const Event& event) {
-    return event.has_kind<RouteChange>() && event.selects_server(server_index) &&
-           scenario.is_host_selected(event, host_index);
+    return event.has_kind<RouteChange>() &&
+           scenario.is_path_selected(event, host_index, server_index);
   });
   const auto check_direction = [&](std::string_view key, Duration RouteChange::*field) {
     Duration delay = link.get_lowest_delay();

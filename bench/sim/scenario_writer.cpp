@@ -56,6 +56,19 @@ class FieldWriter {
   void visit_range(std::string_view key, UniformRange range, auto...) {
     write_key(key, fmt::format("[{}, {}]", range.low, range.high));
   }
+  void visit_duration_range(std::string_view key, DurationRange range, auto...) {
+    if (range.low == range.high) {
+      visit_duration(key, range.low);
+    } else {
+      write_key(key, fmt::format(R"(["{}", "{}"])", format_duration(range.low),
+                                 format_duration(range.high)));
+    }
+  }
+  void visit_path(std::string_view key, const std::filesystem::path& path) {
+    if (!path.empty()) {
+      visit_name(key, path.string());
+    }
+  }
   void visit_hosts(std::string_view key, const std::optional<HostRange>& hosts) {
     if (hosts) {
       write_key(key, fmt::format("[{}, {}]", hosts->first, hosts->last));
@@ -107,7 +120,7 @@ std::string format_event_details(const Scenario& scenario, const Event& event) {
   schema::visit_selectors(writer, selectors);
   std::vector<std::string_view> lines = split_lines(writer.get_text());
   std::erase_if(lines, [](std::string_view line) {
-    return line.ends_with(" 0") || line.ends_with(R"( "0s")");
+    return line.ends_with(" 0") || line.ends_with(R"( "0s")") || line == R"(links = "all")";
   });
   return fmt::format("{}", fmt::join(lines, ", "));
 }
@@ -129,7 +142,10 @@ std::string format_scenario(const Scenario& scenario) {
   write_tables("server", scenario.servers);
   write_tables("link", scenario.links);
   for (const Event& event : scenario.events) {
-    writer.write_table(fmt::format("\n[[event]]\nkind = \"{}\"\n", get_kind_name(event)), event);
+    writer.write_table(
+        fmt::format("\n[[{}]]\nkind = \"{}\"\n", event.is_condition ? "condition" : "event",
+                    get_kind_name(event)),
+        event);
     writer.write_effect(event.effect);
   }
   return writer.get_text();

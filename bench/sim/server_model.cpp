@@ -27,7 +27,8 @@ ReferenceReading to_reference_reading(const ServerResponse& response) {
   ReferenceReading reading{.receive = std::max(response.receive_time, UnixTime{}),
                            .transmit = std::max(response.transmit_time, UnixTime{}),
                            .root_dispersion = response.root_dispersion,
-                           .leap = static_cast<LeapIndicator>(response.leap_flag)};
+                           .leap = static_cast<LeapIndicator>(response.leap_flag),
+                           .has_fine_root_distance = response.has_fine_root_distance};
   if (response.kiss_code) {
     constexpr std::array kCodeNames = {"RATE", "DENY", "RSTR"};
     reading.leap = LeapIndicator::kUnsynchronized;
@@ -43,23 +44,31 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
       honest_amplitude_(scenario.servers[server_index].error),
       honest_phase_(Random(scenario.seed, RandomStream::kServerPhase, server_index)
                         .draw_duration(kHonestErrorPeriod)),
+      honest_offset_(scenario.servers[server_index].offset),
+      honest_dispersion_(std::max(honest_amplitude_ + std::chrono::abs(honest_offset_),
+                                  scenario.servers[server_index].min_dispersion)),
+      has_fine_root_distance_(scenario.servers[server_index].fine_root_distance),
       timeline_(scenario,
                 [&](const Event& event) {
-                  return (event.is_lie() || event.has_kind<ServerOutage>()) &&
+                  return (event.is_lie() || event.has_kind<ServerOutage, ServerHoldover>()) &&
                          event.selects_server(server_index) &&
                          scenario.is_host_selected(event, host_index);
                 }),
-      random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index) {}
+      random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index),
+      scenario_(&scenario),
+      server_index_(server_index) {}
 
 ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {
   const ScenarioTime time = service.start;
   seek_time(time);
-  const Duration error = evaluate_sine(honest_amplitude_, kHonestErrorPeriod, time + honest_phase_);
+  const Duration error =
+      honest_offset_ + evaluate_sine(honest_amplitude_, kHonestErrorPeriod, time + honest_phase_);
   ServerResponse response{
       .receive_time = true_clock_.get_time(time) + error,
       .transmit_time = true_clock_.get_time(service.end) + error,
-      .root_dispersion = honest_amplitude_,
-      .leap_flag = true_clock_.is_leap_pending(time) ? LeapFlag::kInsert : LeapFlag::kNone};
+      .root_dispersion = honest_dispersion_,
+      .leap_flag = true_clock_.is_leap_pending(time) ? LeapFlag::kInsert : LeapFlag::kNone,
+      .has_fine_root_distance = has_fine_root_distance_};
   for (const ActiveEvent& active : timeline_.get_active_events()) {
     apply_event(active, time, host_bound, response);
   }
@@ -109,6 +118,8 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
     response.leap_flag = false_leap->flag;
   } else if (const auto* kiss = std::get_if<KissReply>(&effect)) {
     response.kiss_code = kiss->code;
+  } else if (active.event->has_kind<ServerHoldover>()) {
+    shift = apply_holdover(*active.event, elapsed, response);
   } else {
     response.is_down = true;
   }
@@ -116,6 +127,20 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
   shift = std::clamp(earlier_error + shift, -kMaxTotalError, kMaxTotalError) - earlier_error;
   response.receive_time += shift;
   response.transmit_time += shift;
+}
+
+Duration ServerModel::apply_holdover(const Event& event, Duration elapsed,
+                                     ServerResponse& response) const {
+  const auto& holdover = std::get<ServerHoldover>(event.effect);
+  Random random = scenario_->make_event_stream(event).derive_stream(server_index_);
+  if (holdover.update_interval) {
+    elapsed += random.draw_duration(*holdover.update_interval);
+    random = random.derive_stream(elapsed / *holdover.update_interval);
+    elapsed %= *holdover.update_interval;
+  }
+  const double elapsed_ns = to_nanoseconds(elapsed);
+  response.root_dispersion += round_to_duration(holdover.dispersion_rate_ppm * 1e-6 * elapsed_ns);
+  return round_to_duration(holdover.drift_ppm * random.draw_uniform(-1e-6, 1e-6) * elapsed_ns);
 }
 
 Duration ServerModel::draw_error(const ServerError& error, Duration elapsed) {
@@ -129,7 +154,8 @@ Duration ServerModel::draw_error(const ServerError& error, Duration elapsed) {
   if (error.noise > Duration::zero()) {
     total += round_to_duration(to_nanoseconds(error.noise) * random_.draw_gaussian());
   }
-  return total + error.step;
+  const Duration slew = round_to_duration(error.slew_ppm * 1e-6 * to_nanoseconds(elapsed));
+  return total + error.step - std::clamp(error.step, -slew, slew);
 }
 
 LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index)

@@ -24,6 +24,7 @@ struct ServerResponse {
   /// Not yet rounded up to NTP's resolution.
   Duration root_dispersion{};
   LeapFlag leap_flag = LeapFlag::kNone;
+  bool has_fine_root_distance = false;
   /// The server sends nothing.
   bool is_down = false;
   /// The server sends its previous reply to this host again.
@@ -64,15 +65,22 @@ class ServerModel {
   [[nodiscard]] bool has_adaptive_event() const;
   void apply_event(const ActiveEvent& active, ScenarioTime time, BoundOffsets host_bound,
                    ServerResponse& response);
+  /// Adds to the root dispersion of `response`, and returns the error.
+  Duration apply_holdover(const Event& event, Duration elapsed, ServerResponse& response) const;
   Duration draw_error(const ServerError& error, Duration elapsed);
 
   TrueClock true_clock_;
   Duration honest_amplitude_;
   Duration honest_phase_;
+  Duration honest_offset_;
+  Duration honest_dispersion_;
+  bool has_fine_root_distance_;
   bool is_adaptive_ = false;
   EventTimeline timeline_;
   Random random_;
   NtpPacket last_reply_{};
+  const Scenario* scenario_;
+  std::size_t server_index_;
 };
 
 /// Counts the servers of one host that lie to it.

@@ -23,6 +23,9 @@ RunDescription describe_run(const sim::Scenario& scenario, std::string mode,
     run.servers.push_back({server.name, server.service_time});
   }
   for (const sim::Event& event : scenario.events) {
+    if (event.is_condition) {
+      continue;
+    }
     const std::string details = sim::format_event_details(scenario, event);
     for (std::size_t index = 0; index < event.count_started_occurrences(scenario.duration);
          ++index) {
