@@ -27,6 +27,10 @@ class KernelTransport final : public ClientTransport {
 
   [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
 
+  [[nodiscard]] SocketAddress get_source_address() const override {
+    return socket_.get_local_address();
+  }
+
   bool send_request(ByteView bytes) override {
     request_.assign(bytes.begin(), bytes.end());
     send_batch_.add_datagram(bytes, server_address_, {.request_timestamp = true});

@@ -29,6 +29,8 @@ class ClientTransport {
   /// When this descriptor has POLLIN or POLLERR, call receive_reply() until it returns nothing.
   [[nodiscard]] virtual int get_descriptor() const = 0;
 
+  [[nodiscard]] virtual SocketAddress get_source_address() const { return {}; }
+
   /// Returns false, with `errno` set, if the kernel did not accept the request.
   virtual bool send_request(ByteView bytes) = 0;
 

@@ -269,6 +269,9 @@ void Daemon::handle_signals() {
 void Daemon::receive_reply(std::size_t server_index) {
   // One packet for each event keeps a flood from one server from starving the others and the timer.
   if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply()) {
+    if (!config_.chrony_socket.empty()) {
+      host_->set_fed_reference_id(server_index, links_[server_index].get_own_reference_id());
+    }
     host_->handle_packet(server_index, reply->bytes, reply->counter_receive, read_event_counter(),
                          reply->counter_send);
   }

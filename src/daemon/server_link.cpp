@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ntp/timing_loop.h"
+
 namespace curlew {
 namespace {
 
@@ -41,14 +43,13 @@ void ServerLink::send_request(ByteView request, SteadyTime now) {
     start_alias_lookup();
   }
   if (silence_detector_.record_request(now)) {
-    // A new socket helps a single address too: a connected one keeps an obsolete source address.
-    open_socket(address_index_ + 1);
+    select_address(address_index_ + 1);
     start_lookup();
-  } else if (!transport_) {
-    open_socket(0);
+  } else if (transport_ == nullptr) {
+    select_address(0);
   }
   is_reply_outstanding_ = true;
-  if (transport_ && !transport_->send_request(request)) {
+  if (transport_ != nullptr && !transport_->send_request(request)) {
     socket_error_.record_result(make_errno_failure("cannot send to {}", address_text_));
   }
 }
@@ -61,11 +62,11 @@ void ServerLink::record_exchange() {
 }
 
 int ServerLink::get_awaited_descriptor() const {
-  return transport_ && is_reply_outstanding_ ? transport_->get_descriptor() : -1;
+  return transport_ != nullptr && is_reply_outstanding_ ? transport_->get_descriptor() : -1;
 }
 
 std::optional<ReceivedReply> ServerLink::receive_reply() {
-  return transport_ ? transport_->receive_reply() : std::nullopt;
+  return transport_ != nullptr ? transport_->receive_reply() : std::nullopt;
 }
 
 LinkStatus ServerLink::get_status() const {
@@ -103,10 +104,14 @@ void ServerLink::finish_lookup(const Result<std::vector<SocketAddress>>& address
   // A resolver that rotates its answers must not disturb the order in which addresses are tried.
   if (!std::ranges::is_permutation(*addresses, addresses_)) {
     addresses_ = *addresses;
+    transport_ = nullptr;
+    std::erase_if(transports_, [this](const auto& entry) {
+      return std::ranges::count(addresses_, entry.first, &SocketAddress::to_string) == 0;
+    });
     alias_.reset();
     first_request_time_.reset();
     report_addresses();
-    open_socket(0);
+    select_address(0);
   }
   start_alias_lookup();
 }
@@ -137,19 +142,34 @@ void ServerLink::report_addresses() {
   environment_.handle_addresses(server_index_, addresses);
 }
 
-void ServerLink::open_socket(std::size_t address_index) {
-  transport_.reset();
+void ServerLink::select_address(std::size_t address_index) {
+  transport_ = nullptr;
   // Skips addresses without a route, such as IPv6 ones on an IPv4 host.
-  for (std::size_t attempt = 1; !transport_ && attempt <= addresses_.size(); ++attempt) {
+  for (std::size_t attempt = 1; transport_ == nullptr && attempt <= addresses_.size(); ++attempt) {
     address_index_ = address_index++ % addresses_.size();
     address_text_ = addresses_[address_index_].to_string();
-    auto transport = environment_.open_transport(addresses_[address_index_]);
-    if (transport) {
-      transport_ = std::move(*transport);
-    } else if (attempt == addresses_.size()) {
-      socket_error_.record_result(tl::unexpected(transport.error()));
+    const Result<> result = select_transport(addresses_[address_index_]);
+    if (!result && attempt == addresses_.size()) {
+      socket_error_.record_result(result);
     }
   }
+}
+
+Result<> ServerLink::select_transport(const SocketAddress& address) {
+  auto new_transport = environment_.open_transport(address);
+  std::unique_ptr<ClientTransport>& transport = transports_[address.to_string()];
+  if (!new_transport && !transport) {
+    return tl::unexpected(new_transport.error());
+  }
+  // A connected socket keeps its source address after the host has lost it.
+  if (new_transport &&
+      (!transport || !std::ranges::equal(transport->get_source_address().get_ip_bytes(),
+                                         (*new_transport)->get_source_address().get_ip_bytes()))) {
+    transport = std::move(*new_transport);
+  }
+  transport_ = transport.get();
+  own_reference_id_ = compute_reference_id(transport->get_source_address().get_ip_bytes());
+  return {};
 }
 
 }  // namespace curlew

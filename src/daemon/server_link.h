@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -24,8 +25,9 @@ struct LinkEnvironment {
   std::function<std::vector<SocketAddress>(const SocketAddress&)> find_aliases = resolve_aliases;
 };
 
-/// The socket of one configured server. When the server goes silent, the link opens a new socket to
-/// its next address and resolves its name again. Only the destructor blocks, for a running lookup.
+/// The socket of one configured server. When the server goes silent, the link tries
+/// its next address and resolves its name again. Each address keeps its source port, which selects
+/// the route under ECMP. Only the destructor blocks, for a running lookup.
 class ServerLink {
  public:
   /// Starts the first lookup. `environment` must outlive the link.
@@ -41,6 +43,9 @@ class ServerLink {
   [[nodiscard]] int get_awaited_descriptor() const;
   [[nodiscard]] std::optional<ReceivedReply> receive_reply();
 
+  /// Returns the reference ID of this host's address, as the server sees it.
+  [[nodiscard]] std::uint32_t get_own_reference_id() const { return own_reference_id_; }
+
   [[nodiscard]] LinkStatus get_status() const;
   [[nodiscard]] Worker& get_worker() { return resolver_; }
 
@@ -50,7 +55,8 @@ class ServerLink {
   void finish_lookup(const Result<std::vector<SocketAddress>>& addresses);
   void start_alias_lookup();
   void report_addresses();
-  void open_socket(std::size_t address_index);
+  void select_address(std::size_t address_index);
+  [[nodiscard]] Result<> select_transport(const SocketAddress& address);
 
   std::size_t server_index_;
   HostAndPort name_;
@@ -63,7 +69,10 @@ class ServerLink {
   SteadyTime last_alias_retry_time_;
   std::size_t address_index_ = 0;
   std::string address_text_;
-  std::unique_ptr<ClientTransport> transport_;
+  /// By address text.
+  std::map<std::string, std::unique_ptr<ClientTransport>> transports_;
+  ClientTransport* transport_ = nullptr;
+  std::uint32_t own_reference_id_ = 0;
   SilenceDetector silence_detector_;
   bool is_reply_outstanding_ = false;
   bool is_lookup_pending_ = false;

@@ -171,6 +171,7 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   const CounterTime counter_time = state.advance_counter(now);
   ReplyResult reply = state.servers.get_server(server_index)
                           .association.process_reply(packet, receive_counter, transmit_counter);
+  state.servers.reject_timing_loop(server_index, reply, counter_time);
   if (reply.status == ReplyStatus::kMeasured) {
     const Measurement& measurement = reply.measurement;
     const CounterScale& scale = state.timekeeper.get_scale();
@@ -230,6 +231,10 @@ bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) 
 
 void Host::set_server_identity(std::size_t server_index, const std::string& identity) {
   state_->servers.set_identity(server_index, identity, state_->timekeeper.get_counter_time());
+}
+
+void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {
+  state_->servers.get_server(server_index).association.set_fed_reference_id(reference_id);
 }
 
 const HostProgress& Host::get_progress() const { return state_->progress; }

@@ -69,6 +69,9 @@ class Host {
   /// vote.
   void set_server_identity(std::size_t server_index, const std::string& identity);
 
+  /// For a host that feeds chronyd: the reference ID that the server has if it follows this host.
+  void set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id);
+
   [[nodiscard]] const HostProgress& get_progress() const;
   [[nodiscard]] const PollScheduler& get_poll_scheduler() const;
 

@@ -96,6 +96,9 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
              status.verdict == ServerVerdict::kInvalidReplies) {
     status.reason += fmt::format(" ({})", get_reply_status_name(server.last_drop_reason));
   }
+  if (server.is_fed_by_curlew) {
+    status.reason += "; its time comes from the chrony feed of a Curlew host";
+  }
   if (server.last_exchange) {
     status.last_exchange_age = now - *server.last_exchange;
   }
@@ -105,6 +108,16 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   status.stratum = server.stratum;
   status.exchange_count = server.exchange_count;
   status.dropped_packet_count = server.dropped_packet_count;
+}
+
+bool ServerSet::has_independent_server(CounterTime now) const {
+  // Allows for two lost replies.
+  constexpr int kMaxPollCount = 4;
+  return std::ranges::any_of(servers_, [&](const ServerState& server) {
+    return !server.is_fed_by_curlew && server.last_exchange &&
+           now - *server.last_exchange <=
+               kMaxPollCount * std::max(poll_interval_, server.backoff.get_min_interval());
+  });
 }
 
 void ServerSet::claim_vote(std::size_t server_index, CounterTime now) {

@@ -23,6 +23,8 @@ struct ServerState {
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
   bool is_duplicate = false;
+  /// Of the last measurement.
+  bool is_fed_by_curlew = false;
   ClientAssociation association;
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
@@ -48,6 +50,17 @@ class ServerSet {
     return !server.is_duplicate && server.backoff.admit_request(now);
   }
 
+  /// Drops a measurement of a server that a Curlew host feeds, unless an independent server answers
+  /// too. Hosts that feed each other would otherwise keep a fresh quorum without any reference.
+  void reject_timing_loop(std::size_t server_index, ReplyResult& reply, CounterTime now) {
+    if (reply.status == ReplyStatus::kMeasured) {
+      servers_[server_index].is_fed_by_curlew = reply.measurement.is_fed_by_curlew;
+      if (reply.measurement.is_fed_by_curlew && !has_independent_server(now)) [[unlikely]] {
+        reply.status = ReplyStatus::kUnsynchronized;
+      }
+    }
+  }
+
   /// Counts a packet, and adapts that server's backoff only.
   void record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now);
 
@@ -60,6 +73,7 @@ class ServerSet {
   void fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const;
 
  private:
+  [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void claim_vote(std::size_t server_index, CounterTime now);
 
   std::vector<ServerState> servers_;

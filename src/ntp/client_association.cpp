@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "ntp/timing_loop.h"
+
 namespace curlew {
 namespace {
 
@@ -161,6 +163,13 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
     return ReplyStatus::kInvalidTimestamp;
   }
+  if (is_fed_by_curlew(*header, fed_reference_id_)) [[unlikely]] {
+    measurement.is_fed_by_curlew = true;
+    // With the documented `refclock` line, the root delay already includes this error.
+    if (from_ntp_short(header->root_delay) < 2 * kMaxFeedError) {
+      measurement.root_distance += kMaxFeedError;
+    }
+  }
   if (measurement.root_distance >= kMaxRootDistance) {
     return ReplyStatus::kExcessiveDistance;
   }
@@ -195,6 +204,7 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   measurement.leap = completed->measurement.leap;
   measurement.root_distance =
       std::max(measurement.root_distance, completed->measurement.root_distance);
+  measurement.is_fed_by_curlew |= completed->measurement.is_fed_by_curlew;
   measurement.has_fine_root_distance &= completed->measurement.has_fine_root_distance;
   return ReplyStatus::kMeasured;
 }

@@ -41,6 +41,9 @@ struct Measurement {
   /// Whether `root_distance` comes from the extension field 0xF323, which is rounded up. Otherwise
   /// the server may have truncated it to a multiple of 15.26 us.
   bool has_fine_root_distance = false;
+  /// Whether the server's time comes from a chrony feed. `root_distance` then includes the feed's
+  /// error, and no declaration may reduce it.
+  bool is_fed_by_curlew = false;
 };
 
 struct ReplyResult {
@@ -69,6 +72,9 @@ class ClientAssociation {
   /// Rejects replies to all earlier requests. Call it when the counter is discontinuous or the
   /// server's address changes.
   void discard_requests();
+
+  /// See is_fed_by_curlew().
+  void set_fed_reference_id(std::uint32_t reference_id) { fed_reference_id_ = reference_id; }
 
   [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
   [[nodiscard]] const ReplyCounts& get_reply_counts() const { return reply_counts_; }
@@ -107,6 +113,7 @@ class ClientAssociation {
   bool use_interleaved_mode_;
   bool use_fine_root_distance_;
   ExtensionFallback extension_fallback_;
+  std::uint32_t fed_reference_id_ = 0;
   std::uint64_t request_count_ = 0;
   std::uint64_t last_counter_receive_ = 0;
   ReplyCounts reply_counts_{};

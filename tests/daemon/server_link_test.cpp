@@ -82,6 +82,25 @@ TEST_F(ServerLinkTest, SilenceSelectsTheNextAddressEvenIfTheResolverFails) {
   EXPECT_EQ(wait_for_datagram(second_server, batch).bytes.size(), 48U);
 }
 
+TEST_F(ServerLinkTest, SilenceKeepsTheSourcePortOfEachAddress) {
+  for (const Addresses& addresses : {Addresses{first_address}, {first_address, second_address}}) {
+    lookup_result = addresses;
+    ServerLink link(0, config, environment);
+    finish_lookup(link);
+    send_requests(link, 120);
+    finish_lookup(link);
+
+    ReceiveBatch batch(1);
+    const SocketAddress source = wait_for_datagram(first_server, batch).sender;
+    int request_count = 1;
+    for (auto datagrams = batch.receive_datagrams(first_server); !datagrams.empty();
+         datagrams = batch.receive_datagrams(first_server), ++request_count) {
+      EXPECT_EQ(datagrams.front().sender, source);
+    }
+    EXPECT_GT(request_count, 40);
+  }
+}
+
 TEST_F(ServerLinkTest, SocketIsAwaitedWhileAReplyMayBeOutstanding) {
   ServerLink link(0, config, environment);
   finish_lookup(link);

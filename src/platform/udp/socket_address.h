@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,14 @@ class SocketAddress {
   [[nodiscard]] int get_family() const { return storage_.ipv6.sin6_family; }
   [[nodiscard]] std::uint16_t get_port() const { return ntohs(storage_.ipv6.sin6_port); }
   void set_port(std::uint16_t port) { storage_.ipv6.sin6_port = htons(port); }
+
+  /// Returns the 4 or 16 bytes of the IP address, in network order.
+  [[nodiscard]] std::span<const std::uint8_t> get_ip_bytes() const {
+    if (get_family() == AF_INET) {
+      return {reinterpret_cast<const std::uint8_t*>(&storage_.ipv4.sin_addr), sizeof(in_addr)};
+    }
+    return storage_.ipv6.sin6_addr.s6_addr;
+  }
 
   /// Returns whether the address is 0.0.0.0 or ::.
   [[nodiscard]] bool is_wildcard() const;
