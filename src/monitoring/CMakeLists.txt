@@ -1,4 +1,2 @@
-# The package's CMake file would also require the development files of its push client.
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core prometheus-cpp-pull)
 curlew_add_library(curlew_monitoring curlew_host curlew_daemon curlew_udp
-                   nlohmann_json::nlohmann_json PkgConfig::prometheus)
+                   nlohmann_json::nlohmann_json curlew_metrics)

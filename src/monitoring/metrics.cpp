@@ -1,63 +1,15 @@
 #include "monitoring/metrics.h"
 
-#include <prometheus/exposer.h>
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include <algorithm>
 #include <limits>
 
 #include "monitoring/service_snapshot.h"
+#include "platform/metrics/metric_list.h"
 
 namespace curlew {
 namespace {
 
-using prometheus::MetricFamily;
-using prometheus::MetricType;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-/// A number in the unit of its metric, or no number.
-class SampleValue {
- public:
-  template <typename Number>
-  requires std::is_arithmetic_v<Number> SampleValue(Number number)
-      : value_(static_cast<double>(number)) {}
-  SampleValue(Duration duration) : value_(to_seconds(duration)) {}
-  SampleValue(Rate rate) : value_(rate.ppb) {}
-  template <typename Value>
-  SampleValue(const std::optional<Value>& value)
-      : value_(value ? SampleValue(*value).value_ : std::nullopt) {}
-
-  [[nodiscard]] std::optional<double> get_number() const { return value_; }
-
- private:
-  std::optional<double> value_;
-};
-
-class MetricList {
- public:
-  /// A name that ends in "_total" is a counter, and any other a gauge.
-  void add_sample(std::string_view name, std::string_view help, SampleValue value,
-                  Labels labels = {}) {
-    if (!value.get_number()) {
-      return;
-    }
-    const std::string full_name = fmt::format("curlew_{}", name);
-    auto family = std::ranges::find(families_, full_name, &MetricFamily::name);
-    if (family == families_.end()) {
-      const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
-      family = families_.insert(family, {full_name, std::string(help), type, {}});
-    }
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    metric.label = std::move(labels);
-    metric.counter.value = metric.gauge.value = *value.get_number();
-  }
-
-  [[nodiscard]] std::vector<MetricFamily> take_families() { return std::move(families_); }
-
- private:
-  std::vector<MetricFamily> families_;
-};
+using Labels = MetricList::Labels;
 
 void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
   const Reading& reading = snapshot.reading;
@@ -121,46 +73,28 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   }
 }
 
-class MetricCollector final : public prometheus::Collectable {
- public:
-  explicit MetricCollector(std::filesystem::path runtime_directory)
-      : runtime_directory_(std::move(runtime_directory)) {}
-
-  std::vector<MetricFamily> Collect() const override {
+MetricSource make_metric_source(const std::filesystem::path& runtime_directory) {
+  return [runtime_directory](MetricList& list) {
     // An unreadable status is exported like an absent daemon, which raises the same alert.
-    const auto snapshot = take_service_snapshot(runtime_directory_).value_or(ServiceSnapshot{});
-    MetricList list;
+    const auto snapshot = take_service_snapshot(runtime_directory).value_or(ServiceSnapshot{});
     list.add_sample("daemon_up", "Whether curlewd is running and responsive.",
                     snapshot.is_daemon_running());
     add_page_metrics(snapshot, list);
     if (snapshot.is_daemon_running()) {
       add_daemon_metrics(snapshot.report.status, list);
     }
-    return list.take_families();
-  }
-
- private:
-  std::filesystem::path runtime_directory_;
-};
+  };
+}
 
 }  // namespace
 
 std::string format_metrics(const std::filesystem::path& runtime_directory) {
-  return prometheus::TextSerializer().Serialize(MetricCollector(runtime_directory).Collect());
+  return format_metric_list(make_metric_source(runtime_directory));
 }
 
 Result<> serve_metrics(const std::filesystem::path& runtime_directory, SocketAddress address,
                        const std::function<void(const SocketAddress&)>& wait_for_stop) {
-  const auto collector = std::make_shared<MetricCollector>(runtime_directory);
-  try {
-    prometheus::Exposer exposer(address.to_string());
-    exposer.RegisterCollectable(collector);
-    address.set_port(static_cast<std::uint16_t>(exposer.GetListeningPorts().at(0)));
-    wait_for_stop(address);
-  } catch (const std::exception& error) {
-    return make_failure("cannot listen on {}: {}", address.to_string(), error.what());
-  }
-  return {};
+  return serve_metric_list(make_metric_source(runtime_directory), address, wait_for_stop);
 }
 
 }  // namespace curlew
