@@ -8,9 +8,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
-# The modules with ground truth, and the programs.
-BENCH_MODULES = {"bench", "apps"}
-PRODUCT_PROGRAMS = {"apps/curlewd", "apps/curlewctl"}
 # Modules without I/O, and the client library, with everything that they may include.
 RESTRICTED_MODULES: dict[str, set[str]] = {
     "curlew": set(),
@@ -51,8 +48,7 @@ def is_permitted(directory: str, included: str, lower_modules: list[str]) -> boo
     module, included_module = get_module(directory), get_module(included)
     if module == included_module:
         return (directory, included) != ("estimator/bound", "estimator/point")
-    is_product = module not in BENCH_MODULES or directory in PRODUCT_PROGRAMS
-    if is_product and included_module in BENCH_MODULES:
+    if included_module == "bench":
         return False
     return included_module in RESTRICTED_MODULES.get(module, lower_modules)
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "bench/emulation/counter_table.h"
 #include "bench/live/run_clock.h"
 #include "bench/sim/scenario.h"
-#include "client/counter_table.h"
 
 namespace curlew {
 

@@ -7,8 +7,6 @@
 #include <iomanip>
 #include <sstream>
 
-#include "host/counter_identification.h"
-
 namespace curlew {
 namespace {
 
@@ -16,49 +14,50 @@ namespace {
 /// daemons that it wakes. With the envelope, a daemon's scheduling delay changes no timestamp.
 constexpr int kEnvelopeNiceIncrement = 10;
 
-std::string format_configuration(const HostEnvironment& environment,
-                                 const DaemonEmulation& emulation) {
+std::string format_configuration(const HostEnvironment& environment, bool is_emulated) {
   std::ostringstream text;
-  const bool uses_table = emulation.counter_kind == CounterKind::kTable;
-  const std::string counter_key =
-      fmt::format("counter = \"{}\"\n", get_name(emulation.counter_kind));
-  text << (uses_table ? "" : counter_key) << "log_level = \"warn\"\n[history]\nenabled = false\n";
+  text << std::boolalpha << "state_dir = " << absolute(environment.get_state_directory())
+       << "\nruntime_dir = " << absolute(environment.runtime_directory)
+       << "\ncounter = \"monotonic_raw\"\nlog_level = \"warn\"\nhistory.enabled = false\n";
   for (const ServerAddress& server : environment.servers) {
+    // An envelope carries exact wire times, so interleaved mode would only add latency.
     text << "[[server]]\nname = " << std::quoted(server.name)
-         << "\naddress = " << std::quoted(server.address.to_string()) << '\n';
-  }
-  text << "[bench]\n" << (uses_table ? counter_key : "");
-  if (emulation.envelope_host_index) {
-    text << "envelope_host_index = " << *emulation.envelope_host_index << '\n';
-  }
-  if (emulation.machine_id) {
-    text << "machine_id = " << std::quoted(*emulation.machine_id) << '\n';
-  }
-  if (emulation.disk_fault_file) {
-    text << "disk_fault_file = " << std::quoted(*emulation.disk_fault_file) << '\n';
+         << "\naddress = " << std::quoted(server.address.to_string())
+         << "\ninterleaved = " << !is_emulated << '\n';
   }
   return text.str();
+}
+
+Result<std::vector<std::string>> make_arguments(const std::optional<DaemonEmulation>& emulation) {
+  CURLEW_ASSIGN_OR_RETURN(const auto program,
+                          find_sibling_program(emulation ? "curlew-bench-daemon" : "curlewd"));
+  std::vector<std::string> arguments{program, "--config", "/dev/stdin"};
+  if (emulation) {
+    arguments.insert(
+        arguments.end(),
+        {"--counter-table", "--envelope-host-index", std::to_string(emulation->host_index),
+         "--machine-id", emulation->machine_id, "--fault-file", emulation->fault_file});
+  }
+  return arguments;
 }
 
 }  // namespace
 
 Result<FileDescriptor> load_daemon(ChildProcess& process, const HostEnvironment& environment,
-                                   const DaemonEmulation& emulation) {
+                                   const std::optional<DaemonEmulation>& emulation) {
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
     return make_errno_failure("cannot create a pipe to curlewd");
   }
   const FileDescriptor read_end(descriptors[0]);
   FileDescriptor write_end(descriptors[1]);
-  CURLEW_ASSIGN_OR_RETURN(const auto program, find_sibling_program("curlewd"));
-  CURLEW_RETURN_IF_ERROR(process.start_process(
-      {.arguments = {program, "--config", "/dev/stdin", "--state-dir",
-                     environment.get_state_directory(), "--runtime-dir",
-                     environment.runtime_directory},
-       .log_path = environment.directory / "log",
-       .nice_increment = emulation.envelope_host_index ? kEnvelopeNiceIncrement : 0,
-       .input_descriptor = read_end.get()}));
-  const std::string text = format_configuration(environment, emulation);
+  CURLEW_ASSIGN_OR_RETURN(const auto arguments, make_arguments(emulation));
+  CURLEW_RETURN_IF_ERROR(
+      process.start_process({.arguments = arguments,
+                             .log_path = environment.directory / "log",
+                             .nice_increment = emulation ? kEnvelopeNiceIncrement : 0,
+                             .input_descriptor = read_end.get()}));
+  const std::string text = format_configuration(environment, emulation.has_value());
   CURLEW_RETURN_IF_ERROR(write_all(write_end, view_as_bytes(text), "the pipe to curlewd"));
   return write_end;
 }

@@ -9,18 +9,18 @@
 
 namespace curlew {
 
-/// The counter, and the other keys of the [bench] table in curlewd's configuration.
+/// The machine that curlew-bench-daemon emulates, with a table counter and enveloped packets.
 struct DaemonEmulation {
-  CounterKind counter_kind = CounterKind::kTable;
-  std::optional<std::size_t> envelope_host_index;
-  std::optional<std::string> machine_id;
-  std::optional<std::string> disk_fault_file;
+  std::size_t host_index = 0;
+  std::string machine_id;
+  std::filesystem::path fault_file;
 };
 
-/// Executes curlewd as `process`, and returns the pipe that carries its configuration. The daemon
-/// does nothing until that pipe is closed, by which time its directories must exist.
+/// Executes the daemon as `process`, and returns the pipe that carries its configuration. The
+/// daemon does nothing until that pipe is closed, by which time its directories must exist. Without
+/// `emulation`, it is curlewd on CLOCK_MONOTONIC_RAW.
 [[nodiscard]] Result<FileDescriptor> load_daemon(ChildProcess& process,
                                                  const HostEnvironment& environment,
-                                                 const DaemonEmulation& emulation);
+                                                 const std::optional<DaemonEmulation>& emulation);
 
 }  // namespace curlew

@@ -1,8 +1,8 @@
 #include "bench/live/envelope_interface.h"
 
+#include "bench/emulation/wire_envelope.h"
 #include "bench/live/relay.h"
 #include "bench/simulate/ground_truth.h"
-#include "platform/udp/wire_envelope.h"
 
 namespace curlew {
 namespace {

@@ -47,7 +47,9 @@ class CheckedClock {
 class HostMachine {
  public:
   HostMachine(const sim::Scenario& scenario, std::size_t host_index, sim::ScenarioTime start_time)
-      : counters_(BootCounter::build_counters(scenario, host_index, start_time)) {}
+      : counters_(BootCounter::build_counters(scenario, host_index, start_time)) {
+    enable_table_counter();
+  }
 
   /// Returns the counter of the boot that includes `time`.
   [[nodiscard]] const BootCounter& get_counter(sim::ScenarioTime time) const;

@@ -4,13 +4,13 @@
 
 #include <bit>
 
+#include "bench/emulation/fault_injection.h"
 #include "bench/live/daemon_launch.h"
 #include "bench/live/host_disk.h"
 #include "bench/live/scored_host.h"
 #include "bench/process/scratch_files.h"
 #include "daemon/status_file.h"
 #include "host/counter_identification.h"
-#include "platform/fault_injection.h"
 
 namespace curlew {
 namespace {
@@ -131,11 +131,8 @@ class LiveHost final : public ScoredHost {
 
   Result<> prepare_daemon() override {
     const CounterIdentity identity = identify_live_counter(host_index, condition.boot_index);
-    CURLEW_ASSIGN_OR_RETURN(configuration_pipe_,
-                            load_daemon(daemon, environment_,
-                                        {.envelope_host_index = host_index,
-                                         .machine_id = identity.machine_id,
-                                         .disk_fault_file = get_fault_path()}));
+    const DaemonEmulation emulation{host_index, identity.machine_id, get_fault_path()};
+    CURLEW_ASSIGN_OR_RETURN(configuration_pipe_, load_daemon(daemon, environment_, emulation));
     return {};
   }
 
@@ -201,7 +198,7 @@ class LiveHost final : public ScoredHost {
 }  // namespace
 
 CounterIdentity identify_live_counter(std::size_t host_index, std::size_t boot_index) {
-  return identify_counter({CounterKind::kTable, make_boot_id(host_index, boot_index)},
+  return identify_counter({CounterKind::kExternal, make_boot_id(host_index, boot_index)},
                           fmt::format("host-{}", host_index));
 }
 

@@ -7,10 +7,10 @@
 #include <map>
 #include <unordered_map>
 
+#include "bench/emulation/wire_envelope.h"
 #include "bench/live/request_window.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_queue.h"
-#include "platform/udp/wire_envelope.h"
 
 namespace curlew {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/udp/wire_envelope.h"
+#include "bench/emulation/wire_envelope.h"
 
 namespace curlew {
 

@@ -45,11 +45,10 @@ class ServerTask final : public ScheduledTask {
     const std::filesystem::path scenario_path = directory_ / "scenario.toml";
     CURLEW_RETURN_IF_ERROR(recreate_directory(directory_));
     CURLEW_RETURN_IF_ERROR(replace_file(scenario_path, sim::format_scenario(scenario_)));
-    CURLEW_ASSIGN_OR_RETURN(const auto program, find_sibling_program("curlew-server"));
+    CURLEW_ASSIGN_OR_RETURN(const auto program, find_sibling_program("curlew-bench-server"));
     CURLEW_RETURN_IF_ERROR(process_.start_process(
-        {.arguments = {program, "--threads", "1", "--listen", endpoint_.listen_address.to_string(),
-                       "--scenario", scenario_path, "--server-index",
-                       std::to_string(endpoint_.server_index)},
+        {.arguments = {program, "--listen", endpoint_.listen_address.to_string(), "--scenario",
+                       scenario_path, "--server-index", std::to_string(endpoint_.server_index)},
          .log_path = directory_ / "log",
          .has_channel = true}));
     CURLEW_ASSIGN_OR_RETURN(const std::string line, process_.read_line(kListenTimeout));

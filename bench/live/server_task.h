@@ -39,7 +39,7 @@ class ServerEndpoint {
   std::atomic<std::uint16_t> bound_port_;
 };
 
-/// Returns a task that runs the curlew-server of `endpoint` and kills it for each outage that
+/// Returns a task that runs the server process of `endpoint` and kills it for each outage that
 /// affects all hosts. Its files go into `directory`. The references must outlive the task.
 [[nodiscard]] std::unique_ptr<ScheduledTask> make_server_task(
     RunContext& context, ServerEndpoint& endpoint, const std::filesystem::path& directory);

@@ -18,7 +18,7 @@ inline constexpr std::uint64_t kSegmentRingSize = 64;
 enum class CounterKind : std::uint32_t {
   kTsc = 1,
   kMonotonicRaw = 2,
-  kTable = 3,  ///< A simulated counter: a tabulated function of CLOCK_MONOTONIC_RAW.
+  kExternal = 3,  ///< Supplied by a program that embeds the daemon; libcurlew cannot read it.
 };
 
 using BootId = std::array<std::uint8_t, 16>;

@@ -8,7 +8,7 @@ namespace curlew {
 
 /// The counter on which a page's segments are defined.
 struct CounterDescription {
-  CounterKind kind = CounterKind::kTable;
+  CounterKind kind = CounterKind::kExternal;
   BootId boot_id{};
   std::uint64_t ticks_per_second = 1'000'000'000;  ///< Nominal; at least 20 MHz.
 

@@ -1,5 +1,6 @@
 #include "client/counter_source.h"
 
+#include <atomic>
 #include <charconv>
 #include <chrono>
 #include <cmath>
@@ -20,6 +21,13 @@ constexpr bool kHasTsc = true;
 constexpr bool kHasTsc = false;
 #endif
 
+std::atomic<CounterSource::ExternalOpener> external_opener = nullptr;
+
+struct RawClockPair {
+  std::int64_t raw_ns = 0;
+  std::uint64_t counter = 0;
+};
+
 std::string read_first_word(const char* path) {
   std::string word;
   std::ifstream(path) >> word;
@@ -27,9 +35,9 @@ std::string read_first_word(const char* path) {
 }
 
 /// Returns the most tightly bracketed of several simultaneous readings.
-CounterKnot pair_with_raw_clock(const CounterSource& source) {
+RawClockPair pair_with_raw_clock(const CounterSource& source) {
   constexpr int kAttemptCount = 200;
-  CounterKnot best;
+  RawClockPair best;
   std::uint64_t best_width = std::numeric_limits<std::uint64_t>::max();
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
     const std::uint64_t before = source.read_ticks();
@@ -63,18 +71,27 @@ CounterKind detect_counter_kind() {
   return kHasTsc && name == "tsc" ? CounterKind::kTsc : CounterKind::kMonotonicRaw;
 }
 
-CounterSource::CounterSource(CounterKind kind, CounterTable table)
-    : kind_(kind), table_(std::move(table)), key_(compute_counter_key(kind, table_.boot_id)) {}
+CounterSource::CounterSource(CounterKind kind, const BootId& boot_id)
+    : kind_(kind), boot_id_(boot_id), key_(compute_counter_key(kind, boot_id)) {}
+
+CounterSource::CounterSource(const BootId& boot_id, TickReader read_external_ticks)
+    : CounterSource(CounterKind::kExternal, boot_id) {
+  read_external_ticks_ = std::move(read_external_ticks);
+}
+
+void CounterSource::set_external_opener(ExternalOpener opener) noexcept {
+  external_opener = opener;
+}
 
 std::optional<CounterSource> CounterSource::open_counter(
     CounterKind kind, const std::filesystem::path& runtime_directory) {
-  if (kind == CounterKind::kTable) {
-    if (auto table = open_counter_table(runtime_directory)) {
-      return CounterSource(kind, std::move(*table));
+  if (kind == CounterKind::kExternal) {
+    if (const ExternalOpener opener = external_opener) {
+      return opener(runtime_directory);
     }
   } else if (kind == CounterKind::kMonotonicRaw || (kHasTsc && kind == CounterKind::kTsc)) {
     if (const auto boot_id = read_kernel_boot_id()) {
-      return CounterSource(kind, {.boot_id = *boot_id});
+      return CounterSource(kind, *boot_id);
     }
   }
   return std::nullopt;
@@ -88,9 +105,9 @@ std::uint64_t CounterSource::read_ticks() const noexcept {
 #else
   __sync_synchronize();
 #endif
-  const std::int64_t raw_ns = read_posix_clock_ns(CLOCK_MONOTONIC_RAW);
-  return kind_ == CounterKind::kTable ? interpolate_counter(table_.knots, raw_ns)
-                                      : static_cast<std::uint64_t>(raw_ns);
+  return kind_ == CounterKind::kExternal
+             ? read_external_ticks_()
+             : static_cast<std::uint64_t>(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
 }
 
 const std::uint64_t& CounterSource::order_load(const std::uint64_t& word,
@@ -104,13 +121,13 @@ const std::uint64_t& CounterSource::order_load(const std::uint64_t& word,
 }
 
 CounterDescription CounterSource::measure_description() const {
-  CounterDescription description{.kind = kind_, .boot_id = table_.boot_id};
+  CounterDescription description{.kind = kind_, .boot_id = boot_id_};
   if (kind_ == CounterKind::kTsc) {
     // The measurement is good to about 2 ppm. Rounding to about 40 ppm makes it repeatable.
     constexpr std::uint64_t kResolutionHz = 100'000;
-    const CounterKnot first = pair_with_raw_clock(*this);
+    const RawClockPair first = pair_with_raw_clock(*this);
     std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    const CounterKnot last = pair_with_raw_clock(*this);
+    const RawClockPair last = pair_with_raw_clock(*this);
     const double frequency_hz = 1e9 * static_cast<double>(last.counter - first.counter) /
                                 static_cast<double>(last.raw_ns - first.raw_ns);
     description.ticks_per_second = std::llround(frequency_hz / kResolutionHz) * kResolutionHz;

@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <ctime>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "client/counter_description.h"
-#include "client/counter_table.h"
 
 namespace curlew {
 
@@ -26,7 +26,17 @@ namespace curlew {
 /// One of this machine's counters. Copyable and thread-safe.
 class CounterSource {
  public:
-  /// Returns std::nullopt if the counter or its boot identifier is unavailable. Only kTable uses
+  using TickReader = std::function<std::uint64_t()>;
+  using ExternalOpener = std::optional<CounterSource> (*)(const std::filesystem::path&);
+
+  /// A 1 GHz counter of kind kExternal. `read_external_ticks` is thread-safe and does not throw.
+  CounterSource(const BootId& boot_id, TickReader read_external_ticks);
+
+  /// Sets how this process opens a counter of kind kExternal. The shared library does not export
+  /// it.
+  static void set_external_opener(ExternalOpener opener) noexcept;
+
+  /// Returns std::nullopt if the counter or its boot identifier is unavailable. Only kExternal uses
   /// `runtime_directory`.
   [[nodiscard]] static std::optional<CounterSource> open_counter(
       CounterKind kind, const std::filesystem::path& runtime_directory);
@@ -44,10 +54,11 @@ class CounterSource {
   [[nodiscard]] CounterDescription measure_description() const;
 
  private:
-  CounterSource(CounterKind kind, CounterTable table);
+  CounterSource(CounterKind kind, const BootId& boot_id);
 
   CounterKind kind_;
-  CounterTable table_;  ///< Without knots unless `kind_` is kTable.
+  BootId boot_id_;
+  TickReader read_external_ticks_;
   std::uint64_t key_;
 };
 

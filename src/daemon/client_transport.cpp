@@ -5,7 +5,6 @@
 
 #include "ntp/packet.h"
 #include "platform/udp/datagram_batch.h"
-#include "platform/udp/wire_envelope.h"
 
 namespace curlew {
 namespace {
@@ -93,52 +92,6 @@ class KernelTransport final : public ClientTransport {
   std::optional<std::uint64_t> counter_send_;
 };
 
-class EnvelopeTransport final : public ClientTransport {
- public:
-  EnvelopeTransport(UdpSocket socket, const SocketAddress& relay_address, TransportClocks clocks,
-                    std::uint32_t host_index)
-      : socket_(std::move(socket)),
-        relay_address_(relay_address),
-        clocks_(std::move(clocks)),
-        host_index_(host_index) {}
-
-  [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
-
-  bool send_request(ByteView bytes) override {
-    const auto counter = static_cast<std::int64_t>(clocks_.read_counter());
-    encode_envelope({.host_index = host_index_, .request_time = counter, .wire_time = counter},
-                    bytes, datagram_);
-    send_batch_.add_datagram(datagram_, relay_address_);
-    return send_batch_.send_datagrams(socket_) == 0;
-  }
-
-  std::optional<ReceivedReply> receive_reply() override {
-    const auto datagrams = receive_batch_.receive_datagrams(socket_);
-    if (datagrams.empty()) {
-      return std::nullopt;
-    }
-    const std::uint64_t now = clocks_.read_counter();
-    const std::optional<EnvelopedPacket> packet = decode_envelope(datagrams.front().bytes);
-    // A wire time in the future belongs to an earlier boot. Empty bytes count as malformed.
-    if (!packet || packet->envelope.host_index != host_index_ ||
-        static_cast<std::uint64_t>(packet->envelope.wire_time) > now) {
-      return ReceivedReply{.counter_receive = now};
-    }
-    return ReceivedReply{.bytes = packet->payload,
-                         .counter_receive = static_cast<std::uint64_t>(packet->envelope.wire_time),
-                         .counter_send = packet->envelope.request_time};
-  }
-
- private:
-  UdpSocket socket_;
-  SocketAddress relay_address_;
-  TransportClocks clocks_;
-  std::uint32_t host_index_;
-  ReceiveBatch receive_batch_{1};
-  SendBatch send_batch_{1};
-  Bytes datagram_;
-};
-
 }  // namespace
 
 Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddress& server_address,
@@ -148,14 +101,6 @@ Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddre
                           UdpSocket::open_connected_socket(
                               server_address, {.use_kernel_timestamps = true, .dscp = dscp}));
   return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
-}
-
-Result<std::unique_ptr<ClientTransport>> open_envelope_transport(const SocketAddress& relay_address,
-                                                                 TransportClocks clocks,
-                                                                 std::uint32_t host_index) {
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(relay_address));
-  return std::make_unique<EnvelopeTransport>(std::move(socket), relay_address, std::move(clocks),
-                                             host_index);
 }
 
 }  // namespace curlew

@@ -41,8 +41,4 @@ class ClientTransport {
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
     const SocketAddress& server_address, TransportClocks clocks, std::uint8_t dscp = 0);
 
-/// The live bench's transport: each packet travels in a WireEnvelope, which supplies its times.
-[[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_envelope_transport(
-    const SocketAddress& relay_address, TransportClocks clocks, std::uint32_t host_index);
-
 }  // namespace curlew

@@ -10,7 +10,6 @@
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
 #include "host/counter_identification.h"
-#include "platform/machine.h"
 
 namespace curlew {
 namespace {
@@ -27,10 +26,9 @@ constexpr Duration kCounterCheckInterval = 10s;
 /// Indexes into the poll entries.
 enum PollIndex : std::size_t { kSignals, kResume, kCompletions, kFirstLink };
 
-HostSettings make_host_settings(const DaemonConfig& config, const CounterDescription& counter) {
-  const std::string& machine_id = config.bench.machine_id;
-  HostSettings settings{.counter_identity = identify_counter(
-                            counter, machine_id.empty() ? read_machine_id() : machine_id),
+HostSettings make_host_settings(const DaemonConfig& config, const CounterDescription& counter,
+                                const std::string& machine_id) {
+  HostSettings settings{.counter_identity = identify_counter(counter, machine_id),
                         .envelope = config.envelope,
                         .use_route_floors = config.use_route_floors,
                         .poll_interval = config.poll_interval,
@@ -48,18 +46,20 @@ HostSettings make_host_settings(const DaemonConfig& config, const CounterDescrip
 
 }  // namespace
 
-Daemon::Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals)
+Daemon::Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals,
+               DaemonPlatform& platform)
     : config_(config),
       signals_(signals),
+      platform_(platform),
       log_(config.log_level),
-      suspend_monitor_(config.bench.disk_fault_file),
+      suspend_monitor_([&platform] { return platform.get_suspended_duration(); }),
       page_(std::move(page)),
       scale_(page_.description.ticks_per_second),
       clocks_{[this] { return page_.counter.read_ticks(); },
               static_cast<double>(scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
-      storage_(config, completions_),
-      host_settings_(make_host_settings(config, page_.description)),
+      storage_(platform.open_state_directory(config.state_directory), completions_),
+      host_settings_(make_host_settings(config, page_.description, platform.get_machine_id())),
       identities_(config.servers.size()),
       link_environment_(make_link_environment()),
       status_{.process_id = ::getpid(),
@@ -149,7 +149,7 @@ void Daemon::handle_alarm(const Alarm& alarm) {
 }
 
 void Daemon::start_host(const LoadedCalibrations& calibrations) {
-  if (page_.description.kind != CounterKind::kTable) {
+  if (page_.description.kind != CounterKind::kExternal) {
     host_settings_.system_time = read_system_clock();
   }
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
@@ -172,9 +172,7 @@ void Daemon::restart_host(const LoadedCalibrations& calibrations) {
 
 LinkEnvironment Daemon::make_link_environment() {
   const auto open_transport = [this](const SocketAddress& address) {
-    const std::optional<std::uint32_t>& host_index = config_.bench.envelope_host_index;
-    return host_index ? open_envelope_transport(address, clocks_, *host_index)
-                      : open_kernel_transport(address, clocks_, config_.dscp);
+    return platform_.open_transport(address, clocks_, config_.dscp);
   };
   const auto handle_addresses = [this](std::size_t index,
                                        const std::vector<SocketAddress>& addresses) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "daemon/daemon_platform.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
 #include "daemon/server_identities.h"
@@ -27,7 +28,8 @@ class Daemon final : private HostActions {
 
   /// Loads the calibration. The caller holds both directory locks, and the references outlive the
   /// daemon.
-  Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals);
+  Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals,
+         DaemonPlatform& platform);
 
   [[nodiscard]] Result<StopReason> serve_time();
 
@@ -59,6 +61,7 @@ class Daemon final : private HostActions {
 
   const DaemonConfig& config_;
   const SignalReceiver& signals_;
+  DaemonPlatform& platform_;
   Log log_;
   CompletionQueue completions_;
   SuspendMonitor suspend_monitor_;

@@ -125,10 +125,9 @@ class ConfigReader {
     config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));
-    read_counter(root.find_key("counter"), "monotonic_raw", CounterKind::kMonotonicRaw);
+    read_counter(root.find_key("counter"));
     read_oscillator(root.find_key("oscillator"));
     read_history(root.find_key("history"));
-    read_bench(root.find_key("bench"));
     read_key_file(root.find_key("key_file"));
     for (const TomlValue& table : root.require_key("server").get_elements(1, kMaxServerCount)) {
       read_server(table);
@@ -168,9 +167,9 @@ class ConfigReader {
     }
   }
 
-  void read_counter(const TomlValue& value, std::string_view name, CounterKind kind) {
-    if (value.get_choice(std::to_array<std::string_view>({"auto", name})) != 0) {
-      config_.counter_kind = kind;
+  void read_counter(const TomlValue& value) {
+    if (value.get_choice(std::to_array<std::string_view>({"auto", "monotonic_raw"})) != 0) {
+      config_.counter_kind = CounterKind::kMonotonicRaw;
     }
   }
 
@@ -190,15 +189,6 @@ class ConfigReader {
     if (const TomlValue size = table.find_key("max_size_mib"); size.is_present()) {
       config_.history.max_byte_count = size.get_integer(1, kMaxUnsigned32) << 20;
     }
-  }
-
-  void read_bench(const TomlValue& table) {
-    if (const TomlValue index = table.find_key("envelope_host_index"); index.is_present()) {
-      config_.bench.envelope_host_index = index.get_integer(0, kMaxUnsigned32);
-    }
-    read_counter(table.find_key("counter"), "table", CounterKind::kTable);
-    config_.bench.machine_id = table.find_key("machine_id").get_string();
-    read_path(table.find_key("disk_fault_file"), config_.bench.disk_fault_file);
   }
 
   void read_key_file(const TomlValue& value) {
@@ -236,9 +226,7 @@ class ConfigReader {
     server.max_error =
         read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);
     server.association.key = read_key(table.find_key("key"));
-    // An envelope carries exact wire times, so interleaved mode would only add latency.
-    server.association.use_interleaved_mode =
-        table.find_key("interleaved").get_boolean(!config_.bench.envelope_host_index);
+    server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
     check_result(address, add_server(std::move(server), config_.servers));
   }
 

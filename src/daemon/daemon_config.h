@@ -35,17 +35,6 @@ struct HistoryConfig {
   std::optional<std::uint64_t> max_byte_count;
 };
 
-/// Replaces parts of the machine with simulated ones, for the live bench and for tests. Each is off
-/// by default because a production host needs the real part. See journal/daemon-fault-injection.md.
-struct BenchConfig {
-  /// If set, packets travel in a WireEnvelope with this host index.
-  std::optional<std::uint32_t> envelope_host_index;
-  /// If not empty, replaces /etc/machine-id.
-  std::string machine_id;
-  /// If not empty, the path of a FaultFile.
-  std::filesystem::path disk_fault_file;
-};
-
 /// The settings of curlewd; see docs/reference/configuration.md.
 struct DaemonConfig {
   std::vector<ServerConfig> servers;
@@ -64,7 +53,6 @@ struct DaemonConfig {
   std::filesystem::path trace_file;
   std::filesystem::path chrony_socket;
   HistoryConfig history;
-  BenchConfig bench;
 };
 
 /// Reads a configuration file and the key file that it names. Queries no resolver.

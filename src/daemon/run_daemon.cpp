@@ -17,7 +17,7 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds{3};
 
 }  // namespace
 
-Result<> run_daemon(const DaemonConfig& config) {
+Result<> run_daemon(const DaemonConfig& config, DaemonPlatform& platform) {
   // Readers under other users must be able to traverse the directories that the daemon creates.
   ::umask(S_IWGRP | S_IWOTH);
   // Workers allocate little, and each further arena would keep its own free pages.
@@ -28,7 +28,7 @@ Result<> run_daemon(const DaemonConfig& config) {
 
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(PublishedPage page, open_published_page(config));
-    Daemon daemon(config, std::move(page), signals);
+    Daemon daemon(config, std::move(page), signals, platform);
     const Result<Daemon::StopReason> stop_reason = daemon.serve_time();
     const bool is_requested_stop = stop_reason == Daemon::StopReason::kSignal;
     if (!daemon.shut_down(std::chrono::steady_clock::now() + kShutdownTimeout)) {

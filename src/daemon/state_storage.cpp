@@ -1,8 +1,6 @@
 #include "daemon/state_storage.h"
 
 #include "common/duration_text.h"
-#include "platform/fault_injection.h"
-#include "platform/posix_file_system.h"
 
 namespace curlew {
 namespace {
@@ -10,19 +8,10 @@ namespace {
 // A busy disk at boot is worth a wait, because the calibration took hours to learn.
 constexpr Duration kLoadTimeout = std::chrono::seconds{15};
 
-std::unique_ptr<FileSystem> make_file_system(const DaemonConfig& config) {
-  auto file_system = std::make_unique<PosixFileSystem>(config.state_directory);
-  if (config.bench.disk_fault_file.empty()) {
-    return file_system;
-  }
-  return std::make_unique<FaultInjectingFileSystem>(std::move(file_system),
-                                                    config.bench.disk_fault_file);
-}
-
 }  // namespace
 
-StateStorage::StateStorage(const DaemonConfig& config, CompletionQueue& completions)
-    : completions_(completions), file_system_(make_file_system(config)), store_(*file_system_) {}
+StateStorage::StateStorage(std::unique_ptr<FileSystem> file_system, CompletionQueue& completions)
+    : completions_(completions), file_system_(std::move(file_system)), store_(*file_system_) {}
 
 LoadedCalibrations StateStorage::load_calibrations(LateLoadHandler handle_late_load) {
   const Result<> posted = worker_.post_task([this] {

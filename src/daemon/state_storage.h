@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 
-#include "daemon/daemon_config.h"
 #include "host/calibration_store.h"
 #include "platform/worker.h"
 
@@ -12,7 +11,7 @@ namespace curlew {
 /// Loads and saves calibrations on a worker, so that a stalled disk cannot stop the event loop.
 class StateStorage {
  public:
-  StateStorage(const DaemonConfig& config, CompletionQueue& completions);
+  StateStorage(std::unique_ptr<FileSystem> file_system, CompletionQueue& completions);
 
   using LateLoadHandler = std::function<void(const LoadedCalibrations&)>;
 

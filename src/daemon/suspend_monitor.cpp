@@ -3,8 +3,7 @@
 #include <sys/timerfd.h>
 
 #include <limits>
-
-#include "platform/machine.h"
+#include <utility>
 
 namespace curlew {
 namespace {
@@ -14,10 +13,10 @@ constexpr Duration kMinSuspension = std::chrono::milliseconds{1};
 
 }  // namespace
 
-SuspendMonitor::SuspendMonitor(const std::filesystem::path& fault_path)
+SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration)
     : timer_(adopt_descriptor(::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC), "timerfd_create")),
-      fault_file_(fault_path.empty() ? std::nullopt : std::make_optional<FaultFile>(fault_path)),
-      total_duration_(read_total_duration()) {
+      read_total_duration_(std::move(read_total_duration)),
+      total_duration_(read_total_duration_()) {
   rearm_timer();
 }
 
@@ -28,14 +27,9 @@ void SuspendMonitor::rearm_timer() {
 }
 
 std::optional<Duration> SuspendMonitor::take_suspension() {
-  const Duration total_duration = read_total_duration();
+  const Duration total_duration = read_total_duration_();
   const Duration suspension = total_duration - std::exchange(total_duration_, total_duration);
   return suspension >= kMinSuspension ? std::optional{suspension} : std::nullopt;
-}
-
-Duration SuspendMonitor::read_total_duration() {
-  return read_suspended_duration() +
-         (fault_file_ ? fault_file_->read_faults().suspended_duration : Duration::zero());
 }
 
 }  // namespace curlew

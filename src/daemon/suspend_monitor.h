@@ -1,17 +1,18 @@
 #pragma once
 
-#include <filesystem>
+#include <functional>
 #include <optional>
 
-#include "platform/fault_injection.h"
+#include "common/units.h"
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 
 /// Detects suspension of the machine, during which the counter may stop or restart.
 class SuspendMonitor {
  public:
-  /// If `fault_path` is not empty, the simulated suspensions of that FaultFile count too.
-  explicit SuspendMonitor(const std::filesystem::path& fault_path);
+  /// `read_total_duration` returns the time that this boot has spent suspended.
+  explicit SuspendMonitor(std::function<Duration()> read_total_duration);
 
   /// Becomes readable when the machine resumes or the system clock is set, until rearm_timer().
   [[nodiscard]] int get_descriptor() const { return timer_.get(); }
@@ -21,10 +22,8 @@ class SuspendMonitor {
   [[nodiscard]] std::optional<Duration> take_suspension();
 
  private:
-  [[nodiscard]] Duration read_total_duration();
-
   FileDescriptor timer_;
-  std::optional<FaultFile> fault_file_;
+  std::function<Duration()> read_total_duration_;
   Duration total_duration_;
 };
 

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
 
 #include "ntp/server_responder.h"
-#include "platform/udp/wire_envelope.h"
 
 namespace curlew {
 
@@ -14,17 +12,10 @@ namespace curlew {
 struct RequestTiming {
   UnixTime system_receive;
   UnixTime system_transmit;
-  /// Set if the server runs with `use_envelope`.
-  std::optional<WireEnvelope> envelope;
-
-  /// The server adds this value to the envelope's wire time.
-  [[nodiscard]] Duration get_residence_time() const {
-    return std::max(system_transmit - system_receive, Duration{0});
-  }
 };
 
-/// A server's source of time. Each server thread has its own instance. Without the envelope, its
-/// times must be the system clock's, because interleaved replies carry kernel timestamps.
+/// A server's source of time. Each server thread has its own instance. In interleaved mode, its
+/// times must be the system clock's, because those replies carry kernel timestamps.
 class ReferenceClock {
  public:
   virtual ~ReferenceClock() = default;

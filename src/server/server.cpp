@@ -23,6 +23,21 @@ NtpServer::~NtpServer() { eventfd_write(stop_event_.get(), 1); }
 
 Result<std::unique_ptr<NtpServer>> NtpServer::start_serving(
     const NtpServerSettings& settings, const ReferenceClockFactory& make_reference) {
+  auto interleaved_table = std::make_unique<InterleavedTable>(kInterleavedEntryCount);
+  const auto make_handler = [&, table = interleaved_table.get()] {
+    return std::make_unique<NtpRequestHandler>(settings, make_reference(), table);
+  };
+  return start_workers(settings, make_handler, std::move(interleaved_table));
+}
+
+Result<std::unique_ptr<NtpServer>> NtpServer::start_with_handlers(
+    const NtpServerSettings& settings, const RequestHandlerFactory& make_handler) {
+  return start_workers(settings, make_handler, nullptr);
+}
+
+Result<std::unique_ptr<NtpServer>> NtpServer::start_workers(
+    const NtpServerSettings& settings, const RequestHandlerFactory& make_handler,
+    std::unique_ptr<InterleavedTable> interleaved_table) {
   if (settings.thread_count == 0) {
     return make_input_error("thread_count must be positive");
   }
@@ -30,12 +45,10 @@ Result<std::unique_ptr<NtpServer>> NtpServer::start_serving(
   if (!server->stop_event_.is_open()) {
     return make_errno_failure("cannot create an eventfd");
   }
-  if (!settings.use_envelope) {
-    server->interleaved_table_ = std::make_unique<InterleavedTable>(kInterleavedEntryCount);
-  }
+  server->interleaved_table_ = std::move(interleaved_table);
   while (server->workers_.size() < settings.thread_count) {
-    server->workers_.push_back(std::make_unique<ServerWorker>(settings, make_reference(),
-                                                              server->interleaved_table_.get()));
+    server->workers_.push_back(
+        std::make_unique<ServerWorker>(make_handler(), server->interleaved_table_.get()));
   }
   for (const SocketAddress& address : settings.listen_addresses) {
     CURLEW_RETURN_IF_ERROR(server->open_sockets(address, settings.socket_buffer_size));

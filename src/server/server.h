@@ -6,7 +6,7 @@
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
-#include "server/reference_clock.h"
+#include "server/request_handler.h"
 #include "server/server_settings.h"
 
 namespace curlew {
@@ -20,6 +20,10 @@ class NtpServer {
   [[nodiscard]] static Result<std::unique_ptr<NtpServer>> start_serving(
       const NtpServerSettings& settings, const ReferenceClockFactory& make_reference);
 
+  /// Serves through the caller's handlers, one for each thread, and without interleaved mode.
+  [[nodiscard]] static Result<std::unique_ptr<NtpServer>> start_with_handlers(
+      const NtpServerSettings& settings, const RequestHandlerFactory& make_handler);
+
   ~NtpServer();
 
   /// Returns the listen addresses with the ports that were bound.
@@ -30,6 +34,9 @@ class NtpServer {
  private:
   NtpServer();
 
+  [[nodiscard]] static Result<std::unique_ptr<NtpServer>> start_workers(
+      const NtpServerSettings& settings, const RequestHandlerFactory& make_handler,
+      std::unique_ptr<InterleavedTable> interleaved_table);
   [[nodiscard]] Result<> open_sockets(const SocketAddress& address, int socket_buffer_size);
 
   std::vector<SocketAddress> addresses_;

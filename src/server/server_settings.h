@@ -15,8 +15,6 @@ struct NtpServerSettings {
   std::vector<SymmetricKey> keys;
   /// Requested for each socket. If the kernel grants less, the server opens more sockets.
   int socket_buffer_size = 16 << 20;
-  /// Every packet travels in a WireEnvelope. Only the live bench's relay can use such a server.
-  bool use_envelope = false;
 };
 
 struct ServerStatistics {

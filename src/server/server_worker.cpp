@@ -24,13 +24,10 @@ void add_counts(const ServerStatistics& increment, ServerStatistics& total) {
 
 }  // namespace
 
-ServerWorker::ServerWorker(const NtpServerSettings& settings,
-                           std::unique_ptr<ReferenceClock> reference,
+ServerWorker::ServerWorker(std::unique_ptr<RequestHandler> handler,
                            InterleavedTable* interleaved_table)
-    : use_envelope_(settings.use_envelope),
-      reference_(std::move(reference)),
+    : handler_(std::move(handler)),
       interleaved_table_(interleaved_table),
-      responder_(settings.keys, interleaved_table),
       receive_batch_(kReceiveBatchSize) {}
 
 void ServerWorker::add_socket(UdpSocket socket) { sockets_.push_back(std::move(socket)); }
@@ -75,46 +72,6 @@ void ServerWorker::answer_batch(const UdpSocket& socket) {
   add_counts(statistics, statistics_);
 }
 
-template <typename SendReply>
-void ServerWorker::answer_packet(const ReceivedDatagram& datagram, ByteView request,
-                                 ServerStatistics& statistics, const SendReply& send_reply) {
-  const UnixTime now = read_system_clock();
-  RequestTiming timing{.system_receive = datagram.kernel_time.value_or(now),
-                       .system_transmit = now};
-  if (use_envelope_) {
-    const std::optional<EnvelopedPacket> packet = decode_envelope(request);
-    if (!packet) {
-      ++statistics.malformed_count;
-      return;
-    }
-    timing.envelope = packet->envelope;
-    request = packet->payload;
-  }
-  const std::optional<ReferenceReading> reading = reference_->read_reference(timing);
-  if (!reading) {
-    return;
-  }
-
-  NtpPacket reply;
-  const RequestStatus status = responder_.answer_request(request, *reading, reply);
-  if (!is_answered(status)) {
-    ++(status == RequestStatus::kMalformed ? statistics.malformed_count
-                                           : statistics.authentication_failure_count);
-    return;
-  }
-  ++statistics.answered_count;
-  ByteView reply_bytes = reply.get_bytes();
-  if (timing.envelope) {
-    // Unsigned addition is defined for any received wire time.
-    timing.envelope->wire_time =
-        static_cast<std::int64_t>(static_cast<std::uint64_t>(timing.envelope->wire_time) +
-                                  timing.get_residence_time().count());
-    encode_envelope(*timing.envelope, reply_bytes, enveloped_reply_);
-    reply_bytes = enveloped_reply_;
-  }
-  send_reply(reply_bytes, status == RequestStatus::kAnsweredAndStored);
-}
-
 void ServerWorker::answer_datagram(const UdpSocket& socket, const ReceivedDatagram& datagram,
                                    ServerStatistics& statistics) {
   // RFC 5905, section 9.2. One forged broadcast would otherwise get a reply from every server.
@@ -122,26 +79,17 @@ void ServerWorker::answer_datagram(const UdpSocket& socket, const ReceivedDatagr
     ++statistics.malformed_count;
     return;
   }
-  const auto send_reply = [&](ByteView reply, bool needs_timestamp) {
-    send_batch_.add_datagram(
-        reply, datagram.sender,
-        {.source = datagram.destination, .request_timestamp = needs_timestamp});
-    statistics.send_failure_count += send_batch_.send_datagrams(socket);
-  };
-  const auto requests = use_envelope_ ? split_bundle(datagram.bytes) : std::vector<ByteView>{};
-  if (requests.empty()) {
-    answer_packet(datagram, datagram.bytes, statistics, send_reply);
+  const UnixTime now = read_system_clock();
+  const ServerReply reply = handler_->answer_request(
+      datagram.bytes,
+      {.system_receive = datagram.kernel_time.value_or(now), .system_transmit = now}, statistics);
+  if (reply.bytes.empty()) {
     return;
   }
-  Bytes bundle;
-  for (const ByteView request : requests) {
-    answer_packet(datagram, request, statistics, [&](ByteView reply, bool /*needs_timestamp*/) {
-      append_to_bundle(reply, bundle);
-    });
-  }
-  if (!bundle.empty()) {
-    send_reply(bundle, false);
-  }
+  send_batch_.add_datagram(
+      reply.bytes, datagram.sender,
+      {.source = datagram.destination, .request_timestamp = reply.needs_transmit_timestamp});
+  statistics.send_failure_count += send_batch_.send_datagrams(socket);
 }
 
 void ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {

@@ -5,7 +5,7 @@
 
 #include "ntp/interleaved_table.h"
 #include "platform/udp/datagram_batch.h"
-#include "server/reference_clock.h"
+#include "server/request_handler.h"
 #include "server/server_settings.h"
 
 namespace curlew {
@@ -14,8 +14,7 @@ namespace curlew {
 class ServerWorker {
  public:
   /// `interleaved_table` may be null, and must outlive the worker.
-  ServerWorker(const NtpServerSettings& settings, std::unique_ptr<ReferenceClock> reference,
-               InterleavedTable* interleaved_table);
+  ServerWorker(std::unique_ptr<RequestHandler> handler, InterleavedTable* interleaved_table);
 
   /// Must not be called while serve_requests() runs.
   void add_socket(UdpSocket socket);
@@ -30,22 +29,14 @@ class ServerWorker {
   void answer_batch(const UdpSocket& socket);
   void answer_datagram(const UdpSocket& socket, const ReceivedDatagram& datagram,
                        ServerStatistics& statistics);
-  /// `request` is all of `datagram`, or one packet of its bundle. `send_reply` receives the reply's
-  /// bytes, and whether its kernel transmit timestamp is needed.
-  template <typename SendReply>
-  void answer_packet(const ReceivedDatagram& datagram, ByteView request,
-                     ServerStatistics& statistics, const SendReply& send_reply);
   void store_transmit_timestamps(const UdpSocket& socket);
 
-  bool use_envelope_;
-  std::unique_ptr<ReferenceClock> reference_;
+  std::unique_ptr<RequestHandler> handler_;
   InterleavedTable* interleaved_table_;
-  ServerResponder responder_;
   std::vector<UdpSocket> sockets_;
   ReceiveBatch receive_batch_;
   // In a larger batch, replies would wait after their transmit timestamps are written.
   SendBatch send_batch_{1};
-  Bytes enveloped_reply_;
   mutable std::mutex statistics_mutex_;
   ServerStatistics statistics_;
 };

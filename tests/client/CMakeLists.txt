@@ -1,1 +1,1 @@
-curlew_add_test(client_test curlew_client curlew_platform Threads::Threads)
+curlew_add_test(client_test curlew_client curlew_emulation Threads::Threads)

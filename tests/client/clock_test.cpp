@@ -5,6 +5,7 @@
 #include <chrono>
 #include <thread>
 
+#include "bench/emulation/counter_table.h"
 #include "support/temporary_directory.h"
 #include "support/test_page.h"
 
@@ -23,6 +24,7 @@ bool wait_for_time(const Clock& clock) {
 class ClockTest : public testing::Test {
  protected:
   void write_table(const BootId& boot_id) const {
+    enable_table_counter();
     const CounterKnot knots[] = {{0, 777}, {1'000'000'000, 1'000'050'777}};
     ASSERT_FALSE(write_counter_table(path, boot_id, knots));
   }
@@ -37,7 +39,7 @@ TEST_F(ClockTest, ReaderStartsBeforeTheWriterAndFollowsEachCounterKind) {
   EXPECT_EQ(clock.now(), std::nullopt);
   write_table({1});
   for (const CounterKind kind :
-       {detect_counter_kind(), CounterKind::kTable, CounterKind::kMonotonicRaw}) {
+       {detect_counter_kind(), CounterKind::kExternal, CounterKind::kMonotonicRaw}) {
     TestPage page(path, kind);
     page.publish_time();
     ASSERT_TRUE(wait_for_time(clock));
@@ -71,7 +73,7 @@ TEST_F(ClockTest, IgnoresAReplacementThatIsBehindTheServedTime) {
 
 TEST_F(ClockTest, IgnoresThePageOfAnotherBoot) {
   write_table({1});
-  TestPage{path, CounterKind::kTable}.publish_time();
+  TestPage{path, CounterKind::kExternal}.publish_time();
   write_table({2});
   const Clock clock(path);
   EXPECT_EQ(clock.attach_page(), PageState::kOtherBoot);
@@ -131,16 +133,6 @@ TEST_F(ClockTest, CInterfaceZeroesTheStampWhenUnsynchronized) {
   EXPECT_EQ(curlew_now(clock, &stamp), CURLEW_UNSYNCHRONIZED);
   EXPECT_EQ(stamp, Stamp{});
   curlew_close(clock);
-}
-
-TEST(CounterTableTest, InterpolatesVersion1Fixture) {
-  const auto table = open_counter_table(CURLEW_SOURCE_DIRECTORY "/tests/client/fixtures");
-  ASSERT_TRUE(table);
-  EXPECT_EQ(table->boot_id, (BootId{1, 2, 3}));
-  EXPECT_EQ(interpolate_counter(table->knots, 0), 3999U);
-  EXPECT_EQ(interpolate_counter(table->knots, 1500), 5500U);
-  EXPECT_EQ(interpolate_counter(table->knots, 2000), 6001U);
-  EXPECT_EQ(interpolate_counter(table->knots, 9000), 6001U);
 }
 
 }  // namespace

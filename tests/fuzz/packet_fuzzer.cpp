@@ -1,8 +1,8 @@
+#include "bench/emulation/wire_envelope.h"
 #include "fuzz/require_invariant.h"
 #include "ntp/client_association.h"
 #include "ntp/interleaved_table.h"
 #include "ntp/server_responder.h"
-#include "platform/udp/wire_envelope.h"
 
 namespace curlew {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "platform/udp/wire_envelope.h"
+#include "bench/emulation/wire_envelope.h"
 
 namespace curlew {
 namespace {

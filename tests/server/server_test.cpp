@@ -172,39 +172,5 @@ TEST_F(ServerTest, QueuesAWholeFleetWithDebiansSocketBufferLimit) {
   EXPECT_EQ(statistics.send_failure_count, 0U);
 }
 
-TEST_F(ServerTest, EchoesTheEnvelopeAndAddsItsResidenceTime) {
-  settings.use_envelope = true;
-  start_server();
-  WireEnvelope envelope{.host_index = 5, .request_time = 6, .wire_time = 7, .context = {8, 9}};
-  Bytes request;
-  encode_envelope(envelope, make_request().get_bytes(), request);
-  ASSERT_TRUE(socket.send_datagram(request, address));
-
-  const EnvelopedPacket reply = decode_envelope(wait_for_datagram(socket, batch).bytes).value();
-  const auto [status, measurement] = client.process_reply(reply.payload, read_steady_counter());
-  ASSERT_EQ(status, ReplyStatus::kMeasured);
-  const Duration residence_time = measurement.server_transmit - measurement.server_receive;
-  envelope.wire_time += residence_time.count();
-  EXPECT_EQ(reply.envelope, envelope);
-}
-
-TEST_F(ServerTest, AnswersTheValidPacketsOfABundleInOneDatagram) {
-  settings.use_envelope = true;
-  start_server();
-  Bytes bundle;
-  for (const std::uint32_t host_index : {5, 6}) {
-    Bytes request;
-    encode_envelope({.host_index = host_index}, make_request().get_bytes(), request);
-    append_to_bundle(request, bundle);
-    append_to_bundle(Bytes(3), bundle);
-  }
-  ASSERT_TRUE(socket.send_datagram(bundle, address));
-
-  const std::vector<ByteView> replies = split_bundle(wait_for_datagram(socket, batch).bytes);
-  ASSERT_EQ(replies.size(), 2U);
-  EXPECT_EQ(decode_envelope(replies[0]).value().envelope.host_index, 5U);
-  EXPECT_EQ(decode_envelope(replies[1]).value().envelope.host_index, 6U);
-}
-
 }  // namespace
 }  // namespace curlew

@@ -35,8 +35,17 @@ def start_local_servers(server_count: int) -> Iterator[list[str]]:
 class Host:
     """The configuration and directories of one daemon, which persist across its restarts."""
 
-    def __init__(self, directory: Path, addresses: Sequence[str], settings: str = "") -> None:
-        """`settings` is TOML text that precedes the server tables."""
+    def __init__(
+        self,
+        directory: Path,
+        addresses: Sequence[str],
+        settings: str = "",
+        fault_path: Path | None = None,
+    ) -> None:
+        """`settings` precedes the server tables. `fault_path` selects the bench's daemon."""
+        self.program = (
+            ["curlew-bench-daemon", f"--fault-file={fault_path}"] if fault_path else ["curlewd"]
+        )
         self.config_path = directory / "curlewd.toml"
         self.state_directory = directory / "state"
         self.runtime_directory = directory / "run"
@@ -48,7 +57,9 @@ class Host:
     def start_daemon(
         self, **options: Any
     ) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
-        return start_program("curlewd", "--config", self.config_path, **options)
+        return start_program(
+            self.program[0], *self.program[1:], "--config", self.config_path, **options
+        )
 
     def run_control(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return run_program("curlewctl", "--runtime-dir", self.runtime_directory, *arguments)

@@ -1,4 +1,4 @@
-"""Runs the nodes of scripts/postgres-cluster.sh on loopback, and injects their faults."""
+"""Runs the nodes of deploy/postgres-cluster.sh on loopback, and injects their faults."""
 
 import base64
 import contextlib

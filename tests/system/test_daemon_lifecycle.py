@@ -22,8 +22,8 @@ def servers() -> Iterator[Servers]:
 
 @pytest.fixture
 def host(tmp_path: Path, servers: Servers) -> Host:
-    settings = 'poll_interval = "250ms"\ntrace_file = "trace.csv"\nbench.disk_fault_file = "fault"'
-    return Host(tmp_path, get_addresses(servers), settings)
+    settings = 'poll_interval = "250ms"\ntrace_file = "trace.csv"'
+    return Host(tmp_path, get_addresses(servers), settings, fault_path=tmp_path / "fault")
 
 
 def configure_servers(servers: Servers, offset_ns: int = 0, is_silent: bool = False) -> None:

@@ -27,7 +27,7 @@ def get_saved_sequence(host: Host) -> int:
 def test_disk_faults_raise_alarms_and_stop_neither_time_nor_shutdown(
     tmp_path: Path, addresses: list[str]
 ) -> None:
-    host = Host(tmp_path, addresses, 'bench.disk_fault_file = "fault"')
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
     with (tmp_path / "fault").open("wb", buffering=0) as fault_file:
 
         def set_fault(code: bytes) -> None:
@@ -65,7 +65,7 @@ def test_disk_faults_raise_alarms_and_stop_neither_time_nor_shutdown(
 def test_load_that_exceeds_its_timeout_loses_neither_time_nor_the_calibration(
     tmp_path: Path, addresses: list[str], has_calibration: bool
 ) -> None:
-    host = Host(tmp_path, addresses, 'bench.disk_fault_file = "fault"')
+    host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
     saved = None
     if has_calibration:
         with host.start_daemon() as daemon:

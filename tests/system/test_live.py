@@ -56,12 +56,12 @@ def find_scratch_directories(daemon_id: int) -> list[Path]:
 
 
 def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) -> None:
-    program = install_programs(tmp_path, "curlewd", "curlew-server")
+    program = install_programs(tmp_path, "curlew-bench-daemon", "curlew-bench-server")
     with start_live_bench(write_scenario(tmp_path, 38, *FAULTS), program=program) as bench:
-        daemons = wait_for_children(bench, "curlewd", HOST_COUNT)
+        daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
         identities = identify_processes(daemons)
         directories = find_scratch_directories(daemons[0])
-        wait_for_children(bench, "curlew-server", SERVER_COUNT - 1)
+        wait_for_children(bench, "curlew-bench-server", SERVER_COUNT - 1)
         wait_until(
             lambda: any("stopped" in read_process_status(pid).get("State", "") for pid in daemons),
             "a paused daemon",
@@ -86,8 +86,8 @@ def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_pat
     directories = []
     for signal_number in (signal.SIGKILL, signal.SIGINT):
         with start_live_bench(write_scenario(tmp_path, 600)) as bench:
-            children = wait_for_children(bench, "curlewd", HOST_COUNT)
-            children += wait_for_children(bench, "curlew-server", SERVER_COUNT)
+            children = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
+            children += wait_for_children(bench, "curlew-bench-server", SERVER_COUNT)
             directories += find_scratch_directories(children[0])
             bench.send_signal(signal_number)
             assert bench.wait(timeout=60) == -signal_number
@@ -99,7 +99,7 @@ def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_pat
 
 def test_stalled_bench_is_invalid_and_its_lag_is_no_clock_error(tmp_path: Path) -> None:
     with start_live_bench(write_scenario(tmp_path, 14)) as bench:
-        wait_for_children(bench, "curlewd", HOST_COUNT)
+        wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
         for signal_number in (signal.SIGSTOP, signal.SIGCONT):
             time.sleep(6)
             bench.send_signal(signal_number)
@@ -113,10 +113,10 @@ def test_stalled_bench_is_invalid_and_its_lag_is_no_clock_error(tmp_path: Path) 
 
 
 def test_missing_sibling_program_is_named(tmp_path: Path) -> None:
-    program = install_programs(tmp_path, "curlew-server")
+    program = install_programs(tmp_path, "curlew-bench-server")
     result = run_program(program, "live", write_scenario(tmp_path, 600), cwd=tmp_path)
     assert result.returncode == 1
-    assert str(tmp_path / "curlewd") in result.stderr
+    assert str(tmp_path / "curlew-bench-daemon") in result.stderr
 
 
 @pytest.mark.parametrize(

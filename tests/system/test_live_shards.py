@@ -34,7 +34,7 @@ def test_shards_share_servers_and_one_score(tmp_path: Path) -> None:
     liars = (1, 'kind = "server_error", step = "200ms", servers = ["a1", "b1"]')
     with start_shards(write_scenario(tmp_path, SCORED_SECONDS, liars), [0, 1, 2]) as shards:
         for shard in shards:
-            wait_for_children(shard, "curlew-server", 2)
+            wait_for_children(shard, "curlew-bench-server", 2)
         scores = [read_score(shard, expected_exit_code=0) for shard in shards]
 
     assert scores[0] == scores[1] == scores[2]
@@ -50,9 +50,9 @@ def test_killed_shard_is_named_and_cannot_rejoin(tmp_path: Path) -> None:
         tmp_path, 2 * SCORED_SECONDS, (0, 'kind = "server_outage", servers = ["a3"]')
     )
     with start_shards(scenario, [0, 1, 2], "--finish-timeout", "10s") as shards:
-        wait_for_children(shards[1], "curlewd", HOST_COUNT // SHARD_COUNT)
+        wait_for_children(shards[1], "curlew-bench-daemon", HOST_COUNT // SHARD_COUNT)
         # The outage marks the end of the warmup.
-        wait_for_children(shards[1], "curlew-server", 1)
+        wait_for_children(shards[1], "curlew-bench-server", 1)
         shards[1].kill()
         shards[1].wait()
         with start_shards(scenario, [1]) as (restarted_shard,):

@@ -6,7 +6,6 @@
 
 #include "common/system_clock.h"
 #include "ntp/packet.h"
-#include "platform/udp/wire_envelope.h"
 #include "support/loopback.h"
 
 namespace curlew {
@@ -100,28 +99,6 @@ TEST_P(ClientTransportTest, OversizedReplyIsEmpty) {
   run_exchange(0ns);
   ASSERT_TRUE(peer->send_datagram(Bytes(kMaxDatagramSize + 1), client_address));
   EXPECT_TRUE(wait_for_reply(*transport).bytes.empty());
-}
-
-TEST_P(ClientTransportTest, EnvelopeSuppliesBothCounters) {
-  transport = open_envelope_transport(peer->get_local_address(), {[] { return 900U; }}, 42).value();
-  const Bytes payload{1, 2, 3};
-  ASSERT_TRUE(transport->send_request(payload));
-  const ReceivedDatagram request = wait_for_datagram(*peer, batch);
-  EXPECT_EQ(request.bytes.size(), kWireEnvelopeSize + payload.size());
-  EXPECT_EQ(decode_envelope(request.bytes).value().envelope, (WireEnvelope{42, 900, 900}));
-
-  const auto deliver_envelope = [&](const WireEnvelope& envelope) {
-    Bytes datagram;
-    encode_envelope(envelope, payload, datagram);
-    EXPECT_TRUE(peer->send_datagram(datagram, request.sender));
-    return wait_for_reply(*transport);
-  };
-  const ReceivedReply reply = deliver_envelope({42, 700, 800});
-  EXPECT_TRUE(std::ranges::equal(reply.bytes, payload));
-  EXPECT_EQ(reply.counter_send, 700U);
-  EXPECT_EQ(reply.counter_receive, 800U);
-  EXPECT_TRUE(deliver_envelope({.host_index = 43, .wire_time = 800}).bytes.empty());
-  EXPECT_TRUE(deliver_envelope({.host_index = 42, .wire_time = 901}).bytes.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Loopback, ClientTransportTest, testing::Values("127.0.0.1", "::1"));

@@ -1,4 +1,4 @@
-"""One node of scripts/postgres-cluster.sh, as a unit that can be killed or paused."""
+"""One node of deploy/postgres-cluster.sh, as a unit that can be killed or paused."""
 
 import contextlib
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from check_promises.workload import processes
 
-CLUSTER_SCRIPT = processes.SOURCE_DIRECTORY / "scripts/postgres-cluster.sh"
+CLUSTER_SCRIPT = processes.SOURCE_DIRECTORY / "deploy/postgres-cluster.sh"
 
 
 class PostgresNode:

@@ -1,3 +1,2 @@
-curlew_add_program(curlew-server curlew_cli curlew_server curlew_sim)
+curlew_add_program(curlew-server curlew_cli curlew_server)
 install(TARGETS curlew-server)
-target_include_directories(curlew-server PRIVATE ${PROJECT_SOURCE_DIR})

@@ -2,7 +2,6 @@
 #include <csignal>
 #include <cstdio>
 
-#include "apps/curlew-server/simulated_reference.h"
 #include "cli/command.h"
 #include "common/duration_text.h"
 #include "ntp/key_file.h"
@@ -28,13 +27,10 @@ struct ServerOptions {
   std::optional<std::filesystem::path> key_file;
   SystemReferenceSettings reference;
   int stratum = reference.stratum;
-  std::optional<std::filesystem::path> scenario_path;
-  std::size_t server_index = 0;
 };
 
 Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
-  NtpServerSettings settings{.thread_count = options.thread_count,
-                             .use_envelope = options.scenario_path.has_value()};
+  NtpServerSettings settings{.thread_count = options.thread_count};
   for (const std::string& text : options.listen_addresses) {
     const Result<SocketAddress> address = parse_socket_address(text, kNtpPort);
     if (!address) {
@@ -53,9 +49,6 @@ Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
 }
 
 Result<ReferenceClockFactory> make_reference_factory(const ServerOptions& options) {
-  if (options.scenario_path) {
-    return load_simulated_reference(*options.scenario_path, options.server_index);
-  }
   SystemReferenceSettings settings = options.reference;
   settings.stratum = static_cast<std::uint8_t>(options.stratum);
   if (const Duration max_error = settings.declared_max_error.value_or(0ns);
@@ -99,7 +92,7 @@ Result<int> run_server(const ServerOptions& options) {
   }
   std::fflush(stdout);
 
-  const bool uses_kernel_status = !options.reference.is_local_reference && !settings.use_envelope;
+  const bool uses_kernel_status = !options.reference.is_local_reference;
   const timespec status_check_interval{.tv_sec = 1};
   bool is_synchronized = true;
   int signal_number = 0;
@@ -130,13 +123,6 @@ void define_program(Command& program) {
                      "place of the kernel's");
   program.add_flag("--local", options.reference.is_local_reference,
                    "Serve the system clock even if it is unsynchronized (for tests and labs)");
-  const Option scenario =
-      program
-          .add_option("--scenario", options.scenario_path,
-                      "Act as a server of this scenario, and answer only the relay of curlew-bench")
-          .set_value_name("FILE");
-  program.add_option("--server-index", options.server_index, "Which server of the scenario, from 0")
-      .require_option(scenario);
   program.set_action([&options] { return run_server(options); });
 }
 

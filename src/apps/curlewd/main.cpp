@@ -22,7 +22,8 @@ Result<int> run_with_options(const DaemonOptions& options) {
   config.state_directory = options.state_directory.value_or(config.state_directory);
   config.runtime_directory = options.runtime_directory.value_or(config.runtime_directory);
   config.trace_file = options.trace_file.value_or(config.trace_file);
-  CURLEW_RETURN_IF_ERROR(run_daemon(config));
+  DaemonPlatform platform;
+  CURLEW_RETURN_IF_ERROR(run_daemon(config, platform));
   return kExitSuccess;
 }
 

@@ -41,4 +41,7 @@ struct CounterTable {
 [[nodiscard]] std::optional<CounterTable> open_counter_table(
     const std::filesystem::path& runtime_directory);
 
+/// Makes each daemon and Clock of this process read the table as its counter of kind kExternal.
+void enable_table_counter();
+
 }  // namespace curlew

@@ -1,4 +1,4 @@
-#include "platform/udp/wire_envelope.h"
+#include "bench/emulation/wire_envelope.h"
 
 namespace curlew {
 namespace {

@@ -1,9 +1,11 @@
-#include "client/counter_table.h"
+#include "bench/emulation/counter_table.h"
 
 #include <algorithm>
 #include <cerrno>
 #include <fstream>
 #include <utility>
+
+#include "client/counter_source.h"
 
 namespace curlew {
 namespace {
@@ -21,6 +23,16 @@ struct TableHeader {
 bool are_knots_valid(std::span<const CounterKnot> knots) {
   return knots.size() >= 2 && std::ranges::adjacent_find(knots, std::greater_equal{},
                                                          &CounterKnot::raw_ns) == knots.end();
+}
+
+std::optional<CounterSource> open_table_counter(const std::filesystem::path& runtime_directory) {
+  const std::optional<CounterTable> table = open_counter_table(runtime_directory);
+  if (!table) {
+    return std::nullopt;
+  }
+  return CounterSource(table->boot_id, [mapped_table = *table] {
+    return interpolate_counter(mapped_table.knots, read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+  });
 }
 
 }  // namespace
@@ -71,5 +83,7 @@ std::optional<CounterTable> open_counter_table(const std::filesystem::path& runt
   }
   return CounterTable{header->boot_id, knots, std::move(mapping)};
 }
+
+void enable_table_counter() { CounterSource::set_external_opener(open_table_counter); }
 
 }  // namespace curlew

@@ -1,0 +1,2 @@
+curlew_add_program(curlew-bench-daemon curlew_cli curlew_emulation)
+install(TARGETS curlew-bench-daemon)

@@ -1,0 +1,95 @@
+#include "bench/emulation/counter_table.h"
+#include "bench/emulation/envelope_transport.h"
+#include "bench/emulation/fault_injection.h"
+#include "cli/command.h"
+#include "daemon/run_daemon.h"
+
+namespace curlew {
+namespace {
+
+struct EmulationOptions {
+  std::filesystem::path config_file;
+  bool use_counter_table = false;
+  std::optional<std::size_t> envelope_host_index;
+  std::optional<std::string> machine_id;
+  std::optional<std::filesystem::path> fault_file;
+};
+
+class EmulatedPlatform final : public DaemonPlatform {
+ public:
+  explicit EmulatedPlatform(const EmulationOptions& options)
+      : options_(options), fault_file_(options.fault_file) {}
+
+  std::string get_machine_id() override {
+    return options_.machine_id ? *options_.machine_id : DaemonPlatform::get_machine_id();
+  }
+
+  Duration get_suspended_duration() override {
+    return DaemonPlatform::get_suspended_duration() +
+           (fault_file_ ? fault_file_->read_faults().suspended_duration : Duration::zero());
+  }
+
+  std::unique_ptr<FileSystem> open_state_directory(
+      const std::filesystem::path& directory) override {
+    std::unique_ptr<FileSystem> file_system = DaemonPlatform::open_state_directory(directory);
+    if (!options_.fault_file) {
+      return file_system;
+    }
+    return std::make_unique<FaultInjectingFileSystem>(std::move(file_system), *options_.fault_file);
+  }
+
+  Result<std::unique_ptr<ClientTransport>> open_transport(const SocketAddress& server_address,
+                                                          const TransportClocks& clocks,
+                                                          std::uint8_t dscp) override {
+    if (!options_.envelope_host_index) {
+      return DaemonPlatform::open_transport(server_address, clocks, dscp);
+    }
+    return open_envelope_transport(server_address, clocks,
+                                   static_cast<std::uint32_t>(*options_.envelope_host_index));
+  }
+
+ private:
+  const EmulationOptions& options_;
+  std::optional<FaultFile> fault_file_;
+};
+
+Result<DaemonConfig> load_emulated_config(const EmulationOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(DaemonConfig config, load_daemon_config(options.config_file));
+  if (options.use_counter_table) {
+    config.counter_kind = CounterKind::kExternal;
+  }
+  return config;
+}
+
+Result<int> run_emulated_daemon(const EmulationOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_emulated_config(options));
+  enable_table_counter();
+  EmulatedPlatform platform(options);
+  CURLEW_RETURN_IF_ERROR(run_daemon(config, platform));
+  return kExitSuccess;
+}
+
+void define_program(Command& program) {
+  auto& options = program.make_options<EmulationOptions>();
+  program.add_option("--config", options.config_file, "Configuration file of curlewd")
+      .set_value_name("FILE")
+      .set_required();
+  program.add_flag("--counter-table", options.use_counter_table,
+                   "Read the counter and the boot ID from the table in the runtime directory");
+  program
+      .add_option("--envelope-host-index", options.envelope_host_index,
+                  "Exchange enveloped packets with the relay of curlew-bench, as this host")
+      .set_range(0, UINT32_MAX);
+  program.add_option("--machine-id", options.machine_id, "Replaces /etc/machine-id");
+  program.add_option("--fault-file", options.fault_file, "Injects disk faults and suspensions")
+      .set_value_name("FILE");
+  program.set_action([&options] { return run_emulated_daemon(options); });
+}
+
+}  // namespace
+}  // namespace curlew
+
+int main(int argc, char** argv) {
+  return curlew::run_program("curlew-bench-daemon", "Runs Curlew's daemon on an emulated machine.",
+                             argc, argv, curlew::define_program);
+}

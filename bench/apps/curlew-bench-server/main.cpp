@@ -1,0 +1,89 @@
+#include <csignal>
+#include <cstdio>
+
+#include "bench/emulation/envelope_handler.h"
+#include "bench/sim/scenario_file.h"
+#include "bench/sim/server_model.h"
+#include "cli/command.h"
+#include "platform/signal_mask.h"
+#include "server/server.h"
+
+namespace curlew {
+namespace {
+
+/// Evaluates a server's errors and faults at each envelope's wire time, for that envelope's host.
+class SimulatedReference {
+ public:
+  SimulatedReference(const sim::Scenario& scenario, std::size_t server_index)
+      : scenario_(scenario) {
+    for (std::size_t host_index = 0; host_index < scenario_.get_host_count(); ++host_index) {
+      models_.emplace_back(scenario_, host_index, server_index);
+    }
+  }
+
+  std::optional<ReferenceReading> operator()(const WireEnvelope& envelope,
+                                             Duration residence_time) {
+    const sim::ScenarioTime dequeue_time{envelope.wire_time};
+    if (envelope.host_index >= models_.size() ||
+        !sim::TimeSpan{{}, scenario_.duration}.contains_time(dequeue_time)) {
+      return std::nullopt;
+    }
+    const sim::ServerResponse response = models_[envelope.host_index].draw_response(
+        {dequeue_time, dequeue_time + residence_time},
+        {Duration{envelope.context[0]}, Duration{envelope.context[1]}});
+    return response.is_down ? std::nullopt : std::optional(sim::to_reference_reading(response));
+  }
+
+ private:
+  const sim::Scenario& scenario_;
+  /// By host index.
+  std::vector<sim::ServerModel> models_;
+};
+
+struct SimulatedServerOptions {
+  std::string listen_address = "127.0.0.1:0";
+  std::filesystem::path scenario_path;
+  std::size_t server_index = 0;
+};
+
+Result<int> run_simulated_server(const SimulatedServerOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(const sim::Scenario scenario, sim::load_scenario(options.scenario_path));
+  if (options.server_index >= scenario.servers.size()) {
+    return make_input_error("--server-index must be less than {}, got {}", scenario.servers.size(),
+                            options.server_index);
+  }
+  CURLEW_ASSIGN_OR_RETURN(const auto address, parse_socket_address(options.listen_address, 0));
+  const NtpServerSettings settings{.listen_addresses = {address}};
+  const auto make_handler = [&] {
+    return make_envelope_handler(settings, SimulatedReference(scenario, options.server_index));
+  };
+  const sigset_t signals = block_signals({SIGINT, SIGTERM});
+  CURLEW_ASSIGN_OR_RETURN(const auto server,
+                          NtpServer::start_with_handlers(settings, make_handler));
+  fmt::print("listening on {}\n", server->get_addresses().front().to_string());
+  std::fflush(stdout);
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  return kExitSuccess;
+}
+
+void define_program(Command& program) {
+  auto& options = program.make_options<SimulatedServerOptions>();
+  program.add_option("--listen", options.listen_address, "Numeric address to serve on")
+      .set_value_name("ADDRESS[:PORT]");
+  program.add_option("--scenario", options.scenario_path, "Scenario file")
+      .set_value_name("FILE")
+      .set_required();
+  program.add_option("--server-index", options.server_index,
+                     "Which server of the scenario, from 0");
+  program.set_action([&options] { return run_simulated_server(options); });
+}
+
+}  // namespace
+}  // namespace curlew
+
+int main(int argc, char** argv) {
+  return curlew::run_program("curlew-bench-server",
+                             "Answers the relay of curlew-bench as a server of a scenario.", argc,
+                             argv, curlew::define_program);
+}

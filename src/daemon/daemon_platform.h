@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "daemon/client_transport.h"
+#include "platform/machine.h"
+#include "platform/posix_file_system.h"
+
+namespace curlew {
+
+/// The parts of the machine that a program which embeds the daemon can replace. Only the daemon's
+/// event loop calls it.
+class DaemonPlatform {
+ public:
+  virtual ~DaemonPlatform() = default;
+
+  [[nodiscard]] virtual std::string get_machine_id() { return read_machine_id(); }
+
+  /// Returns the total time that this boot has spent suspended.
+  [[nodiscard]] virtual Duration get_suspended_duration() { return read_suspended_duration(); }
+
+  /// Returns the file system of the calibration files.
+  [[nodiscard]] virtual std::unique_ptr<FileSystem> open_state_directory(
+      const std::filesystem::path& directory) {
+    return std::make_unique<PosixFileSystem>(directory);
+  }
+
+  [[nodiscard]] virtual Result<std::unique_ptr<ClientTransport>> open_transport(
+      const SocketAddress& server_address, const TransportClocks& clocks, std::uint8_t dscp) {
+    return open_kernel_transport(server_address, clocks, dscp);
+  }
+};
+
+}  // namespace curlew

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/reference_clock.h"
+#include "server/server_settings.h"
+
+namespace curlew {
+
+struct ServerReply {
+  /// Empty if the request is not answered. Valid until the handler's next call.
+  ByteView bytes;
+  bool needs_transmit_timestamp = false;
+};
+
+/// Turns one server thread's received datagrams into replies.
+class RequestHandler {
+ public:
+  virtual ~RequestHandler() = default;
+
+  /// Counts the outcome in `statistics`.
+  [[nodiscard]] virtual ServerReply answer_request(ByteView request, const RequestTiming& timing,
+                                                   ServerStatistics& statistics) = 0;
+};
+
+using RequestHandlerFactory = std::function<std::unique_ptr<RequestHandler>()>;
+
+/// Answers plain NTP packets from a reference clock.
+class NtpRequestHandler final : public RequestHandler {
+ public:
+  /// A null `interleaved_table` disables interleaved mode.
+  NtpRequestHandler(const NtpServerSettings& settings, std::unique_ptr<ReferenceClock> reference,
+                    InterleavedTable* interleaved_table);
+
+  ServerReply answer_request(ByteView request, const RequestTiming& timing,
+                             ServerStatistics& statistics) override;
+
+ private:
+  std::unique_ptr<ReferenceClock> reference_;
+  ServerResponder responder_;
+  NtpPacket reply_;
+};
+
+}  // namespace curlew

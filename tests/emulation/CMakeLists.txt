@@ -1,0 +1,1 @@
+curlew_add_test(emulation_test curlew_emulation)
