@@ -1,1 +1,1 @@
-curlew_add_library(curlew_swarm curlew_simulate)
+curlew_add_library(curlew_swarm curlew_simulate curlew_platform)

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <mutex>
 #include <numeric>
 
@@ -12,6 +11,7 @@
 #include "bench/simulate/worker_pool.h"
 #include "bench/swarm/scenario_generator.h"
 #include "bench/swarm/scenario_shrinker.h"
+#include "platform/output_file.h"
 
 namespace curlew {
 namespace {
@@ -95,14 +95,13 @@ class Swarm {
 
   void write_scenario(const std::filesystem::path& path, const sim::Scenario& scenario,
                       const Score& score) {
-    // If this fails, so does the stream.
+    // If this fails, so does the write.
     std::error_code ignored_error;
     std::filesystem::create_directories(options_.output_directory, ignored_error);
-    std::ofstream stream(path);
-    stream << "# " << format_evidence(score) << '\n' << sim::format_scenario(scenario);
-    stream.close();
-    if (!stream) {
-      write_result_ = make_errno_failure("cannot write the failing scenario {}", path.string());
+    const std::string text =
+        fmt::format("# {}\n{}", format_evidence(score), sim::format_scenario(scenario));
+    if (Result<> result = write_file_atomically(path, text); !result) {
+      write_result_ = std::move(result);
     }
   }
 

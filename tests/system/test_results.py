@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from programs import SOURCE_DIRECTORY, start_program, wait_until
+from programs import SOURCE_DIRECTORY, build_command, run_program, start_program, wait_until
 from recorded_runs import (
     BatchRow,
     parse_acknowledgements,
@@ -125,3 +125,25 @@ def test_killed_simulation_is_incomplete(tmp_path: Path) -> None:
             time.sleep(generator.uniform(0, 0.3))
         acknowledgements |= parse_acknowledgements(log_path.read_text())
     check_killed_runs(tmp_path, acknowledgements)
+
+
+def test_failed_report_keeps_the_previous_file(tmp_path: Path) -> None:
+    record_run(tmp_path, "run")
+    output_directory = tmp_path / "reports"
+    output_directory.mkdir()
+    report_path, link_path = output_directory / "report.html", tmp_path / "link.html"
+    report_path.write_text("previous")
+    report_path.chmod(0o640)
+    link_path.symlink_to(report_path)
+    command = build_command("curlew-bench", "report", "--output", link_path)
+
+    script = 'trap "" XFSZ; ulimit -f 100; exec "$@"'
+    result = run_program("/bin/bash", "-c", script, "bash", *command, cwd=tmp_path)
+    assert result.returncode == 1
+    assert "report.html: File too large" in result.stderr
+    assert report_path.read_text() == "previous"
+    assert list(output_directory.iterdir()) == [report_path]
+
+    run_program(*command, cwd=tmp_path).check_returncode()
+    assert report_path.read_text().rstrip().endswith("</html>")
+    assert report_path.stat().st_mode & 0o777 == 0o640

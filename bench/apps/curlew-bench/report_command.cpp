@@ -3,6 +3,7 @@
 #include "bench/apps/curlew-bench/commands.h"
 #include "bench/apps/curlew-bench/run_selection.h"
 #include "bench/report/html_report.h"
+#include "platform/output_file.h"
 
 namespace curlew {
 namespace {
@@ -30,10 +31,7 @@ Result<int> write_report(const ReportOptions& options) {
   }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<ScoredRun> runs,
                           read_selected_runs(options.results_location, options.selection));
-  const std::string page = format_html_report(runs);
-  if (!(std::ofstream(options.output_path) << page << std::flush)) {
-    return make_errno_failure("{}: cannot write the report", output_name);
-  }
+  CURLEW_RETURN_IF_ERROR(write_file_atomically(options.output_path, format_html_report(runs)));
   fmt::print("Wrote {}\n", output_name);
   return kExitSuccess;
 }

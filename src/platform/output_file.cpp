@@ -1,0 +1,71 @@
+#include "platform/output_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <random>
+
+namespace curlew {
+
+Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path) {
+  OutputFile output(path);
+  struct stat previous {};
+  const bool exists = ::stat(path.c_str(), &previous) == 0;
+  if (exists ? ::access(path.c_str(), W_OK) != 0 : errno != ENOENT) {
+    return make_errno_failure("cannot write {}", path.string());
+  }
+  if (exists && !S_ISREG(previous.st_mode)) {
+    CURLEW_ASSIGN_OR_RETURN(output.descriptor_, open_file(path, O_WRONLY));
+    return output;
+  }
+  // stat(2) has excluded a cycle. The final target need not exist.
+  for (std::error_code error; std::filesystem::is_symlink(output.path_, error);) {
+    output.path_ = output.path_.parent_path() / std::filesystem::read_symlink(output.path_, error);
+  }
+  output.temporary_path_ =
+      output.path_.parent_path() / fmt::format(".curlew-{:08x}.partial", std::random_device{}());
+  const mode_t mode = exists ? previous.st_mode & ACCESSPERMS : DEFFILEMODE;
+  output.descriptor_ = FileDescriptor(
+      ::open(output.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!output.descriptor_.is_open()) {
+    return make_errno_failure("cannot write {}", path.string());
+  }
+  if (exists) {
+    // Only root can restore another owner, and some file systems have no permissions.
+    std::ignore = ::fchown(output.descriptor_.get(), previous.st_uid, previous.st_gid);
+    std::ignore = ::fchmod(output.descriptor_.get(), mode);
+  }
+  return output;
+}
+
+OutputFile::~OutputFile() {
+  if (descriptor_.is_open() && !temporary_path_.empty()) {
+    ::unlink(temporary_path_.c_str());
+  }
+}
+
+Result<> OutputFile::write_text(std::string_view text) {
+  return write_all(descriptor_, view_as_bytes(text), path_);
+}
+
+Result<> OutputFile::commit_file() {
+  if (temporary_path_.empty()) {
+    return {};
+  }
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, path_));
+  if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    return make_errno_failure("cannot replace {}", path_.string());
+  }
+  descriptor_.reset();
+  return sync_directory(path_.parent_path() / ".");
+}
+
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents) {
+  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(path));
+  CURLEW_RETURN_IF_ERROR(output.write_text(contents));
+  return output.commit_file();
+}
+
+}  // namespace curlew
