@@ -86,6 +86,7 @@ class CURLEW_EXPORT Clock {
 
  private:
   class Attachments;
+  friend class SystemTimeConverter;
 
   [[nodiscard]] const ClockPage& get_page() const noexcept {
     return *page_.load(std::memory_order_acquire);

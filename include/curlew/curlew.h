@@ -16,7 +16,8 @@ enum curlew_status {
   CURLEW_SYNCHRONIZED = 0,
   CURLEW_HOLDOVER = 1,       /* A valid answer with no fresh quorum. */
   CURLEW_UNSYNCHRONIZED = 2, /* No answer: the error may exceed 1 ms. */
-  CURLEW_TOO_OLD = 3         /* No answer: the page no longer holds the counter's segment. */
+  CURLEW_TOO_OLD = 3,        /* No answer: the page no longer holds the counter's segment. */
+  CURLEW_UNKNOWN = 4         /* No answer: a system time matches no unique instant. */
 };
 
 /* Unix nanoseconds. [earliest_ns, latest_ns] holds both true time and time_ns. */
@@ -62,6 +63,23 @@ CURLEW_EXPORT uint64_t curlew_read_counter(curlew_clock* clock);
  * number of values without an answer. */
 CURLEW_EXPORT size_t curlew_convert_counters(curlew_clock* clock, const uint64_t* counters,
                                              size_t count, curlew_stamp* stamps, uint8_t* statuses);
+
+/* Converts recent CLOCK_REALTIME timestamps, such as those of SO_TIMESTAMPING and libpcap. One
+ * thread at a time may use it. */
+typedef struct curlew_converter curlew_converter;
+
+/* Call it before opening the socket or other source of the timestamps. `clock` must stay open while
+ * the converter is used. Returns 0 or an errno value. */
+CURLEW_EXPORT int curlew_create_converter(curlew_clock* clock, curlew_converter** converter);
+
+/* Accepts NULL. */
+CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
+
+/* Returns 0 and the stamp of the instant, in the last 10 s, at which the system clock showed
+ * `system_time_ns`; or else an enum curlew_status and a zeroed `stamp`. `resolution_ns` is 1 for a
+ * struct timespec and 1000 for a struct timeval. */
+CURLEW_EXPORT int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
+                                             uint32_t resolution_ns, curlew_stamp* stamp);
 
 /* A binary file of stamps for `curlewctl merge`, used by one thread at a time. Its functions return
  * 0 or an errno value (EBADF for NULL). After a failure, every later call fails too. */

@@ -29,11 +29,13 @@ enum class ClockStatus : std::uint8_t {
   kSynchronized = CURLEW_SYNCHRONIZED,
   kHoldover = CURLEW_HOLDOVER,
   kUnsynchronized = CURLEW_UNSYNCHRONIZED,
-  kTooOld = CURLEW_TOO_OLD,  ///< Only for the conversion of a past counter value.
+  kTooOld = CURLEW_TOO_OLD,   ///< Only for the conversion of a past counter value.
+  kUnknown = CURLEW_UNKNOWN,  ///< Only for the conversion of a system time, and for restamp.
 };
 
 [[nodiscard]] constexpr std::string_view get_status_name(ClockStatus status) noexcept {
-  constexpr std::string_view kNames[] = {"synchronized", "holdover", "unsynchronized", "too_old"};
+  constexpr std::string_view kNames[] = {"synchronized", "holdover", "unsynchronized", "too_old",
+                                         "unknown"};
   return kNames[static_cast<std::uint8_t>(status)];
 }
 

@@ -2,5 +2,6 @@
 
 from curlew._clock import Clock, Reading, Stamp, Status
 from curlew._stamp_writer import StampWriter
+from curlew._system_time import SystemTimeConverter
 
-__all__ = ["Clock", "Reading", "Stamp", "StampWriter", "Status"]
+__all__ = ["Clock", "Reading", "Stamp", "StampWriter", "Status", "SystemTimeConverter"]

@@ -14,6 +14,7 @@ class Status(enum.Enum):
     HOLDOVER = 1
     UNSYNCHRONIZED = 2
     TOO_OLD = 3
+    UNKNOWN = 4
 
 
 class Stamp(NamedTuple):

@@ -2,8 +2,10 @@
 
 #include <cerrno>
 #include <new>
+#include <system_error>
 
 #include "curlew/clock.h"
+#include "curlew/system_time_converter.h"
 
 struct curlew_clock : curlew::Clock {
   using Clock::Clock;
@@ -49,4 +51,29 @@ size_t curlew_convert_counters(curlew_clock* clock, const uint64_t* counters, si
                                curlew_stamp* stamps, uint8_t* statuses) {
   return clock->convert_counters({counters, count}, {stamps, count},
                                  {reinterpret_cast<curlew::ClockStatus*>(statuses), count});
+}
+
+struct curlew_converter : curlew::SystemTimeConverter {
+  using SystemTimeConverter::SystemTimeConverter;
+};
+
+int curlew_create_converter(curlew_clock* clock, curlew_converter** converter) {
+  *converter = nullptr;
+  try {
+    *converter = new curlew_converter(*clock);
+    return 0;
+  } catch (const std::system_error& error) {
+    return error.code().value();
+  } catch (const std::bad_alloc&) {
+    return ENOMEM;
+  }
+}
+
+void curlew_close_converter(curlew_converter* converter) { delete converter; }
+
+int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
+                               uint32_t resolution_ns, curlew_stamp* stamp) {
+  const curlew::Reading reading = converter->convert_system_time(system_time_ns, resolution_ns);
+  *stamp = {reading.time_ns, reading.earliest_ns, reading.latest_ns};
+  return reading.has_time() ? 0 : static_cast<int>(reading.status);
 }

@@ -3,21 +3,11 @@
 #include <cstdint>
 #include <functional>
 
+#include "client/clock_sample.h"
 #include "common/system_clock.h"
 #include "common/units.h"
 
 namespace curlew {
-
-struct CounterRange {
-  std::uint64_t earliest = 0;
-  std::uint64_t latest = 0;
-};
-
-/// A reading of the system clock between two readings of the counter.
-struct ClockSample {
-  CounterRange counter;
-  UnixTime system_time;
-};
 
 struct TransportClocks {
   /// An ordered read of the raw counter.
@@ -29,9 +19,7 @@ struct TransportClocks {
   [[nodiscard]] ClockSample take_sample() const;
 };
 
-/// Returns limits on the counter at an event that had the system time `kernel_time` and happened
-/// between two samples. Any step or slew of the system clock in one direction only widens the
-/// range, and the range never extends beyond the samples.
+/// Calls locate_event() with the margin for an exchange, which is too short to measure a rate.
 [[nodiscard]] CounterRange convert_kernel_time(UnixTime kernel_time, const ClockSample& before,
                                                const ClockSample& after, double ticks_per_second);
 

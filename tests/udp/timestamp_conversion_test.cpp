@@ -34,7 +34,7 @@ CounterRange convert_event(const SystemClockModel& clock, double event_ns, doubl
   const auto take_sample = [&](double time_ns) {
     return ClockSample{
         {get_counter(time_ns - kReadLatencyNs), get_counter(time_ns + kReadLatencyNs)},
-        clock.get_time(time_ns)};
+        clock.get_time(time_ns).time_since_epoch().count()};
   };
   return convert_kernel_time(clock.get_time(event_ns), take_sample(0), take_sample(end_ns),
                              kTicksPerNanosecond * 1e9);
@@ -69,8 +69,8 @@ TEST(TimestampConversionTest, HoldsTheEventUnderAnyStepOrSlew) {
 }
 
 TEST(TimestampConversionTest, FallsBackToTheSamplesAfterTwoOppositeSteps) {
-  const ClockSample before{{1'000, 1'010}, UnixTime{Duration{50'000}}};
-  const ClockSample after{{2'000, 2'010}, UnixTime{Duration{51'000}}};
+  const ClockSample before{{1'000, 1'010}, 50'000};
+  const ClockSample after{{2'000, 2'010}, 51'000};
   for (const Duration kernel_time : {Duration{10'000}, Duration{90'000}}) {
     const CounterRange range = convert_kernel_time(UnixTime{kernel_time}, before, after, 1e9);
     EXPECT_EQ(range.earliest, 1'000U);

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "curlew/clock.h"
+
+namespace curlew {
+
+/// Converts recent CLOCK_REALTIME timestamps, such as those of SO_TIMESTAMPING and libpcap, to
+/// bounded times. One thread at a time may use a converter. It holds one file descriptor.
+class CURLEW_EXPORT SystemTimeConverter {
+ public:
+  /// Create it before the socket or other source of the timestamps. `clock` must outlive it. Throws
+  /// std::system_error or std::bad_alloc.
+  explicit SystemTimeConverter(const Clock& clock);
+  explicit SystemTimeConverter(const Clock&& clock) = delete;
+  SystemTimeConverter(SystemTimeConverter&& other) noexcept;
+  SystemTimeConverter& operator=(SystemTimeConverter&& other) noexcept;
+  ~SystemTimeConverter();
+
+  /// Returns the answer for the instant, in the last 10 s, at which the system clock showed
+  /// `system_time_ns`. `resolution_ns` is 1000 for a timestamp that was truncated to microseconds.
+  ///
+  /// The status is kUnknown for a time that the converter cannot locate: one in the future, before
+  /// its creation, or near a step of the system clock. A slew widens the interval.
+  [[nodiscard]] Reading convert_system_time(std::int64_t system_time_ns,
+                                            std::uint32_t resolution_ns = 1) noexcept;
+
+ private:
+  class Sampler;
+
+  const Clock* clock_;
+  std::unique_ptr<Sampler> sampler_;
+};
+
+}  // namespace curlew

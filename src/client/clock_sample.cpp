@@ -1,0 +1,43 @@
+#include "client/clock_sample.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace curlew {
+
+CounterRange locate_event(std::int64_t event_time_ns, const ClockSample& before,
+                          const ClockSample& after, double ticks_per_ns, double margin_ticks) {
+  const std::uint64_t origin = before.counter.earliest;
+  if (after.counter.latest < origin) {
+    // The counter was reset. The reversed range makes the association drop the exchange.
+    return {origin, after.counter.latest};
+  }
+  const auto to_offset = [&](std::uint64_t counter) {
+    return static_cast<double>(static_cast<std::int64_t>(counter - origin));
+  };
+  const double ticks_since_before =
+      static_cast<double>(event_time_ns - before.system_time_ns) * ticks_per_ns;
+  const double ticks_until_after =
+      static_cast<double>(after.system_time_ns - event_time_ns) * ticks_per_ns;
+
+  // An adjustment before the event displaces the extrapolation from `before` in one direction, and
+  // an adjustment after it displaces the extrapolation from `after` in the other. The event is
+  // therefore between the two.
+  const double earliest =
+      std::min(ticks_since_before, to_offset(after.counter.earliest) - ticks_until_after) -
+      margin_ticks;
+  const double latest = std::max(to_offset(before.counter.latest) + ticks_since_before,
+                                 to_offset(after.counter.latest) - ticks_until_after) +
+                        margin_ticks;
+  const auto to_counter = [&](double offset) {
+    return origin +
+           static_cast<std::uint64_t>(std::clamp(offset, 0.0, to_offset(after.counter.latest)));
+  };
+  // Both extrapolations miss the window on the same side only after two opposite steps.
+  if (latest < 0 || earliest > to_offset(after.counter.latest)) {
+    return {origin, after.counter.latest};
+  }
+  return {to_counter(std::floor(earliest)), to_counter(std::ceil(latest))};
+}
+
+}  // namespace curlew

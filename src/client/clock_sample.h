@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+
+namespace curlew {
+
+/// Inclusive limits on a counter value.
+struct CounterRange {
+  std::uint64_t earliest = 0;
+  std::uint64_t latest = 0;
+
+  [[nodiscard]] std::uint64_t get_width() const { return latest - earliest; }
+  [[nodiscard]] std::uint64_t get_midpoint() const { return earliest + get_width() / 2; }
+
+  bool operator==(const CounterRange&) const = default;
+};
+
+/// A value that was read between two readings of a counter.
+template <typename Value>
+struct BracketedValue {
+  CounterRange counter;
+  Value value{};
+};
+
+/// Calls `read_value` between two calls of `read_counter`, and returns the attempt with the
+/// narrowest bracket. Stops after `max_attempt_count` attempts, or at a bracket of at most
+/// `sufficient_width`. A cold cache or a preemption widens a single attempt.
+template <typename ReadCounter, typename ReadValue>
+[[nodiscard]] auto read_bracketed(const ReadCounter& read_counter, const ReadValue& read_value,
+                                  int max_attempt_count, std::uint64_t sufficient_width = 0) {
+  const auto read_once = [&] {
+    BracketedValue<decltype(read_value())> attempt;
+    attempt.counter.earliest = read_counter();
+    attempt.value = read_value();
+    attempt.counter.latest = read_counter();
+    return attempt;
+  };
+  auto best = read_once();
+  while (--max_attempt_count > 0 && best.counter.get_width() > sufficient_width) {
+    if (const auto attempt = read_once(); attempt.counter.get_width() < best.counter.get_width()) {
+      best = attempt;
+    }
+  }
+  return best;
+}
+
+/// A reading of the system clock between two readings of the counter.
+struct ClockSample {
+  CounterRange counter;
+  std::int64_t system_time_ns = 0;
+  /// CLOCK_MONOTONIC, read in the same bracket. It follows the system clock's slews, not its steps.
+  std::int64_t monotonic_time_ns = 0;
+
+  bool operator==(const ClockSample&) const = default;
+};
+
+/// Returns limits on the counter at an event that had the system time `event_time_ns` and happened
+/// between two samples. It extrapolates from both samples at `ticks_per_ns`, and widens the result
+/// by `margin_ticks`. Any step or slew of the system clock in one direction only widens the range,
+/// and the range never extends beyond the samples.
+[[nodiscard]] CounterRange locate_event(std::int64_t event_time_ns, const ClockSample& before,
+                                        const ClockSample& after, double ticks_per_ns,
+                                        double margin_ticks);
+
+}  // namespace curlew

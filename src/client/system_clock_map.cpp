@@ -1,0 +1,160 @@
+#include "client/system_clock_map.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace curlew {
+namespace {
+
+constexpr std::int64_t kSampleSpacingNs = 1'000'000;
+/// The kernel slews by up to 10% through the tick length, or 12.5% in its phase-locked loop. A
+/// system nanosecond then differs from a nominal one by less than this fraction.
+constexpr double kMaxSlewFraction = 0.15;
+/// The intervals on each side of an event that show how steady the system clock's frequency is.
+constexpr std::size_t kNeighborCount = 4;
+/// Inside an interval, the frequency is assumed to vary by at most this multiple of the largest
+/// difference from a neighbor, plus kMinRateVariation. See journal/system-time-conversion.md.
+constexpr double kVariationFactor = 4;
+constexpr double kMinRateVariation = 10e-6;
+/// The kernel's limit on a lasting frequency correction.
+constexpr double kMaxFrequencyCorrection = 500e-6;
+
+double get_elapsed_ticks(const ClockSample& before, const ClockSample& after) {
+  return static_cast<double>(
+      static_cast<std::int64_t>(after.counter.get_midpoint() - before.counter.get_midpoint()));
+}
+
+double get_elapsed_ns(const ClockSample& before, const ClockSample& after) {
+  return static_cast<double>(after.system_time_ns - before.system_time_ns);
+}
+
+double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
+  return static_cast<double>(before.counter.get_width() + after.counter.get_width());
+}
+
+}  // namespace
+
+bool SystemClockMap::add_sample(const ClockSample& sample) {
+  if (runs_.empty()) {
+    runs_.push_back({sample.system_time_ns, sample.system_time_ns, {sample}});
+    return false;
+  }
+  Run& run = runs_.back();
+  const ClockSample& previous = run.samples.back();
+  if (is_stepped(previous, sample)) {
+    // The step was at any time in between, so either run may extend over the whole interval.
+    const std::int64_t interval_ns =
+        std::abs(sample.monotonic_time_ns - previous.monotonic_time_ns);
+    run.max_time_ns += interval_ns;
+    runs_.push_back({sample.system_time_ns - interval_ns, sample.system_time_ns, {sample}});
+    return true;
+  }
+  if (sample.system_time_ns == previous.system_time_ns) {
+    return false;
+  }
+  if (run.samples.size() > 1 &&
+      previous.system_time_ns - run.samples.end()[-2].system_time_ns < kSampleSpacingNs &&
+      sample.system_time_ns - previous.system_time_ns < kSampleSpacingNs) {
+    run.samples.back() = sample;
+  } else {
+    run.samples.push_back(sample);
+  }
+  run.max_time_ns = sample.system_time_ns;
+  return false;
+}
+
+void SystemClockMap::discard_before(std::int64_t monotonic_time_ns) {
+  while (runs_.size() > 1 && runs_[1].samples.front().monotonic_time_ns < monotonic_time_ns) {
+    runs_.pop_front();
+  }
+  if (runs_.empty()) {
+    return;
+  }
+  Run& run = runs_.front();
+  while (run.samples.size() > kNeighborCount + 1 &&
+         run.samples[kNeighborCount + 1].monotonic_time_ns < monotonic_time_ns) {
+    run.samples.pop_front();
+    run.min_time_ns = run.samples.front().system_time_ns;
+  }
+}
+
+bool SystemClockMap::may_contain(std::int64_t time_ns) const {
+  return std::ranges::any_of(runs_, [time_ns](const Run& run) {
+    return run.min_time_ns <= time_ns && time_ns <= run.max_time_ns;
+  });
+}
+
+std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time_ns,
+                                                               std::uint32_t resolution_ns) const {
+  const auto is_candidate = [&](const Run& run) {
+    return run.min_time_ns - resolution_ns <= time_ns && time_ns <= run.max_time_ns;
+  };
+  const auto run = std::ranges::find_if(runs_, is_candidate);
+  if (run == runs_.end() || std::any_of(run + 1, runs_.end(), is_candidate) ||
+      run->samples.size() < 2 || time_ns < run->samples.front().system_time_ns ||
+      time_ns > run->samples.back().system_time_ns) {
+    return std::nullopt;
+  }
+  // An exponential search from the end, because live conversions are of recent times.
+  std::size_t distance = 1;
+  const std::size_t last_index = run->samples.size() - 1;
+  while (distance < last_index && run->samples[last_index - distance].system_time_ns >= time_ns) {
+    distance = std::min(8 * distance, last_index);
+  }
+  const auto after =
+      std::ranges::lower_bound(run->samples.end() - static_cast<std::ptrdiff_t>(distance),
+                               run->samples.end(), time_ns, {}, &ClockSample::system_time_ns);
+  const ClockSample& before = after[-1];
+  const double ticks_per_ns = get_elapsed_ticks(before, *after) / get_elapsed_ns(before, *after);
+  const auto [near_ns, far_ns] =
+      std::minmax({static_cast<double>(time_ns - before.system_time_ns),
+                   static_cast<double>(after->system_time_ns - time_ns)});
+  const double max_rate_error =
+      kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_);
+  const double rate_variation =
+      estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns);
+  // The brackets hide a step of up to their width.
+  const double margin_ticks = std::min(max_rate_error * near_ns, rate_variation * far_ns) +
+                              sum_bracket_ticks(before, *after);
+  CounterRange range = locate_event(time_ns, before, *after, ticks_per_ns, margin_ticks);
+  range.latest += static_cast<std::uint64_t>(
+      std::ceil(resolution_ns * nominal_ticks_per_ns_ * (1 + kMaxSlewFraction)));
+  return range;
+}
+
+bool SystemClockMap::is_stepped(const ClockSample& before, const ClockSample& after) const {
+  const double elapsed_ns = get_elapsed_ns(before, after);
+  const auto monotonic_ns = static_cast<double>(after.monotonic_time_ns - before.monotonic_time_ns);
+  const double counter_ns = get_elapsed_ticks(before, after) / nominal_ticks_per_ns_;
+  // Each clock reading is truncated to a nanosecond.
+  const double tolerance_ns = sum_bracket_ticks(before, after) / nominal_ticks_per_ns_ + 2;
+  return elapsed_ns < 0 || after.counter.earliest < before.counter.earliest ||
+         std::abs(elapsed_ns - monotonic_ns) > tolerance_ns ||
+         std::abs(elapsed_ns - counter_ns) > kMaxSlewFraction * elapsed_ns + tolerance_ns;
+}
+
+/// Returns the assumed limit, in ticks per nanosecond, on the difference between the rate and its
+/// mean `ticks_per_ns` in the interval that ends at the sample `after_index`.
+double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after_index,
+                                               double ticks_per_ns) const {
+  std::optional<double> max_difference;
+  double measurement_error = kMaxFrequencyCorrection * nominal_ticks_per_ns_;
+  const std::size_t end_index = std::min(after_index + kNeighborCount + 1, run.samples.size());
+  for (std::size_t index = after_index - std::min(after_index - 1, kNeighborCount);
+       index < end_index; ++index) {
+    const ClockSample& before = run.samples[index - 1];
+    const ClockSample& after = run.samples[index];
+    // The brackets dominate the rate of a short interval.
+    if (index != after_index && after.system_time_ns - before.system_time_ns >= kSampleSpacingNs) {
+      const double elapsed_ns = get_elapsed_ns(before, after);
+      const double difference = get_elapsed_ticks(before, after) / elapsed_ns - ticks_per_ns;
+      max_difference = std::max(max_difference.value_or(0), std::abs(difference));
+      measurement_error =
+          std::min(measurement_error, sum_bracket_ticks(before, after) / elapsed_ns);
+    }
+  }
+  return kMinRateVariation * nominal_ticks_per_ns_ + measurement_error +
+         kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
+}
+
+}  // namespace curlew

@@ -1,0 +1,175 @@
+#include "client/system_clock_map.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "curlew/system_time_converter.h"
+#include "support/temporary_directory.h"
+#include "support/test_page.h"
+
+namespace curlew {
+namespace {
+
+/// A system clock that the test slews and steps, on a 2.5 GHz counter.
+class SystemClockMapTest : public testing::Test {
+ protected:
+  struct Event {
+    std::uint64_t counter = 0;
+    std::int64_t system_time_ns = 0;
+  };
+
+  Event advance_time(double duration_ns) {
+    counter_ns_ += duration_ns;
+    monotonic_ns_ += duration_ns * (1 + 30e-6 + slew_rate);
+    return {(std::uint64_t{1} << 62) + std::llround(2.5 * counter_ns_),
+            kTestEpochNs + step_ns + std::llround(monotonic_ns_)};
+  }
+
+  void take_sample() {
+    const std::uint64_t earliest = advance_time(10).counter;
+    const std::int64_t system_time_ns = advance_time(10 + 100 * draw_uniform()).system_time_ns;
+    advance_time(10 + 100 * draw_uniform());
+    const std::int64_t monotonic_ns = std::llround(monotonic_ns_);
+    map.add_sample({{earliest, advance_time(10).counter}, system_time_ns, monotonic_ns});
+  }
+
+  /// Returns the width of the range, after checking that it holds `event`.
+  std::optional<double> measure_range_ns(const Event& event, std::uint32_t resolution_ns = 1) {
+    const auto range =
+        map.find_counter_range(event.system_time_ns / resolution_ns * resolution_ns, resolution_ns);
+    if (!range) {
+      return std::nullopt;
+    }
+    EXPECT_LE(range->earliest, event.counter);
+    EXPECT_GE(range->latest, event.counter);
+    return static_cast<double>(range->get_width()) / 2.5;
+  }
+
+  /// Returns an event at a random time in each of `interval_count` sampled intervals.
+  std::vector<Event> run_intervals(int interval_count, double interval_ns) {
+    std::vector<Event> events;
+    for (int index = 0; index < interval_count; ++index) {
+      const double fraction = draw_uniform();
+      events.push_back(advance_time(fraction * interval_ns));
+      advance_time((1 - fraction) * interval_ns);
+      take_sample();
+    }
+    return events;
+  }
+
+  double draw_uniform() { return std::uniform_real_distribution<double>()(generator_); }
+  double draw_sign() { return draw_uniform() < 0.5 ? -1 : 1; }
+  void SetUp() override { take_sample(); }
+
+  double slew_rate = 0;
+  std::int64_t step_ns = 0;
+  SystemClockMap map{2'500'000'000};
+
+ private:
+  std::mt19937_64 generator_{1};
+  double counter_ns_ = 0;
+  double monotonic_ns_ = 0;
+};
+
+TEST_F(SystemClockMapTest, SteadyClockGivesANarrowRangeAtAnySampleRate) {
+  for (const double interval_ns : {1e4, 1e6, 1e9}) {
+    run_intervals(500, interval_ns);
+    for (const Event& event : run_intervals(1'000, interval_ns)) {
+      ASSERT_LT(measure_range_ns(event).value(), 4'000 + 22e-6 * interval_ns);
+      ASSERT_TRUE(measure_range_ns(event, 1'000));
+    }
+  }
+}
+
+TEST_F(SystemClockMapTest, RecentEventIsNarrowAfterAnHourWithoutSamples) {
+  slew_rate = 0.08;
+  advance_time(1e9);
+  slew_rate = 0;
+  const Event event = advance_time(3'600e9);
+  advance_time(50'000);
+  take_sample();
+  EXPECT_LT(measure_range_ns(event).value(), 17'000);
+}
+
+TEST_F(SystemClockMapTest, HoldsEveryEventUnderSlewsThatStartAndEndAtAnyTime) {
+  for (int iteration = 0; iteration < 5'000 && !HasFailure(); ++iteration) {
+    const double interval_ns = std::pow(10, 6 + 3 * draw_uniform());
+    run_intervals(2, interval_ns);
+    std::vector<Event> events = {advance_time(draw_uniform() * interval_ns / 3)};
+    slew_rate = draw_sign() * std::pow(10, -1 - 5 * draw_uniform());
+    std::ranges::copy(run_intervals(iteration % 3, interval_ns), std::back_inserter(events));
+    events.push_back(advance_time(draw_uniform() * interval_ns / 3));
+    slew_rate = 0;
+    events.push_back(run_intervals(1, interval_ns / 3)[0]);
+    for (const Event& event : events) {
+      EXPECT_TRUE(measure_range_ns(event)) << iteration;
+    }
+  }
+}
+
+TEST_F(SystemClockMapTest, HoldsEveryEventWhileTheFastestSlewReversesBetweenSamples) {
+  std::vector<Event> events;
+  slew_rate = 0.1;
+  for (int index = 0; index < 200'000; ++index) {
+    events.push_back(advance_time(1e6 * draw_uniform()));
+    slew_rate *= draw_uniform() < 0.1 ? -1 : 1;
+    if (draw_uniform() < 0.1) {
+      take_sample();
+    }
+  }
+  take_sample();
+  for (auto event = events.begin(); event != events.end() && !HasFailure(); ++event) {
+    EXPECT_TRUE(measure_range_ns(*event));
+  }
+}
+
+TEST_F(SystemClockMapTest, HoldsOrRefusesEveryEventUnderStepsOfAnySize) {
+  std::vector<Event> events;
+  for (int iteration = 0; iteration < 400; ++iteration) {
+    events.push_back(advance_time(1e6 * draw_uniform()));
+    step_ns += std::llround(draw_sign() * std::pow(10, 14 * draw_uniform()));
+    std::ranges::copy(run_intervals(50, 1e6), std::back_inserter(events));
+  }
+  const auto answer_count = std::ranges::count_if(
+      events, [this](const Event& event) { return !HasFailure() && measure_range_ns(event); });
+  EXPECT_GT(answer_count, std::ssize(events) * 3 / 4);
+}
+
+TEST_F(SystemClockMapTest, RefusesATimeThatTheClockShowedTwiceUntilTheFirstIsDiscarded) {
+  run_intervals(100, 1e9);
+  step_ns = -100'000'000'000;
+  const Event event = run_intervals(30, 1e9).back();
+  EXPECT_FALSE(measure_range_ns(event));
+  map.discard_before(120'000'000'000);
+  EXPECT_TRUE(measure_range_ns(event));
+}
+
+TEST(SystemTimeConverterTest, ConvertsOnlyPastTimesAfterItsCreation) {
+  const TemporaryDirectory directory;
+  const Clock clock(directory.get_path());
+  SystemTimeConverter early_converter(clock);
+  const std::int64_t early_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  EXPECT_EQ(early_converter.convert_system_time(early_ns).status, ClockStatus::kUnsynchronized);
+  TestPage page(directory.get_path());
+  page.publish_time();
+
+  SystemTimeConverter converter(clock);
+  const Reading before = clock.read();
+  const std::int64_t time_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  const Reading after = clock.read();
+  const Reading reading = converter.convert_system_time(time_ns);
+  ASSERT_TRUE(reading.has_time());
+  EXPECT_LE(reading.earliest_ns, after.earliest_ns);
+  EXPECT_GE(reading.latest_ns, before.latest_ns);
+  for (const std::int64_t other_ns :
+       {INT64_MIN, early_ns, time_ns + 3'600'000'000'000, INT64_MAX}) {
+    EXPECT_EQ(converter.convert_system_time(other_ns).status, ClockStatus::kUnknown);
+    EXPECT_EQ(early_converter.convert_system_time(other_ns).status, ClockStatus::kUnknown);
+  }
+  EXPECT_TRUE(early_converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
+}
+
+}  // namespace
+}  // namespace curlew
