@@ -20,7 +20,8 @@ Result<int> write_history(const GeneratorOptions& options) {
   ClockPage page;
   std::uint64_t counter = 0;
   PageWriter page_writer(page, {.ticks_per_second = kTicksPerSecond}, [&] { return counter; });
-  HistoryRecorder recorder(page, {});
+  const HostSettings settings;
+  HistoryRecorder recorder(page, settings, "host");
   HistoryWriter writer(options.state_directory / kHistoryDirectoryName, kDefaultHistorySize);
   Bytes blocks;
   for (Duration elapsed{}; elapsed <= options.duration; elapsed += std::chrono::seconds{1}) {

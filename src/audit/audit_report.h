@@ -1,63 +1,168 @@
 #pragma once
 
+#include <array>
 #include <bitset>
+#include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "host/host_status.h"
+#include "audit/history_block.h"
+#include "audit/timeline.h"
 
 namespace curlew {
 
-/// The UTC times in [begin, end).
-struct Period {
-  UnixTime begin;
-  UnixTime end;
+/// The time that a host, or a fleet, spent in each grade.
+class GradeDurations {
+ public:
+  /// 4,000 hosts overflow 64 bits of nanoseconds in 27 days.
+  using Total = std::chrono::duration<__int128_t, std::nano>;
 
-  [[nodiscard]] Duration get_duration() const { return end - begin; }
+  void add_duration(Grade grade, Total duration) {
+    totals_[static_cast<std::size_t>(grade)] += duration;
+  }
+  void add_durations(const GradeDurations& other);
+
+  [[nodiscard]] Total get_duration(Grade grade) const {
+    return totals_[static_cast<std::size_t>(grade)];
+  }
+  [[nodiscard]] Total get_within_tolerance() const {
+    return get_duration(Grade::kProved) + get_duration(Grade::kRouteCompensated);
+  }
+  [[nodiscard]] Total get_total() const;
+  [[nodiscard]] bool is_compliant() const { return get_within_tolerance() == get_total(); }
+  /// Returns 1 only if `part` is the whole total.
+  [[nodiscard]] double get_share(Total part) const;
+  [[nodiscard]] double get_share_within_tolerance() const {
+    return get_share(get_within_tolerance());
+  }
+
+ private:
+  std::array<Total, kGradeCount> totals_{};
 };
 
-/// A period in which the host had no answer within the tolerance.
-struct Violation {
+/// Returns the name of each `Enumeration` value whose bit is set.
+template <typename Enumeration, std::size_t kValueCount>
+[[nodiscard]] std::vector<std::string_view> list_names(const std::bitset<kValueCount>& values) {
+  std::vector<std::string_view> names;
+  for (std::size_t index = 0; index < kValueCount; ++index) {
+    if (values[index]) {
+      names.push_back(get_name(static_cast<Enumeration>(index)));
+    }
+  }
+  return names;
+}
+
+/// One or more violations and gaps, and the time between them.
+struct FailedPeriod {
   Period period;
-  /// Unset if the host was unsynchronized.
-  std::optional<Duration> max_bound;
-  /// The limits that the host reported meanwhile, indexed by ServiceLimit.
+  /// The part of `period` that was not within the tolerance.
+  Duration failed_duration{};
+  /// Indexed by Grade.
+  std::bitset<kGradeCount> grades;
+  Duration max_bound{};
   std::bitset<kServiceLimitCount> limits;
+};
+
+inline constexpr std::size_t kMaxFailedPeriodCount = 20;
+
+/// Joins the closest neighbors in the ascending `periods` until at most `max_count` remain.
+void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_count);
+
+/// The source of a server's time, as its replies name it.
+struct ServerReference {
+  std::uint8_t stratum = 0;
+  std::uint32_t id = 0;
+
+  auto operator<=>(const ServerReference&) const = default;
+};
+
+/// Returns the ASCII name of a stratum 1 source, and any other ID in the form of an IPv4 address.
+[[nodiscard]] std::string format_reference(const ServerReference& reference);
+
+/// A server for as long as it kept its name, address and declarations.
+struct ServerSummary {
+  std::string name;
+  std::string address;
+  ServerDeclarations declarations;
+  /// From its first to its last record.
+  Period period;
+  bool is_declaration_disproved = false;
+  std::vector<ServerReference> references;
+  Duration rejected_duration{};
+};
+
+/// Served time minus system time: positive when the system clock is behind.
+struct OffsetRange {
+  Duration min{};
+  Duration max{};
+};
+
+/// The audit of one host. Its size does not depend on the number of violations.
+struct HostSummary {
+  std::filesystem::path state_directory;
+  std::string machine_id;
+  /// The newest; empty in a version 1 history.
+  std::string host_name;
+  Period period;
+  /// They add up to the duration of `period`.
+  GradeDurations durations;
+  /// By UTC day, without the gaps.
+  std::map<std::chrono::sys_days, GradeDurations> recorded_days;
+  /// Zero if the host never answered.
+  Duration max_bound{};
+  std::optional<OffsetRange> system_offset;
+  /// At most kMaxFailedPeriodCount. The host was within the tolerance at every other time.
+  std::vector<FailedPeriod> failed_periods;
+  std::size_t violation_count = 0;
+  std::vector<ServerSummary> servers;
+  std::vector<HostDeclarations> declarations;
+  /// The number of times that each AlarmKind was raised.
+  std::map<AlarmKind, std::size_t> alarm_counts;
+  /// Parts of the history that could not be read, or that belong to another machine.
+  std::vector<std::string> defects;
+
+  /// `part` must adjoin `period`, at either end.
+  void add_period(const GradedPeriod& part);
+  /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
+  [[nodiscard]] GradeDurations sum_days(const Period& days) const;
+  /// Returns the host name, or else the state directory.
+  [[nodiscard]] std::string get_label() const {
+    return host_name.empty() ? state_directory.string() : host_name;
+  }
 };
 
 struct ServerRejection {
   Period period;
-  std::string server_name;
+  /// Into HostSummary::servers.
+  std::size_t server_index = 0;
   ServerVerdict verdict{};
 };
 
 struct AlarmEvent {
   UnixTime time;
-  Alarm alarm;
+  AlarmKind kind{};
+  bool is_active = false;
+  /// The position of the message in AuditReport::alarm_messages.
+  std::size_t message_offset = 0;
+  std::size_t message_size = 0;
 };
 
+/// The audit of one host, with every event.
 struct AuditReport {
-  Period period;
   Duration tolerance{};
-  /// These four add up to the duration of `period`.
-  Duration within_tolerance_duration{};
-  Duration above_tolerance_duration{};
-  Duration unsynchronized_duration{};
-  Duration gap_duration{};
-  /// Unset if the host never answered.
-  std::optional<Duration> max_bound;
-  std::vector<Violation> violations;
-  /// Periods without a record.
-  std::vector<Period> gaps;
-  std::vector<ServerRejection> rejections;
-  std::vector<AlarmEvent> alarms;
-  /// Parts of the history that could not be read.
-  std::vector<std::string> defects;
+  HostSummary host;
+  SpillVector<GradedPeriod> violations;
+  SpillVector<Period> gaps;
+  /// In the order in which they ended.
+  SpillVector<ServerRejection> rejections;
+  SpillVector<AlarmEvent> alarms;
+  SpillVector<char> alarm_messages;
 
-  /// Gaps count as outside the tolerance.
-  [[nodiscard]] double get_share_within_tolerance() const {
-    return to_nanoseconds(within_tolerance_duration) / to_nanoseconds(period.get_duration());
+  [[nodiscard]] std::string get_message(const AlarmEvent& alarm) const {
+    const auto text = alarm_messages.read_elements(alarm.message_offset, alarm.message_size);
+    return {text.begin(), text.end()};
   }
 };
 

@@ -1,290 +1,263 @@
 #include "audit/auditor.h"
 
-#include <algorithm>
-#include <array>
-#include <cmath>
-#include <numeric>
+#include <fmt/format.h>
 
+#include <algorithm>
+
+#include "audit/history_files.h"
 #include "client/segment_builder.h"
+#include "common/text.h"
 #include "common/time_text.h"
 
 namespace curlew {
 namespace {
 
-/// Consecutive estimates differ by at most two bounds. A smaller mismatch is not a gap.
-constexpr Duration kMaxEstimateMismatch{2 * kMaxBoundNs};
-constexpr Period kRepresentablePeriod{UnixTime{Duration{-kMaxTimeNs}},
-                                      UnixTime{Duration{kMaxTimeNs}}};
+/// A server that changes its reference ID with each reply must not fill the report.
+constexpr std::size_t kMaxReferenceCount = 8;
 
-/// A convex bound passes each grade twice at most, and rounding repeats a crossing a few times. The
-/// rest of a segment that oscillates more, which no writer produces, is reported as a gap.
-constexpr int kMaxPartCount = 256;
-
-/// From best to worst.
-enum Grade { kWithinTolerance, kAboveTolerance, kUnsynchronized, kGradeCount };
-
-std::optional<Duration> evaluate_bound(const Segment& segment, CounterTicks counter) {
-  const Reading reading = evaluate_segment(segment, counter);
-  return reading.has_time() ? std::optional{Duration{reading.get_bound_ns()}} : std::nullopt;
+Period get_requested_period(const AuditSettings& settings) {
+  constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
+  constexpr UnixTime kMaxTime{Duration{kMaxTimeNs}};
+  return {std::clamp(settings.begin.value_or(kMinTime), kMinTime, kMaxTime),
+          std::clamp(settings.end.value_or(kMaxTime), kMinTime, kMaxTime)};
 }
 
-Grade grade_bound(const std::optional<Duration>& bound, Duration tolerance) {
-  if (!bound) {
-    return kUnsynchronized;
+template <typename Value>
+void insert_distinct(std::vector<Value>& values, const Value& value) {
+  if (std::ranges::find(values, value) == values.end()) {
+    values.push_back(value);
   }
-  return *bound <= tolerance ? kWithinTolerance : kAboveTolerance;
-}
-
-/// Returns the first value in [begin, end) for which `predicate` is false, or `end`.
-CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const auto& predicate) {
-  if (begin >= end || !predicate(begin)) {
-    return begin;
-  }
-  if (predicate(end - 1)) {
-    return end;
-  }
-  while (end - begin > 1) {
-    const CounterTicks middle = std::midpoint(begin, end);
-    (predicate(middle) ? begin : end) = middle;
-  }
-  return end;
-}
-
-bool is_adjacent(UnixTime previous_end, UnixTime begin) {
-  return std::chrono::abs(begin - previous_end) <= kMaxEstimateMismatch;
-}
-
-/// Returns the limits recorded during `span` that can explain `grade`.
-std::bitset<kServiceLimitCount> find_limits(const HistoryBlock& block, const ServedSpan& span,
-                                            Grade grade) {
-  std::bitset<kServiceLimitCount> limits;
-  for (const StatusRecord& status : block.statuses) {
-    if (status.counter <= span.begin_counter) {
-      limits.reset();
-    }
-    if (status.counter < span.end_counter && status.limit != ServiceLimit::kNone &&
-        (status.limit >= ServiceLimit::kNoQuorum) == (grade == kUnsynchronized)) {
-      limits.set(static_cast<std::size_t>(status.limit));
-    }
-  }
-  return limits;
-}
-
-struct Boundary {
-  UnixTime time;
-  Grade grade;
-  /// 1 where a period begins and -1 where it ends.
-  int count_change;
-};
-
-/// Divides `report.period` at the sorted `boundaries`. Periods overlap after a leap second or a
-/// backward jump; the worst grade counts there.
-void sum_durations(const std::vector<Boundary>& boundaries, AuditReport& report) {
-  std::array<int, kGradeCount> open_counts{};
-  UnixTime time = report.period.begin;
-  const auto advance_time = [&](UnixTime end) {
-    if (open_counts[kUnsynchronized] > 0) {
-      report.unsynchronized_duration += end - time;
-    } else if (open_counts[kAboveTolerance] > 0) {
-      report.above_tolerance_duration += end - time;
-    } else if (open_counts[kWithinTolerance] > 0) {
-      report.within_tolerance_duration += end - time;
-    } else if (end > time) {
-      report.gap_duration += end - time;
-      report.gaps.push_back({time, end});
-    }
-    time = end;
-  };
-  for (const Boundary& boundary : boundaries) {
-    advance_time(boundary.time);
-    open_counts[boundary.grade] += boundary.count_change;
-  }
-  advance_time(report.period.end);
 }
 
 }  // namespace
 
-Auditor::Auditor(const AuditSettings& settings)
-    : settings_(settings), report_{.tolerance = settings.tolerance} {
-  const auto [min_time, max_time] = kRepresentablePeriod;
-  requested_period_ = {std::clamp(settings.begin.value_or(min_time), min_time, max_time),
-                       std::clamp(settings.end.value_or(max_time), min_time, max_time)};
+Result<Period> select_period(const AuditSettings& settings,
+                             const std::optional<Period>& recorded_period) {
+  Period period = get_requested_period(settings);
+  if (recorded_period) {
+    period = {settings.begin ? period.begin : recorded_period->begin,
+              settings.end ? period.end : recorded_period->end};
+  } else if (!settings.begin || !settings.end) {
+    return make_input_error("the history has no record in the requested period");
+  }
+  if (period.is_empty()) {
+    return make_input_error("the period must end after its start {}, got {}",
+                            format_time(period.begin), format_time(period.end));
+  }
+  return period;
 }
+
+Auditor::Auditor(const AuditSettings& settings)
+    : settings_(settings),
+      requested_period_(get_requested_period(settings)),
+      grader_(requested_period_, settings.tolerance),
+      report_{.tolerance = settings.tolerance} {}
 
 void Auditor::add_block(const HistoryBlock& block) {
   if (block.counter_identity.boot_id != boot_id_ || block.run_id != run_id_) {
     boot_id_ = block.counter_identity.boot_id;
     run_id_ = block.run_id;
     covered_counter_ = 0;
-    has_estimated_reference_ = false;
+    grader_.start_run();
   } else if (block.end_counter <= covered_counter_) {
     // The writer repeated this block after a failed write.
     return;
   }
-  select_reference(block);
+  grader_.start_block(block);
+  auto alarm = block.alarms.begin();
+  const auto add_alarms_before = [&](CounterTicks counter) {
+    for (; alarm != block.alarms.end() && alarm->counter < counter; ++alarm) {
+      add_alarm(*alarm);
+    }
+  };
+  std::optional<UnixTime> begin_time;
   for (ServedSpan span : block.spans) {
     // A restarted daemon records the page's ring again.
     span.begin_counter = std::max(span.begin_counter, covered_counter_);
-    adopt_reference(span.segment);
-    const CounterTicks slew_end = span.segment.start_counter + span.segment.slew_ticks;
-    add_span(block, {span.begin_counter, std::min(span.end_counter, slew_end), span.segment});
-    add_span(block, {std::max(span.begin_counter, slew_end), span.end_counter, span.segment});
-  }
-  add_rejections(block);
-  for (const AlarmRecord& record : block.alarms) {
-    const UnixTime time = estimate_time(record.counter);
-    if (time >= requested_period_.begin && time < requested_period_.end) {
-      report_.alarms.push_back({time, record.alarm});
-    }
-  }
-  covered_counter_ = block.end_counter;
-}
-
-Result<AuditReport> Auditor::finish_report() {
-  std::vector<Boundary> boundaries;
-  const auto add_boundaries = [&boundaries](const Period& period, Grade grade) {
-    boundaries.push_back({period.begin, grade, 1});
-    boundaries.push_back({period.end, grade, -1});
-  };
-  for (const Period& period : compliant_periods_) {
-    add_boundaries(period, kWithinTolerance);
-  }
-  for (const Violation& violation : report_.violations) {
-    add_boundaries(violation.period, grade_bound(violation.max_bound, settings_.tolerance));
-  }
-  std::ranges::sort(boundaries, {}, &Boundary::time);
-  if (boundaries.empty() && !(settings_.begin && settings_.end)) {
-    return make_input_error("the history has no record in the requested period");
-  }
-  report_.period = {settings_.begin ? requested_period_.begin : boundaries.front().time,
-                    settings_.end ? requested_period_.end : boundaries.back().time};
-  if (report_.period.begin >= report_.period.end) {
-    return make_input_error("the period must end after its start {}, got {}",
-                            format_time(report_.period.begin), format_time(report_.period.end));
-  }
-  sum_durations(boundaries, report_);
-  return std::move(report_);
-}
-
-/// Before a run's first estimate, uses the block's first estimate, or else the system clock.
-void Auditor::select_reference(const HistoryBlock& block) {
-  for (auto span = block.spans.begin(); !has_estimated_reference_ && span != block.spans.end();
-       ++span) {
-    adopt_reference(span->segment);
-  }
-  if (!has_estimated_reference_) {
-    reference_counter_ = block.end_counter;
-    reference_time_ns_ = block.system_time.time_since_epoch().count();
-    reference_ns_per_tick_ =
-        1e9 / static_cast<double>(block.counter_identity.nominal_ticks_per_second);
-  }
-}
-
-void Auditor::adopt_reference(const Segment& segment) {
-  if (segment.span_ticks != 0) {
-    has_estimated_reference_ = true;
-    reference_counter_ = segment.start_counter;
-    reference_time_ns_ = segment.target_time_ns;
-    reference_ns_per_tick_ = std::ldexp(static_cast<double>(segment.target_slope), -kFractionBits);
-  }
-}
-
-/// Divides `span` where its grade changes. The bound is convex on each side of the slew's end, so
-/// no counter value in a part has a worse grade than the part's ends.
-void Auditor::add_span(const HistoryBlock& block, const ServedSpan& span) {
-  const auto get_grade = [&](CounterTicks counter) {
-    return grade_bound(evaluate_bound(span.segment, counter), settings_.tolerance);
-  };
-  const auto find_time = [&](UnixTime time) {
-    return find_partition_point(span.begin_counter, span.end_counter, [&](CounterTicks counter) {
-      return estimate_time(counter) < time;
-    });
-  };
-  const CounterTicks end_counter = find_time(requested_period_.end);
-  CounterTicks counter = find_time(requested_period_.begin);
-  for (int part_count = 0; counter < end_counter && part_count < kMaxPartCount; ++part_count) {
-    const Grade grade = get_grade(counter);
-    const CounterTicks part_end = find_partition_point(
-        counter, end_counter, [&](CounterTicks value) { return get_grade(value) == grade; });
-    add_uniform_span(block, {counter, part_end, span.segment});
-    counter = part_end;
-  }
-}
-
-void Auditor::add_uniform_span(const HistoryBlock& block, const ServedSpan& span) {
-  Period period = clip_period(span.begin_counter, span.end_counter);
-  if (last_period_end_ && is_adjacent(*last_period_end_, period.begin)) {
-    period.begin = *last_period_end_;
-  }
-  if (period.begin >= period.end) {
-    return;
-  }
-  last_period_end_ = period.end;
-  const std::optional<Duration> max_bound =
-      std::max(evaluate_bound(span.segment, span.begin_counter),
-               evaluate_bound(span.segment, span.end_counter - 1));
-  report_.max_bound = std::max(report_.max_bound, max_bound);
-  const Grade grade = grade_bound(max_bound, settings_.tolerance);
-  if (grade == kWithinTolerance) {
-    if (compliant_periods_.empty() || compliant_periods_.back().end != period.begin) {
-      compliant_periods_.push_back(period);
-    }
-    compliant_periods_.back().end = period.end;
-    return;
-  }
-  std::vector<Violation>& violations = report_.violations;
-  if (violations.empty() ||
-      std::chrono::abs(violations.back().period.end - period.begin) > kMaxEstimateMismatch ||
-      violations.back().max_bound.has_value() != max_bound.has_value()) {
-    violations.push_back({.period = period});
-  }
-  Violation& violation = violations.back();
-  violation.period.end = period.end;
-  violation.max_bound = std::max(violation.max_bound, max_bound);
-  violation.limits |= find_limits(block, span, grade);
-}
-
-void Auditor::add_rejections(const HistoryBlock& block) {
-  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
-    const Period period =
-        clip_period(status->counter,
-                    status + 1 == block.statuses.end() ? block.end_counter : status[1].counter);
-    for (std::size_t index = 0; index < status->verdicts.size() && period.begin < period.end;
-         ++index) {
-      if (status->verdicts[index] != ServerVerdict::kAccepted) {
-        add_rejection({period, block.server_names[index], status->verdicts[index]});
+    if (span.begin_counter < span.end_counter) {
+      add_alarms_before(span.begin_counter);
+      grader_.add_span(block, span);
+      add_system_offsets(block, span);
+      if (!begin_time) {
+        begin_time = grader_.estimate_time(span.begin_counter);
       }
     }
   }
+  add_alarms_before(std::numeric_limits<CounterTicks>::max());
+  covered_counter_ = block.end_counter;
+
+  report_.host.machine_id = block.counter_identity.machine_id;
+  report_.host.host_name = block.host_name;
+  const UnixTime end_time = grader_.estimate_time(block.end_counter);
+  const Period period = requested_period_.intersect_with({begin_time.value_or(end_time), end_time});
+  if (period.is_empty()) {
+    return;
+  }
+  if (block.declarations) {
+    insert_distinct(report_.host.declarations, *block.declarations);
+  }
+  for (std::size_t index = 0; index < block.servers.size(); ++index) {
+    add_rejections(block, index, add_server(block.servers[index], period));
+  }
 }
 
-void Auditor::add_rejection(const ServerRejection& rejection) {
-  if (const auto entry = last_rejection_indexes_.find(rejection.server_name);
-      entry != last_rejection_indexes_.end()) {
-    ServerRejection& previous = report_.rejections[entry->second];
-    if (previous.verdict == rejection.verdict &&
-        is_adjacent(previous.period.end, rejection.period.begin)) {
-      previous.period.end = rejection.period.end;
-      return;
+Result<AuditReport> Auditor::finish_report() {
+  CURLEW_ASSIGN_OR_RETURN(const Period period,
+                          select_period(settings_, grader_.get_recorded_period()));
+  report_.host.period = {period.begin, period.begin};
+  report_.host.max_bound = grader_.get_max_bound();
+  GradedPeriod joined{report_.host.period};
+  grader_.get_timeline().visit_periods(period, [&](const GradedPeriod& part) {
+    if (part.grade == joined.grade) {
+      joined.append_period(part);
+    } else {
+      add_graded_period(std::exchange(joined, part));
+    }
+  });
+  add_graded_period(joined);
+  report_.host.violation_count = report_.violations.size();
+  for (const auto& [server_index, rejection] : open_rejections_) {
+    report_.rejections.push_back(rejection);
+  }
+  report_.rejections.visit_elements([&](const ServerRejection& rejection) {
+    // Rejections overlap after a backward jump, and their sum must not exceed the period.
+    Duration& sum = report_.host.servers[rejection.server_index].rejected_duration;
+    sum +=
+        std::clamp(rejection.period.get_duration(), Duration::zero(), period.get_duration() - sum);
+  });
+  return std::move(report_);
+}
+
+void Auditor::add_alarm(const AlarmRecord& record) {
+  const Alarm& alarm = record.alarm;
+  if (alarm.is_active &&
+      (alarm.kind == AlarmKind::kContradiction || alarm.kind == AlarmKind::kCounterDiscontinuity)) {
+    grader_.mark_contradiction();
+  }
+  if (const UnixTime time = grader_.estimate_time(record.counter); is_requested(time)) {
+    report_.alarms.push_back(
+        {time, alarm.kind, alarm.is_active, report_.alarm_messages.size(), alarm.message.size()});
+    report_.alarm_messages.append_elements(alarm.message);
+    if (alarm.is_active) {
+      ++report_.host.alarm_counts[alarm.kind];
     }
   }
-  last_rejection_indexes_[rejection.server_name] = report_.rejections.size();
-  report_.rejections.push_back(rejection);
 }
 
-UnixTime Auditor::estimate_time(CounterTicks counter) const {
-  // A long double holds every 64-bit integer exactly, and cannot overflow here.
-  const long double ticks =
-      static_cast<long double>(counter) - static_cast<long double>(reference_counter_);
-  const long double time_ns =
-      static_cast<long double>(reference_time_ns_) + ticks * reference_ns_per_tick_;
-  return UnixTime{Duration{
-      static_cast<std::int64_t>(std::clamp<long double>(time_ns, -kMaxTimeNs, kMaxTimeNs))}};
+void Auditor::add_system_offsets(const HistoryBlock& block, const ServedSpan& span) {
+  const auto add_offset = [&](CounterTicks counter, std::int64_t system_time_ns) {
+    if (counter <= span.begin_counter || counter > span.end_counter) {
+      return;
+    }
+    const Reading reading = evaluate_segment(span.segment, counter);
+    if (reading.has_time() && is_requested(UnixTime{Duration{reading.time_ns}})) {
+      const Duration offset{reading.time_ns - std::clamp(system_time_ns, -kMaxTimeNs, kMaxTimeNs)};
+      const OffsetRange range = report_.host.system_offset.value_or(OffsetRange{offset, offset});
+      report_.host.system_offset = {std::min(range.min, offset), std::max(range.max, offset)};
+    }
+  };
+  for (const ClockSample& sample : block.clock_samples) {
+    add_offset(sample.counter.get_midpoint(), sample.system_time_ns);
+  }
+  if (!block.declarations) {
+    // A version 1 block has only this reading, which has no bracket.
+    add_offset(block.end_counter, block.system_time.time_since_epoch().count());
+  }
 }
 
-Period Auditor::clip_period(CounterTicks begin_counter, CounterTicks end_counter) const {
-  return {std::max(estimate_time(begin_counter), requested_period_.begin),
-          std::min(estimate_time(end_counter), requested_period_.end)};
+/// Returns the server's index in the report.
+std::size_t Auditor::add_server(const ServerRecord& record, const Period& period) {
+  std::vector<ServerSummary>& servers = report_.host.servers;
+  auto server = std::ranges::find_if(servers, [&record](const ServerSummary& summary) {
+    return summary.name == record.name && summary.address == record.address &&
+           summary.declarations == record.declarations;
+  });
+  if (server == servers.end()) {
+    server = servers.insert(server, {record.name, record.address, record.declarations, period});
+  }
+  server->period = server->period.extend_over(period);
+  server->is_declaration_disproved |= record.is_declaration_disproved;
+  if (record.stratum != 0 && server->references.size() < kMaxReferenceCount) {
+    insert_distinct(server->references, {record.stratum, record.reference_id});
+  }
+  return server - servers.begin();
+}
+
+/// `block_index` and `server_index` are one server's indexes in `block` and in the report.
+void Auditor::add_rejections(const HistoryBlock& block, std::size_t block_index,
+                             std::size_t server_index) {
+  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
+    const ServerVerdict verdict = status->verdicts[block_index];
+    if (verdict == ServerVerdict::kAccepted) {
+      if (const auto ended = open_rejections_.extract(server_index)) {
+        report_.rejections.push_back(ended.mapped());
+      }
+      continue;
+    }
+    const CounterTicks end_counter =
+        status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
+    const ServerRejection rejection{grader_.clip_period(status->counter, end_counter), server_index,
+                                    verdict};
+    if (rejection.period.is_empty()) {
+      continue;
+    }
+    const auto [entry, is_first] = open_rejections_.try_emplace(server_index, rejection);
+    ServerRejection& previous = entry->second;
+    if (previous.verdict == verdict && is_adjacent(previous.period.end, rejection.period.begin)) {
+      previous.period.end = rejection.period.end;
+    } else if (!is_first) {
+      report_.rejections.push_back(std::exchange(previous, rejection));
+    }
+  }
+}
+
+void Auditor::add_graded_period(const GradedPeriod& part) {
+  report_.host.add_period(part);
+  SpillVector<GradedPeriod>& violations = report_.violations;
+  if (part.period.is_empty() || part.grade < Grade::kAboveTolerance) {
+    return;
+  }
+  // Rounding makes a bound cross the tolerance several times within a few milliseconds.
+  if (!violations.empty() && violations.back().grade == part.grade &&
+      is_adjacent(violations.back().period.end, part.period.begin)) {
+    violations.back().append_period(part);
+  } else if (part.grade == Grade::kGap) {
+    report_.gaps.push_back(part.period);
+  } else {
+    violations.push_back(part);
+  }
+}
+
+Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
+                               const AuditSettings& settings) {
+  const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
+  const std::string machine_id =
+      settings.machine_id ? *settings.machine_id : find_newest_machine_id(directory);
+  Auditor auditor(settings);
+  bool has_own_block = false;
+  std::map<std::string, std::size_t> foreign_block_counts;
+  const auto add_block = [&](const HistoryBlock& block) {
+    const std::string& block_machine_id = block.counter_identity.machine_id;
+    if (block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id)) {
+      has_own_block = true;
+      auditor.add_block(block);
+    } else {
+      ++foreign_block_counts[block_machine_id];
+    }
+  };
+  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects, read_history(directory, add_block));
+  for (const auto& [foreign_id, block_count] : foreign_block_counts) {
+    defects.insert(defects.begin(), fmt::format("{}: ignored {} blocks of another machine, ID {}",
+                                                directory.string(), block_count, foreign_id));
+  }
+  if (!has_own_block) {
+    return make_input_error("no history of machine ID {}: {}", machine_id,
+                            fmt::join(std::span(defects).first(foreign_block_counts.size()), "; "));
+  }
+  CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report());
+  report.host.state_directory = state_directory;
+  report.host.defects = std::move(defects);
+  return report;
 }
 
 }  // namespace curlew

@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kVersion = 2;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -19,12 +19,15 @@ void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto
   std::ranges::for_each(list, write_element);
 }
 
+/// `read_element` must overwrite its argument, which may be an element of the previous block.
 template <typename Element>
 void read_list(ByteReader& reader, std::vector<Element>& list, const auto& read_element) {
   const auto element_count = reader.read_number<std::uint32_t>();
-  while (list.size() < element_count && !reader.has_failed()) {
-    read_element(list.emplace_back());
+  std::size_t index = 0;
+  for (; index < element_count && !reader.has_failed(); ++index) {
+    read_element(index < list.size() ? list[index] : list.emplace_back());
   }
+  list.resize(index);
 }
 
 template <typename Enumeration>
@@ -32,6 +35,73 @@ Enumeration read_enumeration(ByteReader& reader, std::size_t value_count) {
   const auto value = reader.read_number<std::uint8_t>();
   reader.require_valid(value < value_count);
   return static_cast<Enumeration>(value);
+}
+
+/// Reuses the capacity of `text`.
+void read_text(ByteReader& reader, std::string& text) {
+  text = view_as_text(reader.read_sized_bytes());
+}
+
+/// Reads a number of nanoseconds, whose sums and differences cannot overflow.
+Duration read_limited_duration(ByteReader& reader) {
+  const Duration duration{reader.read_number<std::int64_t>()};
+  reader.require_valid(duration >= Duration::zero() && duration < kTimestampLimit);
+  return duration;
+}
+
+void write_version_2_fields(ByteWriter& writer, const HistoryBlock& block) {
+  writer.write_string(block.host_name);
+  writer.write_number<std::uint8_t>(block.declarations ? 1 : 0);
+  if (block.declarations) {
+    writer.write_number(block.declarations->tolerated_liar_count);
+    writer.write_number(block.declarations->max_nominal_error.ppb);
+    writer.write_number(block.declarations->max_baseline_deviation.ppb);
+    writer.write_number(block.declarations->rate_change_limit_ppb_per_s);
+  }
+  for (const ServerRecord& server : block.servers) {
+    writer.write_string(server.address);
+    writer.write_number(server.stratum);
+    writer.write_number(server.reference_id);
+    writer.write_number(server.declarations.min_delays.forward.count());
+    writer.write_number(server.declarations.min_delays.reverse.count());
+    writer.write_number<std::uint8_t>(server.is_declaration_disproved ? 1 : 0);
+    writer.write_number<std::uint8_t>(server.declarations.max_error ? 1 : 0);
+    if (server.declarations.max_error) {
+      writer.write_number(server.declarations.max_error->count());
+    }
+  }
+  write_list(writer, block.clock_samples, [&](const ClockSample& sample) {
+    writer.write_number(sample.counter.earliest);
+    writer.write_number(sample.counter.latest);
+    writer.write_number(sample.system_time_ns);
+    writer.write_number(sample.monotonic_time_ns);
+  });
+}
+
+void read_version_2_fields(ByteReader& reader, HistoryBlock& block) {
+  const auto read_flag = [&reader] { return reader.read_number<std::uint8_t>() != 0; };
+  read_text(reader, block.host_name);
+  block.declarations.reset();
+  if (read_flag()) {
+    block.declarations = {reader.read_number<std::uint32_t>(), Rate{reader.read_number<double>()},
+                          Rate{reader.read_number<double>()}, reader.read_number<double>()};
+  }
+  for (ServerRecord& server : block.servers) {
+    read_text(reader, server.address);
+    server.stratum = reader.read_number<std::uint8_t>();
+    server.reference_id = reader.read_number<std::uint32_t>();
+    server.declarations = {{read_limited_duration(reader), read_limited_duration(reader)}};
+    server.is_declaration_disproved = read_flag();
+    if (read_flag()) {
+      server.declarations.max_error = read_limited_duration(reader);
+    }
+  }
+  read_list(reader, block.clock_samples, [&](ClockSample& sample) {
+    sample = {{reader.read_number<CounterTicks>(), reader.read_number<CounterTicks>()},
+              read_limited_duration(reader).count(),
+              read_limited_duration(reader).count()};
+    reader.require_valid(sample.counter.earliest <= sample.counter.latest);
+  });
 }
 
 Bytes encode_payload(const HistoryBlock& block) {
@@ -44,8 +114,8 @@ Bytes encode_payload(const HistoryBlock& block) {
   writer.write_number(block.end_counter);
   writer.write_number(block.system_time.time_since_epoch().count());
   write_counter_identity(writer, block.counter_identity);
-  write_list(writer, block.server_names,
-             [&](const std::string& name) { writer.write_string(name); });
+  write_list(writer, block.servers,
+             [&](const ServerRecord& server) { writer.write_string(server.name); });
   write_list(writer, block.spans, [&](const ServedSpan& span) {
     writer.write_number(span.begin_counter);
     writer.write_number(span.end_counter);
@@ -62,16 +132,16 @@ Bytes encode_payload(const HistoryBlock& block) {
     write_byte(record.alarm.is_active);
     writer.write_string(record.alarm.message);
   });
+  write_version_2_fields(writer, block);
   return payload;
 }
 
-HistoryBlock read_payload(ByteReader& reader) {
-  HistoryBlock block;
+void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
   block.run_id = reader.read_number<std::uint64_t>();
   block.end_counter = reader.read_number<CounterTicks>();
   block.system_time = UnixTime{Duration{reader.read_number<std::int64_t>()}};
   block.counter_identity = read_counter_identity(reader);
-  read_list(reader, block.server_names, [&](std::string& name) { name = reader.read_string(); });
+  read_list(reader, block.servers, [&](ServerRecord& server) { read_text(reader, server.name); });
   read_list(reader, block.spans, [&](ServedSpan& span) {
     span.begin_counter = reader.read_number<CounterTicks>();
     span.end_counter = reader.read_number<CounterTicks>();
@@ -85,7 +155,7 @@ HistoryBlock read_payload(ByteReader& reader) {
     read_list(reader, status.verdicts, [&](ServerVerdict& verdict) {
       verdict = read_enumeration<ServerVerdict>(reader, kServerVerdictCount);
     });
-    reader.require_valid(status.verdicts.size() == block.server_names.size());
+    reader.require_valid(status.verdicts.size() == block.servers.size());
   });
   read_list(reader, block.alarms, [&](AlarmRecord& record) {
     record.counter = reader.read_number<CounterTicks>();
@@ -93,11 +163,10 @@ HistoryBlock read_payload(ByteReader& reader) {
     record.alarm.is_active = reader.read_number<std::uint8_t>() != 0;
     record.alarm.message = reader.read_string();
   });
-  return block;
 }
 
 /// Decodes the block at the start of `bytes`, and removes it from `bytes` if it is intact.
-Result<HistoryBlock> consume_block(ByteView& bytes) {
+Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
   ByteReader reader(bytes);
   reader.require_valid(std::ranges::equal(reader.read_bytes(kMagic.size()), kMagic));
   const auto version = reader.read_number<std::uint32_t>();
@@ -107,15 +176,21 @@ Result<HistoryBlock> consume_block(ByteView& bytes) {
   if (reader.has_failed() || checksum != compute_crc32(checked_bytes)) {
     return make_input_error("truncated or corrupt block");
   }
-  if (version != kVersion) {
-    return make_input_error("unsupported format version {}; expected {}", version, kVersion);
+  if (version == 0 || version > kVersion) {
+    return make_input_error("unsupported format version {}; expected 1 to {}", version, kVersion);
   }
-  HistoryBlock block = read_payload(payload_reader);
+  if (version == 1) {
+    block = {.spans = std::move(block.spans), .statuses = std::move(block.statuses)};
+  }
+  read_version_1_fields(payload_reader, block);
+  if (version >= 2) {
+    read_version_2_fields(payload_reader, block);
+  }
   if (payload_reader.has_failed() || payload_reader.get_remaining_size() != 0) {
     return make_input_error("block with an invalid field");
   }
   bytes = bytes.last(reader.get_remaining_size());
-  return block;
+  return {};
 }
 
 }  // namespace
@@ -132,20 +207,35 @@ void append_history_block(const HistoryBlock& block, Bytes& output) {
 
 std::vector<std::string> decode_history_blocks(ByteView bytes, const BlockHandler& handle_block) {
   std::vector<std::string> defects;
+  HistoryBlock block;
   for (ByteView remainder = bytes; !remainder.empty();) {
-    const Result<HistoryBlock> block = consume_block(remainder);
-    if (block) {
-      handle_block(*block);
+    const Result<> result = consume_block(remainder, block);
+    if (result) {
+      handle_block(block);
       continue;
     }
     const auto next_block =
         std::search(remainder.begin() + 1, remainder.end(), kMagic.begin(), kMagic.end());
     defects.push_back(fmt::format("offset {}: skipped {} bytes: {}",
                                   bytes.size() - remainder.size(), next_block - remainder.begin(),
-                                  block.error().message));
+                                  result.error().message));
     remainder = {next_block, remainder.end()};
   }
   return defects;
+}
+
+std::optional<HistoryBlock> decode_last_history_block(ByteView bytes) {
+  HistoryBlock block;
+  for (std::string_view prefix = view_as_text(bytes);;) {
+    const std::size_t offset = prefix.rfind(view_as_text(kMagic));
+    if (offset == std::string_view::npos) {
+      return std::nullopt;
+    }
+    if (ByteView remainder = bytes.subspan(offset); consume_block(remainder, block)) {
+      return block;
+    }
+    prefix = prefix.substr(0, offset);
+  }
 }
 
 }  // namespace curlew

@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "client/clock_sample.h"
 #include "common/byte_stream.h"
 #include "curlew/segment.h"
+#include "estimator/exchange.h"
 #include "host/counter_identity.h"
 #include "host/host_status.h"
 
@@ -25,7 +28,7 @@ struct ServedSpan {
 struct StatusRecord {
   CounterTicks counter = 0;
   ServiceLimit limit{};
-  /// One for each of the block's server names.
+  /// One for each of the block's servers.
   std::vector<ServerVerdict> verdicts;
 
   bool operator==(const StatusRecord&) const = default;
@@ -38,8 +41,40 @@ struct AlarmRecord {
   bool operator==(const AlarmRecord&) const = default;
 };
 
-/// A few seconds of history that can be read without any other block. docs/audit.md specifies the
-/// encoding.
+/// What the operator declared about one server and the path to it.
+struct ServerDeclarations {
+  MinDelays min_delays;
+  std::optional<Duration> max_error;
+
+  bool operator==(const ServerDeclarations&) const = default;
+};
+
+/// The fault model on which every bound of the host rests.
+struct HostDeclarations {
+  std::uint32_t tolerated_liar_count = 0;
+  Rate max_nominal_error;
+  Rate max_baseline_deviation;
+  double rate_change_limit_ppb_per_s = 0;
+
+  bool operator==(const HostDeclarations&) const = default;
+};
+
+/// A version 1 block has only the name.
+struct ServerRecord {
+  std::string name;
+  /// Numeric; empty until the name resolves.
+  std::string address;
+  ServerDeclarations declarations;
+  /// These three are as of the end of the block. The stratum is 0 before the first reply.
+  bool is_declaration_disproved = false;
+  std::uint8_t stratum = 0;
+  std::uint32_t reference_id = 0;
+
+  bool operator==(const ServerRecord&) const = default;
+};
+
+/// A few seconds of history that can be read without any other block. docs/reference/history.md
+/// specifies the encoding.
 struct HistoryBlock {
   CounterIdentity counter_identity;
   /// Changes when the counter restarts within one boot.
@@ -47,10 +82,14 @@ struct HistoryBlock {
   CounterTicks end_counter = 0;
   /// The system clock at `end_counter`.
   UnixTime system_time;
-  std::vector<std::string> server_names;
+  std::vector<ServerRecord> servers;
   std::vector<ServedSpan> spans;
   std::vector<StatusRecord> statuses;
   std::vector<AlarmRecord> alarms;
+  /// The remaining fields are empty in a version 1 block.
+  std::string host_name;
+  std::optional<HostDeclarations> declarations;
+  std::vector<ClockSample> clock_samples;
 
   bool operator==(const HistoryBlock&) const = default;
 };
@@ -63,5 +102,8 @@ void append_history_block(const HistoryBlock& block, Bytes& output);
 /// offset, of each range of bytes that it skipped.
 [[nodiscard]] std::vector<std::string> decode_history_blocks(ByteView bytes,
                                                              const BlockHandler& handle_block);
+
+/// Returns the last intact block in any `bytes`.
+[[nodiscard]] std::optional<HistoryBlock> decode_last_history_block(ByteView bytes);
 
 }  // namespace curlew

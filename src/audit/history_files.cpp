@@ -14,9 +14,9 @@ namespace {
 
 /// A rotation deletes at most this fraction of the history.
 constexpr std::uint64_t kMinFileCount = 16;
-/// About a day, which suits archiving.
+/// Most of a day, which suits archiving.
 constexpr std::uint64_t kMaxFileSize = std::uint64_t{16} << 20;
-/// About 20 minutes of history, and a small part of the daemon's memory.
+/// About 15 minutes of history, and a small part of the daemon's memory.
 constexpr std::size_t kMaxUnwrittenSize = std::size_t{256} << 10;
 
 struct HistoryFile {
@@ -151,6 +151,18 @@ Result<std::vector<std::string>> read_history(const std::filesystem::path& direc
                             defects.empty() ? "curlewd has not written any yet" : defects.front());
   }
   return defects;
+}
+
+std::string find_newest_machine_id(const std::filesystem::path& directory) {
+  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  for (auto file = files.rbegin(); file != files.rend(); ++file) {
+    if (const Result<MappedFile> mapping = MappedFile::map_for_reading(file->path)) {
+      if (const auto block = decode_last_history_block(mapping->get_bytes())) {
+        return block->counter_identity.machine_id;
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace curlew

@@ -13,7 +13,7 @@ namespace curlew {
 
 /// Name of the history directory inside the state directory.
 inline constexpr std::string_view kHistoryDirectoryName = "history";
-/// About two months.
+/// About seven weeks.
 inline constexpr std::uint64_t kDefaultHistorySize = std::uint64_t{1} << 30;
 
 /// Appends to the numbered files of a history directory, and deletes the oldest ones to keep their
@@ -48,5 +48,9 @@ class HistoryWriter {
 /// cause" for each defect. A directory without any intact block is an input error.
 [[nodiscard]] Result<std::vector<std::string>> read_history(const std::filesystem::path& directory,
                                                             const BlockHandler& handle_block);
+
+/// Returns the machine ID in the newest intact block, or an empty string. Blocks of another machine
+/// precede it if the state directory came from a disk image or a backup.
+[[nodiscard]] std::string find_newest_machine_id(const std::filesystem::path& directory);
 
 }  // namespace curlew

@@ -14,15 +14,19 @@ std::uint64_t get_oldest_sequence(const ClockPage& page) {
   return newest_sequence - std::min(newest_sequence - page.first_sequence, kSegmentRingSize - 2);
 }
 
+bool is_same_configuration(const ServerRecord& left, const ServerRecord& right) {
+  return left.name == right.name && left.declarations == right.declarations &&
+         (left.address.empty() || left.address == right.address);
+}
+
 }  // namespace
 
-HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& settings)
+HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& settings,
+                                 std::string host_name)
     : page_(page),
-      block_{.counter_identity = settings.counter_identity},
+      settings_(settings),
+      block_{.counter_identity = settings.counter_identity, .host_name = std::move(host_name)},
       last_flush_counter_(page.publish_counter) {
-  for (const ServerSettings& server : settings.servers) {
-    block_.server_names.push_back(server.name);
-  }
   start_run();
 }
 
@@ -42,8 +46,10 @@ void HistoryRecorder::record_page(CounterTicks now) {
   block_.end_counter = std::max(block_.end_counter, now);
 }
 
-void HistoryRecorder::record_status(const HostStatus& status, CounterTicks now) {
+void HistoryRecorder::record_status(const HostStatus& status,
+                                    std::span<const std::string> addresses, CounterTicks now) {
   record_page(now);
+  record_servers(status, addresses);
   StatusRecord record{.counter = now, .limit = status.limit};
   for (const ServerStatus& server : status.servers) {
     record.verdicts.push_back(server.verdict);
@@ -51,6 +57,15 @@ void HistoryRecorder::record_status(const HostStatus& status, CounterTicks now) 
   if (block_.statuses.empty() || block_.statuses.back().limit != record.limit ||
       block_.statuses.back().verdicts != record.verdicts) {
     block_.statuses.push_back(std::move(record));
+  }
+}
+
+void HistoryRecorder::record_clock_sample(const ClockSample& sample) {
+  // The bracket is reversed if the counter restarted inside it.
+  if (sample.counter.earliest <= sample.counter.latest && sample.system_time_ns >= 0 &&
+      sample.system_time_ns < kTimestampLimit.count()) {
+    record_page(sample.counter.latest);
+    block_.clock_samples.push_back(sample);
   }
 }
 
@@ -78,6 +93,33 @@ Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {
   return bytes;
 }
 
+void HistoryRecorder::record_servers(const HostStatus& status,
+                                     std::span<const std::string> addresses) {
+  std::vector<ServerRecord> servers;
+  for (std::size_t index = 0; index < status.servers.size(); ++index) {
+    const ServerStatus& server = status.servers[index];
+    servers.push_back(
+        {.name = server.name,
+         .address = addresses[index],
+         .declarations = {settings_.servers[index].min_delays, settings_.servers[index].max_error},
+         .is_declaration_disproved = server.diagnostics.is_declaration_disproved,
+         .stratum = server.stratum,
+         .reference_id = server.reference_id});
+  }
+  const OscillatorEnvelope& envelope = settings_.envelope;
+  const HostDeclarations declarations{static_cast<std::uint32_t>(status.tolerated_liar_count),
+                                      envelope.max_nominal_error, envelope.max_baseline_deviation,
+                                      envelope.rate_change_limit_ppb_per_s};
+  if (block_.declarations &&
+      (block_.declarations != declarations ||
+       !std::ranges::equal(block_.servers, servers, is_same_configuration))) {
+    close_block();
+    block_.statuses.clear();
+  }
+  block_.declarations = declarations;
+  block_.servers = std::move(servers);
+}
+
 void HistoryRecorder::start_run() {
   open_sequence_ = get_oldest_sequence(page_);
   open_span_.segment = page_.get_segment(open_sequence_);
@@ -100,6 +142,7 @@ void HistoryRecorder::close_block() {
   closed_blocks_.push_back(block_);
   block_.spans.clear();
   block_.alarms.clear();
+  block_.clock_samples.clear();
   if (!block_.statuses.empty()) {
     block_.statuses.erase(block_.statuses.begin(), block_.statuses.end() - 1);
     block_.statuses.back().counter = block_.end_counter;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <string>
 
 #include "audit/history_block.h"
 #include "curlew/clock_page.h"
@@ -12,14 +14,18 @@ namespace curlew {
 /// runs on the thread that writes the page. `now` is the counter's current value.
 class HistoryRecorder {
  public:
-  /// `page` must already have its PageWriter, and must outlive the recorder. The segments still in
-  /// its ring are recorded too, which recovers what a crashed process had not written.
-  HistoryRecorder(const ClockPage& page, const HostSettings& settings);
+  /// `page` must already have its PageWriter. It and `settings` must outlive the recorder. The
+  /// segments still in its ring are recorded too, which recovers what a crashed process had not
+  /// written.
+  HistoryRecorder(const ClockPage& page, const HostSettings& settings, std::string host_name);
 
   /// Call after each publication.
   void record_page(CounterTicks now);
-  /// Keeps the limit and the verdicts if they have changed.
-  void record_status(const HostStatus& status, CounterTicks now);
+  /// Keeps the servers, the declarations, the limit and the verdicts if they have changed.
+  /// `addresses` has one element for each server.
+  void record_status(const HostStatus& status, std::span<const std::string> addresses,
+                     CounterTicks now);
+  void record_clock_sample(const ClockSample& sample);
   void record_alarm(const Alarm& alarm, CounterTicks now);
 
   /// Returns whether take_blocks() should be called: every 10 s, after an alarm, and before the
@@ -30,17 +36,19 @@ class HistoryRecorder {
   [[nodiscard]] Bytes take_blocks(CounterTicks now, UnixTime system_time);
 
  private:
+  void record_servers(const HostStatus& status, std::span<const std::string> addresses);
   void start_run();
   void close_span(CounterTicks end_counter);
   void close_block();
 
   const ClockPage& page_;
+  const HostSettings& settings_;
   HistoryBlock block_;
   /// The part of the segment `open_sequence_` that is in no block yet. It has no end counter.
   ServedSpan open_span_;
   std::uint64_t open_sequence_ = 0;
   CounterTicks last_flush_counter_ = 0;
-  /// Blocks that a restart of the counter closed early.
+  /// Blocks that a restart of the counter or a change of configuration closed early.
   std::vector<HistoryBlock> closed_blocks_;
 };
 

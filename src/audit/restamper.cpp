@@ -1,35 +1,108 @@
 #include "audit/restamper.h"
 
 #include <algorithm>
+#include <limits>
+
+#include "client/segment_builder.h"
 
 namespace curlew {
+namespace {
+
+/// Exceeds a block, plus the neighboring intervals that a conversion examines.
+constexpr Duration kContextDuration = std::chrono::minutes{1};
+
+/// Returns whether `span` is the first of a new page file, which knows of no served time.
+bool is_start_of_page(const ServedSpan& span) {
+  return span.segment == build_unsynchronized_segment({.counter = span.begin_counter});
+}
+
+}  // namespace
 
 void Restamper::add_block(const HistoryBlock& block) {
+  if (block.spans.empty()) {
+    return;
+  }
+  Run& run = select_run(block);
   for (const ServedSpan& span : block.spans) {
-    if (span.end_counter <= min_counter_ || span.begin_counter > max_counter_) {
+    // A restarted daemon records the page's ring again.
+    if (span.end_counter <= run.last_span.end_counter) {
       continue;
     }
-    // A restarted daemon records the page's ring again.
-    std::deque<ServedSpan>& spans = spans_by_run_id_[block.run_id];
-    if (spans.empty() || span.end_counter > spans.back().end_counter) {
-      spans.push_back(span);
+    run.last_span = span;
+    if (span.end_counter > min_counter_ && span.begin_counter <= max_counter_) {
+      run.spans.push_back(span);
     }
   }
 }
 
-std::optional<Reading> Restamper::convert_counter(CounterTicks counter) const {
+Reading Restamper::convert_counter(CounterTicks counter) const {
+  const Reading unknown{.counter = counter, .status = ClockStatus::kUnknown};
   std::optional<Reading> reading;
-  for (const auto& [run_id, spans] : spans_by_run_id_) {
-    const auto span = std::ranges::upper_bound(spans, counter, {}, &ServedSpan::end_counter);
-    if (span == spans.end() || span->begin_counter > counter) {
+  for (const Run& run : runs_) {
+    if (counter >= run.last_span.end_counter && counter < run.unrecorded_end_counter) {
+      return unknown;
+    }
+    const auto span = std::ranges::upper_bound(run.spans, counter, {}, &ServedSpan::end_counter);
+    if (span == run.spans.end() || span->begin_counter > counter) {
       continue;
     }
     if (reading) {
-      return std::nullopt;
+      return unknown;
     }
     reading = evaluate_segment(span->segment, counter);
   }
-  return reading;
+  return reading.value_or(unknown);
+}
+
+Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
+  if (!runs_.empty()) {
+    Run& run = runs_.back();
+    const ServedSpan& first_span = block.spans.front();
+    if (first_span.begin_counter > run.last_span.begin_counter && is_start_of_page(first_span)) {
+      // The deleted page's last segment may be unrecorded, and started before the new page.
+      run.unrecorded_end_counter = first_span.begin_counter + run.last_span.segment.span_ticks;
+    } else if (run.id == block.run_id) {
+      return run;
+    }
+  }
+  return runs_.emplace_back(Run{.id = block.run_id});
+}
+
+void SystemTimeRestamper::add_block(const HistoryBlock& block) {
+  const auto is_near = [this](UnixTime time) {
+    return time >= min_time_ - kContextDuration && time - kContextDuration <= max_time_;
+  };
+  if (!is_near(block.system_time) &&
+      std::ranges::none_of(block.clock_samples, [&](const ClockSample& sample) {
+        return is_near(UnixTime{Duration{sample.system_time_ns}});
+      })) {
+    return;
+  }
+  const CounterIdentity& identity = block.counter_identity;
+  if (boots_.empty() || boots_.back().identity.boot_id != identity.boot_id ||
+      boots_.back().identity.source_name != identity.source_name) {
+    boots_.push_back({identity, SystemClockMap(identity.nominal_ticks_per_second),
+                      Restamper(0, std::numeric_limits<CounterTicks>::max())});
+  }
+  boots_.back().restamper.add_block(block);
+  for (const ClockSample& sample : block.clock_samples) {
+    boots_.back().clock_map.add_sample(sample);
+  }
+}
+
+Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t resolution_ns) const {
+  const std::int64_t time_ns = time.time_since_epoch().count();
+  const auto is_candidate = [time_ns](const Boot& boot) {
+    return boot.clock_map.may_contain(time_ns);
+  };
+  const auto boot = std::ranges::find_if(boots_, is_candidate);
+  if (boot != boots_.end() && std::none_of(boot + 1, boots_.end(), is_candidate)) {
+    if (const auto range = boot->clock_map.find_counter_range(time_ns, resolution_ns)) {
+      return convert_counter_range(
+          *range, [&](CounterTicks counter) { return boot->restamper.convert_counter(counter); });
+    }
+  }
+  return {.status = ClockStatus::kUnknown};
 }
 
 }  // namespace curlew

@@ -2,10 +2,11 @@
 
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
+#include <vector>
 
 #include "audit/history_block.h"
+#include "client/system_clock_map.h"
 
 namespace curlew {
 
@@ -19,15 +20,52 @@ class Restamper {
   /// Blocks are added in the order of the history.
   void add_block(const HistoryBlock& block);
 
-  /// Returns std::nullopt if no block covers `counter`, or if the counter restarted and passed that
-  /// value more than once.
-  [[nodiscard]] std::optional<Reading> convert_counter(CounterTicks counter) const;
+  /// Returns the status kUnknown if no block covers `counter`, or if readers may have got different
+  /// answers for it: the counter restarted and passed it twice, or a deleted page still answered.
+  [[nodiscard]] Reading convert_counter(CounterTicks counter) const;
 
  private:
+  /// What one page file served during one run of the counter.
+  struct Run {
+    std::uint64_t id = 0;
+    ServedSpan last_span;
+    /// Sorted by end counter.
+    std::deque<ServedSpan> spans;
+    /// From the end of `last_span` to this value, the page may have given unrecorded answers.
+    CounterTicks unrecorded_end_counter = 0;
+  };
+
+  Run& select_run(const HistoryBlock& block);
+
   CounterTicks min_counter_;
   CounterTicks max_counter_;
-  /// Each list is sorted by end counter.
-  std::map<std::uint64_t, std::deque<ServedSpan>> spans_by_run_id_;
+  std::vector<Run> runs_;
+};
+
+/// Converts times of the system clock to the bounded times of the same instants.
+class SystemTimeRestamper {
+ public:
+  /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
+  SystemTimeRestamper(UnixTime min_time, UnixTime max_time)
+      : min_time_(min_time), max_time_(max_time) {}
+
+  /// Blocks of any boots of one machine are added in the order of the history.
+  void add_block(const HistoryBlock& block);
+
+  /// `time` was rounded down to a multiple of `resolution_ns`. Returns the status kUnknown if no
+  /// block covers it, or if the system clock may have shown it more than once.
+  [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns = 1) const;
+
+ private:
+  struct Boot {
+    CounterIdentity identity;
+    SystemClockMap clock_map;
+    Restamper restamper;
+  };
+
+  UnixTime min_time_;
+  UnixTime max_time_;
+  std::vector<Boot> boots_;
 };
 
 }  // namespace curlew

@@ -188,8 +188,8 @@ LinkEnvironment Daemon::make_link_environment() {
 
 void Daemon::add_outputs() {
   if (config_.history.is_enabled) {
-    outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, page_, log_,
-                                                       storage_.get_worker(), completions_));
+    outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, status_, page_,
+                                                       log_, storage_.get_worker(), completions_));
   }
   if (!config_.trace_file.empty()) {
     outputs_.push_back(std::make_unique<TraceOutput>(config_, scale_, log_, completions_));

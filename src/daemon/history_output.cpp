@@ -1,16 +1,20 @@
 #include "daemon/history_output.h"
+
+#include "client/system_clock_map.h"
 #include "common/system_clock.h"
+#include "platform/machine.h"
 
 namespace curlew {
 
 HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
-                             PublishedPage& page, Log& log, Worker& worker,
-                             CompletionQueue& completions)
+                             const DaemonStatus& status, PublishedPage& page, Log& log,
+                             Worker& worker, CompletionQueue& completions)
     : Output(log, "history"),
+      daemon_status_(status),
       counter_(page.counter),
       worker_(worker),
       completions_(completions),
-      recorder_(page.get_page(), settings),
+      recorder_(page.get_page(), settings, read_host_name()),
       writer_(std::make_shared<HistoryWriter>(
           config.state_directory / kHistoryDirectoryName,
           config.history.max_byte_count.value_or(kDefaultHistorySize))) {}
@@ -24,15 +28,24 @@ void HistoryOutput::handle_alarm(const Alarm& alarm) {
 }
 
 void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
-  recorder_.record_status(status, now);
+  std::vector<std::string> addresses;
+  std::ranges::transform(daemon_status_.links, std::back_inserter(addresses), &LinkStatus::address);
+  recorder_.record_status(status, addresses, now);
+  record_clock_sample();
   if (recorder_.is_flush_due(now)) {
     flush_blocks();
   }
 }
 
 bool HistoryOutput::finish_writing(SteadyTime deadline) {
+  record_clock_sample();
   flush_blocks();
   return worker_.wait_until_idle(deadline);
+}
+
+void HistoryOutput::record_clock_sample() {
+  recorder_.record_clock_sample(sample_system_clock([this] { return counter_.read_ticks(); },
+                                                    daemon_status_.ticks_per_second));
 }
 
 void HistoryOutput::flush_blocks() {

@@ -4,6 +4,7 @@
 
 #include "audit/history_files.h"
 #include "audit/history_recorder.h"
+#include "daemon/daemon_status.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
 
@@ -12,9 +13,11 @@ namespace curlew {
 /// Writes the audit history into the state directory.
 class HistoryOutput final : public Output {
  public:
-  /// `page` must already have its PageWriter. `worker` is that of the state directory.
-  HistoryOutput(const DaemonConfig& config, const HostSettings& settings, PublishedPage& page,
-                Log& log, Worker& worker, CompletionQueue& completions);
+  /// `page` must already have its PageWriter. `worker` is that of the state directory. The
+  /// servers are read from `settings` and `status` at each handle_status().
+  HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
+                const DaemonStatus& status, PublishedPage& page, Log& log, Worker& worker,
+                CompletionQueue& completions);
 
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
@@ -22,8 +25,10 @@ class HistoryOutput final : public Output {
   bool finish_writing(SteadyTime deadline) override;
 
  private:
+  void record_clock_sample();
   void flush_blocks();
 
+  const DaemonStatus& daemon_status_;
   const CounterSource& counter_;
   Worker& worker_;
   CompletionQueue& completions_;

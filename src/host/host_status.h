@@ -90,6 +90,7 @@ struct ServerStatus {
   ReplyCounts reply_counts{};
   /// Of the last exchange; zero before the first.
   std::uint8_t stratum = 0;
+  std::uint32_t reference_id = 0;
 };
 
 struct CalibrationSummary {

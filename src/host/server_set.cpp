@@ -43,6 +43,7 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
   if (status == ReplyStatus::kMeasured) {
     server.last_exchange = now;
     server.stratum = reply.measurement.stratum;
+    server.reference_id = reply.measurement.reference_id;
     ++server.exchange_count;
   }
   if (!is_drop_reason(status)) {
@@ -106,6 +107,7 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   status.request_count = server.association.get_request_count();
   status.reply_counts = server.association.get_reply_counts();
   status.stratum = server.stratum;
+  status.reference_id = server.reference_id;
   status.exchange_count = server.exchange_count;
   status.dropped_packet_count = server.dropped_packet_count;
 }

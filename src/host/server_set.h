@@ -22,6 +22,7 @@ struct ServerState {
   std::optional<CounterTime> last_exchange;
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
+  std::uint32_t reference_id = 0;
   bool is_duplicate = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;

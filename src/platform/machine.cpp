@@ -19,9 +19,11 @@ Duration read_clock(clockid_t clock_id) { return Duration{read_posix_clock_ns(cl
 
 }  // namespace
 
+std::string read_host_name() { return read_identifier("/proc/sys/kernel/hostname"); }
+
 std::string read_machine_id() {
   const std::string machine_id = read_identifier("/etc/machine-id");
-  return machine_id.empty() ? read_identifier("/proc/sys/kernel/hostname") : machine_id;
+  return machine_id.empty() ? read_host_name() : machine_id;
 }
 
 Duration read_suspended_duration() {

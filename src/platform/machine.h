@@ -6,6 +6,8 @@
 
 namespace curlew {
 
+[[nodiscard]] std::string read_host_name();
+
 /// Returns /etc/machine-id, or the host name where that file is missing or empty.
 [[nodiscard]] std::string read_machine_id();
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <numeric>
 
+#include "platform/mapped_file.h"
 #include "support/fsync_hook.h"
 #include "support/temporary_directory.h"
 
@@ -31,7 +32,7 @@ HistoryBlock make_block(std::uint64_t run_id) {
           .run_id = run_id,
           .end_counter = 26'000'000'000,
           .system_time = UnixTime{1'800'000'025s},
-          .server_names = {"a1", "b1"},
+          .servers = {{"a1"}, {"b1"}},
           .spans = {{1'000'000'000, 26'000'000'000, segment}},
           .statuses = {{21'000'000'000,
                         ServiceLimit::kNoQuorum,
@@ -70,6 +71,28 @@ TEST_F(HistoryFilesTest, ReadsTheVersion1Fixture) {
       testing::IsEmpty());
   EXPECT_THAT(decode_history_blocks(encode_block(1), add_block), testing::IsEmpty());
   EXPECT_THAT(blocks, ElementsAre(make_block(1), make_block(1)));
+}
+
+TEST_F(HistoryFilesTest, ReadsVersion1AndVersion2BlocksFromOneFile) {
+  HistoryBlock block = make_block(2);
+  block.host_name = "capture-1";
+  block.declarations = {2, Rate{500'000}, Rate{15'000}, 100};
+  block.servers[1] = {"b1", "192.0.2.1:123", {{90us, 80us}, 5us}, true, 1, 0x4750'5300};
+  block.clock_samples = {{{2'000'000'000, 2'000'000'050}, 1'800'000'001'000'000'000, 7}};
+  Bytes bytes;
+  append_history_block(block, bytes);
+  EXPECT_EQ(decode_last_history_block(bytes), block);
+  const auto fixture = MappedFile::map_for_reading(
+      CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures/v1/history/0000000001.history");
+  ByteWriter(bytes).write_bytes(fixture.value().get_bytes());
+  append_history_block(block, bytes);
+
+  std::vector<HistoryBlock> blocks;
+  const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
+  EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
+  EXPECT_THAT(blocks, ElementsAre(block, make_block(1), block));
+  bytes.pop_back();
+  EXPECT_EQ(decode_last_history_block(bytes), make_block(1));
 }
 
 TEST_F(HistoryFilesTest, TruncationOrCorruptionAtAnyByteCostsThatBlockOnly) {

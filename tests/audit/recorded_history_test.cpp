@@ -3,10 +3,15 @@
 #include "audit/auditor.h"
 #include "audit/history_recorder.h"
 #include "audit/restamper.h"
+#include "client/page_reader.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
 namespace {
+
+Duration get_duration(const AuditReport& report, Grade grade) {
+  return Duration{report.host.durations.get_duration(grade)};
+}
 
 /// Records a host's history as the daemon does, and every answer that the clock gave.
 class RecordedHistoryTest : public HostFixture {
@@ -15,7 +20,7 @@ class RecordedHistoryTest : public HostFixture {
 
   void start_host() override {
     HostFixture::start_host();
-    recorder_.emplace(*page, settings);
+    recorder_.emplace(*page, settings, "capture-1");
   }
 
   void handle_publication(const Segment& /*segment*/) override {
@@ -26,8 +31,12 @@ class RecordedHistoryTest : public HostFixture {
 
   void handle_probe(const Reading& reading) override {
     readings.push_back(reading);
+    const std::int64_t true_ns = true_time.time_since_epoch().count();
+    if (reading.has_time() && (true_ns < reading.earliest_ns || true_ns > reading.latest_ns)) {
+      wrong_times.emplace_back(Duration{reading.time_ns});
+    }
     if (host && readings.size() % 10 == 0) {
-      recorder_->record_status(get_status(), read_counter());
+      recorder_->record_status(get_status(), addresses, read_counter());
       if (recorder_->is_flush_due(read_counter())) {
         flush_history();
       }
@@ -51,9 +60,12 @@ class RecordedHistoryTest : public HostFixture {
     }
     int unknown_count = 0;
     for (const Reading& expected_reading : readings) {
-      const std::optional<Reading> reading = restamper.convert_counter(expected_reading.counter);
-      EXPECT_EQ(reading.value_or(expected_reading), expected_reading);
-      unknown_count += reading ? 0 : 1;
+      const Reading reading = restamper.convert_counter(expected_reading.counter);
+      if (reading.status == ClockStatus::kUnknown) {
+        ++unknown_count;
+      } else {
+        EXPECT_EQ(reading, expected_reading);
+      }
     }
     return unknown_count;
   }
@@ -65,10 +77,24 @@ class RecordedHistoryTest : public HostFixture {
       auditor.add_block(block);
     }
     AuditReport report = auditor.finish_report().value();
-    EXPECT_EQ(report.within_tolerance_duration + report.above_tolerance_duration +
-                  report.unsynchronized_duration + report.gap_duration,
-              report.period.get_duration());
+    EXPECT_EQ(Duration{report.host.durations.get_total()}, report.host.period.get_duration());
+    violations = report.violations.read_elements(0, report.violations.size());
     return report;
+  }
+
+  /// Returns the contradicted duration, after checking that it covers every wrong answer.
+  Duration audit_wrong_answers() {
+    const AuditReport report = audit_history({.tolerance = 1ms});
+    EXPECT_THAT(wrong_times, testing::Not(testing::IsEmpty()));
+    EXPECT_EQ(std::ranges::count_if(
+                  wrong_times,
+                  [this](UnixTime time) {
+                    return std::ranges::none_of(violations, [time](const GradedPeriod& violation) {
+                      return violation.period.begin <= time && time < violation.period.end;
+                    });
+                  }),
+              0);
+    return get_duration(report, Grade::kContradicted);
   }
 
   void run_outage(Duration duration) {
@@ -78,8 +104,13 @@ class RecordedHistoryTest : public HostFixture {
     run_for(1min);
   }
 
+  std::vector<std::string> addresses{6, "192.0.2.1:123"};
   std::vector<Reading> readings;
+  /// The served times of the answers that excluded true time.
+  std::vector<UnixTime> wrong_times;
   std::vector<HistoryBlock> blocks;
+  /// Of the last audit.
+  std::vector<GradedPeriod> violations;
 
  private:
   std::optional<HistoryRecorder> recorder_;
@@ -102,7 +133,7 @@ TEST_F(RecordedHistoryTest, LostBlockIsAGapAndIsNeverExtrapolated) {
   EXPECT_EQ(restamp_readings(), 500);
   const AuditReport report = audit_history({});
   ASSERT_EQ(report.gaps.size(), 1U);
-  EXPECT_NEAR(to_seconds(report.gap_duration), 10, 1e-3);
+  EXPECT_NEAR(to_seconds(get_duration(report, Grade::kGap)), 10, 1e-3);
 }
 
 TEST_F(RecordedHistoryTest, CounterValueThatOccurredTwiceIsNotRestamped) {
@@ -118,10 +149,11 @@ TEST_F(RecordedHistoryTest, SharesAgreeWithTheServedAnswers) {
   const auto compliant_count = std::ranges::count_if(readings, [](const Reading& reading) {
     return reading.has_time() && reading.get_bound_ns() <= 400'000;
   });
-  EXPECT_NEAR(report.get_share_within_tolerance(),
+  EXPECT_NEAR(report.host.durations.get_share_within_tolerance(),
               static_cast<double>(compliant_count) / static_cast<double>(readings.size()), 5e-4);
-  EXPECT_NEAR(to_seconds(report.unsynchronized_duration), unanswered_probe_count * 0.02, 0.1);
-  EXPECT_THAT(report.gaps, testing::IsEmpty());
+  EXPECT_NEAR(to_seconds(get_duration(report, Grade::kUnsynchronized)),
+              unanswered_probe_count * 0.02, 0.1);
+  EXPECT_EQ(report.gaps.size(), 0U);
 }
 
 TEST_F(RecordedHistoryTest, ListsEachViolationWithItsReason) {
@@ -130,25 +162,25 @@ TEST_F(RecordedHistoryTest, ListsEachViolationWithItsReason) {
   const AuditReport report =
       audit_history({.begin = begin, .end = begin + 4min, .tolerance = 400us});
   ASSERT_GE(report.violations.size(), 2U);
-  const Violation& holdover = report.violations.end()[-2];
-  const Violation& outage = report.violations.back();
+  const GradedPeriod& holdover = violations.end()[-2];
+  const GradedPeriod& outage = violations.back();
   EXPECT_EQ(holdover.period.end, outage.period.begin);
-  EXPECT_EQ(outage.period.get_duration(), report.unsynchronized_duration);
+  EXPECT_EQ(outage.period.get_duration(), get_duration(report, Grade::kUnsynchronized));
   EXPECT_EQ(holdover.max_bound, 1ms);
   EXPECT_TRUE(holdover.limits[static_cast<int>(ServiceLimit::kHoldover)]);
-  EXPECT_EQ(outage.max_bound, std::nullopt);
+  EXPECT_EQ(outage.max_bound, 0s);
   EXPECT_EQ(outage.limits, 1 << static_cast<int>(ServiceLimit::kNoQuorum));
   EXPECT_EQ(outage.period.end, begin + 4min);
-  EXPECT_THAT(report.gaps, testing::IsEmpty());
+  EXPECT_EQ(report.gaps.size(), 0U);
   ASSERT_EQ(report.alarms.size(), 1U);
-  EXPECT_EQ(report.alarms[0].alarm.kind, AlarmKind::kQuorumLost);
+  EXPECT_EQ(report.alarms.read_elements(0, 1)[0].kind, AlarmKind::kQuorumLost);
 }
 
 TEST_F(RecordedHistoryTest, AnyPeriodInsideAQuietRecordIsFullyCompliant) {
   for (UnixTime begin = true_time - 1min; begin < true_time - 59s; begin += 999'983ns) {
-    ASSERT_EQ(audit_history({.begin = begin, .end = begin + 30s, .tolerance = 400us})
-                  .within_tolerance_duration,
-              30s);
+    const AuditReport report =
+        audit_history({.begin = begin, .end = begin + 30s, .tolerance = 400us});
+    ASSERT_EQ(get_duration(report, Grade::kProved), 30s);
   }
 }
 
@@ -158,10 +190,11 @@ TEST_F(RecordedHistoryTest, ListsTheRejectedServerOnly) {
   run_for(5min);
   Duration rejected_duration{};
   const AuditReport report = audit_history({.begin = begin});
-  for (const ServerRejection& rejection : report.rejections) {
-    EXPECT_EQ(rejection.server_name, "b2");
+  report.rejections.visit_elements([&](const ServerRejection& rejection) {
+    EXPECT_EQ(report.host.servers[rejection.server_index].name, "b2");
     rejected_duration += rejection.period.get_duration();
-  }
+  });
+  EXPECT_EQ(report.host.servers[3].rejected_duration, rejected_duration);
   EXPECT_LE(report.rejections.size(), 3U);
   EXPECT_NEAR(to_seconds(rejected_duration), 300, 3);
 }
@@ -174,8 +207,80 @@ TEST_F(RecordedHistoryTest, RebootIsAGapAndABootWithoutServersIsUnsynchronized) 
   run_for(1min);
   const AuditReport report = audit_history({});
   ASSERT_EQ(report.gaps.size(), 1U);
-  EXPECT_NEAR(to_seconds(report.gap_duration), 3'600, 0.01);
-  EXPECT_NEAR(to_seconds(report.violations.back().period.get_duration()), 60, 0.01);
+  EXPECT_NEAR(to_seconds(get_duration(report, Grade::kGap)), 3'600, 0.01);
+  EXPECT_NEAR(to_seconds(violations.back().period.get_duration()), 60, 0.01);
+}
+
+TEST_F(RecordedHistoryTest, AnswersOfAFrozenMachineAreContradicted) {
+  expected_error.reset();
+  for (const Duration duration : {Duration{5ms}, Duration{20s}, Duration{10min}}) {
+    freeze_machine(duration);
+    run_for(2min);
+  }
+  EXPECT_NEAR(to_seconds(audit_wrong_answers()), 3 * 35, 15);
+}
+
+TEST_F(RecordedHistoryTest, FreezeDuringAnOutageContradictsTheWholeHoldover) {
+  expected_error.reset();
+  servers.assign(6, {.is_down = true});
+  freeze_machine(50ms);
+  run_outage(50s);
+  EXPECT_GT(audit_wrong_answers(), 50s);
+}
+
+TEST_F(RecordedHistoryTest, FreezeIsFoundWithoutAnAlarm) {
+  expected_error.reset();
+  freeze_machine(1s);
+  run_for(1min);
+  for (HistoryBlock& block : blocks) {
+    block.alarms.clear();
+  }
+  EXPECT_GT(audit_wrong_answers(), 30s);
+}
+
+TEST_F(RecordedHistoryTest, AnswersOfAnOscillatorPastItsEnvelopeAreContradicted) {
+  expected_error.reset();
+  for (int step = 0; step < 3'000; ++step) {
+    freeze_machine(1us);
+    run_for(20ms);
+  }
+  run_for(2min);
+  EXPECT_GT(audit_wrong_answers(), 30s);
+}
+
+TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRestamped) {
+  run_for(7s);
+  kill_host();
+  const ClockPage deleted_page = std::exchange(*page, {});
+  const std::size_t first_index = readings.size();
+  start_host();
+  run_for(20min);
+  for (std::size_t index = first_index, end_index = readings.size(); index < end_index; ++index) {
+    if (const Reading reading = read_page_at(deleted_page, readings[index].counter);
+        reading.has_time()) {
+      readings.push_back(reading);
+    }
+  }
+  const int unknown_count = restamp_readings();
+  EXPECT_GT(unknown_count, 0);
+  EXPECT_LT(unknown_count, std::ssize(readings) / 3);
+}
+
+TEST_F(RecordedHistoryTest, NamesEachAddressAndDeclarationWithItsPeriod) {
+  const UnixTime change_time = true_time + 3s;
+  run_for(3s);
+  addresses[0] = "192.0.2.9:123";
+  settings.servers[0].min_delays = {90us, 80us};
+  run_for(1min);
+  const HostSummary summary = audit_history({}).host;
+  ASSERT_EQ(summary.servers.size(), 7U);
+  EXPECT_EQ(summary.host_name, "capture-1");
+  EXPECT_EQ(summary.declarations.at(0).tolerated_liar_count, 2U);
+  EXPECT_EQ(format_reference(summary.servers[0].references.at(0)), "LOCL");
+  EXPECT_NEAR(to_seconds(summary.servers[0].period.end - change_time), 0, 0.21);
+  EXPECT_NEAR(to_seconds(summary.servers[6].period.begin - change_time), 0, 0.21);
+  EXPECT_EQ(summary.servers[6].address, addresses[0]);
+  EXPECT_EQ(summary.servers[6].declarations.min_delays, settings.servers[0].min_delays);
 }
 
 }  // namespace

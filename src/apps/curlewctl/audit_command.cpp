@@ -1,19 +1,24 @@
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/history_option.h"
 #include "audit/audit_format.h"
-#include "audit/auditor.h"
-#include "audit/history_files.h"
 #include "common/duration_text.h"
 #include "common/time_text.h"
 
 namespace curlew {
 namespace {
 
+/// Differs from the codes of a bad input and of a failed write.
+constexpr int kExitViolation = 3;
+
 struct AuditOptions {
+  std::vector<std::filesystem::path> fleet_directories;
   std::filesystem::path state_directory;
   std::optional<std::string> begin_text;
   std::optional<std::string> end_text;
   Duration tolerance = AuditSettings{}.tolerance;
+  std::optional<std::string> machine_id;
+  bool use_html = false;
+  bool fails_on_violation = false;
 };
 
 Result<std::optional<UnixTime>> parse_time_option(std::string_view name,
@@ -28,19 +33,39 @@ Result<std::optional<UnixTime>> parse_time_option(std::string_view name,
   return *time;
 }
 
+/// Returns whether every host was within the tolerance for the whole period.
+Result<bool> print_audit(const AuditOptions& options, const AuditSettings& settings,
+                         bool use_json) {
+  const auto print_text = [](std::string_view text) {
+    std::fwrite(text.data(), 1, text.size(), stdout);
+  };
+  const auto print_report = [&](const auto& report) {
+    use_json ? write_audit_json(report, print_text) : write_audit_text(report, print_text);
+  };
+  if (options.fleet_directories.empty() && !options.use_html) {
+    CURLEW_ASSIGN_OR_RETURN(const AuditReport report,
+                            audit_host(options.state_directory, settings));
+    print_report(report);
+    return report.host.durations.is_compliant();
+  }
+  const auto directories = options.fleet_directories.empty()
+                               ? std::span(&options.state_directory, 1)
+                               : std::span(options.fleet_directories);
+  CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(directories, settings));
+  options.use_html ? write_audit_html(report, print_text) : print_report(report);
+  return report.totals.durations.is_compliant();
+}
+
 Result<int> run_audit(const AuditOptions& options, bool use_json) {
+  if (use_json && options.use_html) {
+    return make_input_error("--html excludes --json");
+  }
   CURLEW_RETURN_IF_ERROR(check_positive("--tolerance", options.tolerance));
-  AuditSettings settings{.tolerance = options.tolerance};
+  AuditSettings settings{.tolerance = options.tolerance, .machine_id = options.machine_id};
   CURLEW_ASSIGN_OR_RETURN(settings.begin, parse_time_option("--from", options.begin_text));
   CURLEW_ASSIGN_OR_RETURN(settings.end, parse_time_option("--to", options.end_text));
-  Auditor auditor(settings);
-  const auto add_block = [&auditor](const HistoryBlock& block) { auditor.add_block(block); };
-  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects,
-                          read_history(options.state_directory / kHistoryDirectoryName, add_block));
-  CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report());
-  report.defects = std::move(defects);
-  fmt::print("{}", use_json ? format_audit_json(report) : format_audit_text(report));
-  return kExitSuccess;
+  CURLEW_ASSIGN_OR_RETURN(const bool is_compliant, print_audit(options, settings, use_json));
+  return is_compliant || !options.fails_on_violation ? kExitSuccess : kExitViolation;
 }
 
 }  // namespace
@@ -48,9 +73,11 @@ Result<int> run_audit(const AuditOptions& options, bool use_json) {
 void add_audit_command(Command& program, const GlobalOptions& global) {
   Command command = program.add_subcommand(
       "audit",
-      "Report the share of time within a tolerance, and every violation, gap and rejected server");
+      "Report the share of time within a tolerance, and the failures, of a host or a fleet");
   auto& options = command.make_options<AuditOptions>();
-  add_state_directory_option(command, options.state_directory);
+  const Option state_directory = add_state_directory_option(command, options.state_directory);
+  command.add_option("DIR", options.fleet_directories, "State directories of a fleet's hosts")
+      .exclude_option(state_directory);
   command
       .add_option("--from", options.begin_text, "RFC 3339 time or date; default: the first record")
       .set_value_name("TIME");
@@ -59,6 +86,13 @@ void add_audit_command(Command& program, const GlobalOptions& global) {
                   "RFC 3339 time or date, exclusive; default: the last record")
       .set_value_name("TIME");
   command.add_option("--tolerance", options.tolerance, "Largest acceptable error bound");
+  command
+      .add_option("--machine-id", options.machine_id,
+                  "Machine to audit; default: the one that wrote the newest record")
+      .set_value_name("ID");
+  command.add_flag("--html", options.use_html, "Print one printable HTML page");
+  command.add_flag("--fail-on-violation", options.fails_on_violation,
+                   "Exit with code 3 unless every host was always within the tolerance");
   command.set_action([&options, &global] { return run_audit(options, global.use_json); });
 }
 

@@ -8,9 +8,10 @@
 namespace curlew {
 
 /// Adds the option by which the audit and restamp commands find the history.
-inline void add_state_directory_option(Command& command, std::filesystem::path& state_directory) {
+inline Option add_state_directory_option(Command& command, std::filesystem::path& state_directory) {
   state_directory = kDefaultStateDirectory;
-  command.add_option("--state-dir", state_directory, "State directory of curlewd, or a copy of it")
+  return command
+      .add_option("--state-dir", state_directory, "State directory of curlewd, or a copy of it")
       .set_value_name("DIR");
 }
 

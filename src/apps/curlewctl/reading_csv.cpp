@@ -3,27 +3,25 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
-#include <cstdio>
-
 namespace curlew {
 
-void print_reading_header() {
-  std::fputs("counter,status,time_ns,earliest_ns,latest_ns,rate_ppb,rate_bound_ppb\n", stdout);
+void print_reading_header(std::string_view extra_fields) {
+  fmt::print("{}{}\n", fmt::join(kReadingColumns, ","), extra_fields);
 }
 
-void append_reading_row(std::string& text, std::string_view counter,
-                        const std::optional<Reading>& reading) {
+void append_reading_row(std::string& text, std::string_view counter, const Reading& reading,
+                        std::string_view extra_fields) {
   fmt::memory_buffer row;
   fmt::format_to(fmt::appender(row), FMT_COMPILE("{},{}"), counter,
-                 reading ? get_status_name(reading->status) : "unknown");
-  if (reading && reading->has_time()) {
-    fmt::format_to(fmt::appender(row), FMT_COMPILE(",{},{},{},{},{}\n"), reading->time_ns,
-                   reading->earliest_ns, reading->latest_ns, reading->rate_ppb,
-                   reading->rate_bound_ppb);
+                 get_status_name(reading.status));
+  if (reading.has_time()) {
+    fmt::format_to(fmt::appender(row), FMT_COMPILE(",{},{},{},{},{}"), reading.time_ns,
+                   reading.earliest_ns, reading.latest_ns, reading.rate_ppb,
+                   reading.rate_bound_ppb);
   } else {
-    row.append(std::string_view(",,,,,\n"));
+    row.append(std::string_view(",,,,,"));
   }
-  text.append(row.data(), row.size());
+  text.append(row.data(), row.size()).append(extra_fields) += '\n';
 }
 
 }  // namespace curlew

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <array>
 #include <string>
 #include <string_view>
 
@@ -9,10 +9,14 @@
 // The CSV output of the replay and restamp commands.
 namespace curlew {
 
-void print_reading_header();
+inline constexpr auto kReadingColumns = std::to_array<std::string_view>(
+    {"counter", "status", "time_ns", "earliest_ns", "latest_ns", "rate_ppb", "rate_bound_ppb"});
 
-/// `counter` replaces the counter value of `reading`. Without a reading, the status is "unknown".
-void append_reading_row(std::string& text, std::string_view counter,
-                        const std::optional<Reading>& reading);
+/// `extra_fields` has a comma before each CSV field, here and below.
+void print_reading_header(std::string_view extra_fields = {});
+
+/// `counter` replaces the counter value of `reading`.
+void append_reading_row(std::string& text, std::string_view counter, const Reading& reading,
+                        std::string_view extra_fields = {});
 
 }  // namespace curlew

@@ -1,0 +1,107 @@
+#include "apps/curlewctl/restamp_table.h"
+
+#include <fmt/format.h>
+#include <tbb/parallel_for.h>
+
+#include <array>
+#include <atomic>
+
+#include "apps/curlewctl/reading_csv.h"
+#include "common/text.h"
+
+namespace curlew {
+namespace {
+
+bool is_reading_column(std::string_view name) {
+  return std::ranges::any_of(kReadingColumns, [name](std::string_view column) {
+    return equals_ignoring_case(name, column);
+  });
+}
+
+}  // namespace
+
+Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view value_column) {
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t value_index, reader.find_column(value_column));
+  std::vector<std::size_t> carried_indexes;
+  std::string text;
+  for (std::size_t index = 0; index < reader.get_column_names().size(); ++index) {
+    if (index == value_index && value_column == "counter") {
+      continue;
+    }
+    std::string name = reader.get_column_names()[index];
+    for (bool is_taken = is_reading_column(name); is_taken;
+         is_taken = reader.find_column(name).has_value()) {
+      name.insert(0, "input_");
+    }
+    carried_indexes.push_back(index);
+    append_csv_field(text += ',', name);
+  }
+  RestampTable table(text);
+  while (true) {
+    CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader.read_row());
+    if (!has_row) {
+      return table;
+    }
+    CURLEW_ASSIGN_OR_RETURN(const std::int64_t value, reader.parse_integer(value_index));
+    if (value < 0) {
+      return reader.make_field_error(value_index,
+                                     fmt::format("must not be negative, got {}", value));
+    }
+    text.clear();
+    for (const std::size_t index : carried_indexes) {
+      append_csv_field(text += ',', reader.get_fields()[index]);
+    }
+    table.add_row(value, text);
+  }
+}
+
+void RestampTable::add_row(std::int64_t value, std::string_view carried_fields) {
+  carried_text_.append_elements(carried_fields);
+  rows_.push_back({value, carried_text_.size()});
+  min_value_ = std::min(min_value_, value);
+  max_value_ = std::max(max_value_, value);
+}
+
+std::size_t RestampTable::print_rows(
+    const std::function<Reading(std::int64_t)>& convert_value) const {
+  constexpr std::size_t kChunkLength = 2048;
+  std::atomic<std::size_t> unknown_count = 0;
+  const auto format_chunk = [&](std::size_t first_index) {
+    const std::vector<Row> rows = rows_.read_elements(first_index, kChunkLength);
+    std::size_t offset =
+        first_index == 0 ? 0 : rows_.read_elements(first_index - 1, 1)[0].carried_end;
+    const std::vector<char> carried =
+        carried_text_.read_elements(offset, rows.back().carried_end - offset);
+    std::string_view remainder(carried.data(), carried.size());
+    std::string text;
+    for (const Row& row : rows) {
+      const Reading reading = convert_value(row.value);
+      const bool is_unknown = reading.status == ClockStatus::kUnknown;
+      // A system time without a record has no counter value.
+      const bool has_counter = !is_unknown || reading.counter != 0 || row.value == 0;
+      const std::size_t carried_size = row.carried_end - std::exchange(offset, row.carried_end);
+      append_reading_row(text, has_counter ? fmt::format_int(reading.counter).c_str() : "", reading,
+                         remainder.substr(0, carried_size));
+      remainder.remove_prefix(carried_size);
+      if (is_unknown) {
+        ++unknown_count;
+      }
+    }
+    return text;
+  };
+
+  print_reading_header(carried_header_);
+  std::array<std::string, 32> texts;
+  for (std::size_t first = 0; first < rows_.size(); first += texts.size() * kChunkLength) {
+    tbb::parallel_for(
+        first, std::min(first + texts.size() * kChunkLength, rows_.size()), kChunkLength,
+        [&](std::size_t index) { texts[(index - first) / kChunkLength] = format_chunk(index); });
+    for (std::string& text : texts) {
+      std::fwrite(text.data(), 1, text.size(), stdout);
+      text.clear();
+    }
+  }
+  return unknown_count;
+}
+
+}  // namespace curlew

@@ -1,0 +1,199 @@
+#include <fmt/format.h>
+
+#include "audit/audit_format.h"
+#include "common/json.h"
+#include "common/time_text.h"
+
+namespace curlew {
+namespace {
+
+/// Writes an object that ends with arrays of any length, one element on each line.
+class JsonObjectWriter {
+ public:
+  JsonObjectWriter(const Json& first_members, const TextSink& write_text)
+      : write_text_(write_text) {
+    const std::string text = format_json(first_members, JsonLayout::kIndented);
+    write_text_(std::string_view(text).substr(0, text.rfind("\n}")));
+  }
+
+  void start_array(std::string_view key) {
+    end_array();
+    write_text_(fmt::format(",\n  \"{}\": [", key));
+    element_count_ = 0;
+  }
+
+  void write_element(const Json& element) {
+    std::string text = format_json(element);
+    text.pop_back();
+    write_text_((element_count_ == 0 ? "\n    " : ",\n    ") + text);
+    ++element_count_;
+  }
+
+  void finish_object() {
+    end_array();
+    write_text_("\n}\n");
+  }
+
+ private:
+  void end_array() {
+    if (element_count_ >= 0) {
+      write_text_(element_count_ == 0 ? "]" : "\n  ]");
+    }
+  }
+
+  const TextSink& write_text_;
+  /// -1 before the first array.
+  std::int64_t element_count_ = -1;
+};
+
+template <typename Element>
+Json make_array(const std::vector<Element>& elements, const auto& make_json) {
+  Json array = Json::array();
+  std::ranges::transform(elements, std::back_inserter(array), make_json);
+  return array;
+}
+
+Json make_bound_json(Duration bound) {
+  return bound != Duration::zero() ? Json(bound.count()) : Json();
+}
+
+/// A total past 64 bits becomes a floating-point number.
+Json make_total_json(GradeDurations::Total total) {
+  return total <= Duration::max() ? Json(static_cast<std::int64_t>(total.count()))
+                                  : Json(static_cast<double>(total.count()));
+}
+
+Json make_period_json(const Period& period, const Json& details = Json::object()) {
+  Json object = {{"from", format_time(period.begin)},
+                 {"to", format_time(period.end)},
+                 {"duration_ns", period.get_duration().count()}};
+  object.update(details);
+  return object;
+}
+
+Json make_shares_json(const Period& period, const GradeDurations& durations, const Json& details) {
+  Json object = make_period_json(
+      period, {{"within_tolerance", durations.get_share_within_tolerance()},
+               {"proved", durations.get_share(durations.get_duration(Grade::kProved))},
+               {"within_tolerance_ns", make_total_json(durations.get_within_tolerance())}});
+  for (std::size_t index = 0; index < kGradeCount; ++index) {
+    const auto grade = static_cast<Grade>(index);
+    object[fmt::format("{}_ns", get_name(grade))] = make_total_json(durations.get_duration(grade));
+  }
+  object.update(details);
+  return object;
+}
+
+Json make_server_json(const ServerSummary& server) {
+  const auto make_reference_json = [](const ServerReference& reference) {
+    return Json{{"stratum", reference.stratum}, {"id", format_reference(reference)}};
+  };
+  const auto& [min_delays, max_error] = server.declarations;
+  Json object = {{"name", server.name},
+                 {"address", server.address},
+                 {"references", make_array(server.references, make_reference_json)},
+                 {"min_forward_delay_ns", min_delays.forward.count()},
+                 {"min_reverse_delay_ns", min_delays.reverse.count()},
+                 {"max_error_ns", max_error ? Json(max_error->count()) : Json()},
+                 {"declaration_disproved", server.is_declaration_disproved},
+                 {"rejected_ns", server.rejected_duration.count()}};
+  object.update(make_period_json(server.period));
+  return object;
+}
+
+Json make_declarations_json(const HostDeclarations& declarations) {
+  return {{"tolerated_liars", declarations.tolerated_liar_count},
+          {"max_nominal_error_ppb", declarations.max_nominal_error.ppb},
+          {"max_baseline_deviation_ppb", declarations.max_baseline_deviation.ppb},
+          {"max_rate_change_ppb_per_s", declarations.rate_change_limit_ppb_per_s}};
+}
+
+Json make_host_json(const HostSummary& host) {
+  const std::optional<OffsetRange>& offset = host.system_offset;
+  Json object = {{"host_name", host.host_name},
+                 {"machine_id", host.machine_id},
+                 {"state_dir", host.state_directory.string()}};
+  object.update(
+      make_shares_json(host.period, host.durations,
+                       {{"max_bound_ns", make_bound_json(host.max_bound)},
+                        {"min_system_offset_ns", offset ? Json(offset->min.count()) : Json()},
+                        {"max_system_offset_ns", offset ? Json(offset->max.count()) : Json()},
+                        {"violation_count", host.violation_count},
+                        {"declarations", make_array(host.declarations, make_declarations_json)},
+                        {"servers", make_array(host.servers, make_server_json)},
+                        {"defects", host.defects}}));
+  return object;
+}
+
+Json make_fleet_host_json(const HostSummary& host, const std::vector<FleetTotals>& days) {
+  Json object = make_host_json(host);
+  object["days"] = make_array(days, [&host](const FleetTotals& day) {
+    return make_shares_json(day.period, host.sum_days(day.period), Json::object());
+  });
+  object["failed_periods"] = make_array(host.failed_periods, [](const FailedPeriod& failed) {
+    return make_period_json(failed.period, {{"failed_ns", failed.failed_duration.count()},
+                                            {"kinds", list_names<Grade>(failed.grades)},
+                                            {"max_bound_ns", make_bound_json(failed.max_bound)},
+                                            {"reasons", list_names<ServiceLimit>(failed.limits)}});
+  });
+  Json& alarm_counts = object["alarm_counts"] = Json::object();
+  for (const auto& [kind, count] : host.alarm_counts) {
+    alarm_counts[std::string(get_name(kind))] = count;
+  }
+  return object;
+}
+
+Json make_totals_json(const FleetTotals& totals) {
+  return make_shares_json(totals.period, totals.durations,
+                          {{"failed_host_count", totals.failed_host_count},
+                           {"worst_host_within_tolerance", totals.worst_share}});
+}
+
+}  // namespace
+
+void write_audit_json(const AuditReport& report, const TextSink& write_text) {
+  Json members = {{"tolerance_ns", report.tolerance.count()}};
+  members.update(make_host_json(report.host));
+  JsonObjectWriter writer(members, write_text);
+  writer.start_array("violations");
+  report.violations.visit_elements([&](const GradedPeriod& violation) {
+    writer.write_element(make_period_json(
+        violation.period, {{"kind", get_name(violation.grade)},
+                           {"max_bound_ns", make_bound_json(violation.max_bound)},
+                           {"reasons", list_names<ServiceLimit>(violation.limits)}}));
+  });
+  writer.start_array("gaps");
+  report.gaps.visit_elements(
+      [&](const Period& gap) { writer.write_element(make_period_json(gap)); });
+  writer.start_array("rejected_servers");
+  report.rejections.visit_elements([&](const ServerRejection& rejection) {
+    writer.write_element(make_period_json(
+        rejection.period, {{"server", report.host.servers[rejection.server_index].name},
+                           {"verdict", get_name(rejection.verdict)}}));
+  });
+  writer.start_array("alarms");
+  report.alarms.visit_elements([&](const AlarmEvent& alarm) {
+    writer.write_element({{"time", format_time(alarm.time)},
+                          {"kind", get_name(alarm.kind)},
+                          {"active", alarm.is_active},
+                          {"message", report.get_message(alarm)}});
+  });
+  writer.finish_object();
+}
+
+void write_audit_json(const FleetReport& report, const TextSink& write_text) {
+  Json members = {{"tolerance_ns", report.tolerance.count()}, {"host_count", report.hosts.size()}};
+  members.update(make_totals_json(report.totals));
+  JsonObjectWriter writer(members, write_text);
+  writer.start_array("days");
+  for (const FleetTotals& day : report.days) {
+    writer.write_element(make_totals_json(day));
+  }
+  writer.start_array("hosts");
+  for (const HostSummary& host : report.hosts) {
+    writer.write_element(make_fleet_host_json(host, report.days));
+  }
+  writer.finish_object();
+}
+
+}  // namespace curlew

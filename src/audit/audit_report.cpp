@@ -1,0 +1,85 @@
+#include "audit/audit_report.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+namespace curlew {
+
+void GradeDurations::add_durations(const GradeDurations& other) {
+  std::ranges::transform(totals_, other.totals_, totals_.begin(), std::plus());
+}
+
+GradeDurations::Total GradeDurations::get_total() const {
+  return std::accumulate(totals_.begin(), totals_.end(), Total{});
+}
+
+double GradeDurations::get_share(Total part) const {
+  const Total total = get_total();
+  return part == total
+             ? 1
+             : std::min(static_cast<double>(part.count()) / static_cast<double>(total.count()),
+                        std::nextafter(1.0, 0.0));
+}
+
+void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_count) {
+  const auto get_separation = [](auto later) { return later->period.begin - later[-1].period.end; };
+  while (periods.size() > max_count) {
+    auto closest = periods.begin() + 1;
+    for (auto later = closest; later != periods.end(); ++later) {
+      closest = get_separation(later) < get_separation(closest) ? later : closest;
+    }
+    FailedPeriod& joined = closest[-1];
+    joined.period.end = closest->period.end;
+    joined.failed_duration += closest->failed_duration;
+    joined.grades |= closest->grades;
+    joined.max_bound = std::max(joined.max_bound, closest->max_bound);
+    joined.limits |= closest->limits;
+    periods.erase(closest);
+  }
+}
+
+std::string format_reference(const ServerReference& reference) {
+  auto bytes = std::bit_cast<std::array<std::uint8_t, 4>>(reference.id);
+  std::ranges::reverse(bytes);
+  const std::string_view text = view_as_text(bytes);
+  const std::string_view name = text.substr(0, text.find_last_not_of('\0') + 1);
+  const bool is_printable =
+      std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; });
+  return reference.stratum == 1 && !name.empty() && is_printable
+             ? std::string(name)
+             : fmt::format("{}", fmt::join(bytes, "."));
+}
+
+void HostSummary::add_period(const GradedPeriod& part) {
+  if (part.period.is_empty()) {
+    return;
+  }
+  durations.add_duration(part.grade, part.period.get_duration());
+  if (part.grade >= Grade::kAboveTolerance) {
+    failed_periods.insert(
+        part.period.begin < period.begin ? failed_periods.begin() : failed_periods.end(),
+        {part.period, part.period.get_duration(), 1U << static_cast<unsigned>(part.grade),
+         part.max_bound, part.limits});
+    join_failed_periods(failed_periods, kMaxFailedPeriodCount);
+  }
+  period = period.extend_over(part.period);
+  for (auto day = std::chrono::floor<std::chrono::days>(part.period.begin);
+       part.grade != Grade::kGap && day < part.period.end; day += std::chrono::days{1}) {
+    recorded_days[day].add_duration(
+        part.grade, part.period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
+  }
+}
+
+GradeDurations HostSummary::sum_days(const Period& days) const {
+  GradeDurations sum;
+  for (auto day = recorded_days.lower_bound(std::chrono::floor<std::chrono::days>(days.begin));
+       day != recorded_days.end() && day->first < days.end; ++day) {
+    sum.add_durations(day->second);
+  }
+  sum.add_duration(Grade::kGap, days.get_duration() - sum.get_total());
+  return sum;
+}
+
+}  // namespace curlew

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "audit/fleet_audit.h"
+
+// The contents that the text and the HTML reports share.
+namespace curlew {
+
+using AuditRow = std::vector<std::string>;
+
+struct AuditTable {
+  std::string_view title;
+  AuditRow header;
+  std::vector<AuditRow> rows;
+};
+
+/// Returns "-" for zero, which means that there was no answer.
+[[nodiscard]] std::string format_max_bound(Duration bound);
+
+/// Each row has a label and a value.
+[[nodiscard]] std::vector<AuditRow> make_summary_rows(const AuditReport& report);
+[[nodiscard]] std::vector<AuditRow> make_summary_rows(const FleetReport& report);
+
+/// Returns the tables of the host's servers and of its fault model.
+[[nodiscard]] std::vector<AuditTable> make_configuration_tables(const HostSummary& host);
+
+[[nodiscard]] std::vector<AuditTable> make_fleet_tables(const FleetReport& report);
+
+}  // namespace curlew

@@ -1,0 +1,84 @@
+#include <fmt/format.h>
+
+#include "audit/audit_format.h"
+#include "audit/audit_tables.h"
+#include "common/duration_text.h"
+#include "common/text_table.h"
+#include "common/time_text.h"
+
+namespace curlew {
+namespace {
+
+void write_text_table(AuditTable table, const TextSink& write_text) {
+  write_text(fmt::format("\n{}: {}\n", table.title, table.rows.size()));
+  if (!table.rows.empty()) {
+    table.rows.insert(table.rows.begin(), table.header);
+    write_text(format_table(table.rows));
+  }
+}
+
+/// A long table is aligned in parts, each with the header.
+template <typename Event>
+void write_event_table(std::string_view title, const AuditRow& header,
+                       const SpillVector<Event>& events, const TextSink& write_text,
+                       const auto& make_row) {
+  constexpr std::size_t kMaxAlignedRowCount = 10'000;
+  write_text(fmt::format("\n{}: {}\n", title, events.size()));
+  for (std::size_t index = 0; index < events.size(); index += kMaxAlignedRowCount) {
+    std::vector<AuditRow> rows = {header};
+    std::ranges::transform(events.read_elements(index, kMaxAlignedRowCount),
+                           std::back_inserter(rows), make_row);
+    write_text(format_table(rows));
+  }
+}
+
+AuditRow make_period_row(const Period& period, const AuditRow& details = {}) {
+  AuditRow row = {format_time(period.begin), format_duration(period.get_duration())};
+  row.insert(row.end(), details.begin(), details.end());
+  return row;
+}
+
+}  // namespace
+
+void write_audit_text(const AuditReport& report, const TextSink& write_text) {
+  write_text(format_table(make_summary_rows(report)));
+  for (AuditTable& table : make_configuration_tables(report.host)) {
+    write_text_table(std::move(table), write_text);
+  }
+  write_event_table(
+      "Violations", {"Start", "Duration", "Kind", "Largest bound", "Reasons"}, report.violations,
+      write_text, [](const GradedPeriod& violation) {
+        return make_period_row(
+            violation.period,
+            {std::string(get_name(violation.grade)), format_max_bound(violation.max_bound),
+             fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", "))});
+      });
+  write_event_table("Gaps", {"Start", "Duration"}, report.gaps, write_text,
+                    [](const Period& gap) { return make_period_row(gap); });
+  write_event_table("Rejected servers", {"Start", "Duration", "Server", "Verdict"},
+                    report.rejections, write_text, [&report](const ServerRejection& rejection) {
+                      return make_period_row(rejection.period,
+                                             {report.host.servers[rejection.server_index].name,
+                                              std::string(get_name(rejection.verdict))});
+                    });
+  write_event_table("Alarms", {"Time", "Alarm", "Change", "Message"}, report.alarms, write_text,
+                    [&report](const AlarmEvent& alarm) {
+                      return AuditRow{format_time(alarm.time), std::string(get_name(alarm.kind)),
+                                      alarm.is_active ? "raised" : "ended",
+                                      report.get_message(alarm)};
+                    });
+  AuditTable defects{"Defects", {"Defect"}};
+  for (const std::string& defect : report.host.defects) {
+    defects.rows.push_back({defect});
+  }
+  write_text_table(std::move(defects), write_text);
+}
+
+void write_audit_text(const FleetReport& report, const TextSink& write_text) {
+  write_text(format_table(make_summary_rows(report)));
+  for (AuditTable& table : make_fleet_tables(report)) {
+    write_text_table(std::move(table), write_text);
+  }
+}
+
+}  // namespace curlew
