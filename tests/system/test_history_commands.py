@@ -66,9 +66,9 @@ def test_restamp_keeps_the_input_order_and_marks_unknown_counters() -> None:
     text = "id,Counter\nx,25000000000\ny,2000000000\nz,26000000000\n"
     result = run_program("curlewctl", "restamp", "--state-dir", STATE_DIRECTORY, "-", input=text)
     assert result.stdout.splitlines()[1:] == [
-        "25000000000,unsynchronized,,,,,",
-        EXPECTED_ROW,
-        "26000000000,unknown,,,,,",
+        "25000000000,unsynchronized,,,,,,x",
+        EXPECTED_ROW + ",y",
+        "26000000000,unknown,,,,,,z",
     ]
     assert result.returncode == 1
     assert "1 of 3 counter values" in result.stderr

@@ -124,4 +124,4 @@ def test_library_exports_only_its_interface() -> None:
     result = run_program("/usr/bin/nm", "-DC", "--defined-only", "--just-symbols", library_path)
     symbols = result.stdout.splitlines()
     assert "curlew_now@@CURLEW_1" in symbols
-    assert all(name.startswith(("curlew_", "curlew::Clock::", "CURLEW_1")) for name in symbols)
+    assert all(name.startswith(("curlew_", "curlew::Clock::", "curlew::SystemTimeConverter::", "CURLEW_1")) for name in symbols)
