@@ -48,8 +48,6 @@ def is_permitted(directory: str, included: str, lower_modules: list[str]) -> boo
     module, included_module = get_module(directory), get_module(included)
     if module == included_module:
         return (directory, included) != ("estimator/bound", "estimator/point")
-    if included_module == "bench":
-        return False
     return included_module in RESTRICTED_MODULES.get(module, lower_modules)
 
 

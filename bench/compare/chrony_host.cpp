@@ -79,10 +79,11 @@ std::string ChronyHost::format_configuration() const {
       "maxclockerror {}\n{}",
       socket_path_.string(), (environment.runtime_directory / "chronyd.pid").string(),
       get_max_clock_error().ppb * 1e-3, is_tuned_ ? "maxjitter 0.001\n" : "");
+  const long poll_log2 = std::lround(std::log2(to_seconds(context.plan.scenario.poll_interval)));
   for (const ServerAddress& server : environment.servers) {
     const std::string address = server.address.to_string();
-    text += fmt::format("server {} port {} iburst minpoll 0 maxpoll 0",
-                        address.substr(0, address.find(':')), server.address.get_port());
+    text += fmt::format("server {0} port {1} iburst extfield F323 minpoll {2} maxpoll {2}",
+                        address.substr(0, address.find(':')), server.address.get_port(), poll_log2);
     if (is_tuned_) {
       text += fmt::format(" mindelay {:.9f} maxdelaydevratio 0.1 minsamples 16",
                           to_seconds(compute_min_round_trip(context.plan.scenario, host_index,

@@ -27,7 +27,8 @@ Probe ComparedHost::make_probe(const Reading& reading, sim::ScenarioTime time) {
 
 Result<> ComparedCurlewHost::start_daemon() {
   // The kernel derives this counter from the TSC, and it gives the probe's time without a bracket.
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor pipe, load_daemon(daemon, environment, std::nullopt));
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor pipe,
+                          load_daemon(daemon, context.plan.scenario, environment, std::nullopt));
   pipe.reset();
   return {};
 }

@@ -45,7 +45,8 @@ class TransparentInterface final : public HostInterface {
 
   bool send_reply(const HostReply& reply) override {
     std::optional<NtpHeader> header = decode_header(reply.payload);
-    if (!header) {
+    const std::optional<NtpTrailer> trailer = decode_trailer(reply.payload);
+    if (!header || !trailer) {
       return false;
     }
     const HostFrame& frame = frames_[reply.host_index];
@@ -65,6 +66,9 @@ class TransparentInterface final : public HostInterface {
         header->transmit, frame.get_true_time(clock_.read_time()) - (epoch + reply.arrival_time));
     NtpPacket packet;
     encode_header(*header, packet);
+    if (trailer->fine_root_distance) {
+      append_fine_root_distance(*trailer->fine_root_distance, packet);
+    }
     const bool is_sent = socket.send_datagram(packet.get_bytes(), reply.host_address);
     static_cast<void>(receive_batch_.receive_datagrams(discard_socket_));
     return is_sent;

@@ -7,6 +7,8 @@
 #include <iomanip>
 #include <sstream>
 
+#include "common/duration_text.h"
+
 namespace curlew {
 namespace {
 
@@ -14,16 +16,29 @@ namespace {
 /// daemons that it wakes. With the envelope, a daemon's scheduling delay changes no timestamp.
 constexpr int kEnvelopeNiceIncrement = 10;
 
-std::string format_configuration(const HostEnvironment& environment, bool is_emulated) {
+std::string format_configuration(const sim::Scenario& scenario, const HostEnvironment& environment,
+                                 bool is_emulated) {
   std::ostringstream text;
   text << std::boolalpha << "state_dir = " << absolute(environment.get_state_directory())
        << "\nruntime_dir = " << absolute(environment.runtime_directory)
        << "\ncounter = \"monotonic_raw\"\nlog_level = \"warn\"\nhistory.enabled = false\n";
+  const auto write_duration = [&text](std::string_view key, Duration value) {
+    text << key << " = " << std::quoted(format_duration(value)) << '\n';
+  };
+  write_duration("poll_interval", scenario.poll_interval);
+  if (scenario.min_poll_interval) {
+    write_duration("min_poll_interval", *scenario.min_poll_interval);
+  }
+  if (scenario.tolerated_liars) {
+    text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
+  }
   for (const ServerAddress& server : environment.servers) {
     // An envelope carries exact wire times, so interleaved mode would only add latency.
     text << "[[server]]\nname = " << std::quoted(server.name)
          << "\naddress = " << std::quoted(server.address.to_string())
          << "\ninterleaved = " << !is_emulated << '\n';
+    write_duration("min_forward_delay", server.min_delays.forward);
+    write_duration("min_reverse_delay", server.min_delays.reverse);
   }
   return text.str();
 }
@@ -43,7 +58,8 @@ Result<std::vector<std::string>> make_arguments(const std::optional<DaemonEmulat
 
 }  // namespace
 
-Result<FileDescriptor> load_daemon(ChildProcess& process, const HostEnvironment& environment,
+Result<FileDescriptor> load_daemon(ChildProcess& process, const sim::Scenario& scenario,
+                                   const HostEnvironment& environment,
                                    const std::optional<DaemonEmulation>& emulation) {
   std::array<int, 2> descriptors{};
   if (pipe2(descriptors.data(), O_CLOEXEC) != 0) {
@@ -57,7 +73,7 @@ Result<FileDescriptor> load_daemon(ChildProcess& process, const HostEnvironment&
                              .log_path = environment.directory / "log",
                              .nice_increment = emulation ? kEnvelopeNiceIncrement : 0,
                              .input_descriptor = read_end.get()}));
-  const std::string text = format_configuration(environment, emulation.has_value());
+  const std::string text = format_configuration(scenario, environment, emulation.has_value());
   CURLEW_RETURN_IF_ERROR(write_all(write_end, view_as_bytes(text), "the pipe to curlewd"));
   return write_end;
 }

@@ -20,6 +20,7 @@ struct DaemonEmulation {
 /// daemon does nothing until that pipe is closed, by which time its directories must exist. Without
 /// `emulation`, it is curlewd on CLOCK_MONOTONIC_RAW.
 [[nodiscard]] Result<FileDescriptor> load_daemon(ChildProcess& process,
+                                                 const sim::Scenario& scenario,
                                                  const HostEnvironment& environment,
                                                  const std::optional<DaemonEmulation>& emulation);
 

@@ -89,9 +89,11 @@ HostEnvironment Fleet::describe_environment(std::size_t host_index) const {
   const sim::Scenario& scenario = context_.plan.scenario;
   const std::string name = fmt::format("host-{}", host_index);
   HostEnvironment environment{get_directory() / name, memory_directory_.get_path() / name};
-  for (const std::size_t index : scenario.get_server_indexes(scenario.get_site_index(host_index))) {
-    environment.servers.push_back(
-        {index, scenario.servers[index].name, interfaces_[index]->get_server_address(host_index)});
+  const std::size_t site_index = scenario.get_site_index(host_index);
+  for (const std::size_t index : scenario.get_server_indexes(site_index)) {
+    environment.servers.push_back({index, scenario.servers[index].name,
+                                   interfaces_[index]->get_server_address(host_index),
+                                   scenario.get_declared_delays(site_index, index)});
   }
   return environment;
 }

@@ -19,6 +19,7 @@ struct ServerAddress {
   std::size_t server_index = 0;
   std::string name;
   SocketAddress address;
+  MinDelays min_delays;
 };
 
 /// What a host's daemon is configured with. The directories do not exist yet.

@@ -37,8 +37,9 @@ constexpr std::size_t kRequestBatchSize = kDueBatchSize / 4;
 /// Requests that leave this close to the end may find their server's shard stopped.
 constexpr Duration kShutdownMargin = 1s;
 
-/// This many enveloped requests with a MAC fit an Ethernet frame.
+/// This many enveloped requests with the extension field fit an Ethernet frame.
 constexpr std::size_t kMaxBundledCount = 12;
+static_assert(kMaxBundledCount * (kWireEnvelopeSize + kNtpHeaderSize + kFineRootFieldSize) < 1400);
 
 /// Outstanding requests to one server from all shards. A network interface queues 1,000 datagrams.
 constexpr std::size_t kMaxOutstandingCount = 1000 * kMaxBundledCount;

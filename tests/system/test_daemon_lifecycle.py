@@ -23,7 +23,7 @@ def servers() -> Iterator[Servers]:
 @pytest.fixture
 def host(tmp_path: Path, servers: Servers) -> Host:
     settings = 'poll_interval = "250ms"\ntrace_file = "trace.csv"'
-    return Host(tmp_path, get_addresses(servers), settings, fault_path=tmp_path / "fault")
+    return Host(tmp_path, get_addresses(servers), settings)
 
 
 def configure_servers(servers: Servers, offset_ns: int = 0, is_silent: bool = False) -> None:
@@ -149,7 +149,8 @@ def test_jump_in_either_direction_needs_logged_consent(host: Host, servers: Serv
         assert daemon.communicate(timeout=60)[1].count("consented to a time jump") == 2
 
 
-def test_suspension_permits_a_forward_jump(host: Host, servers: Servers, tmp_path: Path) -> None:
+def test_suspension_permits_a_forward_jump(servers: Servers, tmp_path: Path) -> None:
+    host = Host(tmp_path, get_addresses(servers), 'poll_interval = "250ms"', tmp_path / "fault")
     with host.start_daemon() as daemon:
         host.wait_for_sync()
         daemon.send_signal(signal.SIGSTOP)

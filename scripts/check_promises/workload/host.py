@@ -66,9 +66,9 @@ class Host:
         self.runtime_directory.mkdir(mode=0o755)
         if self.plan.rate_ppm is not None:
             write_counter_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
-        probe = processes.PROGRAM_DIRECTORY / "promise_probe"
         floor_path = self.directory / "floor"
-        command = [probe, self.runtime_directory, floor_path, self.plan.reads_per_second]
+        command = [*self._build_command("promise_probe"), self.runtime_directory]
+        command += [floor_path, self.plan.reads_per_second]
         for _ in range(2 if self.plan.steps else 1):
             with self.session.recorder.make_reads_path(self.name).open("x") as output:
                 self._probes.append(processes.start_process(command, stdout=output))
@@ -84,7 +84,7 @@ class Host:
         self.session.recorder.add_event(
             "daemon_start", self.name, has_new_page=has_new_page, has_sync_fault=bool(sync_fault)
         )
-        command = [*sync_fault, processes.PROGRAM_DIRECTORY / "curlewd"]
+        command = [*sync_fault, *self._build_command("curlewd")]
         command += ["--config", self.directory / "curlewd.toml"]
         command += ["--state-dir", self.state_directory, "--runtime-dir", self.runtime_directory]
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
@@ -97,8 +97,8 @@ class Host:
             self._daemon = None
 
     def run_curlewctl(self, command: str) -> Status:
-        program = processes.PROGRAM_DIRECTORY / "curlewctl"
-        arguments = [program, "--runtime-dir", self.runtime_directory, "--json", command]
+        program = self._build_command("curlewctl")
+        arguments = [*program, "--runtime-dir", self.runtime_directory, "--json", command]
         return dict(json.loads(processes.read_output(arguments, check=False)))
 
     def wait_for_status(self, condition: Callable[[Status], object], description: str) -> Status:
@@ -122,6 +122,17 @@ class Host:
         self.session.wait_until(poll_status, description)
         return status
 
+    def _build_command(self, program: str) -> list[object]:
+        """Returns the command that runs `program` on this host's counter."""
+        if self.plan.rate_ppm is None:
+            return [processes.PROGRAM_DIRECTORY / program]
+        return [
+            "env",
+            f"LD_PRELOAD={processes.PROGRAM_DIRECTORY.parent}/lib/libcurlew_clock_preload.so",
+            f"CURLEW_COUNTER_TABLE_DIR={self.runtime_directory}",
+            processes.PROGRAM_DIRECTORY / program,
+        ]
+
     def _write_configuration(self, ports: ServerPorts) -> None:
         addresses = ports.get_liar_addresses(self.plan.lie)[: self.plan.liar_count]
         addresses += ports.get_honest_addresses()[: SERVER_COUNT - self.plan.liar_count]
@@ -132,5 +143,5 @@ class Host:
             for index, (host, port) in enumerate(addresses)
         ]
         if self.plan.rate_ppm is not None:
-            tables.append('[bench]\ncounter = "table"\n')
+            tables.insert(0, 'counter = "monotonic_raw"\n')
         (self.directory / "curlewd.toml").write_text("\n".join(tables))
