@@ -3,7 +3,7 @@
 #include <chrono>
 
 #include "bench/score/tally_data.h"
-#include "bench/store/field_codec.h"
+#include "bench/store/batch_format.h"
 #include "common/checksum.h"
 
 namespace curlew {
@@ -19,13 +19,13 @@ constexpr std::uint64_t kTallyVersion2Tag = (std::uint64_t{1} << 32) + 2;
 Bytes encode_fields(const auto&... fields) {
   Bytes payload;
   ByteWriter writer(payload);
-  (field_codec::write_field(writer, fields), ...);
+  batch_format::Encoder{writer}(fields...);
   return payload;
 }
 
 bool decode_fields(ByteView payload, auto&... fields) {
   ByteReader reader(payload);
-  (field_codec::read_field(reader, fields), ...);
+  batch_format::Decoder{reader}(fields...);
   return !reader.has_failed() && reader.get_remaining_size() == 0;
 }
 
@@ -69,7 +69,8 @@ std::optional<ShardHeader> decode_shard_header(ByteView payload) {
 std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   Tally tally(run);
   ByteReader reader(payload);
-  std::uint64_t tag = field_codec::read_unsigned(reader);
+  std::uint64_t tag = 0;
+  batch_format::Decoder{reader}(tag);
   const auto decode_version_1 = [&](auto&... fields) { return decode_fields(payload, fields...); };
   const bool is_valid =
       tag == kTallyVersion2Tag

@@ -4,8 +4,8 @@
 #include <array>
 
 #include "common/checksum.h"
+#include "common/field_codec.h"
 #include "common/result.h"
-#include "host/stored_fields.h"
 
 namespace curlew {
 namespace {
@@ -113,7 +113,7 @@ Bytes encode_payload(const HistoryBlock& block) {
   writer.write_number(block.run_id);
   writer.write_number(block.end_counter);
   writer.write_number(block.system_time.time_since_epoch().count());
-  write_counter_identity(writer, block.counter_identity);
+  FieldEncoder{writer}(block.counter_identity);
   write_list(writer, block.servers,
              [&](const ServerRecord& server) { writer.write_string(server.name); });
   write_list(writer, block.spans, [&](const ServedSpan& span) {
@@ -140,7 +140,7 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
   block.run_id = reader.read_number<std::uint64_t>();
   block.end_counter = reader.read_number<CounterTicks>();
   block.system_time = UnixTime{Duration{reader.read_number<std::int64_t>()}};
-  block.counter_identity = read_counter_identity(reader);
+  FieldDecoder{reader}(block.counter_identity);
   read_list(reader, block.servers, [&](ServerRecord& server) { read_text(reader, server.name); });
   read_list(reader, block.spans, [&](ServedSpan& span) {
     span.begin_counter = reader.read_number<CounterTicks>();

@@ -17,6 +17,9 @@ struct CounterClock {};
 /// A counter value in nominal nanoseconds: ticks divided by the nominal frequency.
 using CounterTime = std::chrono::time_point<CounterClock, Duration>;
 
+/// Counter values and times are below this limit, so that their differences cannot overflow.
+inline constexpr Duration kTimestampLimit{std::int64_t{1} << 62};
+
 /// Frequency error of the counter, positive when it runs fast: one true second takes
 /// 1 + ppb * 1e-9 nominal seconds.
 struct Rate {

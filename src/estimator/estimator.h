@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -34,6 +35,9 @@ struct EstimatorSettings {
   }
 };
 
+/// The format version of the calibration file, which includes the estimator's state.
+inline constexpr std::uint32_t kCalibrationVersion = 2;
+
 /// How saved state relates to the running host.
 struct RestoreContext {
   /// Whether the counter has run without interruption since the save.
@@ -41,6 +45,8 @@ struct RestoreContext {
   CounterTime now;
   /// For each configured server, its index in the saved state; unset for a new server.
   std::vector<std::optional<std::size_t>> saved_server_indexes;
+  /// The version of the calibration file that held the state.
+  std::uint32_t format_version = kCalibrationVersion;
 };
 
 /// Exchanges in, estimates out. Deterministic, free of I/O, and not thread-safe.

@@ -10,9 +10,6 @@ namespace curlew {
 /// Largest number of servers that one host can poll.
 inline constexpr std::size_t kMaxServerCount = 16;
 
-/// Counter values and times are below this limit, so that their differences cannot overflow.
-inline constexpr Duration kTimestampLimit{std::int64_t{1} << 62};
-
 /// The operator's declaration that no packet crosses a path faster. Each value is in [0, 1 s].
 struct MinDelays {
   Duration forward{};
@@ -31,7 +28,7 @@ struct Exchange {
   UnixTime server_receive;
   UnixTime server_transmit;
   CounterTime counter_receive;
-  /// The server's advertised maximum error: root delay / 2 + root dispersion.
+  /// The server's maximum error, taken as given: the caller allows for the wire's resolution.
   Duration root_distance{};
   MinDelays min_delays;
 };

@@ -1,17 +1,17 @@
 #include "host/calibration.h"
 
 #include <cstdlib>
+#include <utility>
 
 #include "common/checksum.h"
+#include "common/field_codec.h"
 #include "estimator/exchange.h"
 #include "host/counter_scale.h"
-#include "host/stored_fields.h"
 
 namespace curlew {
 namespace {
 
 constexpr std::uint64_t kMagic = 0x4c43'5745'4c52'5543;  // "CURLEWCL"
-constexpr std::uint32_t kVersion = 1;
 constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
 
@@ -22,7 +22,7 @@ void write_time(ByteWriter& writer, auto time) {
 template <typename Time>
 Time read_time(ByteReader& reader) {
   const auto nanoseconds = reader.read_number<std::uint64_t>();
-  reader.require_valid(nanoseconds < kTimestampLimitNs);
+  reader.require_valid(std::cmp_less(nanoseconds, kTimestampLimit.count()));
   return Time{Duration{nanoseconds}};
 }
 
@@ -50,7 +50,7 @@ Calibration read_fields(ByteReader& reader) {
   for (std::string& name : calibration.server_names) {
     name = reader.read_string();
   }
-  calibration.counter_identity = read_counter_identity(reader);
+  FieldDecoder{reader}(calibration.counter_identity);
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -63,7 +63,7 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   ByteWriter writer(output);
   const TimeAnchor anchor = calibration.anchor.value_or(TimeAnchor{});
   writer.write_number(kMagic);
-  writer.write_number(kVersion);
+  writer.write_number(calibration.format_version);
   writer.write_number(calibration.sequence);
   write_time(writer, calibration.saved_counter);
   write_time(writer, calibration.ceiling);
@@ -81,7 +81,7 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   for (const std::string& name : calibration.server_names) {
     writer.write_string(name);
   }
-  write_counter_identity(writer, calibration.counter_identity);
+  FieldEncoder{writer}(calibration.counter_identity);
   writer.write_sized_bytes(calibration.estimator_state);
   writer.write_number(compute_crc32(output));
 }
@@ -96,10 +96,13 @@ Result<Calibration> decode_calibration(ByteView bytes) {
       compute_crc32(bytes.first(bytes.size() - kChecksumSize))) {
     return make_input_error("checksum mismatch: the file is corrupt or truncated");
   }
-  if (const auto version = reader.read_number<std::uint32_t>(); version != kVersion) {
-    return make_input_error("unsupported format version {}; expected {}", version, kVersion);
+  const auto version = reader.read_number<std::uint32_t>();
+  if (version == 0 || version > kCalibrationVersion) {
+    return make_input_error("unsupported format version {}; expected 1 to {}", version,
+                            kCalibrationVersion);
   }
   Calibration calibration = read_fields(reader);
+  calibration.format_version = version;
   if (reader.has_failed() || reader.get_remaining_size() != kChecksumSize) {
     return make_input_error("a field has an invalid value or size");
   }

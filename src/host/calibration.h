@@ -9,6 +9,7 @@
 #include "common/byte_stream.h"
 #include "common/result.h"
 #include "common/units.h"
+#include "estimator/estimator.h"
 #include "host/counter_identity.h"
 
 namespace curlew {
@@ -64,6 +65,7 @@ struct Calibration {
   LeapState leap_state;
   /// Output of Estimator::save_state().
   Bytes estimator_state;
+  std::uint32_t format_version = kCalibrationVersion;
 
   bool operator==(const Calibration&) const = default;
 };

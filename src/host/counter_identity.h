@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "common/field_codec.h"
+
 namespace curlew {
 
 /// A raw value of the host's counter.
@@ -19,5 +21,15 @@ struct CounterIdentity {
 
   bool operator==(const CounterIdentity&) const = default;
 };
+
+void visit_fields(MaybeConst<CounterIdentity> auto& identity, auto& visitor) {
+  visitor(identity.machine_id, identity.boot_id, identity.source_name,
+          identity.nominal_ticks_per_second);
+}
+
+void decode_field(CounterIdentity& identity, auto& decoder) {
+  visit_fields(identity, decoder);
+  decoder.get_reader().require_valid(identity.nominal_ticks_per_second != 0);
+}
 
 }  // namespace curlew

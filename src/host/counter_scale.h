@@ -7,18 +7,15 @@
 
 namespace curlew {
 
-/// Exclusive limit of the counter values and times that the estimator accepts.
-inline constexpr std::uint64_t kTimestampLimitNs = std::uint64_t{1} << 62;
-
 /// Converts between raw ticks and nominal nanoseconds.
 class CounterScale {
  public:
   explicit CounterScale(std::uint64_t ticks_per_second) : ticks_per_second_(ticks_per_second) {}
 
-  /// Rounds down, and wraps at kTimestampLimitNs (146 years).
+  /// Rounds down, and wraps at kTimestampLimit (146 years).
   [[nodiscard]] CounterTime to_counter_time(CounterTicks ticks) const {
     return CounterTime{Duration{rescale_value(ticks, kNanosecondsPerSecond, ticks_per_second_, 0) %
-                                kTimestampLimitNs}};
+                                kTimestampLimit.count()}};
   }
 
   /// Rounds up. A negative `duration` gives zero.

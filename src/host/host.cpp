@@ -169,18 +169,22 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
                          CounterTicks now, std::optional<CounterTicks> transmit_counter) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
-  ReplyResult reply = state.servers.get_server(server_index)
-                          .association.process_reply(packet, receive_counter, transmit_counter);
+  ServerState& server = state.servers.get_server(server_index);
+  ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
   state.servers.reject_timing_loop(server_index, reply, counter_time);
   if (reply.status == ReplyStatus::kMeasured) {
     const Measurement& measurement = reply.measurement;
     const CounterScale& scale = state.timekeeper.get_scale();
-    const Exchange exchange{.server_index = server_index,
-                            .counter_send = scale.to_counter_time(measurement.counter_send),
-                            .server_receive = measurement.server_receive,
-                            .server_transmit = measurement.server_transmit,
-                            .counter_receive = scale.to_counter_time(measurement.counter_receive),
-                            .root_distance = measurement.root_distance};
+    const Exchange exchange{
+        .server_index = server_index,
+        .counter_send = scale.to_counter_time(measurement.counter_send),
+        .server_receive = measurement.server_receive,
+        .server_transmit = measurement.server_transmit,
+        .counter_receive = scale.to_counter_time(measurement.counter_receive),
+        .root_distance = server.error_limit.limit_error(
+            measurement.root_distance, measurement.has_fine_root_distance,
+            measurement.is_fed_by_curlew ? std::nullopt : server.max_error, counter_time),
+        .min_delays = server.min_delays};
     // A reply that waited in the socket during a long pause is too old to vote.
     if (counter_time - exchange.counter_send <= kLiarWindow &&
         state.timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {

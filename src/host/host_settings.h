@@ -17,7 +17,7 @@ struct ServerSettings {
   std::string name;
   AssociationSettings association;
   MinDelays min_delays;
-  /// The operator's limit on the error of this server while it is healthy.
+  /// The operator's limit on the error of this server while it is healthy; see ServerErrorLimit.
   std::optional<Duration> max_error;
 };
 
@@ -38,6 +38,10 @@ struct HostSettings {
   /// The system clock at start-up. It is only evidence of how long the host was down.
   std::optional<UnixTime> system_time;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
+
+  [[nodiscard]] std::size_t get_liar_count() const {
+    return tolerated_liars.value_or(get_tolerated_liar_count(servers.size()));
+  }
 };
 
 }  // namespace curlew

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "host/counter_scale.h"
-
 namespace curlew {
 namespace {
 
@@ -17,7 +15,7 @@ constexpr std::int64_t kMaxDriftDivisor = 2000;
 
 /// Saturates, so that no sequence of events overflows an anchor.
 UnixTime advance_time(UnixTime time, Duration duration) {
-  constexpr UnixTime kMaxTime{Duration{kTimestampLimitNs - 1}};
+  constexpr UnixTime kMaxTime{kTimestampLimit - Duration{1}};
   return time + std::min(std::max(duration, Duration::zero()), kMaxTime - time);
 }
 

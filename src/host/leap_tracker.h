@@ -14,8 +14,8 @@ namespace curlew {
 /// Votes on leap second announcements, and converts between UTC and the continuous time scale.
 class LeapTracker {
  public:
-  LeapTracker(std::size_t server_count, const LeapState& state)
-      : quorum_(get_tolerated_liar_count(server_count) + 1), state_(state) {}
+  LeapTracker(std::size_t tolerated_liar_count, const LeapState& state)
+      : quorum_(tolerated_liar_count + 1), state_(state) {}
 
   /// Records the server's announcement: `leap_direction` as in LeapState. Then moves the server
   /// times of `exchange` from UTC to the continuous scale, or returns false if a leap second makes

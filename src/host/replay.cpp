@@ -46,6 +46,12 @@ class ReplayHost {
     return read_page_at(page_, now_);
   }
 
+  HostStatus get_status() const {
+    HostStatus status;
+    timekeeper_.fill_status(now_, status);
+    return status;
+  }
+
  private:
   void run_until(CounterTime counter) {
     while (timekeeper_.get_next_timer() < counter) {
@@ -71,10 +77,12 @@ class ReplayHost {
 
 }  // namespace
 
-void replay_trace(const Trace& trace, const QueryHandler& handle_query) {
+void replay_trace(const Trace& trace, const ReplayOptions& options,
+                  const std::function<void(const ReplayAnswer&)>& handle_answer) {
   HostSettings settings;
   // A trace without exchanges is a host whose only server is silent.
   settings.servers.resize(std::max<std::size_t>(trace.server_names.size(), 1));
+  settings.tolerated_liars = options.tolerated_liars;
   ReplayHost host(settings);
   const auto to_host_counter = [&trace](CounterTime counter) {
     return CounterTime{counter - trace.min_counter + kStartLead};
@@ -88,7 +96,13 @@ void replay_trace(const Trace& trace, const QueryHandler& handle_query) {
       exchange.counter_receive = to_host_counter(exchange.counter_receive);
       host.add_exchange(exchange);
     }
-    handle_query(query, host.read_clock(to_host_counter(query)));
+    ReplayAnswer answer{.counter = query, .reading = host.read_clock(to_host_counter(query))};
+    if (options.has_diagnostics) {
+      const HostStatus status = host.get_status();
+      answer.limit = status.limit;
+      answer.baseline_rate = status.baseline_rate;
+    }
+    handle_answer(answer);
   }
 }
 

@@ -1,17 +1,33 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
+#include <optional>
 
 #include "curlew/reading.h"
+#include "host/host_status.h"
 #include "host/trace.h"
 
 namespace curlew {
 
-/// Receives the answer to the query at the trace's counter value `counter`.
-using QueryHandler = std::function<void(CounterTime counter, const Reading& reading)>;
+struct ReplayOptions {
+  /// At most get_tolerated_liar_count() of the trace's server count.
+  std::optional<std::size_t> tolerated_liars;
+  bool has_diagnostics = false;
+};
 
-/// Runs the production timekeeper, with default settings and no calibration, over `trace`, and
-/// reads the clock page at each query. A query follows the exchanges received at the same counter.
-void replay_trace(const Trace& trace, const QueryHandler& handle_query);
+struct ReplayAnswer {
+  /// The query's counter value in the trace.
+  CounterTime counter;
+  Reading reading;
+  /// As in HostStatus. Set only with ReplayOptions::has_diagnostics.
+  ServiceLimit limit{};
+  std::optional<Rate> baseline_rate;
+};
+
+/// Runs the production timekeeper, with no calibration, over `trace`, and reads the clock page at
+/// each query. A query follows the exchanges received at the same counter.
+void replay_trace(const Trace& trace, const ReplayOptions& options,
+                  const std::function<void(const ReplayAnswer&)>& handle_answer);
 
 }  // namespace curlew

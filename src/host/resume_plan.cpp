@@ -45,7 +45,9 @@ bool restore_estimator(const ResumePlan& plan, const HostSettings& settings, Cou
   if (!plan.is_same_oscillator) {
     return false;
   }
-  RestoreContext context{.is_same_boot = plan.is_same_counter_run, .now = now};
+  RestoreContext context{.is_same_boot = plan.is_same_counter_run,
+                         .now = now,
+                         .format_version = plan.calibration->format_version};
   const std::vector<std::string>& saved_names = plan.calibration->server_names;
   for (const ServerSettings& server : settings.servers) {
     std::optional<std::size_t>& saved_index = context.saved_server_indexes.emplace_back();

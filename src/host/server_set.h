@@ -8,6 +8,7 @@
 #include "host/host_settings.h"
 #include "host/host_status.h"
 #include "host/kiss_backoff.h"
+#include "host/server_error_limit.h"
 #include "host/vote_registry.h"
 #include "ntp/client_association.h"
 
@@ -16,7 +17,10 @@ namespace curlew {
 /// The protocol state of one configured server.
 struct ServerState {
   explicit ServerState(const ServerSettings& settings)
-      : association(settings.association), name(settings.name) {}
+      : association(settings.association),
+        min_delays(settings.min_delays),
+        max_error(settings.max_error),
+        name(settings.name) {}
 
   KissBackoff backoff;
   std::optional<CounterTime> last_exchange;
@@ -27,6 +31,9 @@ struct ServerState {
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
   ClientAssociation association;
+  MinDelays min_delays;
+  std::optional<Duration> max_error;
+  ServerErrorLimit error_limit;
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};

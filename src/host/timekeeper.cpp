@@ -30,7 +30,7 @@ bool is_in_range(const Exchange& exchange) {
   };
   return (get_bits(exchange.counter_send) | get_bits(exchange.server_receive) |
           get_bits(exchange.server_transmit) | get_bits(exchange.counter_receive)) <
-             kTimestampLimitNs &&
+             std::uint64_t{kTimestampLimit.count()} &&
          exchange.counter_send <= exchange.counter_receive &&
          exchange.root_distance >= Duration::zero() && exchange.root_distance <= kMaxRootDistance;
 }
@@ -46,16 +46,17 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
       exchange_deadline_(now_ + kCommitWait),
       timer_deadline_(exchange_deadline_),
       observer_(observer),
-      tolerated_liar_count_(get_tolerated_liar_count(settings.servers.size())),
+      tolerated_liar_count_(settings.get_liar_count()),
       alarms_(alarms),
       publisher_(page_writer, observer, scale_, settings.counter_identity.nominal_ticks_per_second),
-      leap_tracker_(settings.servers.size(),
+      leap_tracker_(tolerated_liar_count_,
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
   OscillatorEnvelope envelope = settings.envelope;
   envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
   estimator_ = settings.estimator_factory({.server_count = settings.servers.size(),
                                            .envelope = envelope,
-                                           .use_route_floors = settings.use_route_floors});
+                                           .use_route_floors = settings.use_route_floors,
+                                           .tolerated_liars = settings.tolerated_liars});
   has_restored_estimator_ = restore_estimator(plan, settings, now_, *estimator_);
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();

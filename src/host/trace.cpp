@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "common/text.h"
-#include "host/counter_scale.h"
+#include "host/server_error_limit.h"
 
 namespace curlew {
 namespace {
@@ -17,8 +17,13 @@ enum Column {
   kServerReceive,
   kServerTransmit,
   kCounterReceive,
-  kRootDistance
+  kRootDistance,
+  kMinForwardDelay,
+  kMinReverseDelay
 };
+
+/// The limit that MinDelays states.
+constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
 
 class TraceParser {
  public:
@@ -26,8 +31,14 @@ class TraceParser {
 
   Result<Trace> parse_rows() {
     for (std::size_t column = 0; column < kTraceColumnNames.size(); ++column) {
-      CURLEW_ASSIGN_OR_RETURN(field_indexes_[column],
-                              reader_.find_column(kTraceColumnNames[column]));
+      has_column_[column] =
+          std::ranges::any_of(reader_.get_column_names(), [column](const std::string& name) {
+            return equals_ignoring_case(name, kTraceColumnNames[column]);
+          });
+      if (has_column_[column] || column < kMinForwardDelay) {
+        CURLEW_ASSIGN_OR_RETURN(field_indexes_[column],
+                                reader_.find_column(kTraceColumnNames[column]));
+      }
     }
     while (true) {
       CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader_.read_row());
@@ -73,7 +84,24 @@ class TraceParser {
       return make_error(kRootDistance,
                         fmt::format("must not be negative, got {}", get_field(kRootDistance)));
     }
+    if (!has_column_[kMinForwardDelay] && !has_column_[kMinReverseDelay]) {
+      exchange.root_distance = std::max(exchange.root_distance, kRootDistanceResolution);
+    }
+    CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.forward, parse_min_delay(kMinForwardDelay));
+    CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.reverse, parse_min_delay(kMinReverseDelay));
     return {};
+  }
+
+  Result<Duration> parse_min_delay(Column column) const {
+    if (!has_column_[column] || trim_whitespace(get_field(column)).empty()) {
+      return Duration::zero();
+    }
+    CURLEW_ASSIGN_OR_RETURN(const Duration delay, parse_nanoseconds<Duration>(column));
+    if (delay < Duration::zero() || delay > kMaxDeclaredDelay) {
+      return make_error(column, fmt::format("must be from 0 to {}, got {}",
+                                            kMaxDeclaredDelay.count(), delay.count()));
+    }
+    return delay;
   }
 
   Result<std::size_t> parse_server() {
@@ -103,7 +131,7 @@ class TraceParser {
     const std::uint64_t span_ns =
         static_cast<std::uint64_t>(max_counter_.time_since_epoch().count()) -
         trace_.min_counter.time_since_epoch().count();
-    if (span_ns >= kTimestampLimitNs / 2) {
+    if (span_ns >= kTimestampLimit.count() / 2) {
       return make_error(column, "the trace's counter values span more than the limit of 73 years");
     }
     return counter;
@@ -126,6 +154,7 @@ class TraceParser {
 
   CsvReader& reader_;
   std::array<std::size_t, kTraceColumnNames.size()> field_indexes_{};
+  std::array<bool, kTraceColumnNames.size()> has_column_{};
   CounterTime max_counter_ = CounterTime::min();
   Trace trace_;
 };
@@ -143,7 +172,8 @@ void sort_trace(Trace& trace) {
   }
   const auto get_key = [](const Exchange& exchange) {
     return std::tie(exchange.counter_receive, exchange.server_index, exchange.counter_send,
-                    exchange.server_receive, exchange.server_transmit, exchange.root_distance);
+                    exchange.server_receive, exchange.server_transmit, exchange.root_distance,
+                    exchange.min_delays.forward, exchange.min_delays.reverse);
   };
   if (!std::ranges::is_sorted(trace.exchanges, {}, get_key)) {
     std::ranges::sort(trace.exchanges, {}, get_key);

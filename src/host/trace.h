@@ -10,9 +10,9 @@
 
 namespace curlew {
 
-inline constexpr auto kTraceColumnNames =
-    std::to_array<std::string_view>({"kind", "server", "counter_send", "server_receive_ns",
-                                     "server_transmit_ns", "counter_receive", "root_distance_ns"});
+inline constexpr auto kTraceColumnNames = std::to_array<std::string_view>(
+    {"kind", "server", "counter_send", "server_receive_ns", "server_transmit_ns", "counter_receive",
+     "root_distance_ns", "min_forward_delay_ns", "min_reverse_delay_ns"});
 
 /// The rows of a trace, in an order that does not depend on their order in the file. Counter values
 /// may be negative, and span less than 2^61 ns. Server times and root distances are unchecked.

@@ -131,8 +131,8 @@ TEST(CausalBoundTest, ExchangeThatCompletesAfterUpdateStillVotes) {
                           .counter_receive = CounterTime{10s}});
   const Bound bound = estimator.update_bound(CounterTime{12s}).value();
   // 2 s at 500 ppm, plus the smallest root distance.
-  EXPECT_NEAR(to_microseconds(bound.latest - UnixTime{102s}), 1016, 1);
-  EXPECT_NEAR(to_microseconds(bound.earliest - UnixTime{102s}), -1015, 1);
+  EXPECT_NEAR(to_microseconds(bound.latest - UnixTime{102s}), 1001, 1);
+  EXPECT_NEAR(to_microseconds(bound.earliest - UnixTime{102s}), -1000, 1);
 }
 
 }  // namespace

@@ -13,13 +13,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     return 0;
   }
   std::int64_t last_time_ns = std::numeric_limits<std::int64_t>::min();
-  curlew::replay_trace(*trace,
-                       [&](curlew::CounterTime /*counter*/, const curlew::Reading& reading) {
-                         if (reading.has_time()) {
-                           curlew::require_invariant(reading.time_ns >= last_time_ns &&
-                                                     reading.get_bound_ns() <= curlew::kMaxBoundNs);
-                           last_time_ns = reading.time_ns;
-                         }
-                       });
+  curlew::replay_trace(*trace, {.has_diagnostics = true}, [&](const curlew::ReplayAnswer& answer) {
+    const curlew::Reading& reading = answer.reading;
+    if (reading.has_time()) {
+      curlew::require_invariant(reading.time_ns >= last_time_ns &&
+                                reading.get_bound_ns() <= curlew::kMaxBoundNs);
+      last_time_ns = reading.time_ns;
+    }
+  });
   return 0;
 }

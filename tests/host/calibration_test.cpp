@@ -38,8 +38,9 @@ std::uint64_t load_newest_sequence(FileSystem& disk) {
 
 TEST(CalibrationTest, MatchesTheVersion1Fixture) {
   const Bytes bytes = read_fixture("host/fixtures/calibration-v1");
-  EXPECT_EQ(decode_calibration(bytes).value(), make_calibration(7));
-  EXPECT_EQ(encode_example(7), bytes);
+  Calibration expected = make_calibration(7);
+  expected.format_version = 1;
+  EXPECT_EQ(decode_calibration(bytes).value(), expected);
 }
 
 TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
@@ -56,10 +57,10 @@ TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
 
 TEST(CalibrationTest, NamesAnUnsupportedVersion) {
   Bytes bytes = encode_example(7);
-  bytes[8] = 2;
+  bytes[8] = 3;
   bytes.resize(bytes.size() - 4);
   ByteWriter(bytes).write_number(compute_crc32(bytes));
-  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 2"));
+  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 3"));
 }
 
 TEST(CalibrationStoreTest, KeepsThePreviousGeneration) {

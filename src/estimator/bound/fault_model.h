@@ -15,11 +15,9 @@ inline constexpr Duration kLimitReplacementAge = std::chrono::seconds{110};
 
 /// Returns the largest error of the timestamps in `exchange` if its server is honest.
 [[nodiscard]] constexpr Duration get_max_honest_error(const Exchange& exchange) {
-  // A server that advertises zero may have truncated anything below NTP's 2^-16 s.
-  constexpr Duration kRootDistanceResolution{15'259};
   // Covers the rounding of timestamps and of counter values.
   constexpr Duration kRoundingTolerance{50};
-  return std::max(exchange.root_distance, kRootDistanceResolution) + kRoundingTolerance;
+  return exchange.root_distance + kRoundingTolerance;
 }
 
 }  // namespace curlew

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <tuple>
+#include <type_traits>
+
+#include "bench/score/accumulators.h"
+#include "bench/score/run_description.h"
+#include "common/field_codec.h"
+
+// The encoding of batch payloads that docs/reference/results.md specifies. Every element takes at
+// least one byte, so a decoder allocates in proportion to its input.
+namespace curlew::batch_format {
+
+constexpr std::uint64_t encode_zigzag(std::int64_t value) {
+  return (static_cast<std::uint64_t>(value) << 1) ^ static_cast<std::uint64_t>(value >> 63);
+}
+
+constexpr std::int64_t decode_zigzag(std::uint64_t code) {
+  return static_cast<std::int64_t>((code >> 1) ^ -(code & 1));
+}
+
+/// Stores every integer in as few bytes as it needs.
+struct VarintFormat : FixedWidthFormat {
+  using ElementCount = std::size_t;
+
+  static void write_number(ByteWriter& writer, std::unsigned_integral auto value) {
+    for (; value >= 0x80; value >>= 7) {
+      writer.write_number(static_cast<std::uint8_t>(value | 0x80));
+    }
+    writer.write_number(static_cast<std::uint8_t>(value));
+  }
+
+  static void write_number(ByteWriter& writer, std::int64_t value) {
+    write_number(writer, encode_zigzag(value));
+  }
+
+  /// A value that exceeds `Value` fails the reader and gives 0.
+  template <std::unsigned_integral Value>
+  static void read_number(ByteReader& reader, Value& value) {
+    std::uint64_t bits = 0;
+    std::uint64_t byte = 0x80;
+    for (unsigned shift = 0; shift < 64 && byte >= 0x80; shift += 7) {
+      byte = reader.read_number<std::uint8_t>();
+      bits |= (byte & 0x7f) << shift;
+    }
+    reader.require_valid(byte < 0x80 && bits <= std::numeric_limits<Value>::max());
+    value = static_cast<Value>(reader.has_failed() ? 0 : bits);
+  }
+
+  static void read_number(ByteReader& reader, std::int64_t& value) {
+    std::uint64_t code = 0;
+    read_number(reader, code);
+    value = decode_zigzag(code);
+  }
+};
+
+using Encoder = FieldEncoder<VarintFormat>;
+using Decoder = FieldDecoder<VarintFormat>;
+
+void visit_fields(MaybeConst<SiteDescription> auto& site, auto& visitor) {
+  visitor(site.name, site.host_count);
+}
+void visit_fields(MaybeConst<ServerDescription> auto& server, auto& visitor) {
+  visitor(server.name, server.service_time);
+}
+void visit_fields(MaybeConst<FaultDescription> auto& fault, auto& visitor) {
+  visitor(fault.kind, fault.details, fault.start_time, fault.end_time);
+}
+void visit_fields(MaybeConst<ShardDescription> auto& shard, auto& visitor) {
+  visitor(shard.first_host_index, shard.host_count);
+}
+void visit_fields(MaybeConst<RunDescription> auto& run, auto& visitor) {
+  visitor(run.scenario_name, run.scenario_text, run.mode, run.estimator, run.seed, run.duration,
+          run.warmup, run.sites, run.servers, run.faults, run.shards);
+}
+template <accumulators::Composite Type>
+void visit_fields(Type& composite, auto& visitor) {
+  std::apply(visitor, Type::tie_fields(composite));
+}
+
+template <accumulators::Scalar Type>
+void encode_field(const Type& scalar, Encoder& encoder) {
+  encoder(scalar.value == Type::kIdentity ? 0 : encode_zigzag(scalar.value) + 1);
+}
+
+template <accumulators::Scalar Type>
+void decode_field(Type& scalar, Decoder& decoder) {
+  std::uint64_t code = 0;
+  decoder(code);
+  scalar.value = code == 0 ? Type::kIdentity : decode_zigzag(code - 1);
+}
+
+void encode_field(const accumulators::NamedScalars auto& scalars, Encoder& encoder) {
+  encoder(scalars.size());
+  for (const auto& [name, scalar] : scalars) {
+    encoder(name, scalar);
+  }
+}
+
+void decode_field(accumulators::NamedScalars auto& scalars, Decoder& decoder) {
+  decoder.decode_elements([&] {
+    std::string name;
+    decoder(name);
+    decoder(scalars[name]);
+  });
+}
+
+template <typename Type>
+concept Cells = requires(const Type& array) {
+  array.get_stored_cells();
+};
+
+void encode_field(const Cells auto& array, Encoder& encoder) {
+  encoder(array.get_first_index(), array.get_stored_cells().size());
+  for (const auto& cell : array.get_stored_cells()) {
+    encoder(cell);
+  }
+}
+
+void decode_field(Cells auto& array, Decoder& decoder) {
+  std::size_t index = 0;
+  decoder(index);
+  decoder.decode_elements([&] {
+    decoder.get_reader().require_valid(index < array.get_index_limit());
+    if (!decoder.get_reader().has_failed()) {
+      decoder(array.get_cell(index++));
+    }
+  });
+}
+
+}  // namespace curlew::batch_format
