@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <queue>
 #include <set>
 #include <sstream>
 
@@ -44,6 +45,9 @@ namespace {
 
 /// toml++ recurses once for each part of a dotted key, without a limit of its own.
 constexpr std::ptrdiff_t kMaxDotsPerLine = 1000;
+/// toml++ nests at most this many values, so the keys above one value span at most as many lines.
+constexpr std::size_t kMaxNestedLineCount = 256;
+constexpr std::ptrdiff_t kMaxNestedDotCount = 5000;
 
 /// Returns the node's value as a toml++ `Type`. Returns null if it is absent or has another type.
 template <typename Type>
@@ -90,14 +94,35 @@ std::optional<std::string> find_unknown_key(const TomlDocument& document,
   return message;
 }
 
-Result<toml::table> parse_table(std::string_view text, std::string_view file_name) {
-  const std::vector<std::string_view> lines = split_lines(text);
+/// Limits the depth of any document that `lines` could form, without parsing them.
+Result<> check_key_depth(std::span<const std::string_view> lines, std::string_view file_name) {
+  std::priority_queue<std::ptrdiff_t, std::vector<std::ptrdiff_t>, std::greater<>> largest_counts;
+  std::ptrdiff_t nested_dot_count = 0;
   for (std::size_t index = 0; index < lines.size(); ++index) {
-    if (std::ranges::count(lines[index], '.') > kMaxDotsPerLine) {
+    const std::string_view line = lines[index];
+    if (std::ranges::count(line, '.') > kMaxDotsPerLine) {
       return make_input_error("{}:{}: line exceeds the limit of {} '.' characters", file_name,
                               index + 1, kMaxDotsPerLine);
     }
+    // A line without '=' has no key of a value: npos + 1 is zero.
+    const std::ptrdiff_t dot_count = std::ranges::count(line.substr(0, line.rfind('=') + 1), '.');
+    largest_counts.push(dot_count);
+    nested_dot_count += dot_count;
+    if (largest_counts.size() > kMaxNestedLineCount) {
+      nested_dot_count -= largest_counts.top();
+      largest_counts.pop();
+    }
+    if (nested_dot_count > kMaxNestedDotCount) {
+      return make_input_error("{}:{}: keys exceed the limit of {} '.' characters in any {} lines",
+                              file_name, index + 1, kMaxNestedDotCount, kMaxNestedLineCount);
+    }
   }
+  return {};
+}
+
+Result<toml::table> parse_table(std::string_view text, std::string_view file_name) {
+  const std::vector<std::string_view> lines = split_lines(text);
+  CURLEW_RETURN_IF_ERROR(check_key_depth(lines, file_name));
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -198,6 +198,7 @@ class ConfigReader {
       return;
     }
     if (auto key_file = check_result(value, KeyFile::load_file(path))) {
+      config_.warnings = key_file->get_warnings();
       key_file_ = std::move(*key_file);
     }
   }

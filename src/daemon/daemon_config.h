@@ -38,6 +38,8 @@ struct HistoryConfig {
 /// The settings of curlewd; see docs/reference/configuration.md.
 struct DaemonConfig {
   std::vector<ServerConfig> servers;
+  /// About valid input that is probably a mistake.
+  std::vector<std::string> warnings;
   std::filesystem::path state_directory = kDefaultStateDirectory;
   std::filesystem::path runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR;
   Duration poll_interval = std::chrono::seconds{1};

@@ -168,7 +168,9 @@ Result<> ServerLink::select_transport(const SocketAddress& address) {
     transport = std::move(*new_transport);
   }
   transport_ = transport.get();
-  own_reference_id_ = compute_reference_id(transport->get_source_address().get_ip_bytes());
+  // Every machine has the loopback addresses, so they do not identify this host's chronyd.
+  const SocketAddress source = transport->get_source_address();
+  own_reference_id_ = source.is_loopback() ? 0 : compute_reference_id(source.get_ip_bytes());
   return {};
 }
 

@@ -43,7 +43,7 @@ class ServerLink {
   [[nodiscard]] int get_awaited_descriptor() const;
   [[nodiscard]] std::optional<ReceivedReply> receive_reply();
 
-  /// Returns the reference ID of this host's address, as the server sees it.
+  /// Returns the reference ID of this host's address, as the server sees it; zero on loopback.
   [[nodiscard]] std::uint32_t get_own_reference_id() const { return own_reference_id_; }
 
   [[nodiscard]] LinkStatus get_status() const;

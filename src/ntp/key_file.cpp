@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 
 #include "common/text.h"
 
@@ -60,11 +61,51 @@ Result<Bytes> parse_secret(std::string_view text, std::size_t key_size) {
   return secret;
 }
 
+/// Returns why chronyd discards a `line` that is valid here, or an empty string.
+std::string_view find_chrony_objection(std::string_view line,
+                                       std::span<const std::string_view> fields) {
+  if (fields.back().end() != line.end()) {
+    return "a comment follows the key";
+  }
+  if (fields.size() == kMaxFieldCount &&
+      std::ranges::any_of(fields[1], [](char letter) { return letter >= 'a'; })) {
+    return "the type is not in upper case";
+  }
+  std::string_view secret = fields.back();
+  if (secret.starts_with("HEX:")) {
+    consume_prefix(secret, "HEX:");
+    const bool is_valid =
+        !secret.empty() && secret.size() % 2 == 0 &&
+        secret.find_first_not_of("0123456789abcdefABCDEF") == std::string_view::npos;
+    return is_valid ? "" : "the key is not a sequence of hexadecimal bytes";
+  }
+  // chronyd takes such a prefix as part of the key, which then has the wrong length for AES.
+  if (fields[1].starts_with("AES") && !secret.starts_with("ASCII:") &&
+      (consume_prefix(secret, "HEX:") || consume_prefix(secret, "ASCII:"))) {
+    return "the key's prefix is not in upper case";
+  }
+  return "";
+}
+
+bool has_byte_order_mark(const std::filesystem::path& path) {
+  std::string prefix(3, ' ');
+  // A pipe cannot be read twice.
+  if (std::error_code error; std::filesystem::is_regular_file(path, error)) {
+    std::ifstream(path).read(prefix.data(), std::ssize(prefix));
+  }
+  return strip_byte_order_mark(prefix).empty();
+}
+
 }  // namespace
 
 Result<KeyFile> KeyFile::load_file(const std::filesystem::path& path) {
   CURLEW_ASSIGN_OR_RETURN(const std::string text, read_text_file(path, kMaxKeyFileSize));
-  return parse_text(text, path.string());
+  CURLEW_ASSIGN_OR_RETURN(KeyFile key_file, parse_text(text, path.string()));
+  const auto is_on_first_line = [](const auto& entry) { return entry.second.line_number == 1; };
+  if (has_byte_order_mark(path) && std::ranges::any_of(key_file.entries_, is_on_first_line)) {
+    key_file.add_warning(1, "it starts with a byte order mark");
+  }
+  return key_file;
 }
 
 Result<KeyFile> KeyFile::parse_text(std::string_view text, std::string_view file_name) {
@@ -79,6 +120,9 @@ Result<KeyFile> KeyFile::parse_text(std::string_view text, std::string_view file
     }
     if (const Result<> result = key_file.add_entry(line, line_number); !result) {
       return make_input_error("{}:{}: {}", file_name, line_number, result.error().message);
+    }
+    if (text.substr(0, untrimmed_line.begin() - text.begin()).ends_with('\r')) {
+      key_file.add_warning(line_number, "only a carriage return ends the previous line");
     }
   }
   return key_file;
@@ -109,7 +153,15 @@ Result<> KeyFile::add_entry(std::string_view line, std::size_t line_number) {
     return make_input_error("ID: key {} is already defined on line {}", key_id,
                             existing->second.line_number);
   }
+  if (const std::string_view cause = find_chrony_objection(line, fields); !cause.empty()) {
+    add_warning(line_number, cause);
+  }
   return {};
+}
+
+void KeyFile::add_warning(std::size_t line_number, std::string_view cause) {
+  warnings_.push_back(
+      fmt::format("{}:{}: chronyd discards this line, because {}", file_name_, line_number, cause));
 }
 
 Result<SymmetricKey> KeyFile::find_key(std::uint32_t key_id) const {

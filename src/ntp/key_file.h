@@ -29,6 +29,9 @@ class KeyFile {
   /// Returns the AES keys in order of ID.
   [[nodiscard]] std::vector<SymmetricKey> get_keys() const;
 
+  /// Returns a message for each line that Curlew accepts but chronyd does not.
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
+
  private:
   struct Entry {
     std::size_t line_number = 0;
@@ -37,9 +40,11 @@ class KeyFile {
   };
 
   [[nodiscard]] Result<> add_entry(std::string_view line, std::size_t line_number);
+  void add_warning(std::size_t line_number, std::string_view cause);
 
   std::string file_name_;
   std::map<std::uint32_t, Entry> entries_;
+  std::vector<std::string> warnings_;
 };
 
 }  // namespace curlew

@@ -56,5 +56,22 @@ TEST(TomlReaderTest, RejectsDeepNesting) {
   EXPECT_THAT(read_example("a = " + std::string(200'000, '[')), StartsWith("f.toml:1: "));
 }
 
+TEST(TomlReaderTest, RejectsDottedKeysThatNestAcrossLines) {
+  for (const int dot_count : {1, 39, 999}) {
+    std::string text;
+    std::string closing_text;
+    for (int depth = 0; depth < 127; ++depth) {
+      text += depth == 0 ? "" : "{";
+      for (int index = 0; index < dot_count; ++index) {
+        text += "'='.";
+      }
+      text += "a = [\n";
+      closing_text += depth == 0 ? "]" : "}]";
+    }
+    EXPECT_THAT(read_example(text + closing_text),
+                testing::HasSubstr(dot_count == 999 ? "keys exceed the limit" : "unknown key"));
+  }
+}
+
 }  // namespace
 }  // namespace curlew

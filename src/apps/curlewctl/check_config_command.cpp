@@ -9,16 +9,22 @@ namespace {
 Result<int> check_config(const std::filesystem::path& path, const GlobalOptions& global) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(path));
   const std::size_t server_count = config.servers.size();
-  const std::size_t liar_count = get_tolerated_liar_count(server_count);
-  if (global.use_json) {
-    fmt::print("{}",
-               format_json({{"server_count", server_count}, {"tolerated_liar_count", liar_count}}));
-  } else {
-    fmt::print("valid: {}, tolerates {} ({} servers would tolerate {})\n",
-               format_count(std::ssize(config.servers), "server"),
-               format_count(static_cast<std::int64_t>(liar_count), "liar"), 2 * liar_count + 3,
-               liar_count + 1);
+  const std::size_t max_liar_count = get_tolerated_liar_count(server_count);
+  const std::size_t liar_count = config.tolerated_liars.value_or(max_liar_count);
+  for (const std::string& warning : config.warnings) {
+    fmt::print(stderr, "warning: {}\n", warning);
   }
+  if (global.use_json) {
+    fmt::print("{}", format_json({{"server_count", server_count},
+                                  {"tolerated_liar_count", liar_count},
+                                  {"warnings", config.warnings}}));
+    return kExitSuccess;
+  }
+  fmt::print("valid: {}, tolerates {} ({})\n", format_count(std::ssize(config.servers), "server"),
+             format_count(static_cast<std::int64_t>(liar_count), "liar"),
+             liar_count < max_liar_count
+                 ? fmt::format("tolerated_liars could be {}", max_liar_count)
+                 : fmt::format("{} servers would tolerate {}", 2 * liar_count + 3, liar_count + 1));
   return kExitSuccess;
 }
 

@@ -42,6 +42,11 @@ class SocketAddress {
     return storage_.ipv6.sin6_addr.s6_addr;
   }
 
+  [[nodiscard]] bool is_loopback() const {
+    return get_family() == AF_INET ? get_ip_bytes().front() == IN_LOOPBACKNET
+                                   : IN6_IS_ADDR_LOOPBACK(&storage_.ipv6.sin6_addr);
+  }
+
   /// Returns whether the address is 0.0.0.0 or ::.
   [[nodiscard]] bool is_wildcard() const;
 
