@@ -5,11 +5,11 @@
 #include <chrono>
 #include <cmath>
 #include <fstream>
-#include <limits>
 #include <string>
 #include <thread>
 #include <utility>
 
+#include "client/clock_sample.h"
 #include "curlew/tsc.h"
 
 namespace curlew {
@@ -23,11 +23,6 @@ constexpr bool kHasTsc = false;
 
 std::atomic<CounterSource::ExternalOpener> external_opener = nullptr;
 
-struct RawClockPair {
-  std::int64_t raw_ns = 0;
-  std::uint64_t counter = 0;
-};
-
 std::string read_first_word(const char* path) {
   std::string word;
   std::ifstream(path) >> word;
@@ -35,19 +30,10 @@ std::string read_first_word(const char* path) {
 }
 
 /// Returns the most tightly bracketed of several simultaneous readings.
-RawClockPair pair_with_raw_clock(const CounterSource& source) {
+BracketedValue<std::int64_t> pair_with_raw_clock(const CounterSource& source) {
   constexpr int kAttemptCount = 200;
-  RawClockPair best;
-  std::uint64_t best_width = std::numeric_limits<std::uint64_t>::max();
-  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    const std::uint64_t before = source.read_ticks();
-    const std::int64_t raw_ns = read_posix_clock_ns(CLOCK_MONOTONIC_RAW);
-    if (const std::uint64_t width = source.read_ticks() - before; width < best_width) {
-      best_width = width;
-      best = {raw_ns, before};
-    }
-  }
-  return best;
+  return read_bracketed([&source] { return source.read_ticks(); },
+                        [] { return read_posix_clock_ns(CLOCK_MONOTONIC_RAW); }, kAttemptCount);
 }
 
 }  // namespace
@@ -125,11 +111,12 @@ CounterDescription CounterSource::measure_description() const {
   if (kind_ == CounterKind::kTsc) {
     // The measurement is good to about 2 ppm. Rounding to about 40 ppm makes it repeatable.
     constexpr std::uint64_t kResolutionHz = 100'000;
-    const RawClockPair first = pair_with_raw_clock(*this);
+    const auto first = pair_with_raw_clock(*this);
     std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    const RawClockPair last = pair_with_raw_clock(*this);
-    const double frequency_hz = 1e9 * static_cast<double>(last.counter - first.counter) /
-                                static_cast<double>(last.raw_ns - first.raw_ns);
+    const auto last = pair_with_raw_clock(*this);
+    const double frequency_hz =
+        1e9 * static_cast<double>(last.counter.earliest - first.counter.earliest) /
+        static_cast<double>(last.value - first.value);
     description.ticks_per_second = std::llround(frequency_hz / kResolutionHz) * kResolutionHz;
   }
   return description;

@@ -1,5 +1,6 @@
 #include "platform/machine.h"
 
+#include "client/clock_sample.h"
 #include "client/counter_source.h"
 #include "common/text.h"
 
@@ -15,8 +16,6 @@ std::string read_identifier(const char* path) {
   return std::string(trim_whitespace(read_text_file(path, kMaxIdentifierSize).value_or("")));
 }
 
-Duration read_clock(clockid_t clock_id) { return Duration{read_posix_clock_ns(clock_id)}; }
-
 }  // namespace
 
 std::string read_host_name() { return read_identifier("/proc/sys/kernel/hostname"); }
@@ -27,14 +26,12 @@ std::string read_machine_id() {
 }
 
 Duration read_suspended_duration() {
-  // The limit grows so that the loop also ends where each clock read is a slow system call.
-  for (Duration limit = kMaxReadDuration;; limit += kMaxReadDuration) {
-    const Duration before = read_clock(CLOCK_MONOTONIC);
-    const Duration boot_time = read_clock(CLOCK_BOOTTIME);
-    if (read_clock(CLOCK_MONOTONIC) - before <= limit) {
-      return boot_time - before;
-    }
-  }
+  constexpr int kMaxAttemptCount = 100;
+  const auto [monotonic_ns, boot_time_ns] =
+      read_bracketed([] { return read_posix_clock_ns(CLOCK_MONOTONIC); },
+                     [] { return read_posix_clock_ns(CLOCK_BOOTTIME); }, kMaxAttemptCount,
+                     kMaxReadDuration.count());
+  return Duration{boot_time_ns - static_cast<std::int64_t>(monotonic_ns.earliest)};
 }
 
 }  // namespace curlew
