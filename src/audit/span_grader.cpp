@@ -144,29 +144,45 @@ void SpanGrader::adopt_reference(const Segment& segment) {
 /// no counter value in a part has a worse grade than the part's ends.
 void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segment,
                                  CounterTicks begin_counter, CounterTicks end_counter) {
-  const auto get_grade = [&](CounterTicks counter) {
-    return grade_bound(segment, evaluate_bound(segment, counter));
-  };
-  const auto find_time = [&](UnixTime time) {
-    return find_partition_point(begin_counter, end_counter, [&](CounterTicks counter) {
-      return estimate_time(counter) < time;
-    });
-  };
-  const CounterTicks clipped_end = find_time(requested_period_.end);
-  CounterTicks counter = find_time(requested_period_.begin);
-  for (int part_count = 0; counter < clipped_end && part_count < kMaxPartCount; ++part_count) {
-    const Grade grade = get_grade(counter);
-    const CounterTicks part_end = find_partition_point(
-        counter, clipped_end,
-        [&](CounterTicks value) { return value == counter || get_grade(value) == grade; });
-    add_uniform_span(block, segment, counter, part_end);
-    counter = part_end;
+  if (begin_counter >= end_counter) {
+    return;
+  }
+  Period period{estimate_time(begin_counter), estimate_time(end_counter)};
+  if (period.begin < requested_period_.begin || period.end > requested_period_.end) {
+    const auto find_time = [&](UnixTime time) {
+      return find_partition_point(begin_counter, end_counter, [&](CounterTicks counter) {
+        return estimate_time(counter) < time;
+      });
+    };
+    end_counter = find_time(requested_period_.end);
+    begin_counter = find_time(requested_period_.begin);
+    period = period.intersect_with(requested_period_);
+  }
+  const std::optional<Duration> final_bound = evaluate_bound(segment, end_counter - 1);
+  for (int part_count = 0; begin_counter < end_counter && part_count < kMaxPartCount;
+       ++part_count) {
+    const std::optional<Duration> first_bound = evaluate_bound(segment, begin_counter);
+    GradedPeriod entry{period, grade_bound(segment, first_bound)};
+    CounterTicks part_end = end_counter;
+    std::optional<Duration> last_bound = final_bound;
+    if (grade_bound(segment, final_bound) != entry.grade) {
+      part_end = find_partition_point(begin_counter, end_counter, [&](CounterTicks counter) {
+        return grade_bound(segment, evaluate_bound(segment, counter)) == entry.grade;
+      });
+      last_bound = evaluate_bound(segment, part_end - 1);
+      entry.period.end = std::max(period.begin, std::min(estimate_time(part_end), period.end));
+    }
+    entry.max_bound = std::max(first_bound, last_bound).value_or(Duration::zero());
+    if (entry.grade >= Grade::kAboveTolerance) {
+      entry.limits = find_limits(block, begin_counter, part_end, entry.grade);
+    }
+    add_entry(entry);
+    begin_counter = part_end;
+    period.begin = entry.period.end;
   }
 }
 
-void SpanGrader::add_uniform_span(const HistoryBlock& block, const Segment& segment,
-                                  CounterTicks begin_counter, CounterTicks end_counter) {
-  GradedPeriod entry{clip_period(begin_counter, end_counter)};
+void SpanGrader::add_entry(GradedPeriod entry) {
   if (last_period_end_ && is_adjacent(*last_period_end_, entry.period.begin)) {
     entry.period.begin = *last_period_end_;
   }
@@ -175,14 +191,7 @@ void SpanGrader::add_uniform_span(const HistoryBlock& block, const Segment& segm
   }
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
-  const std::optional<Duration> max_bound =
-      std::max(evaluate_bound(segment, begin_counter), evaluate_bound(segment, end_counter - 1));
-  entry.grade = grade_bound(segment, max_bound);
-  entry.max_bound = max_bound.value_or(Duration::zero());
   max_bound_ = std::max(max_bound_, entry.max_bound);
-  if (entry.grade >= Grade::kAboveTolerance) {
-    entry.limits = find_limits(block, begin_counter, end_counter, entry.grade);
-  }
   timeline_.add_period(entry);
 }
 

@@ -48,8 +48,7 @@ class SpanGrader {
   void adopt_reference(const Segment& segment);
   void add_convex_span(const HistoryBlock& block, const Segment& segment,
                        CounterTicks begin_counter, CounterTicks end_counter);
-  void add_uniform_span(const HistoryBlock& block, const Segment& segment,
-                        CounterTicks begin_counter, CounterTicks end_counter);
+  void add_entry(GradedPeriod entry);
   [[nodiscard]] Grade grade_bound(const Segment& segment, std::optional<Duration> bound) const;
 
   Period requested_period_;
