@@ -8,25 +8,12 @@ import timeit
 from pathlib import Path
 
 import curlew
+from command_cost import COST_HEADING, print_cost
 from curlew_daemon import Host, start_local_servers
 from programs import SOURCE_DIRECTORY, build_command, measure_command
 
-ROUND_COUNT = 3
 CALL_COUNT = 200_000
 SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
-
-
-def print_cost(name: str, directory: Path, program: str, *arguments: object) -> None:
-    command = build_command(program, *arguments)
-    runs = sorted(
-        measure_command(command, cwd=directory, stdout=subprocess.DEVNULL)
-        for _ in range(ROUND_COUNT)
-    )
-    median = runs[ROUND_COUNT // 2]
-    print(
-        f"  {name:38} {median.wall_seconds:.3f} s ({runs[0].wall_seconds:.3f} to "
-        f"{runs[-1].wall_seconds:.3f}), {median.memory_mib:.0f} MiB"
-    )
 
 
 def write_output(path: Path, program: str, *arguments: object) -> None:
@@ -49,19 +36,6 @@ def measure_queries(directory: Path) -> None:
                 print(f"  Python {name:31} {seconds / CALL_COUNT * 1e9:.0f} ns")
 
 
-def measure_history(directory: Path, hour_count: int, counter_count: int) -> None:
-    directory.mkdir()
-    write_output(directory / "log", "history_generator", ".", "--duration", f"{hour_count}h")
-    end_counter = hour_count * 3600 * 10**9
-    with (directory / "counters.csv").open("w") as output:
-        output.write("counter\n")
-        step = end_counter // counter_count
-        output.writelines(f"{counter}\n" for counter in range(step // 2, end_counter, step))
-    print_cost(f"audit, {hour_count} h", directory, "curlewctl", "audit", "--state-dir=.")
-    name = f"restamp, {hour_count} h, {counter_count:,} counters"
-    print_cost(name, directory, "curlewctl", "restamp", "--state-dir=.", "counters.csv")
-
-
 def measure_replay(directory: Path, scenario_name: str) -> None:
     scenario_path = SCENARIO_DIRECTORY / f"{scenario_name}.toml"
     trace_path = directory / "trace.csv"
@@ -81,12 +55,10 @@ def measure_results(directory: Path, host_count: int) -> None:
 
 
 def main() -> None:
-    print(f"Output discarded, median (minimum to maximum) of {ROUND_COUNT} runs:")
+    print(COST_HEADING)
     with tempfile.TemporaryDirectory(prefix="curlew-commands-") as directory_name:
         directory = Path(directory_name)
         measure_queries(directory)
-        measure_history(directory / "hour", 1, 1000)
-        measure_history(directory / "month", 720, 10_000_000)
         for scenario_name in ("cold-start", "storm"):
             measure_replay(directory, scenario_name)
         for host_count in (16, 4000):

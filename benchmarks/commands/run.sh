@@ -5,4 +5,4 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-PYTHONPATH=python:tests/system /usr/bin/python3 -B -u benchmarks/commands/measure_commands.py
+PYTHONPATH=benchmarks:python:tests/system /usr/bin/python3 -B -u benchmarks/commands/measure_commands.py

@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <limits>
 
-#include "client/segment_builder.h"
-
 namespace curlew {
 namespace {
 
 /// Exceeds a block, plus the neighboring intervals that a conversion examines.
 constexpr Duration kContextDuration = std::chrono::minutes{1};
 
-/// Returns whether `span` is the first of a new page file, which knows of no served time.
-bool is_start_of_page(const ServedSpan& span) {
-  return span.segment == build_unsynchronized_segment({.counter = span.begin_counter});
+/// Returns whether `span`, which is recorded next after `previous`, starts a new page file. A
+/// daemon that finds the old file records its ring again, which reaches back to `previous`.
+bool is_start_of_page(const ServedSpan& span, const ServedSpan& previous) {
+  return span.begin_counter >= previous.end_counter && span.segment.span_ticks == 0 &&
+         span.begin_counter == span.segment.start_counter;
 }
 
 }  // namespace
@@ -58,7 +58,7 @@ Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
   if (!runs_.empty()) {
     Run& run = runs_.back();
     const ServedSpan& first_span = block.spans.front();
-    if (first_span.begin_counter > run.last_span.begin_counter && is_start_of_page(first_span)) {
+    if (is_start_of_page(first_span, run.last_span)) {
       // The deleted page's last segment may be unrecorded, and started before the new page.
       run.unrecorded_end_counter = first_span.begin_counter + run.last_span.segment.span_ticks;
     } else if (run.id == block.run_id) {

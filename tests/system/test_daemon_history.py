@@ -2,6 +2,7 @@
 
 import csv
 import json
+import time
 from pathlib import Path
 
 from curlew_daemon import Host, start_local_servers
@@ -42,3 +43,31 @@ def test_restamp_repeats_the_answers_served_before_during_and_after_a_crash(tmp_
     report = json.loads(result.stdout)
     assert report["within_tolerance"] > 0
     assert report["gaps"] == []
+
+
+def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon() as daemon:
+            host.wait_for_sync()
+            times_ns = []
+            for _ in range(20):
+                times_ns.append(time.time_ns())
+                time.sleep(0.1)
+            daemon.terminate()
+            daemon.wait(timeout=60)
+
+    text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
+    assert result.returncode == 0, result.stderr
+    rows = [row for row in csv.DictReader(result.stdout.splitlines()) if row["time_ns"]]
+    assert rows
+    # The servers serve the system clock, so it is the true time.
+    for row in rows:
+        assert int(row["earliest_ns"]) <= int(row["system_time_ns"]) <= int(row["latest_ns"])
+    (report,) = json.loads(host.run_control("audit", "--json", host.state_directory).stdout)[
+        "hosts"
+    ]
+    assert [server["address"] for server in report["servers"] if server["references"]] == addresses

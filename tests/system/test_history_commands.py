@@ -5,6 +5,7 @@ import zlib
 from pathlib import Path
 
 import pytest
+from history_files import write_history
 from programs import SOURCE_DIRECTORY, run_program
 
 STATE_DIRECTORY = SOURCE_DIRECTORY / "tests/audit/fixtures/v1"
@@ -12,11 +13,6 @@ HISTORY_FILE = "history/0000000001.history"
 EXPECTED_ROW = (
     "2000000000,synchronized,1800000001000000000,1800000000999960000,1800000001000040000,0.5,2100"
 )
-
-
-def write_history(state_directory: Path, contents: bytes) -> None:
-    (state_directory / HISTORY_FILE).parent.mkdir()
-    (state_directory / HISTORY_FILE).write_bytes(contents)
 
 
 def test_audit_reports_the_share_violations_gaps_and_rejected_servers() -> None:
@@ -76,10 +72,11 @@ def test_restamp_keeps_the_input_order_and_marks_unknown_counters() -> None:
 
 def test_restamp_keeps_the_order_of_a_large_input() -> None:
     counters = ["counter", *map(str, range(2_000_150_001, 2_000_000_000, -1))]
-    text = "\n".join(counters) + "\n"
+    text = "".join(f"{counter},note-{counter}\n" for counter in counters)
     result = run_program("curlewctl", "restamp", "--state-dir", STATE_DIRECTORY, "-", input=text)
     rows = result.stdout.splitlines()
     assert (result.returncode, [row.partition(",")[0] for row in rows]) == (0, counters)
+    assert [row.partition(",note-")[2] for row in rows] == counters
 
 
 def test_restamp_does_not_guess_the_boot(tmp_path: Path) -> None:

@@ -4,6 +4,8 @@ import csv
 import importlib
 import os
 import re
+import socket
+import struct
 import sys
 import tempfile
 import time
@@ -80,6 +82,27 @@ def test_python_clock_converts_counters_exactly(
     assert curlew.Clock(runtime_directory / "absent").read().rate_ppb is None
 
 
+def test_python_converts_the_kernel_timestamp_of_a_queued_packet(
+    curlew: ModuleType, runtime_directory: Path
+) -> None:
+    so_timestampns = 35
+    converter = curlew.SystemTimeConverter(curlew.Clock(runtime_directory))
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.setsockopt(socket.SOL_SOCKET, so_timestampns, 1)
+        for _ in range(3):
+            receiver.sendto(b"", receiver.getsockname())
+            time.sleep(0.05)
+            seconds, nanoseconds = struct.unpack("qq", receiver.recvmsg(1, 64)[1][0][2])
+            # The servers serve the system clock, so it is the true time.
+            arrival_ns = seconds * 10**9 + nanoseconds
+            stamp = converter.convert_system_time(arrival_ns)
+            assert stamp.earliest_ns <= arrival_ns <= stamp.latest_ns
+    assert converter.convert_system_time(arrival_ns + 10**12) == curlew.Status.UNKNOWN
+    with pytest.raises(ValueError, match="system_time_ns"):
+        converter.convert_system_time(arrival_ns + 2**64)
+
+
 def test_python_writer_reports_errors(curlew: ModuleType, tmp_path: Path) -> None:
     path = tmp_path / "stamps"
     with curlew.StampWriter(path) as writer:
@@ -124,4 +147,7 @@ def test_library_exports_only_its_interface() -> None:
     result = run_program("/usr/bin/nm", "-DC", "--defined-only", "--just-symbols", library_path)
     symbols = result.stdout.splitlines()
     assert "curlew_now@@CURLEW_1" in symbols
-    assert all(name.startswith(("curlew_", "curlew::Clock::", "curlew::SystemTimeConverter::", "CURLEW_1")) for name in symbols)
+    assert all(
+        name.startswith(("curlew_", "curlew::Clock::", "curlew::SystemTimeConverter::", "CURLEW_1"))
+        for name in symbols
+    )

@@ -1,15 +1,11 @@
 """The HTML report in headless Chromium."""
 
-import os
-import shutil
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from programs import wait_until
 from recorded_runs import record_run, run_bench, start_recording
 from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webelement import WebElement
 
@@ -23,29 +19,6 @@ return [...document.querySelectorAll(".plot")].map((plot) => {
   return data.filter(isLinePixel).length;
 });
 """
-
-
-@pytest.fixture(scope="module")
-def chromium() -> Iterator[webdriver.Chrome]:
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for argument in (
-        *("--headless", "--disable-gpu", "--window-size=1300,1400", "--no-first-run"),
-        *("--disable-background-networking", "--disable-component-update", "--disable-sync"),
-        *("--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND"),
-        *(["--no-sandbox"] if os.geteuid() == 0 else []),
-    ):
-        options.add_argument(argument)
-    options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
-
-
-@pytest.fixture
-def browser(chromium: webdriver.Chrome) -> Iterator[webdriver.Chrome]:
-    yield chromium
-    # The page's security policy logs an error for any attempt to load a resource.
-    assert chromium.get_log("browser") == []
 
 
 def open_report(browser: webdriver.Chrome, directory: Path, *arguments: object) -> None:

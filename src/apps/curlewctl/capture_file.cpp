@@ -49,15 +49,18 @@ Result<std::optional<CapturedPacket>> CaptureReader::read_packet() {
 
 Result<CaptureWriter> CaptureWriter::create_file(const std::filesystem::path& path,
                                                  const CaptureReader& reader) {
-  std::FILE* const file = std::fopen(path.c_str(), "wxe");
+  // A capture cannot be repeated, so a mistyped name must not replace one.
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    return make_input_error("{}: the output file already exists", path.string());
+  }
+  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(path));
+  std::FILE* const file = ::fdopen(::dup(output.get_descriptor().get()), "w");
   if (file == nullptr) {
     return make_errno_failure("cannot create {}", path.string());
   }
-  CaptureWriter writer;
-  writer.path_ = path;
+  CaptureWriter writer(path, std::move(output));
   writer.dumper_.reset(pcap_dump_fopen(reader.get_handle(), file));
   if (!writer.dumper_) {
-    ::unlink(path.c_str());
     return make_failure("cannot write {}: {}", path.string(), pcap_geterr(reader.get_handle()));
   }
   return writer;
@@ -72,12 +75,10 @@ void CaptureWriter::write_packet(const CapturedPacket& packet) {
 
 Result<> CaptureWriter::finish_file() {
   std::FILE* const file = pcap_dump_file(dumper_.get());
-  if (std::fflush(file) == 0 && std::ferror(file) == 0 && ::fsync(::fileno(file)) == 0) {
-    return {};
+  if (std::fflush(file) != 0 || std::ferror(file) != 0) {
+    return make_errno_failure("cannot write {}", path_.string());
   }
-  const auto failure = make_errno_failure("cannot write {}", path_.string());
-  ::unlink(path_.c_str());
-  return failure;
+  return output_.commit_file();
 }
 
 }  // namespace curlew

@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "platform/output_file.h"
 
 namespace curlew {
 
@@ -46,11 +47,15 @@ class CaptureWriter {
 
   void write_packet(const CapturedPacket& packet);
 
-  /// Makes the file durable. If that or any earlier write failed, deletes the file.
+  /// The file appears, complete and durable, only if this succeeds.
   [[nodiscard]] Result<> finish_file();
 
  private:
+  CaptureWriter(std::filesystem::path path, OutputFile output)
+      : path_(std::move(path)), output_(std::move(output)) {}
+
   std::filesystem::path path_;
+  OutputFile output_;
   std::unique_ptr<pcap_dumper_t, decltype(&pcap_dump_close)> dumper_{nullptr, pcap_dump_close};
 };
 

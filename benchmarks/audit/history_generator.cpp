@@ -10,25 +10,36 @@ constexpr std::uint64_t kTicksPerSecond = 1'000'000'000;
 // An fsync for each block, as in the daemon, would take minutes.
 constexpr std::size_t kWriteSize = std::size_t{1} << 20;
 
+constexpr std::uint64_t kMaxHistorySize = std::uint64_t{1} << 40;
+
 struct GeneratorOptions {
   std::filesystem::path state_directory;
   Duration duration = std::chrono::hours{1};
 };
 
-/// Records one publication a second, on a 1 GHz counter that starts at 0.
+/// Records one publication and one status a second, with six servers, on a 1 GHz counter that starts
+/// at 0. The bound grows from about 200 us to 202 us in each second.
 Result<int> write_history(const GeneratorOptions& options) {
   ClockPage page;
   std::uint64_t counter = 0;
   PageWriter page_writer(page, {.ticks_per_second = kTicksPerSecond}, [&] { return counter; });
-  const HostSettings settings;
+  const HostSettings settings{.servers = std::vector<ServerSettings>(6),
+                              .counter_identity = {std::string(32, 'a'), std::string(36, 'b'), "tsc"}};
+  HostStatus status{.limit = ServiceLimit::kDistantQuorum, .tolerated_liar_count = 2};
+  std::vector<std::string> addresses;
+  for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    status.servers.push_back({.name = fmt::format("time-{}", index), .stratum = 1, .reference_id = make_reference_id("GPS")});
+    addresses.push_back(fmt::format("192.0.2.{}:123", 100 + index));
+  }
   HistoryRecorder recorder(page, settings, "host");
-  HistoryWriter writer(options.state_directory / kHistoryDirectoryName, kDefaultHistorySize);
+  HistoryWriter writer(options.state_directory / kHistoryDirectoryName, kMaxHistorySize);
   Bytes blocks;
   for (Duration elapsed{}; elapsed <= options.duration; elapsed += std::chrono::seconds{1}) {
     counter = elapsed.count();
     const std::int64_t time_ns = kTestEpochNs + elapsed.count();
-    page_writer.publish(make_test_publication(counter, time_ns));
-    recorder.record_page(counter);
+    page_writer.publish(make_test_publication(counter, time_ns, time_ns % 97));
+    recorder.record_status(status, addresses, counter);
+    recorder.record_clock_sample({{counter, counter}, time_ns, elapsed.count()});
     if (recorder.is_flush_due(counter)) {
       ByteWriter(blocks).write_bytes(recorder.take_blocks(counter, UnixTime{Duration{time_ns}}));
     }

@@ -1,0 +1,2 @@
+curlew_add_program(packet_timestamp_benchmark curlew_cli curlew_client curlew_platform)
+target_include_directories(packet_timestamp_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

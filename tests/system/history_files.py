@@ -1,0 +1,73 @@
+"""Writes histories as docs/reference/history.md specifies, without the product's encoder."""
+
+import dataclasses
+import struct
+import zlib
+from pathlib import Path
+
+SECOND_NS = 10**9
+# 2027-01-15T08:00:00Z, the true time at which the 1 GHz counter is 0.
+EPOCH_NS = 1_800_000_000 * SECOND_NS
+
+
+def encode_string(text: str) -> bytes:
+    return struct.pack("<I", len(text.encode())) + text.encode()
+
+
+@dataclasses.dataclass
+class Block:
+    """One segment with a constant bound, one server, and a clock sample in each second."""
+
+    begin_second: int
+    end_second: int
+    bound_ns: int = 40_000
+    is_route_compensated: bool = False
+    host_name: str = "capture-1"
+    machine_id: str = "aa"
+    boot_id: str = "boot"
+    # System time minus true time.
+    system_error_ns: int = 0
+
+    def encode_span(self) -> bytes:
+        begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
+        lines = b"".join(
+            struct.pack("<qQ", EPOCH_NS + begin + offset_ns, 1 << 46)
+            for offset_ns in (0, 0, -self.bound_ns, self.bound_ns)
+        )
+        return (
+            struct.pack("<5Q", begin, end, begin, end - begin, 0)
+            + lines
+            + struct.pack("<QQdffII", 0, end - begin, 0, 0, 0, self.is_route_compensated, 0)
+        )
+
+    def encode_block(self) -> bytes:
+        counters = range(self.begin_second * SECOND_NS, self.end_second * SECOND_NS, SECOND_NS)
+        system_origin_ns = EPOCH_NS + self.system_error_ns
+        fields = [
+            struct.pack("<QQq", 1, counters.stop, system_origin_ns + counters.stop),
+            *map(encode_string, (self.machine_id, self.boot_id, "tsc")),
+            struct.pack("<QI", SECOND_NS, 1) + encode_string("a1"),
+            struct.pack("<I", 1) + self.encode_span(),
+            struct.pack("<II", 0, 0),
+            encode_string(self.host_name),
+            struct.pack("<BI3d", 1, 2, 500_000, 15_000, 100),
+            encode_string("192.0.2.1:123"),
+            struct.pack("<BIqqBBq", 1, int.from_bytes(b"GPS\0", "big"), 90_000, 80_000, 0, 1, 5000),
+            struct.pack("<I", len(counters)),
+            *(
+                struct.pack("<QQqq", counter, counter, system_origin_ns + counter, counter)
+                for counter in counters
+            ),
+        ]
+        payload = b"".join(fields)
+        block = b"CURLEWHB" + struct.pack("<II", 2, len(payload)) + payload
+        return block + struct.pack("<I", zlib.crc32(block))
+
+
+def write_history(state_directory: Path, *blocks: Block | bytes) -> Path:
+    """Returns `state_directory`."""
+    (state_directory / "history").mkdir(parents=True)
+    (state_directory / "history/0000000001.history").write_bytes(
+        b"".join(block if isinstance(block, bytes) else block.encode_block() for block in blocks)
+    )
+    return state_directory

@@ -1,0 +1,127 @@
+"""Tests `curlewctl restamp` on system times, captures and carried columns."""
+
+import csv
+import io
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+from history_files import EPOCH_NS, SECOND_NS, Block, write_history
+from programs import run_program
+
+SYSTEM_ERROR_NS = 3_250_000_000
+TRUE_TIMES_NS = [EPOCH_NS + 7_000_123_000, EPOCH_NS + 2_500_000_000]
+FRAME = bytes(range(60))
+
+
+def run_restamp(
+    state_directory: Path, *arguments: object, text: str = ""
+) -> subprocess.CompletedProcess[str]:
+    return run_program(
+        "curlewctl", "restamp", "--state-dir", state_directory, *arguments, input=text
+    )
+
+
+def read_column(text: str, name: str) -> list[str]:
+    return [row[name] for row in csv.DictReader(io.StringIO(text))]
+
+
+def encode_capture(file_format: str, true_times_ns: list[int]) -> bytes:
+    times_us = [(time_ns + SYSTEM_ERROR_NS) // 1000 for time_ns in true_times_ns]
+    if file_format == "pcap":
+        return struct.pack(">IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(
+            struct.pack(">4I", *divmod(us, 10**6), len(FRAME), 1500) + FRAME for us in times_us
+        )
+
+    def encode_block(block_type: int, body: bytes) -> bytes:
+        size = struct.pack("<I", len(body) + 12)
+        return struct.pack("<I", block_type) + size + body + size
+
+    packets = (struct.pack("<5I", 0, *divmod(us, 2**32), len(FRAME), 1500) for us in times_us)
+    return (
+        encode_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1))
+        + encode_block(1, struct.pack("<HHI", 1, 0, 65535))
+        + b"".join(encode_block(6, header + FRAME) for header in packets)
+    )
+
+
+def read_capture_times_ns(path: Path) -> list[int]:
+    with path.open("rb") as capture:
+        result = run_program("/usr/bin/tcpdump", "-r", "-", "-nqtt", "--nano", stdin=capture)
+    assert result.returncode == 0, result.stderr
+    return [int(line.split()[0].replace(".", "")) for line in result.stdout.splitlines()]
+
+
+@pytest.fixture
+def state_directory(tmp_path: Path) -> Path:
+    return write_history(tmp_path, Block(0, 10, system_error_ns=SYSTEM_ERROR_NS))
+
+
+def test_system_times_are_converted_and_other_columns_are_carried(state_directory: Path) -> None:
+    true_ns = TRUE_TIMES_NS[0]
+    text = (
+        f'\ufeffnote,System_Time_NS,status\r\n\r\n"a,""b""\nc",{true_ns + SYSTEM_ERROR_NS},ok\r\n'
+    )
+    result = run_restamp(state_directory, "-", text=text)
+    (row,) = csv.DictReader(io.StringIO(result.stdout))
+    assert (result.returncode, row["status"]) == (0, "synchronized")
+    assert (row["note"], row["input_status"]) == ('a,"b"\nc', "ok")
+    assert abs(int(row["time_ns"]) - true_ns) <= 2
+    assert 40_000 <= true_ns - int(row["earliest_ns"]) <= 51_000
+    assert 40_000 <= int(row["latest_ns"]) - true_ns <= 51_000
+
+
+@pytest.mark.parametrize("later_boot_id", ["boot", "next"])
+def test_system_time_that_occurred_twice_is_unknown(tmp_path: Path, later_boot_id: str) -> None:
+    stepped_block = Block(20, 40, system_error_ns=-5 * SECOND_NS, boot_id=later_boot_id)
+    write_history(tmp_path, Block(0, 20), stepped_block)
+    times_ns = [EPOCH_NS + second * SECOND_NS for second in (10, 17, 30, 50)]
+    text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in [*times_ns, 2**63 - 1])
+    result = run_restamp(tmp_path, "-", text=text)
+    assert [
+        value and round((int(value) - EPOCH_NS) / SECOND_NS)
+        for value in read_column(result.stdout, "time_ns")
+    ] == [10, "", 35, "", ""]
+    assert (result.returncode, "3 of 5 system times" in result.stderr) == (1, True)
+
+
+def test_system_clock_of_another_machine_is_not_used(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 20), Block(20, 40, machine_id="bb", boot_id="next"))
+    text = f"system_time_ns\n{TRUE_TIMES_NS[0]}\n"
+    assert read_column(run_restamp(tmp_path, "-", text=text).stdout, "status") == ["unknown"]
+    assert run_restamp(tmp_path, "-", "--boot-id", "boot", text=text).returncode == 0
+
+
+@pytest.mark.parametrize("file_format", ["pcap", "pcapng"])
+def test_restamped_capture_opens_in_tcpdump(state_directory: Path, file_format: str) -> None:
+    input_path, output_path = state_directory / "input", state_directory / "output"
+    input_path.write_bytes(encode_capture(file_format, TRUE_TIMES_NS))
+    result = run_restamp(state_directory, input_path, "--output", output_path)
+    assert (result.returncode, read_column(result.stdout, "packet")) == (0, ["1", "2"])
+    times_ns = read_capture_times_ns(output_path)
+    assert list(map(str, times_ns)) == read_column(result.stdout, "time_ns")
+    assert all(
+        0 <= ns - true_ns < 1000 for ns, true_ns in zip(times_ns, TRUE_TIMES_NS, strict=True)
+    )
+    assert output_path.read_bytes().count(struct.pack("<II", len(FRAME), 1500) + FRAME) == 2
+
+
+def test_torn_capture_keeps_every_complete_packet(state_directory: Path) -> None:
+    input_path, output_path = state_directory / "input", state_directory / "output"
+    unrecorded_ns = EPOCH_NS + 100 * SECOND_NS
+    input_path.write_bytes(encode_capture("pcap", [unrecorded_ns, *TRUE_TIMES_NS])[:-1])
+    result = run_restamp(state_directory, input_path, "--output", output_path)
+    assert result.returncode == 1
+    assert "packet 3: truncated" in result.stderr
+    assert "1 of 2 packets have no bounded time" in result.stderr
+    assert read_column(result.stdout, "status") == ["unknown", "synchronized"]
+    assert read_capture_times_ns(output_path)[:-1] == [unrecorded_ns + SYSTEM_ERROR_NS]
+
+
+def test_existing_file_is_not_replaced(state_directory: Path) -> None:
+    path = state_directory / "input"
+    contents = encode_capture("pcap", TRUE_TIMES_NS)
+    path.write_bytes(contents)
+    result = run_restamp(state_directory, path, "--output", path)
+    assert (result.returncode, result.stdout, path.read_bytes()) == (2, "", contents)
