@@ -14,6 +14,7 @@ def test_all_services_follow_the_modelled_oscillators_through_a_restart(tmp_path
     with scenario.open("a") as file:
         file.write("[oscillator]\nfrequency_error_ppm = [200, 200]\n")
     options = ["--hosts", 2, "--warmup", "20s", "--chrony-prefix", TOOLS_DIRECTORY, "--json"]
+    options += ["--declare", 0.9]
     result = run_program("curlew-bench", "compare", scenario, *options, cwd=tmp_path)
     assert result.returncode == 0, result.stderr + result.stdout
 

@@ -1,5 +1,6 @@
 """curlew-bench live on one machine."""
 
+import json
 import shutil
 import signal
 import time
@@ -50,7 +51,7 @@ def install_programs(directory: Path, *names: str) -> Path:
 def find_scratch_directories(daemon_id: int) -> list[Path]:
     command_line = wait_until(Path(f"/proc/{daemon_id}/cmdline").read_text, "the arguments")
     arguments = command_line.split("\0")
-    runtime_directory = Path(arguments[arguments.index("--runtime-dir") + 1])
+    runtime_directory = Path(arguments[arguments.index("--fault-file") + 1]).parent
     log_path = Path(f"/proc/{daemon_id}/fd/2").readlink()
     return [runtime_directory.parent, log_path.parents[1]]
 
@@ -80,6 +81,22 @@ def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) 
     assert identities
     assert not identities & identify_processes(daemons)
     assert not any(directory.exists() for directory in directories)
+
+
+def test_host_settings_and_conditions_give_the_score_of_simulate(tmp_path: Path) -> None:
+    scenario = write_scenario(tmp_path, 10)
+    scenario.write_text(
+        'poll_interval = "500ms"\nmin_poll_interval = "500ms"\ntolerated_liars = 1\n'
+        'condition = [{kind = "latency", delay = "10us", spread = 0.3}]\n' + scenario.read_text()
+    )
+    options = ("--declare", 0.9)
+    with start_live_bench(scenario, *options) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    result = run_program("curlew-bench", "simulate", scenario, "--json", *options, cwd=tmp_path)
+    expected = json.loads(result.stdout)
+
+    assert score["bound_us"]["p50"] == pytest.approx(expected["bound_us"]["p50"], rel=0.2)
+    assert score["requests_per_path_second"] == pytest.approx(2, rel=0.2)
 
 
 def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_path: Path) -> None:

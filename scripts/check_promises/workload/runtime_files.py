@@ -1,4 +1,4 @@
-"""Writes files of a runtime directory, in the layouts of docs/reference/clock-page.md."""
+"""Writes files of a runtime directory, in the layouts of docs/reference."""
 
 import mmap
 import os
@@ -18,9 +18,16 @@ def write_counter_table(runtime_directory: Path, rate_ppm: int, generator: rando
     raw_ns = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     counter = generator.getrandbits(48)
     span_ticks = _TABLE_SPAN_NS + _TABLE_SPAN_NS * rate_ppm // 10**6
-    header = struct.pack("<8sII16s", b"CURLEWCT", 1, 2, os.urandom(16))
-    knots = struct.pack("<qQqQ", raw_ns, counter, raw_ns + _TABLE_SPAN_NS, counter + span_ticks)
-    (runtime_directory / "counter-table").write_bytes(header + knots)
+    write_knots(
+        runtime_directory, [(raw_ns, counter), (raw_ns + _TABLE_SPAN_NS, counter + span_ticks)]
+    )
+
+
+def write_knots(directory: Path, knots: list[tuple[int, int]]) -> None:
+    """Writes a counter table with a new boot ID. A knot is (CLOCK_MONOTONIC_RAW, counter)."""
+    header = struct.pack("<8sII16s", b"CURLEWCT", 1, len(knots), os.urandom(16))
+    body = b"".join(struct.pack("<qQ", *knot) for knot in knots)
+    (directory / "counter-table").write_bytes(header + body)
 
 
 def shift_page(runtime_directory: Path, shift_ns: int) -> None:
