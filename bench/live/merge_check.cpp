@@ -64,7 +64,8 @@ class StampSampler final : public ScheduledTask {
 
 Result<> write_stamp_file(const std::string& path, const std::vector<SampledStamp>& samples) {
   StampWriter writer;
-  std::error_code error = writer.create_file(path);
+  std::error_code error =
+      writer.create_file(path, {.waits_when_full = true, .has_external_stamps = true});
   if (!error) {
     for (const SampledStamp& sample : samples) {
       writer.append_stamp(sample.stamp, sample.true_time.count());

@@ -15,6 +15,7 @@ struct GeneratorOptions {
   std::uint64_t stamp_count = 100'000'000;
   bool is_skewed = false;
   bool is_consecutive = false;
+  bool omits_csv = false;
 };
 
 /// Writes the same Poisson stream of events as NAME.bin and NAME.csv.
@@ -35,15 +36,19 @@ void write_source(const GeneratorOptions& options, std::uint64_t file_index) {
 
   const std::string stem = options.output_directory / fmt::format("{:05}", file_index);
   StampWriter binary;
-  std::error_code error = binary.create_file(stem + ".bin");
-  auto text = fmt::output_file(stem + ".csv");
+  std::error_code error = binary.create_file(
+      stem + ".bin",
+      {.buffer_event_count = 16'384, .waits_when_full = true, .has_external_stamps = true});
+  auto text = fmt::output_file(options.omits_csv ? "/dev/null" : stem + ".csv");
   text.print("time_ns,earliest_ns,latest_ns,event_id\n");
   double elapsed_ns = options.is_consecutive ? duration_ns * static_cast<double>(file_index) : 0;
   for (std::int64_t event_id = 0; event_id < event_count; ++event_id) {
     elapsed_ns += gap_ns(random);
     const std::int64_t time_ns = 1'800'000'000'000'000'000 + std::llround(elapsed_ns);
     binary.append_stamp(Stamp{time_ns, time_ns - bound_ns, time_ns + bound_ns}, event_id);
-    text.print("{},{},{},{}\n", time_ns, time_ns - bound_ns, time_ns + bound_ns, event_id);
+    if (!options.omits_csv) {
+      text.print("{},{},{},{}\n", time_ns, time_ns - bound_ns, time_ns + bound_ns, event_id);
+    }
   }
   error = error ? error : binary.close_file();
   if (error) {
@@ -59,6 +64,7 @@ void define_program(Command& program) {
   program.add_flag("--skewed", options.is_skewed, "Give 0.1% of the sources half of the events");
   program.add_flag("--consecutive", options.is_consecutive,
                    "Make the sources follow each other in time");
+  program.add_flag("--no-csv", options.omits_csv, "Write only the binary files");
   program.set_action([&options] {
     tbb::parallel_for(std::uint64_t{0}, options.file_count,
                       [&](std::uint64_t index) { write_source(options, index); });

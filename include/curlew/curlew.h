@@ -81,22 +81,50 @@ CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
 CURLEW_EXPORT int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
                                              uint32_t resolution_ns, curlew_stamp* stamp);
 
-/* A binary file of stamps for `curlewctl merge`, used by one thread at a time. Its functions return
- * 0 or an errno value (EBADF for NULL). After a failure, every later call fails too. */
+/* A binary file of stamps for `curlewctl merge`, used by one thread at a time. A background thread
+ * writes the buffered events every 20 ms; exit() and fork() write them too. After fork(), one of
+ * the two processes may continue the file; if both do, the second to write fails with EBUSY.
+ *
+ * The functions return 0 or an errno value (EBADF for NULL). After a failure other than ENOBUFS,
+ * every later call fails too. */
 typedef struct curlew_stamp_file curlew_stamp_file;
 
-/* Fails with EEXIST if `path` exists. */
+/* Zero selects the default of each field. */
+typedef struct curlew_stamp_file_options {
+  /* Either limit enables rotation: "a.stamps" becomes "a.00000000.stamps" and so on, skipping the
+   * numbers that exist. The size is in bytes, and at least 168. */
+  uint64_t max_file_size;
+  uint64_t max_file_age_ns;
+  /* Events take 24 bytes each. The default is 4,194,304, and the maximum 2^32. */
+  uint64_t buffer_event_count;
+  /* Nonzero: if the buffer is full, curlew_append_stamp() waits for the disk. */
+  uint32_t waits_when_full;
+  /* Nonzero: the stamps are not reads of this host's clock, so the merge must not assume that they
+   * are in true order with the host's other files. */
+  uint32_t has_external_stamps;
+} curlew_stamp_file_options;
+
+/* `options` may be NULL. Fails with EEXIST if `path` exists and rotation is off, and with EINVAL if
+ * an option is out of range. */
+CURLEW_EXPORT int curlew_create_stamp_writer(const char* path,
+                                             const curlew_stamp_file_options* options,
+                                             curlew_stamp_file** file);
+
+/* As curlew_create_stamp_writer() with only `waits_when_full` set. */
 CURLEW_EXPORT int curlew_create_stamp_file(const char* path, curlew_stamp_file** file);
 
-/* Buffers one event. A NULL or zeroed `stamp` records it as unsynchronized. Fails with EINVAL if
- * the time is outside the interval, or over 4 s from one of its ends. */
+/* Buffers one event, without a system call or a lock. A NULL or zeroed `stamp` records it as
+ * unsynchronized. Fails with EINVAL if the time is outside the interval, or over 4 s from one of
+ * its ends. Fails with ENOBUFS if the buffer is full: unless the next call repeats the event, the
+ * file counts it as refused. */
 CURLEW_EXPORT int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp,
                                       uint64_t event_id);
 
 /* Writes the buffered events, so that they survive a crash of the process. */
 CURLEW_EXPORT int curlew_flush_stamp_file(curlew_stamp_file* file);
 
-/* Marks the file as complete and syncs it to disk. Frees `file`, also on failure. */
+/* Marks the file as complete and syncs it to disk. Frees `file`, also on failure. Returns ENOBUFS
+ * if the file is complete except for refused events. */
 CURLEW_EXPORT int curlew_close_stamp_file(curlew_stamp_file* file);
 
 #ifdef __cplusplus

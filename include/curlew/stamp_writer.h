@@ -11,19 +11,22 @@
 
 namespace curlew {
 
+using StampWriterOptions = curlew_stamp_file_options;
+
 /// Writes the binary stamp file that `curlewctl merge` reads. Not thread-safe: use one file for
 /// each thread. The functions have the contracts of their counterparts in curlew.h.
 class StampWriter {
  public:
   /// Closes the previous file, if any.
-  [[nodiscard]] std::error_code create_file(const std::filesystem::path& path) noexcept {
+  [[nodiscard]] std::error_code create_file(const std::filesystem::path& path,
+                                            const StampWriterOptions& options = {}) noexcept {
     curlew_stamp_file* file = nullptr;
-    const int error_number = curlew_create_stamp_file(path.c_str(), &file);
+    const int error_number = curlew_create_stamp_writer(path.c_str(), &options, &file);
     file_.reset(file);
     return {error_number, std::generic_category()};
   }
 
-  /// An error also fails every later call, so it is enough to check close_file().
+  /// close_file() reports every error again, so it is enough to check that.
   std::error_code append_stamp(const std::optional<Stamp>& stamp, std::uint64_t event_id) noexcept {
     return {curlew_append_stamp(file_.get(), stamp ? &*stamp : nullptr, event_id),
             std::generic_category()};

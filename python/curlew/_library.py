@@ -20,6 +20,16 @@ class CReading(ctypes.Structure):
     ]
 
 
+class CStampFileOptions(ctypes.Structure):
+    _fields_ = [
+        ("max_file_size", c_uint64),
+        ("max_file_age_ns", c_uint64),
+        ("buffer_event_count", c_uint64),
+        ("waits_when_full", ctypes.c_uint32),
+        ("has_external_stamps", ctypes.c_uint32),
+    ]
+
+
 def load_library() -> ctypes.CDLL:
     """Loads the library built in this checkout, or else the one that the dynamic loader finds."""
     soname = "libcurlew.so.1"
@@ -47,7 +57,9 @@ declare_function("curlew_read_counter", c_uint64, c_void_p)
 declare_function(
     "curlew_convert_counters", c_size_t, c_void_p, c_void_p, c_size_t, POINTER(CStamp), c_void_p
 )
-declare_function("curlew_create_stamp_file", c_int, c_char_p, POINTER(c_void_p))
+declare_function(
+    "curlew_create_stamp_writer", c_int, c_char_p, POINTER(CStampFileOptions), POINTER(c_void_p)
+)
 declare_function("curlew_append_stamp", c_int, c_void_p, POINTER(CStamp), c_uint64)
 declare_function("curlew_flush_stamp_file", c_int, c_void_p)
 declare_function("curlew_close_stamp_file", c_int, c_void_p)

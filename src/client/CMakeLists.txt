@@ -10,6 +10,8 @@ set_target_properties(curlew PROPERTIES VERSION 1.0.0 SOVERSION 1 LINK_DEPENDS $
                       LINKER_LANGUAGE CXX)
 target_include_directories(curlew PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+# A stamp writer's thread may outlive dlclose().
+target_link_options(curlew PRIVATE LINKER:-z,nodelete)
 target_link_options(curlew PRIVATE
                     LINKER:--version-script=${symbol_map},--gc-sections,-Bsymbolic-functions)
 

@@ -1,110 +1,388 @@
-#include <fcntl.h>
-#include <unistd.h>
+// The stamp writer: a single-producer ring buffer, and a thread that drains it to the files.
 
-#include <array>
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/mman.h>
+
+#include <atomic>
 #include <cerrno>
-#include <cstring>
+#include <csignal>
+#include <limits>
 #include <memory>
-#include <new>
-#include <span>
+#include <mutex>
+#include <set>
 #include <utility>
 
-#include "client/stamp_file_format.h"
+#include "client/counter_source.h"
+#include "client/stamp_file_sequence.h"
 #include "curlew/curlew.h"
 #include "curlew/reading.h"
 
 using curlew::StampRecord;
 
-// Does not use stdio, which would write the buffer again when a forked child exits.
-struct curlew_stamp_file {
-  int descriptor = -1;
-  int error_number = 0;
-  std::uint64_t event_count = 0;
-  std::size_t buffered_size = 0;
-  std::array<char, 4096 * sizeof(StampRecord)> buffer;
+namespace {
 
-  /// Keeps the `errno` of the first failure, and returns it.
-  int record_outcome(bool has_succeeded) {
-    if (!has_succeeded && error_number == 0) {
-      error_number = errno;
+/// Two seconds at 2 million events a second.
+constexpr std::uint64_t kDefaultBufferEventCount = std::uint64_t{1} << 22;
+constexpr std::uint64_t kMaxBufferEventCount = std::uint64_t{1} << 32;
+/// The thread polls, because waking it would be a system call in the producer.
+constexpr std::int64_t kFlushIntervalNs = 20'000'000;
+/// Pages are faulted in ahead of the producer, in proportion to the events so far, so that a small
+/// file takes little memory.
+constexpr std::uint64_t kInitialPrefaultEventCount = 16'384;
+constexpr std::uint64_t kPrefaultFactor = 16;
+/// Limits how long faulting pages in delays a flush.
+constexpr std::uint64_t kMaxPrefaultStepEventCount = 262'144;
+constexpr std::size_t kCacheLineSize = 64;
+
+/// Returns 0, or the errno value of the exception that `action` throws.
+int catch_error_number(const auto& action) {
+  try {
+    action();
+    return 0;
+  } catch (const std::system_error& error) {
+    return error.code().value();
+  } catch (const std::bad_alloc&) {
+    return ENOMEM;
+  }
+}
+
+/// Keeps `thread` from competing with a caller that is real-time or pinned to one processor.
+void isolate_from_caller(pthread_t thread) {
+  const sched_param default_priority{};
+  ::pthread_setschedparam(thread, SCHED_OTHER, &default_priority);
+  cpu_set_t processors;
+  // The affinity of process 1 excludes the processors that the operator has isolated.
+  if (::sched_getaffinity(0, sizeof processors, &processors) == 0 && CPU_COUNT(&processors) == 1 &&
+      ::sched_getaffinity(1, sizeof processors, &processors) == 0) {
+    CPU_CLR(::sched_getcpu(), &processors);
+    ::pthread_setaffinity_np(thread, sizeof processors, &processors);
+  }
+}
+
+}  // namespace
+
+struct curlew_stamp_file {
+ public:
+  curlew_stamp_file(const char* path, const curlew_stamp_file_options& options)
+      : waits_when_full_(options.waits_when_full != 0), files_(path, options) {
+    const std::size_t capacity =
+        options.buffer_event_count != 0 ? options.buffer_event_count : kDefaultBufferEventCount;
+    void* const address = ::mmap(nullptr, capacity * sizeof(StampRecord), PROT_READ | PROT_WRITE,
+                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (address == MAP_FAILED) {
+      throw std::bad_alloc();
+    }
+    ring_ = {static_cast<StampRecord*>(address), capacity};
+    // Avoids copy-on-write faults in the producer after fork().
+    ::madvise(address, ring_.size_bytes(), MADV_WIPEONFORK);
+    prefault_ring();
+  }
+  curlew_stamp_file(const curlew_stamp_file&) = delete;
+  curlew_stamp_file& operator=(const curlew_stamp_file&) = delete;
+
+  ~curlew_stamp_file() {
+    stop_thread();
+    ::munmap(ring_.data(), ring_.size_bytes());
+  }
+
+  int open_file() {
+    start_thread();
+    const std::scoped_lock lock(files_mutex_);
+    return run_unless_failed([this] { files_.open_file(); });
+  }
+
+  int append_stamp(const curlew_stamp* stamp, std::uint64_t event_id) {
+    if (const int error_number = error_number_.load(std::memory_order_relaxed)) [[unlikely]] {
+      return error_number;
+    }
+    if (stamp == nullptr || *stamp == curlew_stamp{}) {
+      return push_record(
+          {last_time_ns_, StampRecord::kUnsynchronized, synchronized_count_, event_id});
+    }
+    const std::uint64_t below_ns = curlew::get_distance_ns(stamp->earliest_ns, stamp->time_ns);
+    const std::uint64_t above_ns = curlew::get_distance_ns(stamp->time_ns, stamp->latest_ns);
+    if (std::max(below_ns, above_ns) > StampRecord::kMaxDistanceNs) [[unlikely]] {
+      return record_error(EINVAL);
+    }
+    const int error_number = push_record({stamp->time_ns, static_cast<std::uint32_t>(below_ns),
+                                          static_cast<std::uint32_t>(above_ns), event_id});
+    if (error_number == 0) {
+      last_time_ns_ = stamp->time_ns;
+      ++synchronized_count_;
     }
     return error_number;
   }
 
-  int flush_buffer() {
-    for (std::span rest(buffer.data(), std::exchange(buffered_size, 0)); !rest.empty();) {
-      const ssize_t byte_count = ::write(descriptor, rest.data(), rest.size());
-      if (byte_count >= 0) {
-        rest = rest.subspan(byte_count);
-      } else if (errno != EINTR) {
-        return record_outcome(false);
+  int flush_file() {
+    const std::scoped_lock lock(files_mutex_);
+    return drain_ring();
+  }
+
+  int close_file() {
+    if (!thread_) {
+      return error_number_;  // A forked child that appended nothing leaves the file to its parent.
+    }
+    stop_thread();
+    refused_count_ += refused_record_.has_value();
+    if (drain_ring() == 0) {
+      run_unless_failed([this] {
+        files_.finish_file();
+        files_.wait_for_sync();
+      });
+    }
+    return record_error(refused_count_ > 0 ? ENOBUFS : 0);
+  }
+
+  /// Leaves nothing in the ring, so that either process can continue the file.
+  void prepare_fork() {
+    files_mutex_.lock();
+    drain_ring();
+    record_error(catch_error_number([this] { files_.wait_for_sync(); }));
+  }
+
+  void resume_in_parent() { files_mutex_.unlock(); }
+
+  void resume_in_child() {
+    thread_.reset();
+    appended_count_ = append_limit_ = written_count_;
+    write_index_ = append_limit_ % ring_.size();
+    refused_count_ = recorded_refused_count_;
+    prefaulted_count_ = 0;
+    files_mutex_.unlock();
+  }
+
+ private:
+  /// Keeps the first nonzero `error_number`, and returns it.
+  int record_error(int error_number) {
+    int previous = 0;
+    return error_number_.compare_exchange_strong(previous, error_number) ? error_number : previous;
+  }
+
+  /// Nothing may follow a failed write, which can end inside a record.
+  int run_unless_failed(const auto& action) {
+    const int error_number = has_write_failed_ ? 0 : catch_error_number(action);
+    has_write_failed_ |= error_number != 0;
+    return error_number != 0 ? record_error(error_number) : error_number_.load();
+  }
+
+  [[gnu::always_inline]] int push_record(const StampRecord& record) {
+    const std::uint64_t appended_count = appended_count_.load(std::memory_order_relaxed);
+    if (appended_count == append_limit_) [[unlikely]] {
+      if (const int error_number = reserve_space(record); error_number != 0) {
+        return error_number;
       }
     }
-    return error_number;
+    ring_[write_index_] = record;
+    write_index_ = write_index_ + 1 == ring_.size() ? 0 : write_index_ + 1;
+    appended_count_.store(appended_count + 1, std::memory_order_release);
+    return 0;
+  }
+
+  /// Raises `append_limit_`, or refuses `record`.
+  [[gnu::noinline]] int reserve_space(StampRecord record) {
+    if (!thread_ && start_thread() != 0) {
+      return error_number_;
+    }
+    if (waits_when_full_ && appended_count_ - written_count_ == ring_.size() && flush_file() != 0) {
+      return error_number_;
+    }
+    append_limit_ = written_count_ + ring_.size();
+    if (const auto previous = std::exchange(refused_record_, {}); previous && previous != record) {
+      ++refused_count_;
+    }
+    if (append_limit_ == appended_count_) {
+      refused_record_ = record;
+      return ENOBUFS;
+    }
+    return 0;
+  }
+
+  int drain_ring() {
+    // The producer regains space after each write.
+    static constexpr std::uint64_t kMaxWriteEventCount = 65'536;
+    return run_unless_failed([this] {
+      const std::uint64_t refused_count = refused_count_;
+      files_.record_refused_events(refused_count -
+                                   std::exchange(recorded_refused_count_, refused_count));
+      for (const std::uint64_t end_count = appended_count_; written_count_ < end_count;) {
+        const auto rest = ring_.subspan(written_count_ % ring_.size());
+        const auto count = std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount});
+        files_.write_records(rest.first(count));
+        written_count_ += count;
+      }
+    });
+  }
+
+  void prefault_ring() {
+    const std::uint64_t count =
+        std::min({ring_.size(), kInitialPrefaultEventCount + kPrefaultFactor * appended_count_,
+                  prefaulted_count_ + kMaxPrefaultStepEventCount});
+    if (count > prefaulted_count_) {
+      // A multiple of kInitialPrefaultEventCount records is page-aligned.
+      const auto range = ring_.first(count).subspan(prefaulted_count_ -
+                                                    prefaulted_count_ % kInitialPrefaultEventCount);
+      ::madvise(range.data(), range.size_bytes(), MADV_POPULATE_WRITE);
+      prefaulted_count_ = count;
+    }
+  }
+
+  void run_thread() {
+    for (timespec deadline{}; ::sem_clockwait(&stop_request_, CLOCK_MONOTONIC, &deadline) != 0;) {
+      const std::int64_t next_ns = curlew::read_posix_clock_ns(CLOCK_MONOTONIC) + kFlushIntervalNs;
+      deadline = {next_ns / std::nano::den, next_ns % std::nano::den};
+      const std::scoped_lock lock(files_mutex_);
+      if (drain_ring() == 0) {
+        run_unless_failed([this] { files_.rotate_by_age(); });
+        prefault_ring();
+      }
+    }
+  }
+
+  int start_thread() {
+    ::sem_init(&stop_request_, 0, 0);
+    // The thread inherits this mask, so it never receives the application's signals.
+    sigset_t all_signals;
+    sigset_t previous_signals;
+    ::sigfillset(&all_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+    const auto run = [](void* file) -> void* {
+      static_cast<curlew_stamp_file*>(file)->run_thread();
+      return nullptr;
+    };
+    pthread_t thread{};
+    const int error_number = ::pthread_create(&thread, nullptr, run, this);
+    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+    if (error_number == 0) {
+      thread_ = thread;
+      isolate_from_caller(thread);
+      ::pthread_setname_np(thread, "curlew-stamps");
+    }
+    return record_error(error_number);
+  }
+
+  void stop_thread() {
+    if (const auto thread = std::exchange(thread_, {})) {
+      ::sem_post(&stop_request_);
+      ::pthread_join(*thread, nullptr);
+    }
+  }
+
+  std::span<StampRecord> ring_;
+  bool waits_when_full_;
+  std::atomic<int> error_number_ = 0;
+
+  // Only the producer writes these.
+  std::atomic<std::uint64_t> appended_count_ = 0;
+  std::uint64_t append_limit_ = 0;  ///< The ring has space until `appended_count_` reaches this.
+  std::size_t write_index_ = 0;
+  std::int64_t last_time_ns_ = std::numeric_limits<std::int64_t>::min();
+  std::uint32_t synchronized_count_ = 0;
+  std::optional<StampRecord> refused_record_;  ///< Not yet counted: the caller may retry it.
+  std::atomic<std::uint64_t> refused_count_ = 0;
+  std::optional<pthread_t> thread_;  ///< Not std::thread, which a forked child cannot discard.
+  sem_t stop_request_{};
+
+  // The mutex guards the members after it.
+  alignas(kCacheLineSize) std::mutex files_mutex_;
+  curlew::StampFileSequence files_;
+  std::atomic<std::uint64_t> written_count_ = 0;
+  std::uint64_t recorded_refused_count_ = 0;
+  std::uint64_t prefaulted_count_ = 0;
+  bool has_write_failed_ = false;
+};
+
+namespace {
+
+/// The open writers of the process, for fork() and exit().
+class WriterRegistry {
+ public:
+  /// The instance is never destroyed, because static destructors may still close writers.
+  static WriterRegistry& get_instance() {
+    static auto* const instance = new WriterRegistry;
+    return *instance;
+  }
+
+  void add_writer(curlew_stamp_file* writer) {
+    const std::scoped_lock lock(mutex_);
+    writers_.insert(writer);
+  }
+
+  void remove_writer(curlew_stamp_file* writer) {
+    const std::scoped_lock lock(mutex_);
+    writers_.erase(writer);
+  }
+
+ private:
+  WriterRegistry() {
+    ::pthread_atfork(
+        [] {
+          get_instance().mutex_.lock();
+          call_writers(&curlew_stamp_file::prepare_fork);
+        },
+        [] {
+          call_writers(&curlew_stamp_file::resume_in_parent);
+          get_instance().mutex_.unlock();
+        },
+        [] {
+          call_writers(&curlew_stamp_file::resume_in_child);
+          get_instance().mutex_.unlock();
+        });
+    std::ignore = std::atexit([] {
+      const std::scoped_lock lock(get_instance().mutex_);
+      call_writers(&curlew_stamp_file::flush_file);
+    });
   }
 
   template <typename Value>
-  int write_value(const Value& value) {
-    if (error_number == 0 &&
-        (buffered_size + sizeof value <= buffer.size() || flush_buffer() == 0)) {
-      std::memcpy(&buffer[buffered_size], &value, sizeof value);
-      buffered_size += sizeof value;
+  static void call_writers(Value (curlew_stamp_file::*function)()) {
+    for (curlew_stamp_file* writer : get_instance().writers_) {
+      (writer->*function)();
     }
-    return error_number;
   }
+
+  std::mutex mutex_;
+  std::set<curlew_stamp_file*> writers_;
 };
 
-int curlew_create_stamp_file(const char* path, curlew_stamp_file** file) {
+}  // namespace
+
+int curlew_create_stamp_writer(const char* path, const curlew_stamp_file_options* options,
+                               curlew_stamp_file** file) {
   *file = nullptr;
-  std::unique_ptr<curlew_stamp_file> created(new (std::nothrow) curlew_stamp_file);
-  if (!created) {
-    return ENOMEM;
+  const auto settings = options != nullptr ? *options : curlew_stamp_file_options{};
+  if (settings.buffer_event_count > kMaxBufferEventCount ||
+      (settings.max_file_size != 0 &&
+       settings.max_file_size < curlew::StampFileSequence::kMinFileSize)) {
+    return EINVAL;
   }
-  created->descriptor = ::open(path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
-  if (created->descriptor < 0) {
-    return errno;
-  }
-  created->write_value(curlew::StampFileHeader{});
-  // After a crash, the header identifies the file as a truncated stamp file.
-  if (const int error_number = created->flush_buffer(); error_number != 0) {
-    ::close(created->descriptor);
-    return error_number;
-  }
-  *file = created.release();
-  return 0;
+  return catch_error_number([&] {
+    auto writer = std::make_unique<curlew_stamp_file>(path, settings);
+    if (const int error_number = writer->open_file(); error_number != 0) {
+      throw std::system_error(error_number, std::generic_category());
+    }
+    WriterRegistry::get_instance().add_writer(writer.get());
+    *file = writer.release();
+  });
+}
+
+int curlew_create_stamp_file(const char* path, curlew_stamp_file** file) {
+  const curlew_stamp_file_options options{.waits_when_full = 1};
+  return curlew_create_stamp_writer(path, &options, file);
 }
 
 int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp, uint64_t event_id) {
-  if (file == nullptr) {
-    return EBADF;
-  }
-  StampRecord record{.earliest_distance_ns = StampRecord::kUnsynchronized, .event_id = event_id};
-  if (stamp != nullptr && (stamp->time_ns | stamp->earliest_ns | stamp->latest_ns) != 0) {
-    const std::uint64_t below_ns = curlew::get_distance_ns(stamp->earliest_ns, stamp->time_ns);
-    const std::uint64_t above_ns = curlew::get_distance_ns(stamp->time_ns, stamp->latest_ns);
-    if (below_ns > StampRecord::kMaxDistanceNs || above_ns > StampRecord::kMaxDistanceNs) {
-      errno = EINVAL;
-      return file->record_outcome(false);
-    }
-    record = {stamp->time_ns, static_cast<std::uint32_t>(below_ns),
-              static_cast<std::uint32_t>(above_ns), event_id};
-  }
-  ++file->event_count;
-  return file->write_value(record);
+  return file != nullptr ? file->append_stamp(stamp, event_id) : EBADF;
 }
 
 int curlew_flush_stamp_file(curlew_stamp_file* file) {
-  return file != nullptr ? file->flush_buffer() : EBADF;
+  return file != nullptr ? file->flush_file() : EBADF;
 }
 
 int curlew_close_stamp_file(curlew_stamp_file* file) {
   if (file == nullptr) {
     return EBADF;
   }
-  const std::unique_ptr<curlew_stamp_file> owner(file);
-  file->write_value(
-      StampRecord{.earliest_distance_ns = StampRecord::kEnd, .event_id = file->event_count});
-  file->flush_buffer();
-  file->record_outcome(::fsync(file->descriptor) == 0);
-  return file->record_outcome(::close(file->descriptor) == 0);
+  WriterRegistry::get_instance().remove_writer(file);
+  return std::unique_ptr<curlew_stamp_file>(file)->close_file();
 }

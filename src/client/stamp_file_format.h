@@ -3,30 +3,49 @@
 #include <array>
 #include <cstdint>
 
+// docs/reference/stamp-file.md specifies the file: a header, from version 2 its metadata, one
+// record for each event, and an end record.
+
 namespace curlew {
 
-/// docs/merge.md specifies the file: a header, one record for each event, and an end record.
 struct StampRecord {
   static constexpr std::uint32_t kMaxDistanceNs = 4'000'000'000;
   // Values of `earliest_distance_ns` that mark other kinds of record.
   static constexpr std::uint32_t kUnsynchronized = 0xffff'ffff;
   static constexpr std::uint32_t kEnd = 0xffff'fffe;
 
+  /// If unsynchronized, from version 2: the time of the preceding synchronized event.
   std::int64_t time_ns = 0;
   std::uint32_t earliest_distance_ns = 0;
+  /// If unsynchronized, from version 2: the number of synchronized events so far, modulo 2^32.
   std::uint32_t latest_distance_ns = 0;
   std::uint64_t event_id = 0;  ///< In the end record, the number of events.
+
+  [[nodiscard]] bool is_synchronized() const { return earliest_distance_ns != kUnsynchronized; }
+  bool operator==(const StampRecord&) const = default;
 };
 static_assert(sizeof(StampRecord) == 24);
 
 struct StampFileHeader {
   /// The first byte is invalid in UTF-8, so no CSV file starts with it.
   std::array<char, 8> magic{'\x89', 'C', 'U', 'R', 'L', 'E', 'W', 'S'};
-  std::uint32_t version = 1;
+  std::uint32_t version = 2;
   std::uint32_t record_size = sizeof(StampRecord);
-
-  bool operator==(const StampFileHeader&) const = default;
 };
 static_assert(sizeof(StampFileHeader) == 16);
+
+/// The writer updates the maxima before it writes the records that they cover.
+struct StampFileMetadata {
+  std::uint32_t max_distance_ns = 0;
+  std::uint32_t has_external_stamps = 0;
+  /// The largest amount by which a record's time is below that of an earlier record.
+  std::uint64_t max_disorder_ns = 0;
+  std::uint64_t refused_event_count = 0;
+  std::array<std::uint8_t, 16> boot_id{};  ///< Zero if unknown.
+  std::array<char, 64> host_name{};        ///< Padded with NUL.
+
+  bool operator==(const StampFileMetadata&) const = default;
+};
+static_assert(sizeof(StampFileMetadata) == 104);
 
 }  // namespace curlew

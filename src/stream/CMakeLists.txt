@@ -1,1 +1,2 @@
-curlew_add_library(curlew_stream curlew_client curlew_platform TBB::tbb)
+curlew_add_library(curlew_stream curlew_client curlew_platform TBB::tbb
+                   nlohmann_json::nlohmann_json)

@@ -1,51 +1,73 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
 
-#include "client/stamp_file_format.h"
+#include "stream/stamp_file_index.h"
 #include "stream/stamp_reader.h"
 
 namespace curlew {
 namespace {
 
+/// What a slice assumes of a version 1 file, which does not declare its disorder.
+constexpr Duration kAssumedMaxDisorder = std::chrono::milliseconds{1};
+
 class BinaryStampReader final : public StampReader {
  public:
-  BinaryStampReader(InputFile file, std::size_t event_id_column)
-      : file_(std::move(file)), event_id_column_(event_id_column) {}
+  BinaryStampReader(InputFile file, std::uint32_t version, std::size_t event_id_column)
+      : file_(std::move(file)), index_(file_, version), event_id_column_(event_id_column) {}
+
+  void apply_metadata(const StampFileMetadata& metadata) {
+    declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
+    SourceSummary& summary = get_summary();
+    summary.host_name = {metadata.host_name.begin(), std::ranges::find(metadata.host_name, '\0')};
+    if (metadata.boot_id != StampFileMetadata{}.boot_id) {
+      summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
+      summary.uses_host_clock = metadata.has_external_stamps == 0;
+    }
+    summary.refused_event_count = metadata.refused_event_count;
+  }
+
+  Result<> seek_slice(const MergeOptions& options) override {
+    if (!file_.is_seekable()) {
+      return {};
+    }
+    const auto declared = declared_limits_.value_or(StampFileIndex::Limits{});
+    const auto choose_limit = [&](std::optional<Duration> option, Duration assumed,
+                                  std::uint64_t declared_ns) {
+      return std::max<std::uint64_t>(
+          declared_ns, option.value_or(declared_limits_ ? Duration{} : assumed).count());
+    };
+    seek_limits_ = {
+        choose_limit(options.max_bound, Duration{kMaxBoundNs}, declared.max_distance_ns),
+        choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
+    slice_ = options.slice;
+    CURLEW_ASSIGN_OR_RETURN(record_index_, index_.find_begin_index(slice_, *seek_limits_));
+    CURLEW_ASSIGN_OR_RETURN(const auto end_index, index_.find_end_index(slice_, *seek_limits_));
+    end_index_ = end_index.value_or(end_index_);
+    file_.seek_offset(index_.get_record_offset(record_index_));
+    return {};
+  }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
-    std::array<char, 2048 * sizeof(StampRecord)> buffer;
-    while (batch.get_byte_count() < byte_count) {
-      const std::size_t missing_count =
-          (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1;
-      const std::size_t request_size = std::min(buffer.size(), missing_count * sizeof(StampRecord));
-      CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
-                              file_.read_bytes({buffer.data(), request_size}));
-      for (std::size_t offset = 0; offset + sizeof(StampRecord) <= size;) {
-        StampRecord record;
-        std::memcpy(&record, &buffer[offset], sizeof record);
-        offset += sizeof record;
-        if (record.earliest_distance_ns == StampRecord::kEnd) {
-          return check_end(record, offset < size);
-        }
-        if (record.earliest_distance_ns == StampRecord::kUnsynchronized) {
-          append_unsynchronized(batch, record.event_id);
-        } else if (!append_synchronized(batch, decode_stamp(record), record.event_id)) {
-          return make_record_error("time_ns: " + describe_rejection(decode_stamp(record)));
-        }
-      }
-      if (size < request_size) {
-        return make_record_error(
-            size % sizeof(StampRecord) != 0
-                ? "the file is truncated inside this record"
-                : "the end record is missing: the file is truncated or still being written");
-      }
+    Result<bool> has_more = true;
+    while (has_more == true && batch.get_byte_count() < byte_count) {
+      has_more =
+          read_records(batch, (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1);
     }
-    return true;
+    if (has_more != true && seek_limits_) {
+      check_seek_limits(*seek_limits_);
+    }
+    return has_more;
   }
 
   [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
     return event_id_column_;
+  }
+
+  [[nodiscard]] std::optional<std::uint64_t> get_declared_disorder_ns() const override {
+    return declared_limits_ ? std::optional{declared_limits_->max_disorder_ns} : std::nullopt;
   }
 
  private:
@@ -56,10 +78,52 @@ class BinaryStampReader final : public StampReader {
             static_cast<std::int64_t>(time_ns + record.latest_distance_ns)};
   }
 
-  Result<bool> check_end(const StampRecord& record, bool has_buffered_bytes) {
-    if (record.event_id != get_summary().event_count) {
+  Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
+    constexpr std::uint64_t kBufferRecordCount = 2048;
+    if (record_index_ >= end_index_) {
+      return false;
+    }
+    std::array<char, kBufferRecordCount * sizeof(StampRecord)> buffer;
+    const std::size_t request_size =
+        std::min({kBufferRecordCount, max_record_count, end_index_ - record_index_}) *
+        sizeof(StampRecord);
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
+                            file_.read_bytes({buffer.data(), request_size}));
+    StampRecord record;
+    for (std::size_t offset = 0; offset + sizeof record <= size; ++record_index_) {
+      std::memcpy(&record, &buffer[offset], sizeof record);
+      offset += sizeof record;
+      if (record.earliest_distance_ns == StampRecord::kEnd) [[unlikely]] {
+        return check_end(record.event_id, offset < size);
+      }
+      if (record == StampRecord{}) [[unlikely]] {
+        return make_record_error("the record is all zeros, as in a file truncated by a power loss");
+      }
+      if (!record.is_synchronized()) {
+        append_unsynchronized(batch, declared_limits_ ? record.time_ns : get_last_time_ns(),
+                              record.event_id);
+      } else if (!append_synchronized(batch, decode_stamp(record), record.event_id)) [[unlikely]] {
+        return make_record_error("time_ns: " + describe_rejection(decode_stamp(record)));
+      }
+    }
+    if (size < request_size) {
+      return make_record_error(
+          size % sizeof record != 0
+              ? "the file is truncated inside this record"
+              : "the end record is missing: the file is truncated or still being written");
+    }
+    if (!record.is_synchronized() && declared_limits_ &&
+        (record.time_ns < slice_.first_ns || record.time_ns > slice_.last_ns)) {
+      CURLEW_ASSIGN_OR_RETURN(record_index_, index_.skip_unsynchronized_run(record_index_ - 1));
+      file_.seek_offset(index_.get_record_offset(record_index_));
+    }
+    return true;
+  }
+
+  Result<bool> check_end(std::uint64_t event_count, bool has_buffered_bytes) {
+    if (event_count != record_index_) {
       return make_record_error(fmt::format("the end record counts {} events, but the file has {}",
-                                           record.event_id, get_summary().event_count));
+                                           event_count, record_index_));
     }
     CURLEW_ASSIGN_OR_RETURN(const std::optional<char> next_byte, file_.peek_byte());
     if (has_buffered_bytes || next_byte) {
@@ -68,14 +132,29 @@ class BinaryStampReader final : public StampReader {
     return false;
   }
 
-  tl::unexpected<Error> make_record_error(std::string_view cause) {
-    const std::uint64_t index = get_summary().event_count;
-    return make_input_error("{}: record {} at byte {}: {}", file_.get_path(), index + 1,
-                            sizeof(StampFileHeader) + index * sizeof(StampRecord), cause);
+  void check_seek_limits(StampFileIndex::Limits limits) {
+    SourceSummary& summary = get_summary();
+    const auto distance_ns =
+        std::max(summary.max_earliest_distance_ns, summary.max_latest_distance_ns);
+    if (distance_ns > limits.max_distance_ns) {
+      summary.required_max_bound_ns = distance_ns;
+    }
+    summary.requires_max_disorder |= summary.max_disorder_ns > limits.max_disorder_ns;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> make_record_error(std::string_view cause) const {
+    return make_input_error("{}: record {} at byte {}: {}", file_.get_path(), record_index_ + 1,
+                            index_.get_record_offset(record_index_), cause);
   }
 
   InputFile file_;
+  StampFileIndex index_;
   std::size_t event_id_column_;
+  std::uint64_t record_index_ = 0;
+  std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();
+  std::optional<StampFileIndex::Limits> declared_limits_;  ///< Empty in version 1.
+  std::optional<StampFileIndex::Limits> seek_limits_;
+  TimeSlice slice_;  ///< Unlimited unless the reader has seeked.
 };
 
 }  // namespace
@@ -83,23 +162,32 @@ class BinaryStampReader final : public StampReader {
 Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file, CarriedColumns& columns) {
   constexpr StampFileHeader kExpected;
   StampFileHeader header;
-  CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
-                          file.read_bytes({reinterpret_cast<char*>(&header), sizeof header}));
+  CURLEW_ASSIGN_OR_RETURN(std::size_t size, file.read_objects(std::span(&header, 1)));
   if (header.magic != kExpected.magic) {
     return make_input_error("{}: byte 0: neither a stamp file nor UTF-8 text", file.get_path());
   }
-  if (size < sizeof header) {
-    return make_input_error("{}: byte {}: the file is truncated inside the header", file.get_path(),
-                            size);
-  }
-  if (header != kExpected) {
+  if (header.version == 0 || header.version > kExpected.version ||
+      header.record_size != kExpected.record_size) {
     return make_input_error(
-        "{}: byte 8: expected version {} with {}-byte records, got version {} with {}-byte records",
+        "{}: byte 8: expected version 1 to {} with {}-byte records, got version {} with {}-byte "
+        "records",
         file.get_path(), kExpected.version, kExpected.record_size, header.version,
         header.record_size);
   }
+  StampFileMetadata metadata;
+  const std::span expected_metadata(&metadata, header.version > 1 ? 1 : 0);
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t metadata_size, file.read_objects(expected_metadata));
+  size += metadata_size;
+  if (size < sizeof header + expected_metadata.size_bytes()) {
+    return make_defective_reader(
+        fmt::format("{}: byte {}: the file is truncated inside the header", file.get_path(), size));
+  }
   CURLEW_ASSIGN_OR_RETURN(const auto indices, columns.add_columns(file.get_path(), {"event_id"}));
-  return std::make_unique<BinaryStampReader>(std::move(file), indices[0]);
+  auto reader = std::make_unique<BinaryStampReader>(std::move(file), header.version, indices[0]);
+  if (header.version > 1) {
+    reader->apply_metadata(metadata);
+  }
+  return reader;
 }
 
 }  // namespace curlew

@@ -16,8 +16,10 @@ constexpr std::string_view kTruncationHint =
 
 class CsvStampReader final : public StampReader {
  public:
-  CsvStampReader(CsvReader reader, CarriedColumns& columns)
-      : reader_(std::move(reader)), columns_(columns) {}
+  CsvStampReader(CsvReader reader, CarriedColumns& columns, bool carries_only_event_ids)
+      : reader_(std::move(reader)),
+        columns_(columns),
+        carries_only_event_ids_(carries_only_event_ids) {}
 
   Result<> find_columns() {
     CURLEW_ASSIGN_OR_RETURN(stamp_columns_[0], reader_.find_column("time_ns"));
@@ -27,6 +29,7 @@ class CsvStampReader final : public StampReader {
     std::vector<std::string> names;
     for (std::size_t index = 0; index < reader_.get_column_names().size(); ++index) {
       if (std::ranges::count(stamp_columns_, index) == 0) {
+        classify_column(index);
         input_indices.push_back(index);
         names.push_back(reader_.get_column_names()[index]);
       }
@@ -51,7 +54,7 @@ class CsvStampReader final : public StampReader {
     return has_more;
   }
 
-  [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override { return {}; }
+  [[nodiscard]] bool has_line_terminator() const { return reader_.has_line_terminator(); }
 
  private:
   struct CarriedField {
@@ -59,23 +62,64 @@ class CsvStampReader final : public StampReader {
     std::size_t output_index;
   };
 
+  void classify_column(std::size_t index) {
+    const std::string& name = reader_.get_column_names()[index];
+    if (equals_ignoring_case(name, "uncertain") || equals_ignoring_case(name, "input_uncertain")) {
+      uncertain_columns_.push_back(index);
+    } else if (carries_only_event_ids_ && equals_ignoring_case(name, "event_id") &&
+               !event_id_column_) {
+      event_id_column_ = index;
+    } else if (carries_only_event_ids_) {
+      get_summary().warnings.push_back(
+          fmt::format("{}: {}: binary output does not have this column", reader_.get_name(), name));
+    }
+  }
+
+  /// Without an `event_id` column, an event's identifier is its index in the file.
+  Result<std::uint64_t> parse_event_id() {
+    if (!event_id_column_) {
+      return row_count_++;
+    }
+    const std::string_view text = reader_.get_fields()[*event_id_column_];
+    if (const auto event_id = parse_integer<std::uint64_t>(trim_whitespace(text))) {
+      return *event_id;
+    }
+    return reader_.make_field_error(
+        *event_id_column_,
+        fmt::format("expected an unsigned 64-bit integer for binary output, got \"{}\"", text));
+  }
+
+  /// An earlier merge's sources are one source now, so only its marks show their overlaps.
+  void inherit_uncertainty(StampedEvent& event) const {
+    for (const std::size_t index : uncertain_columns_) {
+      const std::string_view text = trim_whitespace(reader_.get_fields()[index]);
+      event.is_uncertain |= !text.empty() && text != "0" && !equals_ignoring_case(text, "false");
+    }
+  }
+
   Result<bool> read_rows(EventBatch& batch, std::size_t byte_count) {
     while (batch.get_byte_count() < byte_count) {
       CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader_.read_row());
       if (!has_row) {
         return false;
       }
-      CURLEW_RETURN_IF_ERROR(append_stamp(batch));
-      append_carried_fields(batch);
+      if (carries_only_event_ids_) {
+        CURLEW_ASSIGN_OR_RETURN(const std::uint64_t event_id, parse_event_id());
+        CURLEW_RETURN_IF_ERROR(append_stamp(batch, event_id));
+      } else {
+        CURLEW_RETURN_IF_ERROR(append_stamp(batch, batch.text.size()));
+        append_carried_fields(batch);
+      }
+      inherit_uncertainty(batch.events.back());
       if (!reader_.has_line_terminator()) {
-        get_summary().warning = fmt::format("{}:{}: {}", reader_.get_name(),
-                                            reader_.get_line_number(), kTruncationHint);
+        get_summary().warnings.push_back(fmt::format("{}:{}: {}", reader_.get_name(),
+                                                     reader_.get_line_number(), kTruncationHint));
       }
     }
     return true;
   }
 
-  Result<> append_stamp(EventBatch& batch) {
+  Result<> append_stamp(EventBatch& batch, std::uint64_t payload) {
     const auto fields = reader_.get_fields();
     Stamp stamp;
     if (!parse_full_width_time(fields[stamp_columns_[0]], stamp.time_ns) ||
@@ -84,14 +128,14 @@ class CsvStampReader final : public StampReader {
       if (std::ranges::all_of(stamp_columns_, [fields](std::size_t index) {
             return trim_whitespace(fields[index]).empty();
           })) {
-        append_unsynchronized(batch, batch.text.size());
+        append_unsynchronized(batch, get_last_time_ns(), payload);
         return {};
       }
       CURLEW_ASSIGN_OR_RETURN(stamp.time_ns, reader_.parse_integer(stamp_columns_[0]));
       CURLEW_ASSIGN_OR_RETURN(stamp.earliest_ns, reader_.parse_integer(stamp_columns_[1]));
       CURLEW_ASSIGN_OR_RETURN(stamp.latest_ns, reader_.parse_integer(stamp_columns_[2]));
     }
-    if (!append_synchronized(batch, stamp, batch.text.size())) {
+    if (!append_synchronized(batch, stamp, payload)) {
       return reader_.make_field_error(stamp_columns_[0], describe_rejection(stamp));
     }
     return {};
@@ -115,19 +159,32 @@ class CsvStampReader final : public StampReader {
 
   CsvReader reader_;
   CarriedColumns& columns_;
+  bool carries_only_event_ids_;
+  std::uint64_t row_count_ = 0;
   std::array<std::size_t, 3> stamp_columns_{};
+  std::optional<std::size_t> event_id_column_;
+  std::vector<std::size_t> uncertain_columns_;
   std::vector<CarriedField> carried_fields_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file, CarriedColumns& columns) {
+Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file, CarriedColumns& columns,
+                                                     const MergeOptions& options) {
   const auto input = std::make_shared<InputFile>(std::move(file));
   const auto read_bytes = [input](std::span<char> buffer) { return input->read_bytes(buffer); };
-  CURLEW_ASSIGN_OR_RETURN(CsvReader csv,
-                          CsvReader::open_stream(input->get_path(), read_bytes, kReadBufferSize));
-  auto reader = std::make_unique<CsvStampReader>(std::move(csv), columns);
-  CURLEW_RETURN_IF_ERROR(reader->find_columns());
+  Result<CsvReader> csv = CsvReader::open_stream(input->get_path(), read_bytes, kReadBufferSize);
+  if (!csv) {
+    return make_defective_reader(csv.error().message);
+  }
+  auto reader =
+      std::make_unique<CsvStampReader>(std::move(*csv), columns, options.carries_only_event_ids);
+  const Result<> header_result = reader->find_columns();
+  if (!header_result && !reader->has_line_terminator()) {
+    return make_defective_reader(
+        fmt::format("{}; {}", header_result.error().message, kTruncationHint));
+  }
+  CURLEW_RETURN_IF_ERROR(header_result);
   return reader;
 }
 

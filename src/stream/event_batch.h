@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,13 +14,27 @@ namespace curlew {
 struct StampedEvent {
   /// An unsynchronized event has only `time_ns`: that of its predecessor, as a sort key.
   Stamp stamp;
-  /// From a binary file, the event identifier. From CSV, an offset into EventBatch::text.
+  /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
   std::uint32_t source_index;
   std::uint32_t text_size : 30;
   bool is_synchronized : 1;
-  /// The event is unsynchronized, or its interval overlaps one from another source.
+  /// The event may be out of true order with another one.
   bool is_uncertain : 1;
+
+  [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
+
+  // These extend a running extreme by the event's interval, if it has one.
+  void raise_latest(std::optional<std::int64_t>& latest_ns) const {
+    if (is_synchronized) {
+      latest_ns = std::max(latest_ns.value_or(stamp.latest_ns), stamp.latest_ns);
+    }
+  }
+  void lower_earliest(std::optional<std::int64_t>& earliest_ns) const {
+    if (is_synchronized) {
+      earliest_ns = std::min(earliest_ns.value_or(stamp.earliest_ns), stamp.earliest_ns);
+    }
+  }
 };
 
 struct EventBatch {

@@ -2,55 +2,61 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
+#include <limits>
 
 namespace curlew {
 
-/// Finds the most extreme of a set of interval ends, leaving out any one source.
+/// Finds the most extreme of a set of interval ends, leaving out any one group of them.
 template <typename IsBeyond>
 class ExtremeEnds {
  public:
-  void add_end(std::int64_t time_ns, std::uint32_t source_index) {
-    if (!first_ || IsBeyond{}(time_ns, first_->time_ns)) {
-      if (first_ && first_->source_index != source_index) {
+  static constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
+
+  void add_end(std::int64_t time_ns, std::uint32_t group) {
+    if (IsBeyond{}(second_.time_ns, time_ns)) {
+      return;
+    }
+    if (!IsBeyond{}(first_.time_ns, time_ns)) {
+      if (first_.group != group) {
         second_ = first_;
       }
-      first_ = {time_ns, source_index};
-    } else if (source_index != first_->source_index &&
-               (!second_ || IsBeyond{}(time_ns, second_->time_ns))) {
-      second_ = {time_ns, source_index};
+      first_ = {time_ns, group};
+    } else if (group != first_.group) {
+      second_ = {time_ns, group};
     }
   }
 
   void add_ends(const ExtremeEnds& other) {
-    for (const auto& end : {other.first_, other.second_}) {
-      if (end) {
-        add_end(end->time_ns, end->source_index);
+    for (const End& end : {other.first_, other.second_}) {
+      if (end.group != kNoGroup) {
+        add_end(end.time_ns, end.group);
       }
     }
   }
 
-  /// Returns whether a source other than `source_index` has an end at or beyond `time_ns`.
-  [[nodiscard]] bool reaches_time(std::int64_t time_ns, std::uint32_t source_index) const {
-    const auto& end = first_ && first_->source_index != source_index ? first_ : second_;
-    return end && !IsBeyond{}(time_ns, end->time_ns);
+  /// Returns whether a group other than `group` has an end at or beyond `time_ns`.
+  [[nodiscard]] bool reaches_time(std::int64_t time_ns, std::uint32_t group) const {
+    const End end = first_.group != group ? first_ : second_;
+    return end.group != kNoGroup && !IsBeyond{}(time_ns, end.time_ns);
   }
 
-  /// Returns whether an end in `opposite` meets one of these from another source.
+  /// Returns whether an end in `opposite` meets one of these from another group.
   template <typename Opposite>
   [[nodiscard]] bool meets_ends(const Opposite& opposite) const {
-    return (first_ && opposite.reaches_time(first_->time_ns, first_->source_index)) ||
-           (second_ && opposite.reaches_time(second_->time_ns, second_->source_index));
+    return (first_.group != kNoGroup && opposite.reaches_time(first_.time_ns, first_.group)) ||
+           (second_.group != kNoGroup && opposite.reaches_time(second_.time_ns, second_.group));
   }
 
  private:
+  using TimeLimits = std::numeric_limits<std::int64_t>;
+
   struct End {
-    std::int64_t time_ns;
-    std::uint32_t source_index;
+    std::int64_t time_ns = IsBeyond{}(0, 1) ? TimeLimits::max() : TimeLimits::min();
+    std::uint32_t group = kNoGroup;
   };
 
-  std::optional<End> first_;
-  std::optional<End> second_;  ///< From another source than `first_`.
+  End first_;
+  End second_;  ///< From another group than `first_`.
 };
 
 using EarliestEnds = ExtremeEnds<std::less<>>;

@@ -1,6 +1,7 @@
 #include "stream/input_file.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +10,12 @@ namespace curlew {
 Result<InputFile> InputFile::open_input(const std::string& path) {
   InputFile file(path);
   CURLEW_RETURN_IF_ERROR(file.open_descriptor());
+  // Descriptors are allocated from 0 upward. The reserve is for pipes and for the threads' reads.
+  constexpr rlim_t kReservedDescriptorCount = 256;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  file.closes_between_reads_ =
+      file.is_reopenable_ && file.descriptor_.get() + kReservedDescriptorCount > limit.rlim_cur;
   return file;
 }
 
@@ -25,6 +32,7 @@ Result<> InputFile::open_descriptor() {
     return make_input_error("{}: byte {}: the file was replaced during the merge", path_, offset_);
   }
   identity_ = identity;
+  size_ = status.st_size;
   is_reopenable_ = S_ISREG(status.st_mode) && !is_standard_input;
   return {};
 }
@@ -52,7 +60,7 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
       return make_read_error(path_);
     }
   }
-  if (is_reopenable_) {
+  if (closes_between_reads_) {
     descriptor_.reset();
   }
   return buffer.size() - rest.size();

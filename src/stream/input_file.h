@@ -12,8 +12,8 @@
 
 namespace curlew {
 
-/// A sequential reader that holds no descriptor for a regular file between reads, so the number of
-/// inputs is independent of RLIMIT_NOFILE.
+/// A reader of a file or pipe. Near RLIMIT_NOFILE, it closes a regular file between reads, so the
+/// number of inputs is independent of that limit.
 class InputFile {
  public:
   using Identity = std::pair<dev_t, ino_t>;
@@ -24,10 +24,25 @@ class InputFile {
   /// Returns the number of bytes read, which is less than the buffer's size only at the end.
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer);
 
+  /// As read_bytes(), into the representation of `objects`.
+  template <typename Object>
+  [[nodiscard]] Result<std::size_t> read_objects(std::span<Object> objects) {
+    return read_bytes({reinterpret_cast<char*>(objects.data()), objects.size_bytes()});
+  }
+
+  /// Requires is_seekable().
+  void seek_offset(std::uint64_t offset) {
+    offset_ = static_cast<off_t>(offset);
+    peeked_byte_.reset();
+  }
+
   /// Returns the next byte without consuming it, or std::nullopt at the end.
   [[nodiscard]] Result<std::optional<char>> peek_byte();
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] bool is_seekable() const { return is_reopenable_; }
+  /// Returns the size of a seekable file when it was last opened.
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
   [[nodiscard]] Identity get_identity() const { return *identity_; }
 
  private:
@@ -39,6 +54,8 @@ class InputFile {
   FileDescriptor descriptor_;
   std::optional<Identity> identity_;
   bool is_reopenable_ = false;
+  bool closes_between_reads_ = false;
+  std::uint64_t size_ = 0;
   off_t offset_ = 0;
   std::optional<char> peeked_byte_;
 };

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <limits>
 #include <random>
 #include <tuple>
 #include <utility>
-#include "common/counting_sort.h"
+
+#include "stream/range_sorter.h"
 
 namespace curlew {
 namespace {
@@ -35,25 +35,18 @@ struct ReadyEvents {
   }
 };
 
-struct SortEntry {
-  std::uint64_t key;
-  std::size_t event_index;
-};
-
-std::int64_t get_time_ns(const StampedEvent& event) { return event.stamp.time_ns; }
-
 /// Omits the sources that have none.
 std::vector<ReadyEvents> find_ready_events(std::span<const MergeSource> sources) {
   std::pair horizon{std::numeric_limits<std::int64_t>::max(), sources.size()};
   for (std::size_t index = 0; index < sources.size(); ++index) {
     if (sources[index].has_unread_input()) {
-      horizon = std::min(horizon, {get_time_ns(sources[index].get_events().back()), index});
+      horizon = std::min(horizon, {sources[index].get_settled_time_ns(), index});
     }
   }
   std::vector<ReadyEvents> ready;
   ready.reserve(sources.size());
   const auto is_ready = [&](const StampedEvent& event, std::size_t source_index) {
-    return std::pair{get_time_ns(event), source_index} <= horizon;
+    return std::pair{event.get_time_ns(), source_index} <= horizon;
   };
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     if (const auto events = sources[index].get_events();
@@ -104,100 +97,42 @@ void split_into_ranges(std::span<ReadyEvents> ready) {
   });
 }
 
-/// A stable radix sort over the bits in which the keys differ.
-void sort_entries(std::vector<SortEntry>& entries) {
-  constexpr std::size_t kDigitBits = 11;
-  const auto [min_entry, max_entry] = std::ranges::minmax(entries, {}, &SortEntry::key);
-  const std::uint64_t min_key = min_entry.key;
-  const std::size_t key_bits = std::bit_width(max_entry.key - min_key);
-  std::vector<SortEntry> sorted;
-  for (std::size_t shift = 0; shift < key_bits; shift += kDigitBits) {
-    sort_by_digit<kDigitBits>(
-        entries, sorted, [=](const SortEntry& entry) { return (entry.key - min_key) >> shift; });
-    entries.swap(sorted);
-  }
-}
-
-/// Concatenates the sources' events of one range, which then fit in one core's cache.
-EventBatch gather_range(std::span<const MergeSource> sources, std::span<const ReadyEvents> ready,
-                        std::size_t range) {
-  constexpr std::size_t kPrefetchDistance = 4;
-  constexpr std::size_t kMaxPrefetchCount = 16;
-  std::vector<std::span<const StampedEvent>> runs(ready.size() + kPrefetchDistance);
-  std::size_t event_count = 0;
-  for (std::size_t index = 0; index < ready.size(); ++index) {
-    runs[index] = ready[index].get_range(range);
-    event_count += runs[index].size();
-  }
-  EventBatch batch;
-  batch.events.reserve(event_count);
-  std::vector<std::string_view> texts;
-  std::size_t text_size = 0;
-  for (std::size_t index = 0; index < ready.size(); ++index) {
-    const auto later_run = runs[index + kPrefetchDistance];
-    for (const StampedEvent& event :
-         later_run.first(std::min(later_run.size(), kMaxPrefetchCount))) {
-      __builtin_prefetch(&event);
-    }
-    const auto run = runs[index];
-    const std::uint32_t source_index = ready[index].source_index;
-    std::uint64_t text_shift = 0;
-    if (!run.empty() && run.front().text_size != 0) {
-      text_shift = text_size - run.front().payload;
-      text_size +=
-          texts
-              .emplace_back(&sources[source_index].get_buffer().text[run.front().payload],
-                            run.back().payload + run.back().text_size - run.front().payload)
-              .size();
-    }
-    for (const StampedEvent& event : run) {
-      StampedEvent& copy = batch.events.emplace_back(event);
-      copy.payload = event.payload + text_shift;
-      copy.source_index = source_index;
+std::vector<EventRun> list_runs(std::span<const MergeSource> sources,
+                                std::span<const ReadyEvents> ready, std::size_t range) {
+  std::vector<EventRun> runs;
+  runs.reserve(ready.size());
+  for (const ReadyEvents& source : ready) {
+    if (const auto events = source.get_range(range); !events.empty()) {
+      runs.push_back({events, &sources[source.source_index].get_buffer(), source.source_index});
     }
   }
-  batch.text.reserve(text_size);
-  for (const std::string_view text : texts) {
-    batch.text += text;
-  }
-  return batch;
-}
-
-/// Keeps the order of events with equal times.
-std::vector<StampedEvent> sort_by_time(std::span<const StampedEvent> events) {
-  constexpr std::int64_t kKeyOriginNs = std::numeric_limits<std::int64_t>::min();
-  if (events.empty()) {
-    return {};
-  }
-  std::vector<SortEntry> entries(events.size());
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    entries[index] = {get_distance_ns(kKeyOriginNs, get_time_ns(events[index])), index};
-  }
-  sort_entries(entries);
-  std::vector<StampedEvent> sorted;
-  sorted.reserve(events.size());
-  for (const SortEntry& entry : entries) {
-    sorted.push_back(events[entry.event_index]);
-  }
-  return sorted;
+  return runs;
 }
 
 }  // namespace
 
-std::vector<EventBatch> merge_buffered_events(std::span<MergeSource> sources) {
+std::vector<OverlapMarker::MarkedBatch> merge_buffered_events(std::span<MergeSource> sources,
+                                                              const OverlapMarker& marker) {
   auto ready = find_ready_events(sources);
+  if (ready.empty()) {
+    return {};
+  }
   split_into_ranges(ready);
-  std::vector<EventBatch> batches(kRangeCount);
+  std::vector<OverlapMarker::MarkedBatch> batches(kRangeCount);
   tbb::parallel_for(std::size_t{0}, kRangeCount, [&](std::size_t range) {
-    batches[range] = gather_range(sources, ready, range);
-    batches[range].events = sort_by_time(batches[range].events);
+    if (const auto runs = list_runs(sources, ready, range); !runs.empty()) {
+      batches[range] = marker.mark_batch(merge_runs(runs));  // While it is in this core's cache.
+    }
   });
+  std::erase_if(batches, [](const auto& marked) { return marked.batch.events.empty(); });
+  const StampedEvent& last = batches.back().batch.events.back();
   auto next_ready = ready.begin();
   for (std::size_t index = 0; index < sources.size(); ++index) {
     const bool is_ready = next_ready != ready.end() && next_ready->source_index == index;
     sources[index].consume_events(is_ready ? next_ready++->events.size() : 0);
+    sources[index].set_merged_time_ns(
+        add_saturating(last.stamp.time_ns, index < last.source_index ? 1 : 0));
   }
-  std::erase_if(batches, [](const EventBatch& batch) { return batch.events.empty(); });
   return batches;
 }
 

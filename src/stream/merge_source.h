@@ -7,41 +7,71 @@
 
 namespace curlew {
 
-/// One input, with the events that are decoded but not yet merged.
+/// One input, with the events of the slice that are decoded and sorted but not yet merged.
 class MergeSource {
  public:
-  explicit MergeSource(std::unique_ptr<StampReader> reader) : reader_(std::move(reader)) {}
+  /// The extreme interval ends of the events read so far that are outside the slice.
+  struct OutsideEnds {
+    std::optional<std::int64_t> latest_before_ns;
+    std::optional<std::int64_t> earliest_after_ns;
+  };
 
-  /// Decodes about `byte_count` further bytes of events. A defect ends the input.
+  MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options);
+
+  /// Decodes about `byte_count` further bytes of events, and more until one is settled. A defect
+  /// ends the input.
   void extend_buffer(std::size_t byte_count);
 
-  /// Removes the first `event_count` buffered events.
+  /// Removes the first `event_count` settled events.
   void consume_events(std::size_t event_count);
 
+  /// Returns the settled events: those that no unread event is expected to precede.
   [[nodiscard]] std::span<const StampedEvent> get_events() const {
-    return std::span(buffer_.events).subspan(consumed_count_);
+    return std::span(buffer_.events).subspan(consumed_count_, settled_count_);
   }
+  /// Returns the time of the last event that was settled.
+  [[nodiscard]] std::int64_t get_settled_time_ns() const { return settled_time_ns_; }
   /// Returns the batch to which the elements of get_events() belong.
   [[nodiscard]] const EventBatch& get_buffer() const { return buffer_; }
-  [[nodiscard]] std::size_t get_buffered_byte_count() const;
+  /// Returns the approximate size of the settled events.
+  [[nodiscard]] std::size_t get_settled_byte_count() const {
+    return settled_count_ * mean_event_size_;
+  }
   /// Returns the argument of the last consume_events().
   [[nodiscard]] std::size_t get_last_consumed_count() const { return last_consumed_count_; }
+  /// Returns SourceSummary::max_earliest_distance_ns without a cache miss on the reader.
+  [[nodiscard]] std::uint64_t get_lookahead_ns() const { return lookahead_ns_; }
   [[nodiscard]] bool has_unread_input() const { return has_unread_input_; }
+  [[nodiscard]] const OutsideEnds& get_outside_ends() const { return outside_ends_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return reader_->get_summary(); }
   [[nodiscard]] const StampReader& get_reader() const { return *reader_; }
 
+  /// A later event of this input with a time below `time_ns` is too late to be merged in order.
+  void set_merged_time_ns(std::int64_t time_ns) { merged_time_ns_ = time_ns; }
+
  private:
-  [[nodiscard]] std::size_t get_consumed_text_size() const;
+  Result<bool> read_events(std::size_t byte_count);
+  /// Returns whether an event followed the slice.
+  bool remove_events_outside_slice();
+  void settle_events();
   void compact_buffer(std::size_t additional_byte_count);
 
   std::unique_ptr<StampReader> reader_;
   EventBatch buffer_;
   std::size_t consumed_count_ = 0;
+  std::size_t settled_count_ = 0;
   std::size_t last_consumed_count_ = 1;
+  std::size_t mean_event_size_ = sizeof(StampedEvent);
+  std::int64_t settled_time_ns_ = TimeSlice::kMinNs;
+  std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
+  std::uint64_t lookahead_ns_ = 0;
   bool has_unread_input_ = true;
+  bool needs_seek_;
+  OutsideEnds outside_ends_;
+  MergeOptions options_;
 };
 
-/// Refills `sources` in parallel, so that each has an event or has ended. They share about
+/// Refills `sources` in parallel, so that each has a settled event or has ended. They share about
 /// `byte_count` bytes in proportion to their recent event rates.
 void refill_sources(std::span<MergeSource> sources, std::size_t byte_count);
 

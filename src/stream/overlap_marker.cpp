@@ -2,7 +2,8 @@
 
 #include <tbb/parallel_for.h>
 
-#include <limits>
+#include <set>
+#include <span>
 #include <utility>
 
 // Each interval holds its time, so of two events in time order, the intervals overlap exactly if
@@ -11,108 +12,132 @@
 namespace curlew {
 namespace {
 
-constexpr std::uint32_t kNoSource = std::numeric_limits<std::uint32_t>::max();
-
-struct IntervalEnds {
-  EarliestEnds earliest;
-  LatestEnds latest;
-};
-
-IntervalEnds collect_ends(const EventBatch& batch) {
-  IntervalEnds ends;
-  for (const StampedEvent& event : batch.events) {
-    if (event.is_synchronized) {
-      ends.earliest.add_end(event.stamp.earliest_ns, event.source_index);
-      ends.latest.add_end(event.stamp.latest_ns, event.source_index);
-    }
-  }
-  return ends;
-}
-
-/// Marks the events that overlap an earlier one of `batch` or one in `earlier_ends`.
-void mark_forward(EventBatch& batch, LatestEnds earlier_ends) {
-  for (StampedEvent& event : batch.events) {
-    if (event.is_synchronized) {
-      event.is_uncertain = earlier_ends.reaches_time(event.stamp.earliest_ns, event.source_index);
-      earlier_ends.add_end(event.stamp.latest_ns, event.source_index);
-    }
-  }
-}
+template <typename Ends>
+constexpr bool kIsLatest = std::is_same_v<Ends, LatestEnds>;
 
 }  // namespace
 
-void OverlapMarker::BatchState::mark_backward(EventBatch& batch) {
-  EarliestEnds ends = later_ends;
-  certain_ends = {};
-  uncertain_count = batch.events.size();
-  for (std::size_t index = batch.events.size(); index-- > 0;) {
-    StampedEvent& event = batch.events[index];
-    if (!event.is_synchronized) {
-      continue;
-    }
-    if (ends.reaches_time(event.stamp.latest_ns, event.source_index)) {
-      event.is_uncertain = true;
-    } else if (!event.is_uncertain) {
-      certain_ends.add_end(event.stamp.latest_ns, event.source_index);
-      --uncertain_count;
-    }
-    ends.add_end(event.stamp.earliest_ns, event.source_index);
+OverlapMarker::OverlapMarker(std::vector<std::uint32_t> clock_indices, std::size_t max_byte_count)
+    : clock_indices_(std::move(clock_indices)),
+      has_shared_clock_(std::set(clock_indices_.begin(), clock_indices_.end()).size() <
+                        clock_indices_.size()),
+      queued_batches_(max_byte_count) {}
+
+template <typename Ends>
+[[gnu::always_inline]] inline void OverlapMarker::add_event(Frontier<Ends>& frontier,
+                                                            const StampedEvent& event) const {
+  frontier.intervals.add_end(kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns,
+                             clock_indices_[event.source_index]);
+  if (has_shared_clock_) {
+    frontier.times.add_end(event.stamp.time_ns, event.source_index);
   }
 }
 
-Result<bool> OverlapMarker::add_batches(std::vector<EventBatch> batches) {
-  const std::size_t batch_count = batches.size();
-  std::vector<IntervalEnds> ends(batch_count);
-  tbb::parallel_for(std::size_t{0}, batch_count,
-                    [&](std::size_t index) { ends[index] = collect_ends(batches[index]); });
-  // Exclusive scans replace each batch's own ends by those of the events before and after it.
-  EarliestEnds earliest_ends;
-  for (std::size_t index = 0; index < batch_count; ++index) {
-    latest_ends_.add_ends(std::exchange(ends[index].latest, latest_ends_));
-    earliest_ends.add_ends(std::exchange(ends[batch_count - 1 - index].earliest, earliest_ends));
+template <typename Ends>
+OverlapMarker::Frontier<Ends> OverlapMarker::mark_conflicts(std::span<StampedEvent> events,
+                                                            const Frontier<Ends>& outside) const {
+  Frontier<Ends> frontier = outside;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    StampedEvent& event = events[kIsLatest<Ends> ? index : events.size() - 1 - index];
+    if (!event.is_synchronized) {
+      continue;
+    }
+    if (!event.is_uncertain &&
+        (frontier.intervals.reaches_time(
+             kIsLatest<Ends> ? event.stamp.earliest_ns : event.stamp.latest_ns,
+             clock_indices_[event.source_index]) ||
+         frontier.times.reaches_time(event.stamp.time_ns, event.source_index))) {
+      event.is_uncertain = true;
+    }
+    add_event(frontier, event);
   }
-  for (BatchState& state : states_) {
-    state.later_ends.add_ends(earliest_ends);
+  return {frontier.intervals, frontier.times};  // A copy lets `frontier` stay in registers.
+}
+
+void OverlapMarker::summarize_certain_events(MarkedBatch& marked) const {
+  marked.certain_events = {};
+  marked.certain_count = 0;
+  for (const StampedEvent& event : marked.batch.events) {
+    if (!event.is_uncertain) {
+      add_event(marked.certain_events.earliest, event);
+      add_event(marked.certain_events.latest, event);
+      ++marked.certain_count;
+    }
   }
-  const std::size_t first_index = states_.size();
-  states_.resize(first_index + batch_count);
-  tbb::parallel_for(std::size_t{0}, batch_count, [&](std::size_t index) {
-    mark_forward(batches[index], ends[index].latest);
-    states_[first_index + index].later_ends = ends[index].earliest;
-    states_[first_index + index].mark_backward(batches[index]);
+}
+
+OverlapMarker::MarkedBatch OverlapMarker::mark_batch(EventBatch batch) const {
+  MarkedBatch marked{.batch = std::move(batch)};
+  marked.all_events.latest = mark_conflicts<LatestEnds>(marked.batch.events, {});
+  marked.all_events.earliest = mark_conflicts<EarliestEnds>(marked.batch.events, {});
+  summarize_certain_events(marked);
+  return marked;
+}
+
+template <typename Ends>
+void OverlapMarker::mark_against(MarkedBatch& marked, const Frontier<Ends>& frontier) const {
+  if (kIsLatest<Ends> ? marked.certain_events.earliest.has_conflict(frontier)
+                      : marked.certain_events.latest.has_conflict(frontier)) {
+    mark_conflicts(marked.batch.events, frontier);
+    summarize_certain_events(marked);
+  }
+}
+
+void OverlapMarker::add_earlier_interval(std::int64_t latest_ns, std::size_t source_index) {
+  earlier_events_.intervals.add_end(latest_ns, clock_indices_[source_index]);
+}
+
+void OverlapMarker::add_later_interval(std::int64_t earliest_ns, std::size_t source_index) {
+  events_after_stream_.intervals.add_end(earliest_ns, clock_indices_[source_index]);
+}
+
+Result<> OverlapMarker::add_batches(std::vector<MarkedBatch> batches) {
+  // Exclusive scans give the frontiers of the events before and after each batch.
+  std::vector<Extent> neighbors(batches.size());
+  Frontier<EarliestEnds> later_events = events_after_stream_;
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    const std::size_t reverse_index = batches.size() - 1 - index;
+    neighbors[index].latest = earlier_events_;
+    earlier_events_.add_frontier(batches[index].all_events.latest);
+    neighbors[reverse_index].earliest = later_events;
+    later_events.add_frontier(batches[reverse_index].all_events.earliest);
+  }
+  is_consistent_ &= !released_certain_events_.has_conflict(later_events);
+  for (HeldBatch& held : held_batches_) {
+    held.later_events.add_frontier(later_events);
+  }
+  tbb::parallel_for(std::size_t{0}, batches.size(), [&](std::size_t index) {
+    mark_against(batches[index], neighbors[index].latest);
+    mark_against(batches[index], neighbors[index].earliest);
   });
-  for (EventBatch& batch : batches) {
-    last_time_ns_ = batch.events.back().stamp.time_ns;
-    CURLEW_RETURN_IF_ERROR(later_batches_.push_batch(std::move(batch)));
+  for (MarkedBatch& marked : batches) {
+    last_time_ns_ = marked.batch.events.back().stamp.time_ns;
+    CURLEW_RETURN_IF_ERROR(queued_batches_.push_batch(std::exchange(marked.batch, {})));
+    held_batches_.push_back({.marked = std::move(marked)});
   }
-  return !released_certain_ends_.meets_ends(earliest_ends);
+  return {};
 }
 
 Result<std::optional<EventBatch>> OverlapMarker::release_batch(
     std::optional<std::uint64_t> lookahead_ns) {
-  if (states_.empty()) {
+  if (held_batches_.empty()) {
     return std::nullopt;
   }
-  if (!oldest_batch_) {
-    CURLEW_ASSIGN_OR_RETURN(oldest_batch_, later_batches_.pop_batch());
+  auto& [marked, later_events] = held_batches_.front();
+  if (marked.batch.events.empty()) {
+    CURLEW_ASSIGN_OR_RETURN(marked.batch, queued_batches_.pop_batch());
   }
-  BatchState& state = states_.front();
-  if (state.certain_ends.meets_ends(state.later_ends)) {
-    state.mark_backward(*oldest_batch_);
+  mark_against(marked, later_events);
+  if (lookahead_ns &&
+      marked.certain_events.latest.intervals.reaches_time(
+          subtract_saturating(last_time_ns_, *lookahead_ns), LatestEnds::kNoGroup)) {
+    return std::nullopt;
   }
-  if (lookahead_ns) {
-    std::int64_t min_earliest_ns = 0;
-    if (__builtin_sub_overflow(last_time_ns_, *lookahead_ns, &min_earliest_ns)) {
-      min_earliest_ns = std::numeric_limits<std::int64_t>::min();
-    }
-    if (state.certain_ends.reaches_time(min_earliest_ns, kNoSource)) {
-      return std::nullopt;
-    }
-  }
-  released_certain_ends_.add_ends(state.certain_ends);
-  uncertain_count_ += state.uncertain_count;
-  states_.pop_front();
-  return std::exchange(oldest_batch_, std::nullopt);
+  released_certain_events_.add_frontier(marked.certain_events.latest);
+  uncertain_count_ += marked.batch.events.size() - marked.certain_count;
+  std::optional batch = std::move(marked.batch);
+  held_batches_.pop_front();
+  return batch;
 }
 
 }  // namespace curlew

@@ -3,21 +3,64 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "stream/batch_queue.h"
 #include "stream/extreme_ends.h"
+#include "stream/merge_options.h"
 
 namespace curlew {
 
-/// Sets `is_uncertain` on a stream of events in time order. It holds a batch back while a future
-/// event could still overlap one of its unmarked events.
+/// Sets `is_uncertain` on a stream of events in time order. Two events conflict if they come from
+/// different clocks and their intervals overlap, or from different sources and their times are
+/// equal. A batch is held back while a future event could conflict with one of its unmarked events.
 class OverlapMarker {
  public:
-  explicit OverlapMarker(std::size_t max_byte_count) : later_batches_(max_byte_count) {}
+  /// What decides whether a set of events conflicts with an event on one side of it.
+  template <typename Ends>
+  struct Frontier {
+    Ends intervals;  ///< Grouped by clock.
+    Ends times;      ///< Grouped by source. Empty unless some sources share a clock.
 
-  /// Returns false if an event overlaps one that was already released as certain.
-  [[nodiscard]] Result<bool> add_batches(std::vector<EventBatch> batches);
+    void add_frontier(const Frontier& other) {
+      intervals.add_ends(other.intervals);
+      times.add_ends(other.times);
+    }
+    [[nodiscard]] bool has_conflict(const auto& opposite) const {
+      return intervals.meets_ends(opposite.intervals) || times.meets_ends(opposite.times);
+    }
+  };
+
+  /// Both frontiers of a set of events.
+  struct Extent {
+    Frontier<EarliestEnds> earliest;
+    Frontier<LatestEnds> latest;
+  };
+
+  /// A batch whose events are marked against each other.
+  struct MarkedBatch {
+    EventBatch batch;
+    Extent all_events;
+    Extent certain_events;
+    std::uint64_t certain_count = 0;
+  };
+
+  /// `clock_indices` has the clock of each source.
+  OverlapMarker(std::vector<std::uint32_t> clock_indices, std::size_t max_byte_count);
+
+  /// `batch` is in time order. Thread-safe.
+  [[nodiscard]] MarkedBatch mark_batch(EventBatch batch) const;
+
+  /// These add an interval of a source that precedes or follows the whole stream. It takes effect
+  /// with the next add_batches().
+  void add_earlier_interval(std::int64_t latest_ns, std::size_t source_index);
+  void add_later_interval(std::int64_t earliest_ns, std::size_t source_index);
+
+  [[nodiscard]] Result<> add_batches(std::vector<MarkedBatch> batches);
+
+  /// Returns false if an event conflicts with one that was already released as certain.
+  [[nodiscard]] bool is_consistent() const { return is_consistent_; }
 
   /// Returns the oldest batch, unless a future event whose interval starts up to `lookahead_ns`
   /// before its time could change it. An empty `lookahead_ns` means that there is no future event.
@@ -28,22 +71,33 @@ class OverlapMarker {
   [[nodiscard]] std::uint64_t get_uncertain_count() const { return uncertain_count_; }
 
  private:
-  struct BatchState {
-    EarliestEnds later_ends;  ///< Of the events after the batch.
-    LatestEnds certain_ends;  ///< Of the batch's unmarked events.
-    std::uint64_t uncertain_count = 0;
-
-    /// Marks the events that overlap a later one.
-    void mark_backward(EventBatch& batch);
+  struct HeldBatch {
+    MarkedBatch marked;  ///< Its events are in `queued_batches_` until it is the oldest.
+    Frontier<EarliestEnds> later_events;
   };
 
-  std::deque<BatchState> states_;  ///< One for each held batch.
-  std::optional<EventBatch> oldest_batch_;
-  BatchQueue later_batches_;
+  template <typename Ends>
+  void add_event(Frontier<Ends>& frontier, const StampedEvent& event) const;
+  /// Scans away from `outside`, and marks each event that conflicts with it or with a scanned
+  /// event. Returns the frontier of both.
+  template <typename Ends>
+  Frontier<Ends> mark_conflicts(std::span<StampedEvent> events,
+                                const Frontier<Ends>& outside) const;
+  void summarize_certain_events(MarkedBatch& marked) const;
+  /// Marks the events that conflict with `frontier`, whose events are outside the batch.
+  template <typename Ends>
+  void mark_against(MarkedBatch& marked, const Frontier<Ends>& frontier) const;
+
+  std::vector<std::uint32_t> clock_indices_;
+  bool has_shared_clock_;
+  std::deque<HeldBatch> held_batches_;
+  BatchQueue queued_batches_;
   std::int64_t last_time_ns_ = 0;
-  LatestEnds latest_ends_;
-  LatestEnds released_certain_ends_;
+  Frontier<LatestEnds> earlier_events_;
+  Frontier<EarliestEnds> events_after_stream_;
+  Frontier<LatestEnds> released_certain_events_;
   std::uint64_t uncertain_count_ = 0;
+  bool is_consistent_ = true;
 };
 
 }  // namespace curlew

@@ -7,29 +7,53 @@
 #include "stream/merge_round.h"
 
 namespace curlew {
+namespace {
 
-StampMerger::StampMerger(const MergeOptions& options)
+/// Returns, for each source, the index of the first source with the same clock.
+std::vector<std::uint32_t> identify_clocks(std::span<const MergeSource> sources) {
+  std::map<std::string, std::uint32_t> host_clocks;
+  std::vector<std::uint32_t> clock_indices(sources.size());
+  for (std::uint32_t index = 0; index < sources.size(); ++index) {
+    const SourceSummary& source = sources[index].get_summary();
+    // Clones of a running virtual machine share a boot identifier.
+    clock_indices[index] =
+        source.uses_host_clock
+            ? host_clocks.emplace(source.boot_id + source.host_name, index).first->second
+            : index;
+  }
+  return clock_indices;
+}
+
+}  // namespace
+
+StampMerger::StampMerger(std::unique_ptr<CarriedColumns> columns, std::vector<MergeSource> sources,
+                         const MergeOptions& options)
     : buffer_byte_count_(options.buffer_byte_count),
-      marker_(2 * options.buffer_byte_count),
-      lookahead_ns_(options.max_bound.count()) {}
+      columns_(std::move(columns)),
+      sources_(std::move(sources)),
+      marker_(identify_clocks(sources_), 2 * options.buffer_byte_count),
+      lookahead_ns_(options.max_bound.value_or(Duration{kMaxBoundNs}).count()) {}
 
 Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
                                             const MergeOptions& options) {
   if (paths.empty()) {
     return make_input_error("merge needs at least one file");
   }
-  CURLEW_RETURN_IF_ERROR(check_not_negative("--max-bound", options.max_bound));
-  StampMerger merger(options);
+  CURLEW_RETURN_IF_ERROR(check_not_negative("--max-bound", options.max_bound.value_or(Duration{})));
+  CURLEW_RETURN_IF_ERROR(
+      check_not_negative("--max-disorder", options.max_disorder.value_or(Duration{})));
+  auto columns = std::make_unique<CarriedColumns>();
+  std::vector<MergeSource> sources;
   std::map<InputFile::Identity, std::string_view> opened_paths;
   for (const std::string& path : paths) {
     CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(path));
     if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
       return make_input_error("{}: the file is already an input, as {}", path, entry->second);
     }
-    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), *merger.columns_));
-    merger.sources_.emplace_back(std::move(reader));
+    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), *columns, options));
+    sources.emplace_back(std::move(reader), options);
   }
-  return merger;
+  return StampMerger(std::move(columns), std::move(sources), options);
 }
 
 Result<std::optional<EventBatch>> StampMerger::read_batch() {
@@ -44,24 +68,35 @@ Result<std::optional<EventBatch>> StampMerger::read_batch() {
 
 Result<> StampMerger::merge_next_round() {
   refill_sources(sources_, buffer_byte_count_);
-  std::vector<EventBatch> batches = merge_buffered_events(sources_);
-  if (batches.empty()) {
-    lookahead_ns_.reset();
+  std::uint64_t lookahead_ns = lookahead_ns_.value_or(0);
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    lookahead_ns = std::max(lookahead_ns, sources_[index].get_lookahead_ns());
+    const auto& [latest_before_ns, earliest_after_ns] = sources_[index].get_outside_ends();
+    if (latest_before_ns) {
+      marker_.add_earlier_interval(*latest_before_ns, index);
+    }
+    if (earliest_after_ns) {
+      marker_.add_later_interval(*earliest_after_ns, index);
+    }
+  }
+  auto batches = merge_buffered_events(sources_, marker_);
+  lookahead_ns_ = batches.empty() ? std::nullopt : std::optional{lookahead_ns};
+  CURLEW_RETURN_IF_ERROR(marker_.add_batches(std::move(batches)));
+  return check_consistency();
+}
+
+Result<> StampMerger::check_consistency() const {
+  // A late event also causes a conflict. The summary reports it, and the merge keeps every event.
+  if (marker_.is_consistent() || std::ranges::any_of(sources_, [](const MergeSource& source) {
+        return source.get_summary().requires_max_disorder;
+      })) {
     return {};
   }
-  const SourceSummary& widest =
-      std::ranges::max_element(sources_, {}, [](const MergeSource& source) {
-        return source.get_summary().max_earliest_distance_ns;
-      })->get_summary();
-  lookahead_ns_ = std::max(*lookahead_ns_, widest.max_earliest_distance_ns);
-  CURLEW_ASSIGN_OR_RETURN(const bool is_consistent, marker_.add_batches(std::move(batches)));
-  if (!is_consistent) {
-    return make_input_error(
-        "{0}: earliest_ns: a bound of {1} ns reaches events that were already written with "
-        "uncertain = 0; discard the output and merge again with --max-bound {1}ns or more",
-        widest.name, widest.max_earliest_distance_ns);
-  }
-  return {};
+  const auto widest = std::ranges::max_element(sources_, {}, &MergeSource::get_lookahead_ns);
+  return make_input_error(
+      "{0}: earliest_ns: a bound of {1} ns reaches events that were already written with "
+      "uncertain = 0; discard the output and merge again with --max-bound {1}ns or more",
+      widest->get_summary().name, widest->get_lookahead_ns());
 }
 
 MergeSummary StampMerger::get_summary() const {

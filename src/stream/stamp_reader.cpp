@@ -3,28 +3,62 @@
 #include "client/stamp_file_format.h"
 
 namespace curlew {
+namespace {
 
-void StampReader::append_unsynchronized(EventBatch& batch, std::uint64_t payload) {
-  ++summary_.event_count;
+constexpr char kNpyFirstByte = '\x93';
+
+class DefectiveReader final : public StampReader {
+ public:
+  explicit DefectiveReader(std::string defect) : defect_(std::move(defect)) {}
+
+  Result<bool> read_events(EventBatch& /*batch*/, std::size_t /*byte_count*/) override {
+    return make_input_error("{}", defect_);
+  }
+
+ private:
+  std::string defect_;
+};
+
+Result<std::unique_ptr<StampReader>> select_reader(InputFile file, CarriedColumns& columns,
+                                                   const MergeOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(const std::optional<char> first_byte, file.peek_byte());
+  if (first_byte.value_or('\0') == '\0') {
+    return make_defective_reader(
+        fmt::format("{}: byte 0: the file {}", file.get_path(),
+                    first_byte ? "starts with a zero byte, as after a power loss" : "is empty"));
+  }
+  if (first_byte == kNpyFirstByte) {
+    return make_input_error(
+        "{}: byte 0: expected a stamp file or CSV; npy is only an output format", file.get_path());
+  }
+  return first_byte == StampFileHeader{}.magic[0]
+             ? open_binary_stamps(std::move(file), columns)
+             : open_csv_stamps(std::move(file), columns, options);
+}
+
+}  // namespace
+
+void StampReader::append_unsynchronized(EventBatch& batch, std::int64_t sort_key_ns,
+                                        std::uint64_t payload) {
+  count_event(sort_key_ns);
   ++summary_.unsynchronized_count;
   batch.events.push_back(
-      {.stamp = {.time_ns = last_time_ns_}, .payload = payload, .is_uncertain = true});
+      {.stamp = {.time_ns = sort_key_ns}, .payload = payload, .is_uncertain = true});
 }
 
-std::string StampReader::describe_rejection(const Stamp& stamp) const {
-  if (stamp.time_ns < stamp.earliest_ns || stamp.time_ns > stamp.latest_ns) {
-    return fmt::format("{} is not between earliest_ns {} and latest_ns {}", stamp.time_ns,
-                       stamp.earliest_ns, stamp.latest_ns);
-  }
-  return fmt::format("the input is unsorted: {} follows {}", stamp.time_ns, last_time_ns_);
+std::string StampReader::describe_rejection(Stamp stamp) {
+  return fmt::format("{} is not between earliest_ns {} and latest_ns {}", stamp.time_ns,
+                     stamp.earliest_ns, stamp.latest_ns);
 }
 
-Result<std::unique_ptr<StampReader>> open_stamps(InputFile file, CarriedColumns& columns) {
-  CURLEW_ASSIGN_OR_RETURN(const std::optional<char> first_byte, file.peek_byte());
+std::unique_ptr<StampReader> make_defective_reader(std::string defect) {
+  return std::make_unique<DefectiveReader>(std::move(defect));
+}
+
+Result<std::unique_ptr<StampReader>> open_stamps(InputFile file, CarriedColumns& columns,
+                                                 const MergeOptions& options) {
   const std::string path = file.get_path();
-  auto reader = first_byte == StampFileHeader{}.magic[0]
-                    ? open_binary_stamps(std::move(file), columns)
-                    : open_csv_stamps(std::move(file), columns);
+  auto reader = select_reader(std::move(file), columns, options);
   if (reader) {
     (*reader)->get_summary().name = path;
   }

@@ -9,20 +9,10 @@
 #include "stream/carried_columns.h"
 #include "stream/event_batch.h"
 #include "stream/input_file.h"
+#include "stream/merge_options.h"
+#include "stream/merge_summary.h"
 
 namespace curlew {
-
-struct SourceSummary {
-  std::string name;
-  std::uint64_t event_count = 0;
-  std::uint64_t unsynchronized_count = 0;
-  std::uint64_t max_earliest_distance_ns = 0;
-  std::uint64_t max_latest_distance_ns = 0;
-  /// The defect, with its position, at which the merge stopped reading the file. Empty if none.
-  std::string defect;
-  /// A sign of truncation that may also be harmless. Empty if none.
-  std::string warning;
-};
 
 /// Decodes and validates the events of one input.
 class StampReader {
@@ -32,27 +22,32 @@ class StampReader {
   StampReader& operator=(const StampReader&) = delete;
   virtual ~StampReader() = default;
 
+  /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
+  [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
+
   /// Appends events until `batch` has `byte_count` bytes, and returns false if the input ended
   /// first. On an error, `batch` has the events before the defect.
   [[nodiscard]] virtual Result<bool> read_events(EventBatch& batch, std::size_t byte_count) = 0;
 
   /// Returns the carried column that holds StampedEvent::payload, if that is an event identifier.
-  [[nodiscard]] virtual std::optional<std::size_t> get_event_id_column() const = 0;
+  [[nodiscard]] virtual std::optional<std::size_t> get_event_id_column() const { return {}; }
+
+  /// Returns the input's own limit on SourceSummary::max_disorder_ns.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_declared_disorder_ns() const { return {}; }
 
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
-  /// Returns the time of the last decoded event. No unread event is earlier.
+  /// These return the last and the largest time of the decoded events.
   [[nodiscard]] std::int64_t get_last_time_ns() const { return last_time_ns_; }
+  [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
   /// Returns false if `stamp` is invalid; describe_rejection() gives the cause.
   [[nodiscard]] bool append_synchronized(EventBatch& batch, const Stamp& stamp,
                                          std::uint64_t payload) {
-    if (stamp.time_ns < last_time_ns_ || stamp.time_ns < stamp.earliest_ns ||
-        stamp.time_ns > stamp.latest_ns) {
+    if (stamp.time_ns < stamp.earliest_ns || stamp.time_ns > stamp.latest_ns) {
       return false;
     }
-    last_time_ns_ = stamp.time_ns;
-    ++summary_.event_count;
+    count_event(stamp.time_ns);
     summary_.max_earliest_distance_ns = std::max(summary_.max_earliest_distance_ns,
                                                  get_distance_ns(stamp.earliest_ns, stamp.time_ns));
     summary_.max_latest_distance_ns =
@@ -64,24 +59,42 @@ class StampReader {
     return true;
   }
 
-  void append_unsynchronized(EventBatch& batch, std::uint64_t payload);
+  void append_unsynchronized(EventBatch& batch, std::int64_t sort_key_ns, std::uint64_t payload);
 
-  [[nodiscard]] std::string describe_rejection(const Stamp& stamp) const;
+  [[nodiscard]] static std::string describe_rejection(Stamp stamp);
 
  private:
+  void count_event(std::int64_t time_ns) {
+    ++summary_.event_count;
+    last_time_ns_ = time_ns;
+    if (time_ns >= max_time_ns_) [[likely]] {
+      max_time_ns_ = time_ns;
+    } else {
+      ++summary_.reordered_count;
+      summary_.max_disorder_ns =
+          std::max(summary_.max_disorder_ns, get_distance_ns(time_ns, max_time_ns_));
+    }
+  }
+
+  std::int64_t last_time_ns_ = TimeSlice::kMinNs;
+  std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
-  std::int64_t last_time_ns_ = std::numeric_limits<std::int64_t>::min();
 };
 
+/// Returns a reader whose first read fails with `defect`.
+[[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);
+
 // Each of these functions reads the header of `file` and adds its columns to `columns`, which must
-// outlive the reader.
+// outlive the reader. A file that ends inside its header gives a defective reader, not an error.
 
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file,
                                                                       CarriedColumns& columns);
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file,
-                                                                   CarriedColumns& columns);
+                                                                   CarriedColumns& columns,
+                                                                   const MergeOptions& options);
 /// Selects the format by the first byte.
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_stamps(InputFile file,
-                                                               CarriedColumns& columns);
+                                                               CarriedColumns& columns,
+                                                               const MergeOptions& options);
 
 }  // namespace curlew

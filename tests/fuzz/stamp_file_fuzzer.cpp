@@ -2,21 +2,32 @@
 
 #include "common/byte_stream.h"
 #include "fuzz/require_invariant.h"
-#include "stream/stamp_reader.h"
+#include "stream/merge_source.h"
 #include "support/temporary_directory.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace curlew;
   static const TemporaryDirectory directory;
   const std::string path = directory.write_file("input", view_as_text({data, size}));
-  CarriedColumns columns;
-  if (const auto reader = open_stamps(InputFile::open_input(path).value(), columns)) {
-    EventBatch batch;
-    while ((*reader)->read_events(batch, batch.get_byte_count() + 100).value_or(false)) {
+  for (const TimeSlice slice : {TimeSlice{}, TimeSlice{800, 1'800'000'000'000'000'500}}) {
+    const MergeOptions options{.slice = slice, .carries_only_event_ids = size % 2 == 0};
+    CarriedColumns columns;
+    auto reader = open_stamps(InputFile::open_input(path).value(), columns, options);
+    if (!reader) {
+      break;
     }
-    require_invariant(batch.events.size() == (*reader)->get_summary().event_count);
-    require_invariant(std::ranges::is_sorted(
-        batch.events, {}, [](const StampedEvent& event) { return event.stamp.time_ns; }));
+    MergeSource source(std::move(*reader), options);
+    std::uint64_t event_count = 0;
+    while (source.has_unread_input()) {
+      source.extend_buffer(200);
+      const auto events = source.get_events();
+      require_invariant(std::ranges::is_sorted(events, {}, &StampedEvent::get_time_ns));
+      require_invariant(events.empty() || (events.front().get_time_ns() >= slice.first_ns &&
+                                           events.back().get_time_ns() <= slice.last_ns));
+      event_count += events.size();
+      source.consume_events(events.size());
+    }
+    require_invariant(event_count == source.get_summary().event_count);
   }
   std::filesystem::remove(path);
   return 0;

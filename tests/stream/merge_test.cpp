@@ -1,13 +1,6 @@
 #include <fmt/format.h>
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
 
-#include <algorithm>
-#include <random>
-
-#include "curlew/stamp_writer.h"
-#include "stream/merged_csv.h"
-#include "support/temporary_directory.h"
+#include "stream/merge_fixture.h"
 
 namespace curlew {
 namespace {
@@ -17,110 +10,7 @@ using testing::HasSubstr;
 constexpr std::string_view kFixturePath =
     CURLEW_SOURCE_DIRECTORY "/tests/stream/fixtures/stamps-v1.bin";
 
-struct TestEvent {
-  std::optional<Stamp> stamp;
-  std::int64_t sort_key;
-  std::size_t source_index;
-  std::uint64_t event_id;
-};
-
-std::string format_fields(const TestEvent& event) {
-  return event.stamp ? fmt::format("{},{},{},{}", event.stamp->time_ns, event.stamp->earliest_ns,
-                                   event.stamp->latest_ns, event.event_id)
-                     : fmt::format(",,,{}", event.event_id);
-}
-
-class MergeTest : public testing::Test {
- protected:
-  void add_file(std::string_view contents) {
-    paths.push_back(directory.write_file(std::to_string(paths.size()), contents));
-  }
-  void add_rows(const std::string& rows) { add_file("time_ns,earliest_ns,latest_ns\n" + rows); }
-
-  /// Returns the output without the directory in source names, or the error message.
-  std::string merge_files(const MergeOptions& options = {}) {
-    auto merger = StampMerger::open_files(paths, options);
-    if (!merger) {
-      return merger.error().message;
-    }
-    const std::string prefix = directory.get_path() / "";
-    std::string output;
-    const Result<> result = write_merged_csv(*merger, [&](std::string_view text) -> Result<> {
-      for (std::size_t index = 0; (index = text.find(prefix)) != text.npos;) {
-        output += text.substr(0, index);
-        text.remove_prefix(index + prefix.size());
-      }
-      output += text;
-      return {};
-    });
-    summary = merger->get_summary();
-    return result ? output : result.error().message;
-  }
-
-  /// Adds a binary or CSV file with ties, gaps, bounds of varied size and unsynchronized events.
-  void add_random_source(std::mt19937_64& random, std::int64_t time_ns,
-                         std::vector<TestEvent>& events) {
-    const auto draw_ns = [&](int max_bits) {
-      const std::uint64_t limit = std::uint64_t{1} << random() % max_bits;
-      return static_cast<std::int64_t>(random() % limit);
-    };
-    std::string csv = "time_ns,earliest_ns,latest_ns,event_id\n";
-    const std::filesystem::path path = directory.get_path() / std::to_string(paths.size());
-    std::filesystem::remove(path);
-    StampWriter writer;
-    ASSERT_FALSE(writer.create_file(path));
-    TestEvent event{.sort_key = std::numeric_limits<std::int64_t>::min(),
-                    .source_index = paths.size()};
-    for (std::int64_t count = draw_ns(10); count > 0; --count) {
-      time_ns += draw_ns(16);
-      event.stamp.reset();
-      if (random() % 10 != 0) {
-        event.stamp = Stamp{time_ns, time_ns - draw_ns(13), time_ns + draw_ns(13)};
-        event.sort_key = time_ns;
-      }
-      event.event_id = draw_ns(63);
-      writer.append_stamp(event.stamp, event.event_id);
-      csv += format_fields(events.emplace_back(event)) + '\n';
-    }
-    ASSERT_FALSE(writer.close_file());
-    random() % 2 == 0 ? add_file(csv) : paths.push_back(path);
-  }
-
-  TemporaryDirectory directory;
-  std::vector<std::string> paths;
-  MergeSummary summary;
-};
-
-std::string merge_by_definition(std::vector<TestEvent> events) {
-  std::ranges::stable_sort(events, {}, &TestEvent::sort_key);
-  std::string output = "time_ns,earliest_ns,latest_ns,event_id,source,uncertain\n";
-  for (const TestEvent& event : events) {
-    const auto overlaps = [&](const TestEvent& other) {
-      return other.stamp && other.source_index != event.source_index &&
-             other.stamp->earliest_ns <= event.stamp->latest_ns &&
-             event.stamp->earliest_ns <= other.stamp->latest_ns;
-    };
-    output += fmt::format("{},{},{:d}\n", format_fields(event), event.source_index,
-                          !event.stamp || std::ranges::any_of(events, overlaps));
-  }
-  return output;
-}
-
-TEST_F(MergeTest, EqualsThePairwiseDefinitionAtEveryBufferSize) {
-  std::mt19937_64 random(1);
-  for (int trial = 0; trial < 60; ++trial) {
-    paths.clear();
-    std::vector<TestEvent> events;
-    for (int index = 0; index <= trial % 9; ++index) {
-      add_random_source(random, trial % 2 == 0 ? -50'000 : 1'799'999'999'999'950'000, events);
-    }
-    const std::string expected = merge_by_definition(events);
-    for (const std::size_t buffer_byte_count : {1, 3000, 1 << 20}) {
-      ASSERT_EQ(merge_files({Duration{4096}, buffer_byte_count}), expected) << "trial " << trial;
-      ASSERT_EQ(summary.event_count, events.size());
-    }
-  }
-}
+using MergeTest = MergeFixture;
 
 TEST_F(MergeTest, CarriesColumnsByNameAndSummarizes) {
   add_file("note,Latest_ns,time_ns,earliest_ns\r\n\"a,\"\"b\"\"\",17,10,9\r\n\r\nlost,,,\r\n");
@@ -134,7 +24,7 @@ TEST_F(MergeTest, CarriesColumnsByNameAndSummarizes) {
   EXPECT_EQ(summary.uncertain_count, 3U);
   EXPECT_EQ(summary.unsynchronized_count, 1U);
   EXPECT_EQ(summary.certain_separation_ns, 12U);
-  EXPECT_EQ(summary.sources[0].warning, "");
+  EXPECT_THAT(summary.sources[0].warnings, testing::IsEmpty());
 }
 
 TEST_F(MergeTest, KeepsAnUnsynchronizedEventThatHasNoOtherColumn) {
@@ -164,19 +54,19 @@ TEST_F(MergeTest, FailsWhenAnUnexpectedlyWideIntervalReachesAReleasedEvent) {
 }
 
 TEST_F(MergeTest, NamesEachCsvDefectAndKeepsTheEventsBeforeIt) {
-  add_rows("5,5,5\n\n4,4,4\n");
+  add_rows("5,5,5\n\n4,5,6\n");
   add_rows("5,5,5\n10,9,1");
   add_rows("5,5,5\n1.8E+18,0,0\n");
   add_rows("5,5,5\n6,,7\n");
   add_rows("5,5,5");
   merge_files();
   EXPECT_EQ(summary.event_count, 5U);
-  EXPECT_THAT(summary.sources[0].defect, HasSubstr("0:4: time_ns: the input is unsorted"));
+  EXPECT_THAT(summary.sources[0].defect, HasSubstr("0:4: time_ns: 4 is not between"));
   EXPECT_THAT(summary.sources[1].defect, testing::ContainsRegex("1:3: .*truncated"));
   EXPECT_THAT(summary.sources[2].defect, HasSubstr("2:3: time_ns: expected a 64-bit integer"));
   EXPECT_THAT(summary.sources[3].defect, HasSubstr("3:3: earliest_ns: "));
   EXPECT_EQ(summary.sources[4].defect, "");
-  EXPECT_THAT(summary.sources[4].warning, HasSubstr("4:2: "));
+  EXPECT_THAT(summary.sources[4].warnings.at(0), HasSubstr("4:2: "));
 }
 
 TEST_F(MergeTest, RefusesMissingColumnsAndRepeatedOrMissingFiles) {
@@ -210,17 +100,54 @@ TEST_F(MergeTest, ReadsVersion1FixtureAndDetectsEveryTruncation) {
     EXPECT_THAT(summary.sources[0].defect,
                 testing::ContainsRegex(fmt::format("byte {}: .*truncated", 16 + 24 * event_count)));
   }
-  std::filesystem::resize_file(paths[0], 5);
-  EXPECT_THAT(merge_files(), HasSubstr("byte 5: the file is truncated"));
 }
 
-TEST_F(MergeTest, WriterKeepsAnExistingFileAndRemembersAFailure) {
-  add_rows("");
-  StampWriter writer;
-  EXPECT_EQ(writer.create_file(paths[0]), std::errc::file_exists);
-  ASSERT_FALSE(writer.create_file(directory.get_path() / "new"));
-  EXPECT_EQ(writer.append_stamp(Stamp{5, 6, 7}, 0), std::errc::invalid_argument);
-  EXPECT_EQ(writer.close_file(), std::errc::invalid_argument);
+TEST_F(MergeTest, ReadsVersion2Fixture) {
+  paths = {CURLEW_SOURCE_DIRECTORY "/tests/stream/fixtures/stamps-v2.bin"};
+  EXPECT_EQ(merge_files(),
+            fmt::format("{0}700,600,800,9,{1},0\n1000,900,1200,7,{1},0\n,,,8,{1},1\n",
+                        kMergedHeader, paths[0]));
+  EXPECT_EQ(summary.sources[0].host_name, "capture-1");
+  EXPECT_EQ(summary.sources[0].boot_id, "000102030405060708090a0b0c0d0e0f");
+  EXPECT_EQ(summary.sources[0].refused_event_count, 4U);
+  EXPECT_EQ(summary.sources[0].defect, "");
+}
+
+TEST_F(MergeTest, ContinuesPastFilesThatEndInTheirHeader) {
+  using namespace std::string_literals;
+  add_rows("5,5,5\n");
+  const std::string header = "\x89"s + "CURLEWS\2\0\0\0\x18\0\0\0"s;
+  for (const std::string& contents :
+       {""s, "\n"s, "time_ns,earl"s, std::string(4096, '\0'), header.substr(0, 5), header + "x",
+        header + std::string(4096, '\0')}) {
+    add_file(contents);
+    EXPECT_THAT(merge_files(), HasSubstr("\n5,5,5,"));
+    EXPECT_EQ(summary.event_count, 1U);
+    EXPECT_THAT(summary.sources.back().defect, testing::StartsWith(paths.back()));
+  }
+}
+
+TEST_F(MergeTest, KeepsTheMarksOfAnEarlierMerge) {
+  add_rows("100,90,110\n300,290,310\n");
+  add_rows("115,105,125\n");
+  const std::string merged = merge_files();
+  paths.clear();
+  add_file(merged);
+  add_rows("500,490,510\n");
+  EXPECT_EQ(merge_files(),
+            "time_ns,earliest_ns,latest_ns,input_source,input_uncertain,source,uncertain\n"
+            "100,90,110,0,1,0,1\n"
+            "115,105,125,1,1,0,1\n"
+            "300,290,310,0,0,0,0\n"
+            "500,490,510,,,1,0\n");
+}
+
+TEST_F(MergeTest, KeepsAndReportsAnEventThatArrivesTooLateToSort) {
+  add_rows("10,10,10\n20,20,20\n30,30,30\n15,15,15\n40,40,40\n");
+  EXPECT_THAT(merge_files({Duration{}, 1}), HasSubstr("\n15,15,15,0,1\n40,40,40,0,0\n"));
+  EXPECT_THAT(list_errors(summary.sources[0]),
+              testing::ElementsAre(HasSubstr("--max-disorder 15ns")));
+  EXPECT_THAT(merge_files({Duration{}, 1, Duration{15}}), HasSubstr("\n15,15,15,0,0\n20,"));
 }
 
 }  // namespace

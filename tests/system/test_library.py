@@ -115,15 +115,6 @@ def test_python_writer_reports_errors(curlew: ModuleType, tmp_path: Path) -> Non
     assert [row["latest_ns"] for row in merge_files(path)] == ["13", ""]
 
 
-def test_forked_child_leaves_the_stamp_file_intact(tmp_path: Path) -> None:
-    script = (
-        "import curlew, os, sys; writer = curlew.StampWriter(sys.argv[1]);"
-        "writer.append_stamp(None, 1); os.fork() and os.wait()"
-    )
-    run_program(*PYTHON, "-c", script, tmp_path / "stamps").check_returncode()
-    assert len(merge_files(tmp_path / "stamps")) == 1
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
 def test_another_user_reads_the_time(runtime_directory: Path) -> None:
     script = "import curlew, os, sys; os.setuid(65534); assert curlew.Clock(sys.argv[1]).now()"

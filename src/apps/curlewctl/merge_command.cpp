@@ -1,11 +1,15 @@
 #include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
 
 #include "apps/curlewctl/commands.h"
-#include "common/json.h"
-#include "stream/merged_csv.h"
+#include "common/text.h"
+#include "common/time_text.h"
+#include "platform/output_file.h"
+#include "stream/merged_output.h"
 
 namespace curlew {
 namespace {
@@ -17,49 +21,60 @@ constexpr int kMaxRetainedFreeSize = 64 << 20;
 
 struct MergeArguments {
   std::vector<std::string> paths;
+  std::optional<std::string> from_time;
+  std::optional<std::string> to_time;
+  std::optional<std::string> format;
+  std::optional<std::filesystem::path> output_path;
+  bool omits_header = false;
   MergeOptions options;
+
+  [[nodiscard]] bool is_npy() const {
+    return format ? format == "npy" : output_path && output_path->extension() == ".npy";
+  }
 };
 
-void print_json_summary(const MergeSummary& summary) {
-  const auto to_nullable = [](const std::string& text) {
-    return text.empty() ? Json() : Json(text);
-  };
-  Json json{{"event_count", summary.event_count},
-            {"uncertain_count", summary.uncertain_count},
-            {"unsynchronized_count", summary.unsynchronized_count},
-            {"certain_separation_ns", summary.certain_separation_ns}};
-  for (const SourceSummary& source : summary.sources) {
-    json["sources"].push_back({{"source", source.name},
-                               {"event_count", source.event_count},
-                               {"unsynchronized_count", source.unsynchronized_count},
-                               {"defect", to_nullable(source.defect)},
-                               {"warning", to_nullable(source.warning)}});
+Result<std::int64_t> parse_time_option(std::string_view name, std::string_view text) {
+  if (const auto time_ns = parse_integer<std::int64_t>(trim_whitespace(text))) {
+    return *time_ns;
   }
-  fmt::print(stderr, "{}", format_json(json));
+  const Result<UnixTime> time = parse_time(text);
+  if (!time) {
+    return make_input_error("{}: not 64-bit Unix nanoseconds, so {}", name, time.error().message);
+  }
+  return time->time_since_epoch().count();
 }
 
-void print_text_summary(const MergeSummary& summary) {
-  fmt::print(stderr, "Merged {} events from {} sources: {} uncertain, {} unsynchronized.\n",
-             summary.event_count, summary.sources.size(), summary.uncertain_count,
-             summary.unsynchronized_count);
-  if (summary.event_count > summary.unsynchronized_count) {
-    fmt::print(stderr, "Events with a separation of more than {} ns are certainly ordered.\n",
-               summary.certain_separation_ns);
+Result<TimeSlice> parse_slice(const MergeArguments& arguments) {
+  TimeSlice slice;
+  if (arguments.from_time) {
+    CURLEW_ASSIGN_OR_RETURN(slice.first_ns, parse_time_option("--from", *arguments.from_time));
   }
-  for (const SourceSummary& source : summary.sources) {
-    if (source.unsynchronized_count > 0) {
-      fmt::print(stderr, "{}: {} of {} events are unsynchronized\n", source.name,
-                 source.unsynchronized_count, source.event_count);
+  if (arguments.to_time) {
+    CURLEW_ASSIGN_OR_RETURN(const auto end_ns, parse_time_option("--to", *arguments.to_time));
+    if (end_ns < slice.first_ns || end_ns == TimeSlice::kMinNs) {
+      return make_input_error("--to must not be before --from, got {} and {}", end_ns,
+                              slice.first_ns);
     }
-    if (!source.warning.empty()) {
-      fmt::print(stderr, "warning: {}\n", source.warning);
+    slice.last_ns = end_ns - 1;
+  }
+  return slice;
+}
+
+Result<> check_output(const MergeArguments& arguments) {
+  std::error_code ignored_error;
+  const std::filesystem::path output_path = arguments.output_path.value_or("");
+  const bool is_stream = output_path.empty() || is_fifo(output_path, ignored_error);
+  if (arguments.is_npy() && !arguments.omits_header && is_stream) {
+    return make_input_error(
+        "--format npy needs --output FILE, because the header has the event count; --no-header "
+        "streams the records alone");
+  }
+  for (const std::string& path : arguments.paths) {
+    if (!is_stream && equivalent(output_path, path, ignored_error)) {
+      return make_input_error("--output: {} is also an input", path);
     }
   }
-  for (const SourceSummary& source : summary.sources) {
-    if (!source.defect.empty()) {
-      fmt::print(stderr, "error: {}; the output lacks the rest of this file\n", source.defect);
-    }
-  }
+  return {};
 }
 
 Result<> write_standard_output(std::string_view text) {
@@ -69,34 +84,80 @@ Result<> write_standard_output(std::string_view text) {
   return {};
 }
 
-Result<int> run_merge(MergeArguments& arguments, bool use_json) {
+Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
+  std::optional<OutputFile> file;
+  if (arguments.output_path) {
+    CURLEW_ASSIGN_OR_RETURN(OutputFile created, OutputFile::create_output(*arguments.output_path));
+    file.emplace(std::move(created));
+  }
+  const auto write_bytes = [&](std::string_view bytes) {
+    return file ? file->write_text(bytes) : write_standard_output(bytes);
+  };
+  const bool is_npy = arguments.is_npy();
+  if (!arguments.omits_header) {
+    CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
+  }
+  CURLEW_RETURN_IF_ERROR(write_merged_events(
+      merger, is_npy ? make_npy_encoder() : make_csv_encoder(merger), write_bytes));
+  if (file && is_npy && !arguments.omits_header) {
+    if (::lseek(file->get_descriptor().get(), 0, SEEK_SET) != 0) {
+      return make_errno_failure("--output: cannot seek to the header");
+    }
+    CURLEW_RETURN_IF_ERROR(write_bytes(format_npy_header(merger.get_summary().event_count)));
+  }
+  return file ? file->commit_file() : Result<>{};
+}
+
+void configure_process() {
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationSize);
   ::mallopt(M_TRIM_THRESHOLD, kMaxRetainedFreeSize);
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+Result<int> run_merge(MergeArguments& arguments, bool use_json) {
+  configure_process();
+  CURLEW_ASSIGN_OR_RETURN(arguments.options.slice, parse_slice(arguments));
+  CURLEW_RETURN_IF_ERROR(check_output(arguments));
+  arguments.options.carries_only_event_ids = arguments.is_npy();
   // Equal times are ordered by source name, so the order of the arguments does not matter.
   std::ranges::sort(arguments.paths);
   CURLEW_ASSIGN_OR_RETURN(StampMerger merger,
                           StampMerger::open_files(arguments.paths, arguments.options));
-  CURLEW_RETURN_IF_ERROR(write_merged_csv(merger, write_standard_output));
+  CURLEW_RETURN_IF_ERROR(write_output(arguments, merger));
   const MergeSummary summary = merger.get_summary();
-  (use_json ? print_json_summary : print_text_summary)(summary);
-  return std::ranges::all_of(summary.sources, &std::string::empty, &SourceSummary::defect)
-             ? kExitSuccess
-             : kExitBadInput;
+  fmt::print(stderr, "{}", use_json ? format_summary_json(summary) : format_summary_text(summary));
+  const auto has_error = [](const SourceSummary& source) { return !list_errors(source).empty(); };
+  return std::ranges::any_of(summary.sources, has_error) ? kExitBadInput : kExitSuccess;
 }
 
 }  // namespace
 
 void add_merge_command(Command& program, const GlobalOptions& global) {
   Command command = program.add_subcommand(
-      "merge", "Merge stamp files into one CSV stream, with a summary on standard error");
+      "merge", "Merge stamp files into one stream, with a summary on standard error");
   auto& arguments = command.make_options<MergeArguments>();
   command
       .add_option("FILE", arguments.paths,
                   "A binary stamp file, or CSV with time_ns, earliest_ns and latest_ns; - is "
                   "standard input")
       .set_required();
+  command.add_option("--from", arguments.from_time, "Start of the slice: Unix ns or RFC 3339")
+      .set_value_name("TIME");
+  command.add_option("--to", arguments.to_time, "End of the slice, exclusive")
+      .set_value_name("TIME");
+  command.add_option("-o,--output", arguments.output_path, "Write this file, not standard output")
+      .set_value_name("FILE");
+  command.add_option("--format", arguments.format, "Default: npy for --output *.npy, else csv")
+      .set_choices({"csv", "npy"});
+  command.add_flag("--no-header", arguments.omits_header,
+                   "Omit the header, so that slices concatenate");
   command.add_option("--max-bound", arguments.options.max_bound,
-                     "Widest bound to expect in stamps that do not come from Curlew");
+                     "Widest bound to expect in stamps that do not come from Curlew (default 1ms)");
+  command.add_option("--max-disorder", arguments.options.max_disorder,
+                     "How far a time may be below an earlier one of its file (default: automatic)");
   command.set_action([&] { return run_merge(arguments, global.use_json); });
 }
 

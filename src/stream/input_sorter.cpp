@@ -1,0 +1,68 @@
+#include "stream/input_sorter.h"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+
+namespace curlew {
+namespace {
+
+using Events = std::span<StampedEvent>;
+
+/// Both runs are sorted, and `first` precedes `second` in the input.
+void mark_inverted_overlaps(Events first, Events second) {
+  std::optional<std::int64_t> latest_ns;
+  auto lower = second.begin();
+  for (StampedEvent& event : first) {
+    for (; lower != second.end() && lower->stamp.time_ns < event.stamp.time_ns; ++lower) {
+      lower->raise_latest(latest_ns);
+    }
+    event.is_uncertain |= latest_ns && *latest_ns >= event.stamp.earliest_ns;
+  }
+  std::optional<std::int64_t> earliest_ns;
+  auto higher = first.rbegin();
+  for (auto event = second.rbegin(); event != second.rend(); ++event) {
+    for (; higher != first.rend() && higher->stamp.time_ns > event->stamp.time_ns; ++higher) {
+      higher->lower_earliest(earliest_ns);
+    }
+    event->is_uncertain |= earliest_ns && *earliest_ns <= event->stamp.latest_ns;
+  }
+}
+
+/// A merge sort meets each inverted pair in exactly one merge.
+void sort_events(Events events) {  // NOLINT(misc-no-recursion): the depth is logarithmic.
+  if (std::ranges::is_sorted(events, {}, &StampedEvent::get_time_ns)) {
+    return;
+  }
+  const Events first = events.first(events.size() / 2);
+  const Events second = events.subspan(first.size());
+  sort_events(first);
+  sort_events(second);
+  const Events first_overlap{
+      std::ranges::upper_bound(first, second.front().get_time_ns(), {}, &StampedEvent::get_time_ns),
+      first.end()};
+  const Events second_overlap{
+      second.begin(),
+      std::ranges::lower_bound(second, first.back().get_time_ns(), {}, &StampedEvent::get_time_ns)};
+  mark_inverted_overlaps(first_overlap, second_overlap);
+  std::ranges::inplace_merge(first_overlap.data(), second.data(),
+                             second.data() + second_overlap.size(), {}, &StampedEvent::get_time_ns);
+}
+
+}  // namespace
+
+void sort_input_events(EventBatch& batch) {
+  sort_events(batch.events);
+  if (batch.text.empty()) {
+    return;
+  }
+  std::string text;
+  text.reserve(batch.text.size());
+  for (StampedEvent& event : batch.events) {
+    text += batch.get_text(event);
+    event.payload = text.size() - event.text_size;
+  }
+  batch.text = std::move(text);
+}
+
+}  // namespace curlew

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+
+#include "common/units.h"
+
+namespace curlew {
+
+/// Unix nanoseconds; both ends are inclusive.
+struct TimeSlice {
+  static constexpr std::int64_t kMinNs = std::numeric_limits<std::int64_t>::min();
+  static constexpr std::int64_t kMaxNs = std::numeric_limits<std::int64_t>::max();
+
+  std::int64_t first_ns = kMinNs;
+  std::int64_t last_ns = kMaxNs;
+
+  bool operator==(const TimeSlice&) const = default;
+};
+
+struct MergeOptions {
+  /// How far the merge looks for overlaps. The default is kMaxBoundNs, or the widest bound so far.
+  std::optional<Duration> max_bound;
+  /// Decoded events of all inputs; about a million. The result does not depend on it.
+  std::size_t buffer_byte_count = std::size_t{32} << 20;
+  /// How far a time may be below an earlier one of its input. The default is what the input
+  /// declares or has shown so far.
+  std::optional<Duration> max_disorder;
+  TimeSlice slice;
+  /// CSV events get an identifier, like binary ones, instead of text.
+  bool carries_only_event_ids = false;
+};
+
+[[nodiscard]] inline std::int64_t subtract_saturating(std::int64_t time_ns,
+                                                      std::uint64_t distance_ns) {
+  return __builtin_sub_overflow(time_ns, distance_ns, &time_ns) ? TimeSlice::kMinNs : time_ns;
+}
+
+[[nodiscard]] inline std::int64_t add_saturating(std::int64_t time_ns, std::uint64_t distance_ns) {
+  return __builtin_add_overflow(time_ns, distance_ns, &time_ns) ? TimeSlice::kMaxNs : time_ns;
+}
+
+}  // namespace curlew

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace curlew {
+
+struct SourceSummary {
+  std::uint64_t event_count = 0;  ///< In the slice, like `unsynchronized_count`.
+  std::uint64_t unsynchronized_count = 0;
+  // These four cover every event that was read.
+  std::uint64_t max_earliest_distance_ns = 0;
+  std::uint64_t max_latest_distance_ns = 0;
+  std::uint64_t reordered_count = 0;  ///< Events whose time is below that of an earlier event.
+  std::uint64_t max_disorder_ns = 0;
+
+  std::string name;
+  std::string host_name;  ///< Empty if the file does not record it, like `boot_id`.
+  std::string boot_id;
+  bool uses_host_clock = false;  ///< The stamps are reads of the clock of that host and boot.
+  std::uint64_t refused_event_count = 0;
+
+  /// The defect, with its position, at which the merge stopped reading the file. Empty if none.
+  std::string defect;
+  std::vector<std::string> warnings;
+  // If one of these is set, the output may be wrong, and the merge needs that option.
+  std::optional<std::uint64_t> required_max_bound_ns;
+  bool requires_max_disorder = false;
+};
+
+struct MergeSummary {
+  std::uint64_t event_count = 0;
+  std::uint64_t uncertain_count = 0;  ///< Includes the unsynchronized events.
+  std::uint64_t unsynchronized_count = 0;
+  /// Any two events whose times differ by more than this are in true order.
+  std::uint64_t certain_separation_ns = 0;
+  std::vector<SourceSummary> sources;
+};
+
+/// Returns the ways in which `source` makes the output incomplete or wrong.
+[[nodiscard]] std::vector<std::string> list_errors(const SourceSummary& source);
+
+[[nodiscard]] std::string format_summary_text(const MergeSummary& summary);
+[[nodiscard]] std::string format_summary_json(const MergeSummary& summary);
+
+}  // namespace curlew

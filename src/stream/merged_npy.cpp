@@ -1,0 +1,48 @@
+#include <cstring>
+
+#include "stream/merged_output.h"
+
+namespace curlew {
+namespace {
+
+/// NumPy's "not a time", for the stamp of an unsynchronized event.
+constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
+
+struct NpyRecord {
+  Stamp stamp;
+  std::uint64_t event_id;
+  std::uint32_t source_index;
+  bool is_uncertain;
+  bool is_synchronized;
+  std::uint16_t reserved;
+};
+static_assert(sizeof(NpyRecord) == sizeof(StampedEvent), "records replace events in place");
+
+constexpr std::string_view kRecordType =
+    "[('time_ns', '<i8'), ('earliest_ns', '<i8'), ('latest_ns', '<i8'), ('event_id', '<u8'), "
+    "('source', '<u4'), ('uncertain', '|b1'), ('synchronized', '|b1'), ('reserved', '<u2')]";
+
+}  // namespace
+
+std::string format_npy_header(std::uint64_t event_count) {
+  // The magic, version 1.0, and 246 as the size of the rest, which makes 256 bytes in all.
+  constexpr std::string_view kPrefix{"\x93NUMPY\x01\x00\xf6\x00", 10};
+  return fmt::format("{}{:245}\n", kPrefix,
+                     fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': ({},)}}",
+                                 kRecordType, event_count));
+}
+
+BatchEncoder make_npy_encoder() {
+  return [](EventBatch& batch, std::vector<char>& /*buffer*/) {
+    for (StampedEvent& event : batch.events) {
+      const NpyRecord record{
+          event.is_synchronized ? event.stamp : Stamp{kNotATime, kNotATime, kNotATime},
+          event.payload, event.source_index, event.is_uncertain, event.is_synchronized};
+      std::memcpy(&event, &record, sizeof record);
+    }
+    return std::string_view(reinterpret_cast<const char*>(batch.events.data()),
+                            batch.events.size() * sizeof(NpyRecord));
+  };
+}
+
+}  // namespace curlew

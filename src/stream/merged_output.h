@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "common/result.h"
+#include "stream/stamp_merger.h"
+
+namespace curlew {
+
+/// Encodes `batch`, which it may overwrite, and returns bytes of it or of `buffer`. Thread-safe.
+using BatchEncoder = std::function<std::string_view(EventBatch& batch, std::vector<char>& buffer)>;
+
+[[nodiscard]] std::string format_csv_header(const StampMerger& merger);
+[[nodiscard]] BatchEncoder make_csv_encoder(const StampMerger& merger);
+
+/// Returns the header of a NumPy array file. Its size does not depend on `event_count`.
+[[nodiscard]] std::string format_npy_header(std::uint64_t event_count);
+/// Requires MergeOptions::carries_only_event_ids.
+[[nodiscard]] BatchEncoder make_npy_encoder();
+
+/// Encodes the rest of the stream, and passes the pieces to `write_bytes` in order, one call at a
+/// time. Stops at the first error.
+[[nodiscard]] Result<> write_merged_events(
+    StampMerger& merger, const BatchEncoder& encode_batch,
+    const std::function<Result<>(std::string_view)>& write_bytes);
+
+}  // namespace curlew

@@ -1,0 +1,105 @@
+#include "stream/stamp_file_index.h"
+
+#include <algorithm>
+#include <vector>
+
+// Bisection for a time T ends between a key of at most T and a key above T, also in an unsorted
+// file. Every earlier key is then at most T + max_disorder_ns, and every later one is above
+// T - max_disorder_ns.
+
+namespace curlew {
+
+StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version)
+    : file_(file),
+      version_(version),
+      record_count_((file.get_size() - std::min(file.get_size(), get_record_offset(0))) /
+                    sizeof(StampRecord)) {}
+
+std::uint64_t StampFileIndex::get_record_offset(std::uint64_t record_index) const {
+  return sizeof(StampFileHeader) + (version_ > 1 ? sizeof(StampFileMetadata) : 0) +
+         record_index * sizeof(StampRecord);
+}
+
+Result<StampRecord> StampFileIndex::read_record(std::uint64_t record_index) {
+  StampRecord record;
+  file_.seek_offset(get_record_offset(record_index));
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t size, file_.read_objects(std::span(&record, 1)));
+  return size == sizeof record ? record : StampRecord{};
+}
+
+Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
+                                                   std::uint64_t min_index) {
+  constexpr std::uint64_t kScanRecordCount = 512;
+  CURLEW_ASSIGN_OR_RETURN(const StampRecord record, read_record(record_index));
+  if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
+    return TimeSlice::kMaxNs;
+  }
+  if (record.is_synchronized() || version_ > 1) {
+    return record.time_ns;
+  }
+  while (record_index > min_index) {
+    std::vector<StampRecord> records(std::min(record_index - min_index, kScanRecordCount));
+    record_index -= records.size();
+    file_.seek_offset(get_record_offset(record_index));
+    CURLEW_RETURN_IF_ERROR(file_.read_objects(std::span(records)));
+    const auto found =
+        std::ranges::find_if(records.rbegin(), records.rend(), &StampRecord::is_synchronized);
+    if (found != records.rend()) {
+      return found->time_ns;
+    }
+  }
+  return TimeSlice::kMinNs;
+}
+
+Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns) {
+  std::uint64_t low = 0;
+  for (std::uint64_t high = record_count_; low < high;) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    CURLEW_ASSIGN_OR_RETURN(const std::int64_t key_ns, read_sort_key(middle, low));
+    key_ns > time_ns ? high = middle : low = middle + 1;
+  }
+  return low;
+}
+
+Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t record_index) {
+  CURLEW_ASSIGN_OR_RETURN(const StampRecord first, read_record(record_index));
+  if (first.is_synchronized() || version_ == 1) {
+    return record_index;
+  }
+  std::uint64_t low = record_index + 1;
+  for (std::uint64_t high = record_count_; low < high;) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    CURLEW_ASSIGN_OR_RETURN(StampRecord record, read_record(middle));
+    record.event_id = first.event_id;
+    record != first ? high = middle : low = middle + 1;
+  }
+  return low;
+}
+
+Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, Limits limits) {
+  if (slice.first_ns == TimeSlice::kMinNs) {
+    return 0;
+  }
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t index, find_first_after(slice.first_ns - 1));
+  if (index == 0) {
+    return 0;
+  }
+  // No interval further than max_distance_ns before an event can end later than that event's.
+  CURLEW_ASSIGN_OR_RETURN(const std::int64_t previous_ns, read_sort_key(index - 1));
+  const std::int64_t begin_ns = subtract_saturating(
+      subtract_saturating(previous_ns, limits.max_distance_ns + 1), limits.max_disorder_ns);
+  return find_first_after(begin_ns);
+}
+
+Result<std::optional<std::uint64_t>> StampFileIndex::find_end_index(const TimeSlice& slice,
+                                                                    Limits limits) {
+  CURLEW_ASSIGN_OR_RETURN(std::uint64_t index, find_first_after(slice.last_ns));
+  CURLEW_ASSIGN_OR_RETURN(index, skip_unsynchronized_run(index));
+  CURLEW_ASSIGN_OR_RETURN(const std::int64_t next_ns, read_sort_key(index));
+  const std::int64_t end_ns =
+      add_saturating(add_saturating(next_ns, limits.max_distance_ns), limits.max_disorder_ns);
+  CURLEW_ASSIGN_OR_RETURN(index, find_first_after(end_ns));
+  return index + 1 < record_count_ ? std::optional{index + 1} : std::nullopt;
+}
+
+}  // namespace curlew

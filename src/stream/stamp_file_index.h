@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client/stamp_file_format.h"
+#include "stream/input_file.h"
+#include "stream/merge_options.h"
+
+namespace curlew {
+
+/// Finds times in a seekable binary stamp file by bisection.
+class StampFileIndex {
+ public:
+  /// What the file's records are known or assumed to satisfy.
+  struct Limits {
+    std::uint64_t max_distance_ns;
+    std::uint64_t max_disorder_ns;
+  };
+
+  /// `file` must outlive the index.
+  StampFileIndex(InputFile& file, std::uint32_t version);
+
+  [[nodiscard]] std::uint64_t get_record_offset(std::uint64_t record_index) const;
+
+  // The records between these two indices include every event of the slice, the highest
+  // `latest_ns` before it and the lowest `earliest_ns` after it.
+
+  [[nodiscard]] Result<std::uint64_t> find_begin_index(const TimeSlice& slice, Limits limits);
+  /// Returns std::nullopt if the slice needs the rest of the file.
+  [[nodiscard]] Result<std::optional<std::uint64_t>> find_end_index(const TimeSlice& slice,
+                                                                    Limits limits);
+
+  /// Returns the index after the run of unsynchronized records at `record_index`. Returns
+  /// `record_index` if there is no such run, or in version 1, whose runs cannot be bisected.
+  [[nodiscard]] Result<std::uint64_t> skip_unsynchronized_run(std::uint64_t record_index);
+
+ private:
+  Result<StampRecord> read_record(std::uint64_t record_index);
+  /// Returns the time by which the merge orders a record: TimeSlice::kMaxNs if it is no event, and
+  /// TimeSlice::kMinNs if the time is that of a record before `min_index`.
+  Result<std::int64_t> read_sort_key(std::uint64_t record_index, std::uint64_t min_index = 0);
+  Result<std::uint64_t> find_first_after(std::int64_t time_ns);
+
+  InputFile& file_;
+  std::uint32_t version_;
+  std::uint64_t record_count_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,180 @@
+#include "curlew/stamp_writer.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "stream/merge_fixture.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Makes writes past `byte_count` fail with EFBIG while it exists.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t byte_count) {
+    std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+    ::getrlimit(RLIMIT_FSIZE, &previous_);
+    const rlimit limit{byte_count, previous_.rlim_max};
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  FileSizeLimit(const FileSizeLimit&) = delete;
+  FileSizeLimit& operator=(const FileSizeLimit&) = delete;
+  ~FileSizeLimit() { ::setrlimit(RLIMIT_FSIZE, &previous_); }
+
+ private:
+  rlimit previous_{};
+};
+
+bool wait_until(const std::function<bool()>& is_satisfied) {
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!is_satisfied() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return is_satisfied();
+}
+
+/// Returns the bytes that this process has read, if the kernel counts them.
+std::uint64_t count_read_bytes() {
+  std::string label;
+  std::uint64_t byte_count = 0;
+  std::ifstream("/proc/self/io") >> label >> byte_count;
+  return byte_count;
+}
+
+class StampWriterTest : public MergeFixture {
+ protected:
+  std::error_code append_event(std::int64_t time_ns) {
+    return writer.append_stamp(Stamp{time_ns, time_ns - 5, time_ns + 5}, time_ns);
+  }
+
+  std::string merge_directory(const MergeOptions& options = {}) {
+    paths.clear();
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+      paths.push_back(entry.path());
+    }
+    std::ranges::sort(paths);
+    return merge_files(options).substr(kMergedHeader.size());
+  }
+
+  std::filesystem::path path = directory.get_path() / "a.stamps";
+  StampWriter writer;
+};
+
+TEST_F(StampWriterTest, KeepsAnExistingFileAndRemembersAFailure) {
+  EXPECT_EQ(writer.create_file(path, {.max_file_size = 167}), std::errc::invalid_argument);
+  ASSERT_FALSE(writer.create_file(path));
+  EXPECT_EQ(StampWriter().create_file(path), std::errc::file_exists);
+  EXPECT_FALSE(append_event(10));
+  EXPECT_EQ(writer.append_stamp(Stamp{5, 6, 7}, 0), std::errc::invalid_argument);
+  EXPECT_EQ(writer.close_file(), std::errc::invalid_argument);
+  EXPECT_EQ(merge_directory(), "10,5,15,10,a.stamps,0\n");
+}
+
+TEST_F(StampWriterTest, ReportsEachRefusedEventToTheCallerAndTheMerge) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3}));
+  std::uint64_t accepted_count = 0;
+  std::uint64_t refused_count = 0;
+  for (std::int64_t time_ns = 10; accepted_count < 10 || refused_count == 0; ++time_ns) {
+    ++(append_event(time_ns) == std::errc::no_buffer_space ? refused_count : accepted_count);
+  }
+  EXPECT_EQ(writer.close_file(), std::errc::no_buffer_space);
+  merge_directory();
+  EXPECT_EQ(summary.event_count, accepted_count);
+  EXPECT_EQ(summary.sources[0].refused_event_count, refused_count);
+  EXPECT_EQ(summary.sources[0].defect, "");
+}
+
+TEST_F(StampWriterTest, DoesNotCountARetriedEventAsRefused) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3}));
+  for (std::int64_t time_ns = 10; time_ns < 20; ++time_ns) {
+    while (append_event(time_ns) == std::errc::no_buffer_space) {
+      std::this_thread::yield();
+    }
+  }
+  EXPECT_FALSE(writer.close_file());
+  merge_directory();
+  EXPECT_EQ(summary.event_count, 10U);
+}
+
+TEST_F(StampWriterTest, WaitsForTheDiskOnRequest) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 7, .waits_when_full = true}));
+  for (std::int64_t time_ns = 10; time_ns < 10'010; ++time_ns) {
+    ASSERT_FALSE(append_event(time_ns));
+  }
+  EXPECT_FALSE(writer.close_file());
+  merge_directory();
+  EXPECT_EQ(summary.event_count, 10'000U);
+  EXPECT_EQ(summary.sources[0].reordered_count, 0U);
+}
+
+TEST_F(StampWriterTest, RotatesBySizeAndContinuesAfterARestart) {
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 215}));
+  append_event(10);
+  append_event(11);
+  writer.append_stamp(std::nullopt, 12);
+  ASSERT_FALSE(writer.close_file());
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 215}));
+  append_event(13);
+  ASSERT_FALSE(writer.close_file());
+  EXPECT_EQ(merge_directory(),
+            "10,5,15,10,a.00000000.stamps,0\n"
+            "11,6,16,11,a.00000000.stamps,0\n"
+            ",,,12,a.00000001.stamps,1\n"
+            "13,8,18,13,a.00000002.stamps,0\n");
+  EXPECT_EQ(std::filesystem::file_size(paths[0]), 192U);
+  EXPECT_THAT(summary.sources, testing::Each(testing::Field(&SourceSummary::defect, "")));
+}
+
+TEST_F(StampWriterTest, RotatesByAgeWithoutFurtherEventsOrEmptyFiles) {
+  ASSERT_FALSE(writer.create_file(path, {.max_file_age_ns = 1'000'000}));
+  for (const std::uint64_t event_count : {1, 2}) {
+    append_event(10);
+    ASSERT_TRUE(wait_until([&] {
+      merge_directory();
+      return summary.event_count == event_count && summary.sources.back().defect.empty();
+    }));
+  }
+  EXPECT_FALSE(writer.close_file());
+  merge_directory();
+  EXPECT_EQ(paths.size(), 2U);
+}
+
+TEST_F(StampWriterTest, ReportsABackgroundWriteErrorAndLeavesNoEmptyFile) {
+  std::error_code creation_error;
+  std::error_code append_error;
+  {
+    const FileSizeLimit limit(0);
+    creation_error = writer.create_file(path);
+  }
+  EXPECT_EQ(creation_error, std::errc::file_too_large);
+  ASSERT_FALSE(writer.create_file(path));
+  {
+    const FileSizeLimit limit(200);
+    wait_until([&] { return static_cast<bool>(append_error = append_event(10)); });
+  }
+  EXPECT_EQ(append_error, std::errc::file_too_large);
+  EXPECT_EQ(writer.close_file(), std::errc::file_too_large);
+  merge_directory();
+  EXPECT_EQ(summary.event_count, 3U);
+  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
+}
+
+TEST_F(StampWriterTest, SliceSeeksPastEventsAndUnsynchronizedRuns) {
+  ASSERT_FALSE(writer.create_file(path));
+  for (std::int64_t time_ns = 10; time_ns < 300'000; ++time_ns) {
+    time_ns / 100'000 == 1 ? writer.append_stamp(std::nullopt, 0) : append_event(time_ns);
+  }
+  ASSERT_FALSE(writer.close_file());
+  const std::uint64_t initial_byte_count = count_read_bytes();
+  EXPECT_EQ(merge_directory({.slice = {150'000, 200'000}}),
+            "200000,199995,200005,200000,a.stamps,0\n");
+  EXPECT_LT(count_read_bytes() - initial_byte_count, 200'000U);
+}
+
+}  // namespace
+}  // namespace curlew

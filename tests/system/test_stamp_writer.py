@@ -1,0 +1,86 @@
+"""The stamp writer in processes that are killed, exit without closing it, or fork."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+
+PREAMBLE = f"""
+import ctypes, errno, os, sys, time
+sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
+import curlew
+writer = curlew.StampWriter("stamps")
+def append_event(event_id): writer.append_stamp(curlew.Stamp(event_id, 0, 1000), event_id)
+append_event(1)
+"""
+
+
+def merge_event_ids(*paths: Path) -> tuple[list[int], bool]:
+    """Returns the identifiers, and whether the files are complete."""
+    result = run_program("curlewctl", "merge", *paths)
+    event_ids = [int(row.split(",")[3]) for row in result.stdout.splitlines()[1:]]
+    return event_ids, result.returncode == 0
+
+
+def run_script(directory: Path, script: str) -> None:
+    result = run_program(sys.executable, "-B", "-c", PREAMBLE + script, cwd=directory, timeout=60)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_killed_writer_keeps_events_that_it_never_flushed(tmp_path: Path) -> None:
+    script = PREAMBLE + "append_event(2); print(flush=True); time.sleep(600)"
+    with start_program(
+        sys.executable, "-B", "-c", script, cwd=tmp_path, stdout=subprocess.PIPE
+    ) as process:
+        process.stdout.readline()
+        wait_until(lambda: len(merge_event_ids(tmp_path / "stamps")[0]) == 2, "the timed flush")
+    assert process.returncode == -signal.SIGKILL
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], False)
+
+
+@pytest.mark.parametrize(
+    ("script", "is_complete"),
+    [
+        ("append_event(2); ctypes.CDLL(None).exit(0)", False),
+        ("os.fork() or sys.exit(); os.wait(); append_event(2)", True),
+        ("os.fork() and os._exit(0); append_event(2)", True),
+    ],
+    ids=["exit without close", "parent continues", "child continues"],
+)
+def test_each_event_is_written_once(tmp_path: Path, script: str, is_complete: bool) -> None:
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], is_complete)
+
+
+def test_second_process_to_continue_the_file_gets_an_error(tmp_path: Path) -> None:
+    script = """
+if os.fork() == 0:
+    append_event(2)
+    sys.exit()
+os.wait()
+append_event(3)
+try:
+    writer.close()
+except OSError as error:
+    sys.exit(error.errno != errno.EBUSY)
+sys.exit("close() succeeded")
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+def test_python_options_reach_the_writer(tmp_path: Path) -> None:
+    script = """
+options = {"max_file_size": 192, "buffer_event_count": 1, "waits_when_full": True}
+with curlew.StampWriter("part.bin", **options) as writer:
+    os.chdir("/")
+    for event_id in range(1, 6):
+        append_event(event_id)
+"""
+    run_script(tmp_path, script)
+    paths = list(tmp_path.glob("part.*.bin"))
+    assert len(paths) == 3
+    assert merge_event_ids(*paths) == ([1, 2, 3, 4, 5], True)
