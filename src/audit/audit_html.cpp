@@ -26,8 +26,8 @@ h2 { margin: 1.5em 0 0.4em; font-size: 1.25em; break-after: avoid; }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
 th, td { padding: 0.2em 1.2em 0.2em 0; border-bottom: 1px solid #bbb; text-align: left;
          vertical-align: top; }
-td:first-child { white-space: nowrap; }
-td.long { min-width: 14em; white-space: normal; overflow-wrap: anywhere; }
+.word { white-space: nowrap; }
+.long { min-width: 14em; overflow-wrap: anywhere; }
 thead th { border-bottom: 2px solid #111; vertical-align: bottom; }
 tr, dl div { break-inside: avoid; }
 dl { margin: 0; columns: 28em; }
@@ -59,7 +59,7 @@ frozen virtual machine. These answers may be wrong.</dd></div>
 <div><dt>No record (gap)</dt><dd>The machine was off or frozen, or its history is missing.</dd></div>
 <div><dt>Failed period</dt><dd>One or more nearby failures of a host. The host was within tolerance at
 every time outside these periods.</dd></div>
-<div><dt>System clock offset</dt><dd>The range of the host's system clock minus the audited time. It
+<div><dt>System clock offset</dt><dd>The range of the audited time minus the host's system clock. It
 does not affect the result.</dd></div>
 </dl>
 )";
@@ -68,7 +68,9 @@ does not affect the result.</dd></div>
 constexpr std::size_t kLongCellSize = 40;
 
 std::string format_cell(std::string_view tag, const std::string& text) {
-  return fmt::format("<{0}{1}>{2}</{0}>", tag, text.size() > kLongCellSize ? " class=long" : "",
+  const std::string_view word_class = text.find(' ') == std::string::npos ? " class=word" : "";
+  return fmt::format("<{0}{1}>{2}</{0}>", tag,
+                     text.size() > kLongCellSize ? " class=long" : word_class,
                      kainjow::mustache::html_escape(text));
 }
 

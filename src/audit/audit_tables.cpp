@@ -39,6 +39,11 @@ std::string format_days(const Period& period) {
   return first_date == last_date ? first_date : first_date + " to " + last_date;
 }
 
+std::string format_milliseconds(std::chrono::sys_time<std::chrono::milliseconds> time) {
+  std::string text = format_time(time);
+  return text.erase(text.find('.') + 4, 6);
+}
+
 std::string join_names(const auto& names) { return fmt::format("{}", fmt::join(names, ", ")); }
 
 /// Appends the period, the tolerance and a row for each grade.
@@ -90,11 +95,13 @@ AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_ho
     std::vector<FailedPeriod> periods = host->failed_periods;
     join_failed_periods(periods, max_period_count);
     for (const FailedPeriod& failed : periods) {
-      table.rows.push_back({host->get_label(), format_time(failed.period.begin),
-                            format_time(failed.period.end), format_duration(failed.failed_duration),
-                            format_max_bound(failed.max_bound),
-                            join_names(list_names<Grade>(failed.grades)),
-                            join_names(list_names<ServiceLimit>(failed.limits))});
+      table.rows.push_back(
+          {host->get_label(),
+           format_milliseconds(floor<std::chrono::milliseconds>(failed.period.begin)),
+           format_milliseconds(ceil<std::chrono::milliseconds>(failed.period.end)),
+           format_duration(ceil<std::chrono::milliseconds>(failed.failed_duration)),
+           format_max_bound(failed.max_bound), join_names(list_names<Grade>(failed.grades)),
+           join_names(list_names<ServiceLimit>(failed.limits))});
     }
   }
   return table;
@@ -110,14 +117,16 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
                         {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
                          "Largest bound", "System clock offset", "Configuration"}};
   std::map<std::vector<AuditRow>, std::string> labels_by_configuration;
+  int configuration_count = 0;
   for (const HostSummary* host : hosts) {
     std::vector<AuditTable> configuration = make_configuration_tables(*host);
     std::vector<AuditRow> key;
     for (const AuditTable& table : configuration) {
       key.insert(key.end(), table.rows.begin(), table.rows.end());
     }
-    const auto [entry, is_new] = labels_by_configuration.try_emplace(
-        std::move(key), fmt::format("C{}", labels_by_configuration.size() + 1));
+    const std::string new_label = key.empty() ? "-" : fmt::format("C{}", configuration_count + 1);
+    const auto [entry, is_new] = labels_by_configuration.try_emplace(std::move(key), new_label);
+    configuration_count += is_new && new_label != "-" ? 1 : 0;
     for (std::size_t index = 0; is_new && index < tables.size(); ++index) {
       for (AuditRow& row : configuration[index].rows) {
         row.insert(row.begin(), entry->second);
