@@ -1,7 +1,10 @@
 #include "client/clock_sample.h"
 
+#include <sys/timerfd.h>
+
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 namespace curlew {
 
@@ -38,6 +41,12 @@ CounterRange locate_event(std::int64_t event_time_ns, const ClockSample& before,
     return {origin, after.counter.latest};
   }
   return {to_counter(std::floor(earliest)), to_counter(std::ceil(latest))};
+}
+
+void arm_step_timer(int descriptor) {
+  // The timer never expires. The kernel cancels it whenever CLOCK_REALTIME is discontinuous.
+  const itimerspec expiry{.it_value = {.tv_sec = std::numeric_limits<time_t>::max()}};
+  ::timerfd_settime(descriptor, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &expiry, nullptr);
 }
 
 }  // namespace curlew

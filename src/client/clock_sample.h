@@ -62,4 +62,8 @@ struct ClockSample {
                                         const ClockSample& after, double ticks_per_ns,
                                         double margin_ticks);
 
+/// Makes the CLOCK_REALTIME timerfd `descriptor` readable at the next step of the system clock or
+/// resume of the machine.
+void arm_step_timer(int descriptor);
+
 }  // namespace curlew

@@ -4,7 +4,6 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
-#include <limits>
 #include <system_error>
 
 #include "client/system_clock_map.h"
@@ -44,8 +43,7 @@ class StepTimer {
     if (descriptor < 0) {
       throw std::system_error(errno, std::generic_category(), "timerfd_create");
     }
-    const itimerspec expiry{.it_value = {std::numeric_limits<time_t>::max()}};
-    ::timerfd_settime(descriptor, TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &expiry, nullptr);
+    arm_step_timer(descriptor);
     return descriptor;
   }
 

@@ -230,6 +230,7 @@ void Daemon::handle_events() {
   const auto is_ready = [this](std::size_t index) { return poll_entries_[index].revents != 0; };
   if (is_ready(kResume)) {
     suspend_monitor_.rearm_timer();
+    std::ranges::for_each(outputs_, &Output::handle_clock_step);
   }
   for (std::size_t index = 0; index < links_.size(); ++index) {
     if (is_ready(kFirstLink + index)) {

@@ -22,6 +22,8 @@ class HistoryOutput final : public Output {
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
   void handle_status(const HostStatus& status, CounterTicks now) override;
+  /// The periodic samples miss a step that is undone within a second.
+  void handle_clock_step() override { record_clock_sample(); }
   bool finish_writing(SteadyTime deadline) override;
 
  private:

@@ -17,6 +17,9 @@ class Output : public HostObserver {
   /// Called about once a second and after each change of state.
   virtual void handle_status(const HostStatus& status, CounterTicks now) = 0;
 
+  /// Called as soon as the kernel reports that the system clock was set.
+  virtual void handle_clock_step() {}
+
   /// Writes what is buffered. Returns false if a write is still running at `deadline`.
   [[nodiscard]] virtual bool finish_writing(SteadyTime /*deadline*/) { return true; }
 

@@ -2,8 +2,9 @@
 
 #include <sys/timerfd.h>
 
-#include <limits>
 #include <utility>
+
+#include "client/clock_sample.h"
 
 namespace curlew {
 namespace {
@@ -20,11 +21,7 @@ SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration)
   rearm_timer();
 }
 
-void SuspendMonitor::rearm_timer() {
-  // The timer never expires. The kernel cancels it whenever CLOCK_REALTIME is discontinuous.
-  const itimerspec expiry{.it_value = {.tv_sec = std::numeric_limits<time_t>::max()}};
-  ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &expiry, nullptr);
-}
+void SuspendMonitor::rearm_timer() { arm_step_timer(timer_.get()); }
 
 std::optional<Duration> SuspendMonitor::take_suspension() {
   const Duration total_duration = read_total_duration_();
