@@ -152,9 +152,9 @@ class CsvStampReader final : public StampReader {
     for (; field_count < columns_.get_names().size(); ++field_count) {
       batch.text += ',';
     }
-    // Quoting at most doubles a row, so the size is far below the mask.
+    // Quoting at most doubles a row, so the size is below the mask.
     StampedEvent& event = batch.events.back();
-    event.text_size = (batch.text.size() - event.payload) & 0x3fff'ffff;
+    event.text_size = (batch.text.size() - event.payload) & 0x7f'ffff;
   }
 
   CsvReader reader_;

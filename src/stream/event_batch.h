@@ -11,16 +11,17 @@
 
 namespace curlew {
 
+/// Without text, this has the layout of a record of the binary output.
 struct StampedEvent {
   /// An unsynchronized event has only `time_ns`: that of its predecessor, as a sort key.
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
   std::uint32_t source_index;
-  std::uint32_t text_size : 30;
-  bool is_synchronized : 1;
   /// The event may be out of true order with another one.
-  bool is_uncertain : 1;
+  bool is_uncertain : 8;
+  bool is_synchronized : 1;
+  std::uint32_t text_size : 23;
 
   [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
 
@@ -41,6 +42,7 @@ struct EventBatch {
   std::vector<StampedEvent> events;
   /// The carried columns of CSV events, as CSV with a comma before each field.
   std::string text;
+  bool may_have_unsynchronized_events = true;
 
   [[nodiscard]] std::string_view get_text(const StampedEvent& event) const {
     return event.text_size == 0 ? "" : std::string_view{&text[event.payload], event.text_size};

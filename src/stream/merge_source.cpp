@@ -52,7 +52,8 @@ MergeSource::MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions
     : reader_(std::move(reader)), needs_seek_(options.slice != TimeSlice{}), options_(options) {}
 
 void MergeSource::compact_buffer(std::size_t additional_byte_count) {
-  auto& [events, text] = buffer_;
+  auto& events = buffer_.events;
+  std::string& text = buffer_.text;
   // Either every event of an input has text or none has.
   const std::size_t text_size = text.empty() || consumed_count_ == events.size()
                                     ? text.size()
@@ -97,7 +98,8 @@ Result<bool> MergeSource::read_events(std::size_t byte_count) {
 }
 
 bool MergeSource::remove_events_outside_slice() {
-  auto& [events, text] = buffer_;
+  auto& events = buffer_.events;
+  std::string& text = buffer_.text;
   SourceSummary& summary = reader_->get_summary();
   const auto uncount_event = [&](const StampedEvent& event) {
     --summary.event_count;

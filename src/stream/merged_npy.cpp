@@ -1,4 +1,4 @@
-#include <cstring>
+#include <cstddef>
 
 #include "stream/merged_output.h"
 
@@ -8,15 +8,8 @@ namespace {
 /// NumPy's "not a time", for the stamp of an unsynchronized event.
 constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
 
-struct NpyRecord {
-  Stamp stamp;
-  std::uint64_t event_id;
-  std::uint32_t source_index;
-  bool is_uncertain;
-  bool is_synchronized;
-  std::uint16_t reserved;
-};
-static_assert(sizeof(NpyRecord) == sizeof(StampedEvent), "records replace events in place");
+static_assert(sizeof(StampedEvent) == 40 && offsetof(StampedEvent, source_index) == 32,
+              "events are written as records of kRecordType");
 
 constexpr std::string_view kRecordType =
     "[('time_ns', '<i8'), ('earliest_ns', '<i8'), ('latest_ns', '<i8'), ('event_id', '<u8'), "
@@ -34,14 +27,13 @@ std::string format_npy_header(std::uint64_t event_count) {
 
 BatchEncoder make_npy_encoder() {
   return [](EventBatch& batch, std::vector<char>& /*buffer*/) {
-    for (StampedEvent& event : batch.events) {
-      const NpyRecord record{
-          event.is_synchronized ? event.stamp : Stamp{kNotATime, kNotATime, kNotATime},
-          event.payload, event.source_index, event.is_uncertain, event.is_synchronized};
-      std::memcpy(&event, &record, sizeof record);
+    if (batch.may_have_unsynchronized_events) {
+      for (StampedEvent& event : batch.events) {
+        event.stamp = event.is_synchronized ? event.stamp : Stamp{kNotATime, kNotATime, kNotATime};
+      }
     }
     return std::string_view(reinterpret_cast<const char*>(batch.events.data()),
-                            batch.events.size() * sizeof(NpyRecord));
+                            batch.events.size() * sizeof(StampedEvent));
   };
 }
 

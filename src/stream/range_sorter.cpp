@@ -110,14 +110,17 @@ EventBatch merge_runs(std::span<const EventRun> runs) {
     max_time_ns = std::max(max_time_ns, events.back().get_time_ns());
   }
   TimeBuckets buckets(min_time_ns, max_time_ns, event_count);
+  bool is_synchronized = true;
   for (const EventRun& run : runs) {
     for (const StampedEvent& event : run.events) {
       buckets.count_event(event);
+      is_synchronized &= event.is_synchronized;
     }
   }
   buckets.finish_counting();
 
-  EventBatch batch{.events = std::vector<StampedEvent>(event_count)};
+  EventBatch batch{.events = std::vector<StampedEvent>(event_count),
+                   .may_have_unsynchronized_events = !is_synchronized};
   batch.text.reserve(text_size);
   for (const EventRun& run : runs) {
     std::uint64_t text_shift = 0;

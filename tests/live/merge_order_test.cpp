@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 StampedEvent make_event(std::int64_t time_ns, std::uint64_t true_ns, bool is_uncertain = true) {
   return {.stamp = {time_ns, time_ns - 100, time_ns + 100},
           .payload = true_ns,
-          .is_synchronized = true,
-          .is_uncertain = is_uncertain};
+          .is_uncertain = is_uncertain,
+          .is_synchronized = true};
 }
 
 TEST(MergeOrderTest, MeasuresInversionsOfUncertainEvents) {

@@ -1,0 +1,162 @@
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "cli/command.h"
+#include "client/stamp_file_format.h"
+#include "common/units.h"
+#include "curlew/stamp_writer.h"
+
+namespace {
+
+using namespace std::chrono_literals;
+
+/// If set, the next write(2) of the library stalls for one second.
+std::atomic<bool> is_stall_requested = false;
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" ssize_t __real_write(int descriptor, const void* bytes, size_t size);
+extern "C" [[gnu::used]] ssize_t __wrap_write(int descriptor, const void* bytes, size_t size) {
+  if (is_stall_requested.exchange(false)) {
+    std::this_thread::sleep_for(1s);
+  }
+  return __real_write(descriptor, bytes, size);
+}
+// NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+
+namespace curlew {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr Duration kFullRateInterval = 500ns;
+
+struct WriterBenchmarkOptions {
+  std::filesystem::path output_directory;
+  Duration duration = 60s;
+};
+
+Stamp make_stamp(steady_clock::time_point time) {
+  const std::int64_t time_ns = time.time_since_epoch().count();
+  return {time_ns, time_ns - 200'000, time_ns + 200'000};
+}
+
+steady_clock::time_point spin_until(steady_clock::time_point deadline) {
+  auto now = steady_clock::now();
+  while (now < deadline) {
+    now = steady_clock::now();
+  }
+  return now;
+}
+
+std::uint64_t count_records(const std::filesystem::path& path) {
+  return (file_size(path) - sizeof(StampFileHeader) - sizeof(StampFileMetadata)) /
+         sizeof(StampRecord);
+}
+
+Result<> measure_latency(const WriterBenchmarkOptions& options) {
+  const std::filesystem::path path = options.output_directory / "latency.stamps";
+  std::vector<float> latencies_ns(options.duration / kFullRateInterval + 1, 1);
+  StampWriter writer;
+  if (const std::error_code error = writer.create_file(path)) {
+    return make_failure("cannot create {}: {}", path.string(), error.message());
+  }
+  rusage before{};
+  rusage after{};
+  ::getrusage(RUSAGE_THREAD, &before);
+  const auto start_time = steady_clock::now();
+  for (std::int64_t index = 0; index < std::ssize(latencies_ns); ++index) {
+    if (index == std::ssize(latencies_ns) / 2) {
+      is_stall_requested = true;
+    }
+    const auto time = spin_until(start_time + index * kFullRateInterval);
+    writer.append_stamp(make_stamp(time), index);
+    latencies_ns[index] = static_cast<float>((steady_clock::now() - time).count());
+  }
+  ::getrusage(RUSAGE_THREAD, &after);
+  const std::error_code error = writer.close_file();
+  const auto find_quantile = [&](double share) {
+    const auto element =
+        latencies_ns.begin() + std::llround(share * static_cast<double>(latencies_ns.size() - 1));
+    std::ranges::nth_element(latencies_ns, element);
+    return *element;
+  };
+  fmt::print("{} events at 2 million a second, with a disk stall of 1 s: {} lost, close: {}\n",
+             latencies_ns.size(), latencies_ns.size() + 1 - count_records(path), error.message());
+  fmt::print(
+      "  append_stamp and a clock read, ns: p50 {}, p99 {}, p99.99 {} (target < 2000), max {}\n",
+      find_quantile(0.5), find_quantile(0.99), find_quantile(0.9999), find_quantile(1));
+  fmt::print("  the capture thread blocked {} times and had {} page faults\n",
+             after.ru_nvcsw - before.ru_nvcsw, after.ru_minflt - before.ru_minflt);
+  std::filesystem::remove(path);
+  return {};
+}
+
+[[noreturn]] void append_until_killed(const std::filesystem::path& path, Duration interval,
+                                      std::atomic<std::uint64_t>& accepted_count) {
+  StampWriter writer;
+  std::error_code error = writer.create_file(path);
+  for (auto time = steady_clock::now(); !error; time += interval) {
+    error = writer.append_stamp(make_stamp(spin_until(time)), 0);
+    ++accepted_count;
+  }
+  ::_exit(kExitFailure);
+}
+
+Result<> measure_loss(const WriterBenchmarkOptions& options, Duration interval) {
+  constexpr int kKillCount = 20;
+  const std::filesystem::path path = options.output_directory / "killed.stamps";
+  void* const page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  std::minstd_rand random;
+  std::int64_t max_lost_count = 0;
+  for (int kill_index = 0; kill_index < kKillCount; ++kill_index) {
+    auto& accepted_count = *new (page) std::atomic<std::uint64_t>(0);
+    const pid_t child = ::fork();
+    if (child < 0) {
+      return make_errno_failure("cannot fork");
+    }
+    if (child == 0) {
+      append_until_killed(path, interval, accepted_count);
+    }
+    std::this_thread::sleep_for(100ms + random() % 500 * 1ms);
+    ::kill(child, SIGKILL);
+    if (int status = 0; ::waitpid(child, &status, 0) != child || !WIFSIGNALED(status)) {
+      return make_failure("cannot write {}", path.string());
+    }
+    max_lost_count =
+        std::max(max_lost_count, static_cast<std::int64_t>(accepted_count - count_records(path)));
+    std::filesystem::remove(path);
+  }
+  fmt::print("{} kills at {} events a second lost at most {} ms (target <= 100)\n", kKillCount,
+             1s / interval, max_lost_count * interval / 1ms);
+  return {};
+}
+
+void define_program(Command& program) {
+  auto& options = program.make_options<WriterBenchmarkOptions>();
+  program.add_option("DIR", options.output_directory, "Output directory").set_required();
+  program.add_option("--duration", options.duration, "Duration of the latency measurement");
+  program.set_action([&options]() -> Result<int> {
+    CURLEW_RETURN_IF_ERROR(measure_latency(options));
+    CURLEW_RETURN_IF_ERROR(measure_loss(options, 10ms));
+    CURLEW_RETURN_IF_ERROR(measure_loss(options, kFullRateInterval));
+    return kExitSuccess;
+  });
+}
+
+}  // namespace
+}  // namespace curlew
+
+int main(int argc, char** argv) {
+  return curlew::run_program("writer_benchmark", "Measures StampWriter's latency and loss.", argc,
+                             argv, curlew::define_program);
+}
