@@ -268,6 +268,9 @@ void Daemon::handle_signals() {
 void Daemon::receive_reply(std::size_t server_index) {
   // One packet for each event keeps a flood from one server from starving the others and the timer.
   if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply()) {
+    for (std::size_t index = 0; index < links_.size(); ++index) {
+      host_->set_server_address(index, links_[index].get_address_text());
+    }
     if (!config_.chrony_socket.empty()) {
       host_->set_fed_reference_id(server_index, links_[server_index].get_own_reference_id());
     }

@@ -45,6 +45,8 @@ class ServerLink {
 
   /// Returns the reference ID of this host's address, as the server sees it; zero on loopback.
   [[nodiscard]] std::uint32_t get_own_reference_id() const { return own_reference_id_; }
+  /// Returns the numeric address in use, or an empty string until the name resolves.
+  [[nodiscard]] const std::string& get_address_text() const { return address_text_; }
 
   [[nodiscard]] LinkStatus get_status() const;
   [[nodiscard]] Worker& get_worker() { return resolver_; }

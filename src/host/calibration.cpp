@@ -26,8 +26,8 @@ Time read_time(ByteReader& reader) {
   return Time{Duration{nanoseconds}};
 }
 
-Calibration read_fields(ByteReader& reader) {
-  Calibration calibration;
+Calibration read_fields(ByteReader& reader, std::uint32_t version) {
+  Calibration calibration{.format_version = version};
   calibration.sequence = reader.read_number<std::uint64_t>();
   calibration.saved_counter = read_time<CounterTime>(reader);
   calibration.ceiling = read_time<UnixTime>(reader);
@@ -45,10 +45,14 @@ Calibration read_fields(ByteReader& reader) {
   if ((flags & kHasAnchorFlag) != 0) {
     calibration.anchor = anchor;
   }
-  calibration.server_names.resize(reader.read_number<std::uint8_t>());
-  reader.require_valid(calibration.server_names.size() <= kMaxServerCount);
-  for (std::string& name : calibration.server_names) {
-    name = reader.read_string();
+  calibration.servers.resize(reader.read_number<std::uint8_t>());
+  reader.require_valid(calibration.servers.size() <= kMaxServerCount);
+  for (SavedServer& server : calibration.servers) {
+    server.path.name = reader.read_string();
+    if (version >= 2) {
+      FieldDecoder{reader}(server.path.address, server.healthy_root_distance);
+      reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{});
+    }
   }
   FieldDecoder{reader}(calibration.counter_identity);
   const ByteView state = reader.read_sized_bytes();
@@ -63,7 +67,7 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   ByteWriter writer(output);
   const TimeAnchor anchor = calibration.anchor.value_or(TimeAnchor{});
   writer.write_number(kMagic);
-  writer.write_number(calibration.format_version);
+  writer.write_number(kCalibrationVersion);
   writer.write_number(calibration.sequence);
   write_time(writer, calibration.saved_counter);
   write_time(writer, calibration.ceiling);
@@ -77,9 +81,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   writer.write_number(static_cast<std::int16_t>(calibration.leap_state.direction));
   writer.write_number(static_cast<std::uint8_t>((calibration.rate ? kHasRateFlag : 0) |
                                                 (calibration.anchor ? kHasAnchorFlag : 0)));
-  writer.write_number(static_cast<std::uint8_t>(calibration.server_names.size()));
-  for (const std::string& name : calibration.server_names) {
-    writer.write_string(name);
+  writer.write_number(static_cast<std::uint8_t>(calibration.servers.size()));
+  for (const SavedServer& server : calibration.servers) {
+    FieldEncoder{writer}(server.path.name, server.path.address, server.healthy_root_distance);
   }
   FieldEncoder{writer}(calibration.counter_identity);
   writer.write_sized_bytes(calibration.estimator_state);
@@ -101,8 +105,7 @@ Result<Calibration> decode_calibration(ByteView bytes) {
     return make_input_error("unsupported format version {}; expected 1 to {}", version,
                             kCalibrationVersion);
   }
-  Calibration calibration = read_fields(reader);
-  calibration.format_version = version;
+  Calibration calibration = read_fields(reader, version);
   if (reader.has_failed() || reader.get_remaining_size() != kChecksumSize) {
     return make_input_error("a field has an invalid value or size");
   }

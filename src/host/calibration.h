@@ -11,6 +11,7 @@
 #include "common/units.h"
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
+#include "host/path_registry.h"
 
 namespace curlew {
 
@@ -46,6 +47,14 @@ struct TimeAnchor {
   bool operator==(const TimeAnchor&) const = default;
 };
 
+struct SavedServer {
+  PathKey path;
+  /// See ServerErrorLimit.
+  std::optional<Duration> healthy_root_distance;
+
+  bool operator==(const SavedServer&) const = default;
+};
+
 /// Everything that a host keeps across a restart. docs/reference/calibration.md specifies the
 /// encoding.
 struct Calibration {
@@ -53,7 +62,8 @@ struct Calibration {
   std::uint64_t sequence = 0;
   CounterIdentity counter_identity;
   CounterTime saved_counter;
-  std::vector<std::string> server_names;
+  /// By the server index of `estimator_state`.
+  std::vector<SavedServer> servers;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
   /// The reference for forward jumps; normally the last published estimate.
@@ -65,6 +75,7 @@ struct Calibration {
   LeapState leap_state;
   /// Output of Estimator::save_state().
   Bytes estimator_state;
+  /// Of the file that was read. The encoder always writes kCalibrationVersion.
   std::uint32_t format_version = kCalibrationVersion;
 
   bool operator==(const Calibration&) const = default;

@@ -1,8 +1,10 @@
 #include "host/host.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "common/duration_text.h"
+#include "host/bound_advice.h"
 #include "host/save_scheduler.h"
 #include "host/server_set.h"
 #include "host/timekeeper.h"
@@ -13,6 +15,16 @@ namespace {
 int get_leap_direction(LeapIndicator leap) {
   return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
+}
+
+std::vector<SavedServer> get_saved_servers(const ResumePlan& plan) {
+  return plan.calibration != nullptr ? plan.calibration->servers : std::vector<SavedServer>{};
+}
+
+std::vector<PathKey> get_path_keys(const std::vector<SavedServer>& servers) {
+  std::vector<PathKey> keys(servers.size());
+  std::ranges::transform(servers, keys.begin(), &SavedServer::path);
+  return keys;
 }
 
 /// Returns why saved state was not used, or an empty string if there is nothing to report.
@@ -31,16 +43,19 @@ std::string describe_rejected_state(const LoadedCalibrations& calibrations, cons
 }  // namespace
 
 struct Host::State {
-  State(const HostSettings& settings, const ResumePlan& plan, PageWriter& page_writer,
+  State(const HostSettings& host_settings, const ResumePlan& plan, PageWriter& page_writer,
         NonceSource& host_nonce_source, HostActions& host_actions, CounterTicks now)
-      : actions(host_actions),
+      : settings(host_settings),
+        actions(host_actions),
         nonce_source(host_nonce_source),
-        servers(settings),
+        servers(settings, get_saved_servers(plan)),
+        paths(get_path_keys(get_saved_servers(plan))),
         poll_scheduler(settings.servers.size(), settings.poll_interval, settings.seed,
                        CounterScale(plan.ticks_per_second).to_counter_time(now)),
         save_scheduler(settings.seed, CounterScale(plan.ticks_per_second).to_counter_time(now)),
         alarms(host_actions),
-        timekeeper(settings, plan, page_writer, host_actions, alarms, now) {}
+        timekeeper(settings, plan, paths.assign_paths(servers.get_path_keys()), page_writer,
+                   host_actions, alarms, now) {}
 
   /// Every event starts here.
   CounterTime advance_counter(CounterTicks now) {
@@ -66,6 +81,35 @@ struct Host::State {
     was_route_compensated = timekeeper.is_route_compensated();
   }
 
+  /// Returns false if the timekeeper drops the measurement.
+  bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now) {
+    ServerState& server = servers.get_server(server_index);
+    // The chrony feed adds an error that no healthy state of the server removes.
+    server.root_distance = server.error_limit.limit_error(
+        measurement.root_distance, measurement.has_fine_root_distance,
+        measurement.is_fed_by_curlew ? std::nullopt : server.settings.max_error, now);
+    const CounterScale& scale = timekeeper.get_scale();
+    const Exchange exchange{.server_index = server_index,
+                            .counter_send = scale.to_counter_time(measurement.counter_send),
+                            .server_receive = measurement.server_receive,
+                            .server_transmit = measurement.server_transmit,
+                            .counter_receive = scale.to_counter_time(measurement.counter_receive),
+                            .root_distance = *server.root_distance,
+                            .min_delays = server.settings.min_delays};
+    // A reply that waited in the socket during a long pause is too old to vote.
+    if (now - exchange.counter_send > kLiarWindow) {
+      return false;
+    }
+    if (!confirmed_paths[server_index]) [[unlikely]] {
+      if (const auto state_indexes = paths.confirm_path(servers.get_path_keys(), server_index)) {
+        timekeeper.reconfigure(settings, *state_indexes);
+        confirmed_paths.reset();
+      }
+      confirmed_paths.set(server_index);
+    }
+    return timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
+  }
+
   bool start_save() {
     // Until the first publication, the stored calibration is at least as good as a new one.
     if (save_scheduler.is_saving() || !progress.first_published_rate) {
@@ -73,6 +117,7 @@ struct Host::State {
     }
     save_scheduler.record_save_start(timekeeper.get_counter_time());
     ++calibration.sequence;
+    calibration.servers = servers.save_servers(paths.get_keys());
     timekeeper.save_state(calibration);
     encode_calibration(calibration, encoded_calibration);
     actions.start_save(encoded_calibration);
@@ -91,9 +136,13 @@ struct Host::State {
     }
   }
 
+  HostSettings settings;
   HostActions& actions;
   NonceSource& nonce_source;
   ServerSet servers;
+  PathRegistry paths;
+  /// The servers whose index in the estimator is known to hold no other path's state.
+  std::bitset<kMaxServerCount> confirmed_paths;
   PollScheduler poll_scheduler;
   SaveScheduler save_scheduler;
   bool was_route_compensated = false;
@@ -117,9 +166,6 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   Calibration& calibration = state_->calibration;
   calibration.counter_identity = settings.counter_identity;
   calibration.counter_identity.nominal_ticks_per_second = plan.ticks_per_second;
-  for (const ServerSettings& server : settings.servers) {
-    calibration.server_names.push_back(server.name);
-  }
   for (const Calibration& generation : calibrations.generations) {
     calibration.sequence = std::max(calibration.sequence, generation.sequence);
   }
@@ -173,21 +219,7 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
   state.servers.reject_timing_loop(server_index, reply, counter_time);
   if (reply.status == ReplyStatus::kMeasured) {
-    const Measurement& measurement = reply.measurement;
-    const CounterScale& scale = state.timekeeper.get_scale();
-    const Exchange exchange{
-        .server_index = server_index,
-        .counter_send = scale.to_counter_time(measurement.counter_send),
-        .server_receive = measurement.server_receive,
-        .server_transmit = measurement.server_transmit,
-        .counter_receive = scale.to_counter_time(measurement.counter_receive),
-        .root_distance = server.error_limit.limit_error(
-            measurement.root_distance, measurement.has_fine_root_distance,
-            measurement.is_fed_by_curlew ? std::nullopt : server.max_error, counter_time),
-        .min_delays = server.min_delays};
-    // A reply that waited in the socket during a long pause is too old to vote.
-    if (counter_time - exchange.counter_send <= kLiarWindow &&
-        state.timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
+    if (state.add_measurement(server_index, reply.measurement, counter_time)) {
       ++state.progress.exchange_count;
       state.observe_timekeeper();
     } else {
@@ -237,6 +269,23 @@ void Host::set_server_identity(std::size_t server_index, const std::string& iden
   state_->servers.set_identity(server_index, identity, state_->timekeeper.get_counter_time());
 }
 
+void Host::set_server_address(std::size_t server_index, const std::string& address) {
+  if (state_->servers.set_address(server_index, address)) {
+    state_->confirmed_paths.reset();
+  }
+}
+
+void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
+  State& state = *state_;
+  const CounterTime counter_time = state.advance_counter(now);
+  state.settings = settings;
+  state.servers.reconfigure(settings, state.servers.save_servers(state.paths.get_keys()));
+  state.confirmed_paths.reset();
+  state.timekeeper.reconfigure(settings, state.paths.assign_paths(state.servers.get_path_keys()));
+  state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
+                          counter_time};
+}
+
 void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {
   state_->servers.get_server(server_index).association.set_fed_reference_id(reference_id);
 }
@@ -257,6 +306,7 @@ HostStatus Host::get_status(CounterTicks now) const {
   for (std::size_t index = 0; index < status.servers.size(); ++index) {
     state_->servers.fill_status(index, counter_time, status.servers[index]);
   }
+  status.advice = advise_on_status(status);
   return status;
 }
 

@@ -69,6 +69,15 @@ class Host {
   /// vote.
   void set_server_identity(std::size_t server_index, const std::string& identity);
 
+  /// Reports the address to which requests go. What the host has learned about a path follows this
+  /// address, across restarts too. Call it for all servers before passing a packet from a new one.
+  void set_server_address(std::size_t server_index, const std::string& address);
+
+  /// Applies `settings`, except the counter identity and the system time, while the page keeps
+  /// answering. Server indexes then refer to the new list, and the caller must set each server's
+  /// identity and address again.
+  void reconfigure(const HostSettings& settings, CounterTicks now);
+
   /// For a host that feeds chronyd: the reference ID that the server has if it follows this host.
   void set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id);
 

@@ -13,7 +13,7 @@
 namespace curlew {
 
 struct ServerSettings {
-  /// Unique among the host's servers. Saved state follows this name when the server list changes.
+  /// Unique among the host's servers. Learned state follows the server's address, not this name.
   std::string name;
   AssociationSettings association;
   MinDelays min_delays;
@@ -35,7 +35,8 @@ struct HostSettings {
   std::optional<std::size_t> tolerated_liars;
   /// Seeds the poll jitter and the save phase. It must differ between hosts.
   std::uint64_t seed = 0;
-  /// The system clock at start-up. It is only evidence of how long the host was down.
+  /// The system clock at start-up. It is evidence of the date and the downtime, and is never
+  /// served.
   std::optional<UnixTime> system_time;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
 

@@ -12,7 +12,8 @@ struct Label {
 
 constexpr auto kAlarmNames = std::to_array<std::string_view>(
     {"contradiction", "forward_jump", "behind_served_time", "counter_discontinuity", "quorum_lost",
-     "save_failed", "save_stalled", "calibration_rejected", "operator_consent"});
+     "save_failed", "save_stalled", "calibration_rejected", "operator_consent", "implausible_time",
+     "declaration_disproved"});
 static_assert(kAlarmNames.size() == kAlarmKindCount);
 
 constexpr auto kLimitLabels = std::to_array<Label>({
@@ -32,6 +33,12 @@ constexpr auto kLimitLabels = std::to_array<Label>({
      "the servers are more than 1000 s ahead; the host waits for them to return or for the "
      "operator's consent"},
     {"leap_second", "a leap second is in progress"},
+    {"implausible_time",
+     "the servers' date is implausible, or too few of them contradict the system clock; the host "
+     "waits for more servers or for the operator's consent"},
+    {"root_distance",
+     "the root distance that the servers advertise keeps the bound above 1 ms; set max_error for "
+     "servers that are better than they advertise"},
 });
 static_assert(kLimitLabels.size() == kServiceLimitCount);
 

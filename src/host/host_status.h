@@ -10,6 +10,7 @@
 #include "common/units.h"
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
+#include "estimator/exchange.h"
 #include "ntp/reply_status.h"
 
 namespace curlew {
@@ -26,8 +27,10 @@ enum class AlarmKind : std::uint8_t {
   kSaveStalled,
   kCalibrationRejected,  ///< A state file was unreadable, corrupt or from another machine.
   kOperatorConsent,      ///< The operator accepted a time jump. It ends at once.
+  kImplausibleTime,  ///< The first estimate has an implausible date, or too few servers support it.
+  kDeclarationDisproved,  ///< A round trip was shorter than a path's declared minimum delays.
 };
-inline constexpr std::size_t kAlarmKindCount = 9;
+inline constexpr std::size_t kAlarmKindCount = 11;
 
 /// What keeps the host from a fresh answer with a 50 us bound.
 enum class ServiceLimit : std::uint8_t {
@@ -41,8 +44,16 @@ enum class ServiceLimit : std::uint8_t {
   kBehindServedTime,  ///< Unsynchronized until time passes the ceiling or the served time.
   kForwardJump,       ///< Unsynchronized until the servers return or the operator consents.
   kLeapSecond,        ///< Unsynchronized during a leap second.
+  kImplausibleTime,  ///< Unsynchronized until more servers give a plausible time, or until consent.
+  kRootDistance,     ///< Unsynchronized: the errors that the servers advertise exceed the limit.
 };
-inline constexpr std::size_t kServiceLimitCount = 10;
+inline constexpr std::size_t kServiceLimitCount = 12;
+
+/// Whether the operator's consent would end `limit`.
+[[nodiscard]] constexpr bool needs_consent(ServiceLimit limit) {
+  return limit == ServiceLimit::kForwardJump || limit == ServiceLimit::kBehindServedTime ||
+         limit == ServiceLimit::kImplausibleTime;
+}
 
 enum class ServerVerdict : std::uint8_t {
   kAccepted,
@@ -91,6 +102,9 @@ struct ServerStatus {
   /// Of the last exchange; zero before the first.
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
+  /// Of the last exchange, after `max_error`.
+  std::optional<Duration> root_distance;
+  MinDelays min_delays;
 };
 
 struct CalibrationSummary {
@@ -117,6 +131,10 @@ struct HostStatus {
   ServiceLimit limit = ServiceLimit::kNoQuorum;
   /// The last published estimate, in UTC; unset while the page says unsynchronized.
   std::optional<Estimate> estimate;
+  /// The parts of the causal bound, also while it is too wide for an answer.
+  std::optional<BoundTerms> bound_terms;
+  /// What would bring the bound within 50 us; empty unless its width is the limit.
+  std::string advice;
   std::optional<Rate> local_rate;
   std::optional<Rate> baseline_rate;
   Duration baseline_span{};

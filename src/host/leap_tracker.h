@@ -17,6 +17,13 @@ class LeapTracker {
   LeapTracker(std::size_t tolerated_liar_count, const LeapState& state)
       : quorum_(tolerated_liar_count + 1), state_(state) {}
 
+  /// Discards the votes, because the server indexes have changed.
+  void reset_votes(std::size_t tolerated_liar_count) {
+    quorum_ = tolerated_liar_count + 1;
+    voting_servers_.reset();
+    announcing_servers_.reset();
+  }
+
   /// Records the server's announcement: `leap_direction` as in LeapState. Then moves the server
   /// times of `exchange` from UTC to the continuous scale, or returns false if a leap second makes
   /// them ambiguous.

@@ -31,8 +31,8 @@ class DuplicateFilter {
 class ReplayHost {
  public:
   explicit ReplayHost(const HostSettings& settings)
-      : timekeeper_(settings, make_resume_plan(settings.counter_identity, {}, now_), page_writer_,
-                    observer_, alarms_, now_) {}
+      : timekeeper_(settings, make_resume_plan(settings.counter_identity, {}, now_), {},
+                    page_writer_, observer_, alarms_, now_) {}
 
   void add_exchange(const Exchange& exchange) {
     if (duplicate_filters_[exchange.server_index].admit_exchange(exchange)) {

@@ -40,24 +40,4 @@ ResumePlan make_resume_plan(const CounterIdentity& identity, const LoadedCalibra
   return plan;
 }
 
-bool restore_estimator(const ResumePlan& plan, const HostSettings& settings, CounterTime now,
-                       Estimator& estimator) {
-  if (!plan.is_same_oscillator) {
-    return false;
-  }
-  RestoreContext context{.is_same_boot = plan.is_same_counter_run,
-                         .now = now,
-                         .format_version = plan.calibration->format_version};
-  const std::vector<std::string>& saved_names = plan.calibration->server_names;
-  for (const ServerSettings& server : settings.servers) {
-    std::optional<std::size_t>& saved_index = context.saved_server_indexes.emplace_back();
-    if (const auto match = std::ranges::find(saved_names, server.name);
-        match != saved_names.end()) {
-      saved_index = match - saved_names.begin();
-    }
-  }
-  ByteReader reader(plan.calibration->estimator_state);
-  return estimator.restore_state(reader, context);
-}
-
 }  // namespace curlew

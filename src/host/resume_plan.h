@@ -25,8 +25,4 @@ struct ResumePlan {
 [[nodiscard]] ResumePlan make_resume_plan(const CounterIdentity& identity,
                                           const LoadedCalibrations& calibrations, CounterTicks now);
 
-/// Loads the state that `plan` selects into a new `estimator`. Returns false if none applies.
-[[nodiscard]] bool restore_estimator(const ResumePlan& plan, const HostSettings& settings,
-                                     CounterTime now, Estimator& estimator);
-
 }  // namespace curlew

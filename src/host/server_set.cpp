@@ -12,7 +12,7 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
   if (server.is_duplicate) {
     return ServerVerdict::kDuplicate;
   }
-  if (server.backoff.is_active()) {
+  if (server.backoff.is_refused()) {
     return ServerVerdict::kKissCode;
   }
   switch (source_verdict) {
@@ -33,9 +33,33 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
 
 }  // namespace
 
-ServerSet::ServerSet(const HostSettings& settings)
-    : servers_(settings.servers.begin(), settings.servers.end()),
-      poll_interval_(settings.poll_interval) {}
+ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
+  reconfigure(settings, std::move(saved_servers));
+}
+
+void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
+  std::vector<ServerState> old_servers = std::exchange(servers_, {});
+  servers_.reserve(settings.servers.size());
+  for (const ServerSettings& server_settings : settings.servers) {
+    ServerState& server = servers_.emplace_back(settings, servers_.size());
+    const auto old_server = std::ranges::find_if(old_servers, [&](const ServerState& candidate) {
+      return candidate.settings.name == server_settings.name &&
+             candidate.settings.association == server_settings.association;
+    });
+    if (old_server != old_servers.end() && settings.poll_interval == poll_interval_) {
+      server = std::move(*old_server);
+      old_servers.erase(old_server);
+      server.settings = server_settings;
+      server.association.discard_requests();
+      server.is_duplicate = false;
+      server.identity.clear();
+      server.address.clear();
+    }
+  }
+  poll_interval_ = settings.poll_interval;
+  saved_servers_ = std::move(saved_servers);
+  vote_registry_ = {};
+}
 
 void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now) {
   const ReplyStatus status = reply.status;
@@ -47,16 +71,18 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
     ++server.exchange_count;
   }
   if (!is_drop_reason(status)) {
-    server.backoff.handle_valid_reply(poll_interval_);
+    server.backoff.handle_valid_reply();
     return;
   }
   ++server.dropped_packet_count;
   server.last_drop = now;
   server.last_drop_reason = status;
   if (status == ReplyStatus::kKissRate) {
-    server.backoff.handle_rate_kiss(poll_interval_);
+    server.backoff.handle_rate_kiss();
   } else if (status == ReplyStatus::kKissDeny) {
     server.backoff.handle_deny_kiss();
+  } else {
+    server.backoff.handle_invalid_reply();
   }
 }
 
@@ -69,13 +95,60 @@ void ServerSet::set_identity(std::size_t server_index, const std::string& identi
   if (!server.identity.empty() && !server.is_duplicate) {
     vote_registry_.release_identity(server.identity, now);
   }
+  if (!server.identity.empty()) {
+    server.backoff = {poll_interval_, server_index};
+  }
   server.identity = identity;
   server.association.discard_requests();
-  server.backoff = {};
   // A duplicate waits for its next poll, so that a group whose identity changes keeps its voter.
   if (!server.is_duplicate) {
     claim_vote(server_index, now);
   }
+}
+
+bool ServerSet::set_address(std::size_t server_index, const std::string& address) {
+  ServerState& server = servers_[server_index];
+  if (address == server.address) {
+    return false;
+  }
+  if (!server.address.empty()) {
+    server.association.discard_requests();
+  }
+  server.error_limit = ServerErrorLimit(find_healthy_distance({.address = address}));
+  server.address = address;
+  return true;
+}
+
+std::vector<PathKey> ServerSet::get_path_keys() const {
+  std::vector<PathKey> keys;
+  keys.reserve(servers_.size());
+  for (const ServerState& server : servers_) {
+    keys.push_back({server.settings.name, server.is_duplicate ? "" : server.address});
+  }
+  return keys;
+}
+
+std::vector<SavedServer> ServerSet::save_servers(std::span<const PathKey> paths) const {
+  std::vector<SavedServer> saved_servers;
+  saved_servers.reserve(paths.size());
+  for (const PathKey& path : paths) {
+    saved_servers.push_back({path, find_healthy_distance(path)});
+  }
+  return saved_servers;
+}
+
+std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) const {
+  if (path.address.empty()) {
+    return std::nullopt;
+  }
+  if (const auto server = std::ranges::find(servers_, path.address, &ServerState::address);
+      server != servers_.end()) {
+    return server->error_limit.get_healthy_distance();
+  }
+  const auto saved = std::ranges::find_if(saved_servers_, [&path](const SavedServer& server) {
+    return server.path.address == path.address;
+  });
+  return saved != saved_servers_.end() ? saved->healthy_root_distance : std::nullopt;
 }
 
 void ServerSet::handle_counter_discontinuity() {
@@ -88,7 +161,9 @@ void ServerSet::handle_counter_discontinuity() {
 
 void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const {
   const ServerState& server = servers_[server_index];
-  status.name = server.name;
+  status.name = server.settings.name;
+  status.min_delays = server.settings.min_delays;
+  status.root_distance = server.root_distance;
   status.verdict = find_verdict(server, status.diagnostics.verdict, now);
   status.reason = get_description(status.verdict);
   if (status.verdict == ServerVerdict::kDuplicate) {

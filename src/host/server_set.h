@@ -5,9 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "host/calibration.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
-#include "host/kiss_backoff.h"
+#include "host/request_backoff.h"
 #include "host/server_error_limit.h"
 #include "host/vote_registry.h"
 #include "ntp/client_association.h"
@@ -16,13 +17,12 @@ namespace curlew {
 
 /// The protocol state of one configured server.
 struct ServerState {
-  explicit ServerState(const ServerSettings& settings)
-      : association(settings.association),
-        min_delays(settings.min_delays),
-        max_error(settings.max_error),
-        name(settings.name) {}
+  ServerState(const HostSettings& host_settings, std::size_t server_index)
+      : backoff(host_settings.poll_interval, server_index),
+        association(host_settings.servers[server_index].association),
+        settings(host_settings.servers[server_index]) {}
 
-  KissBackoff backoff;
+  RequestBackoff backoff;
   std::optional<CounterTime> last_exchange;
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
@@ -31,20 +31,25 @@ struct ServerState {
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
   ClientAssociation association;
-  MinDelays min_delays;
-  std::optional<Duration> max_error;
+  ServerSettings settings;
+  /// Of the last measurement, after `error_limit`.
+  std::optional<Duration> root_distance;
   ServerErrorLimit error_limit;
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};
-  std::string name;
+  std::string address;
   std::string identity;
 };
 
 /// Tracks which servers may be polled, and why the others may not.
 class ServerSet {
  public:
-  explicit ServerSet(const HostSettings& settings);
+  ServerSet(const HostSettings& settings, std::vector<SavedServer> saved_servers);
+
+  /// A server keeps its counters and its backoff if its name and association stay the same. All
+  /// identities and addresses are unknown afterwards.
+  void reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
   [[nodiscard]] ServerState& get_server(std::size_t server_index) { return servers_[server_index]; }
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
@@ -74,6 +79,13 @@ class ServerSet {
 
   void set_identity(std::size_t server_index, const std::string& identity, CounterTime now);
 
+  /// Returns whether `address` differs from the server's previous one.
+  bool set_address(std::size_t server_index, const std::string& address);
+
+  [[nodiscard]] std::vector<PathKey> get_path_keys() const;
+  /// Returns the saved form of the servers at the end of `paths`.
+  [[nodiscard]] std::vector<SavedServer> save_servers(std::span<const PathKey> paths) const;
+
   /// Rejects the replies to all earlier requests, and forgets their counter values.
   void handle_counter_discontinuity();
 
@@ -81,11 +93,13 @@ class ServerSet {
   void fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const;
 
  private:
+  [[nodiscard]] std::optional<Duration> find_healthy_distance(const PathKey& path) const;
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void claim_vote(std::size_t server_index, CounterTime now);
 
   std::vector<ServerState> servers_;
-  Duration poll_interval_;
+  Duration poll_interval_{};
+  std::vector<SavedServer> saved_servers_;
   VoteRegistry vote_registry_;
 };
 

@@ -38,8 +38,8 @@ bool is_in_range(const Exchange& exchange) {
 }  // namespace
 
 Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
-                       PageWriter& page_writer, HostObserver& observer, AlarmSet& alarms,
-                       CounterTicks now)
+                       const StateIndexes& state_indexes, PageWriter& page_writer,
+                       HostObserver& observer, AlarmSet& alarms, CounterTicks now)
     : scale_(plan.ticks_per_second),
       now_ticks_(now),
       now_(scale_.to_counter_time(now)),
@@ -49,32 +49,69 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
       tolerated_liar_count_(settings.get_liar_count()),
       alarms_(alarms),
       publisher_(page_writer, observer, scale_, settings.counter_identity.nominal_ticks_per_second),
+      plausibility_guard_(settings.system_time, now_),
       leap_tracker_(tolerated_liar_count_,
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
-  OscillatorEnvelope envelope = settings.envelope;
-  envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
-  estimator_ = settings.estimator_factory({.server_count = settings.servers.size(),
-                                           .envelope = envelope,
-                                           .use_route_floors = settings.use_route_floors,
-                                           .tolerated_liars = settings.tolerated_liars});
-  has_restored_estimator_ = restore_estimator(plan, settings, now_, *estimator_);
+  estimator_ = make_estimator(settings);
+  if (plan.calibration != nullptr && plan.is_same_oscillator) {
+    ByteReader reader(plan.calibration->estimator_state);
+    has_restored_estimator_ =
+        estimator_->restore_state(reader, {.is_same_boot = plan.is_same_counter_run,
+                                           .now = now_,
+                                           .saved_server_indexes = state_indexes,
+                                           .format_version = plan.calibration->format_version});
+  }
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
   }
 
   if (plan.calibration != nullptr) {
     jump_guard_.restore_state(plan, now_);
+    if (plan.is_same_counter_run) {
+      plausibility_guard_.disable_checks();
+    }
   }
   const Segment& segment = publisher_.get_segment();
   const UnixTime served_time = get_served_time();
   has_inherited_segment_ = segment.span_ticks != 0;
   if (evaluate_segment(segment, segment.start_counter).has_time()) {
     jump_guard_.record_served_time({scale_.to_counter_time(segment.start_counter), served_time});
+    plausibility_guard_.disable_checks();
   } else {
     jump_guard_.record_past_time(served_time, now_);
   }
   if (settings.system_time) {
     jump_guard_.permit_time(*settings.system_time, now_);
+  }
+}
+
+std::unique_ptr<Estimator> Timekeeper::make_estimator(const HostSettings& settings) const {
+  OscillatorEnvelope envelope = settings.envelope;
+  envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
+  return settings.estimator_factory({.server_count = settings.servers.size(),
+                                     .envelope = envelope,
+                                     .use_route_floors = settings.use_route_floors,
+                                     .tolerated_liars = settings.tolerated_liars});
+}
+
+void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& state_indexes) {
+  check_contradictions(estimator_->get_diagnostics(now_));
+  earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);
+  Bytes state;
+  ByteWriter writer(state);
+  estimator_->save_state(writer);
+  estimator_ = make_estimator(settings);
+  ByteReader reader(state);
+  has_restored_estimator_ = estimator_->restore_state(
+      reader, {.is_same_boot = true, .now = now_, .saved_server_indexes = state_indexes});
+
+  tolerated_liar_count_ = settings.get_liar_count();
+  leap_tracker_.reset_votes(tolerated_liar_count_);
+  disagreeing_servers_.reset();
+  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  acquisition_end_ = now_ + kAcquisitionDuration;
+  if (published_estimate_) {
+    exchange_deadline_ = now_;
   }
 }
 
@@ -100,6 +137,7 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
   estimator_->handle_counter_discontinuity();
   leap_tracker_.handle_counter_discontinuity();
   jump_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
+  plausibility_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
   exchange_deadline_ = timer_deadline_ = now_ + kCommitWait;
   alarms_.raise_alarm(
       AlarmKind::kCounterDiscontinuity,
@@ -109,17 +147,21 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
 
 bool Timekeeper::accept_time_jump(std::string_view operator_name) {
   const ServiceLimit limit = find_limit(now_ticks_);
-  if (limit != ServiceLimit::kForwardJump && limit != ServiceLimit::kBehindServedTime) {
+  if (!needs_consent(limit)) {
     return false;
   }
-  alarms_.raise_alarm(AlarmKind::kOperatorConsent,
-                      fmt::format("{} accepted a {} time jump", operator_name,
-                                  limit == ServiceLimit::kForwardJump ? "forward" : "backward"));
+  alarms_.raise_alarm(
+      AlarmKind::kOperatorConsent,
+      limit == ServiceLimit::kImplausibleTime
+          ? fmt::format("{} accepted an implausible time", operator_name)
+          : fmt::format("{} accepted a {} time jump", operator_name,
+                        limit == ServiceLimit::kForwardJump ? "forward" : "backward"));
   alarms_.clear_alarm(AlarmKind::kOperatorConsent);
   if (limit == ServiceLimit::kBehindServedTime) {
     jump_guard_ = {};
     publisher_.forget_served_time();
   }
+  plausibility_guard_.disable_checks();
   // The consent covers the time that the operator saw, not a later jump.
   jump_guard_.permit_time(last_estimate_.time + (now_ - last_estimate_.counter), now_);
   update_page();
@@ -208,6 +250,13 @@ bool Timekeeper::apply_guards(UnixTime time) {
     }
     return false;
   }
+  if (const auto reason =
+          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, tolerated_liar_count_)) {
+    withhold_time(ServiceLimit::kImplausibleTime);
+    alarms_.raise_alarm(AlarmKind::kImplausibleTime, *reason);
+    return false;
+  }
+  alarms_.clear_alarm(AlarmKind::kImplausibleTime);
   return true;
 }
 
@@ -228,6 +277,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
     return;
   }
   jump_guard_.record_served_time({now_, estimate.time});
+  plausibility_guard_.disable_checks();
   // After a forward jump of the counter, the page is ahead of the estimate.
   jump_guard_.raise_ceiling(get_served_time());
   if (!first_published_rate_) {
@@ -290,7 +340,8 @@ bool Timekeeper::record_disagreement(const Exchange& exchange) {
 }
 
 /// After a restart without a calibration, the old segment knows the rate better than the first
-/// estimates do. It stays while it agrees with `bound` and would be the narrower of the two.
+/// estimates do. It stays while it agrees with `bound` and would be the narrower of the two, or has
+/// the only fresh quorum.
 bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
   const Reading current = publisher_.predict_reading(now_ticks_);
   const Reading future = publisher_.predict_reading(now_ticks_, kUpdateTimeout);
@@ -302,7 +353,8 @@ bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
   return !is_calibrated_and_fresh && current.has_time() && future.has_time() &&
          UnixTime{Duration{current.time_ns}} >= leap_tracker_.to_utc(bound.earliest) &&
          UnixTime{Duration{current.time_ns}} <= leap_tracker_.to_utc(bound.latest) &&
-         static_cast<double>(future.latest_ns - future.earliest_ns) < future_width_ns;
+         (static_cast<double>(future.latest_ns - future.earliest_ns) < future_width_ns ||
+          (current.status == ClockStatus::kSynchronized && bound.fresh_until < now_));
 }
 
 }  // namespace curlew

@@ -9,6 +9,7 @@
 #include "host/jump_guard.h"
 #include "host/leap_tracker.h"
 #include "host/page_publisher.h"
+#include "host/plausibility_guard.h"
 #include "host/resume_plan.h"
 
 namespace curlew {
@@ -17,9 +18,11 @@ namespace curlew {
 /// event takes place at the counter value of the last advance_counter() call.
 class Timekeeper {
  public:
-  /// Keeps the non-const references. Does not change the page or call `observer`.
-  Timekeeper(const HostSettings& settings, const ResumePlan& plan, PageWriter& page_writer,
-             HostObserver& observer, AlarmSet& alarms, CounterTicks now);
+  /// Keeps the non-const references. Does not change the page or call `observer`. `state_indexes`
+  /// refer to the calibration of `plan`.
+  Timekeeper(const HostSettings& settings, const ResumePlan& plan,
+             const StateIndexes& state_indexes, PageWriter& page_writer, HostObserver& observer,
+             AlarmSet& alarms, CounterTicks now);
 
   /// Returns false, with no effect, if the counter ran backward.
   [[nodiscard]] bool advance_counter(CounterTicks now) {
@@ -45,11 +48,15 @@ class Timekeeper {
     }
   }
 
+  /// Replaces the estimator with one for `settings`, which continues from the paths in
+  /// `state_indexes`. The page keeps its segment until the new estimator has a better one.
+  void reconfigure(const HostSettings& settings, const StateIndexes& state_indexes);
+
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
   bool accept_time_jump(std::string_view operator_name);
 
-  /// Writes the fields of `calibration` from `saved_counter` on, except `server_names`.
+  /// Writes the fields of `calibration` from `saved_counter` on, except `servers`.
   void save_state(Calibration& calibration);
 
   /// Writes the fields of `status` that describe time, and each server's diagnostics and offset.
@@ -67,6 +74,7 @@ class Timekeeper {
   }
 
  private:
+  [[nodiscard]] std::unique_ptr<Estimator> make_estimator(const HostSettings& settings) const;
   void update_page();
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
@@ -104,17 +112,20 @@ class Timekeeper {
   std::optional<Estimate> published_estimate_;
   std::optional<Rate> first_published_rate_;
   ServiceLimit withholding_limit_ = ServiceLimit::kCommitWait;
-  /// Whether the page still holds the last segment of an earlier process.
+  /// Whether the page still holds the last segment of an earlier process or estimator.
   bool has_inherited_segment_ = false;
   bool has_restored_estimator_ = false;
   /// The latest estimate, whether it was published or refused.
   TimeAnchor last_estimate_;
   CounterTime acquisition_end_;
   std::uint64_t contradiction_count_ = 0;
+  /// Of the estimators that reconfigure() replaced.
+  std::uint64_t earlier_contradiction_count_ = 0;
   std::size_t tolerated_liar_count_;
   AlarmSet& alarms_;
   PagePublisher publisher_;
   JumpGuard jump_guard_;
+  PlausibilityGuard plausibility_guard_;
   LeapTracker leap_tracker_;
 };
 

@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
+#include "host/bound_advice.h"
 #include "host/timekeeper.h"
 
 namespace curlew {
-namespace {
-
-/// The accuracy that the service aims for.
-constexpr std::int64_t kTargetBoundNs = 50'000;
-
-}  // namespace
 
 ServiceLimit Timekeeper::find_limit(CounterTicks now) const {
   const Reading reading = publisher_.predict_reading(now);
@@ -18,8 +13,8 @@ ServiceLimit Timekeeper::find_limit(CounterTicks now) const {
     return ServiceLimit::kHoldover;
   }
   if (reading.has_time()) {
-    return reading.get_bound_ns() > kTargetBoundNs ? ServiceLimit::kDistantQuorum
-                                                   : ServiceLimit::kNone;
+    return Duration{reading.get_bound_ns()} > kTargetBound ? ServiceLimit::kDistantQuorum
+                                                           : ServiceLimit::kNone;
   }
   if (!published_estimate_) {
     return withholding_limit_;
@@ -45,11 +40,17 @@ void Timekeeper::fill_status(CounterTicks now, HostStatus& status) const {
     return rate ? std::optional{publisher_.to_page_rate(*rate)} : std::nullopt;
   };
   status.limit = find_limit(now);
+  status.bound_terms = diagnostics.bound_terms;
+  if (const std::optional<BoundTerms>& terms = status.bound_terms;
+      status.limit == ServiceLimit::kBoundTooWide && terms &&
+      terms->root_distance > terms->path + terms->rate_uncertainty) {
+    status.limit = ServiceLimit::kRootDistance;
+  }
   status.local_rate = to_page_rate(diagnostics.local_rate);
   status.baseline_rate = to_page_rate(diagnostics.baseline_rate);
   status.baseline_span = diagnostics.baseline_span;
   status.tolerated_liar_count = tolerated_liar_count_;
-  status.contradiction_count = diagnostics.contradiction_count;
+  status.contradiction_count = earlier_contradiction_count_ + diagnostics.contradiction_count;
 
   if (published_estimate_ && publisher_.predict_reading(now).has_time()) {
     Estimate& estimate = status.estimate.emplace(*published_estimate_);

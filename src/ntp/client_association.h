@@ -22,6 +22,8 @@ struct AssociationSettings {
   bool use_interleaved_mode = false;
   /// Asks for the extension field 0xF323, and falls back if the server drops or ignores it.
   bool use_fine_root_distance = true;
+
+  bool operator==(const AssociationSettings&) const = default;
 };
 
 /// One completed exchange. Counter values are in the caller's ticks. Server times are UTC, from

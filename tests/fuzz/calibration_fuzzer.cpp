@@ -10,8 +10,10 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   HostSettings settings{.counter_identity = calibration.counter_identity};
   settings.counter_identity.nominal_ticks_per_second = CounterDescription{}.ticks_per_second;
   settings.counter_identity.boot_id += is_reboot ? "+" : "";
-  for (const std::string& name : calibration.server_names) {
-    settings.servers.push_back({.name = name});
+  StateIndexes state_indexes;
+  for (const SavedServer& server : calibration.servers) {
+    state_indexes.emplace_back(settings.servers.size());
+    settings.servers.push_back({.name = server.path.name});
   }
   CounterTicks now = calibration.saved_counter.time_since_epoch().count();
   ClockPage page;
@@ -20,12 +22,13 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   AlarmSet alarms(observer);
   const LoadedCalibrations loaded{.generations = {calibration}};
   Timekeeper timekeeper(settings, make_resume_plan(settings.counter_identity, loaded, now),
-                        page_writer, observer, alarms, now);
+                        state_indexes, page_writer, observer, alarms, now);
   now += settings.counter_identity.nominal_ticks_per_second;
   if (timekeeper.advance_counter(now)) {
     timekeeper.handle_timer();
   }
   Calibration saved_calibration = calibration;
+  saved_calibration.format_version = kCalibrationVersion;
   timekeeper.save_state(saved_calibration);
   Bytes bytes;
   encode_calibration(saved_calibration, bytes);
@@ -40,7 +43,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   curlew::Bytes bytes(data, data + size);
   curlew::ByteWriter(bytes).write_number(curlew::compute_crc32(bytes));
   if (const auto calibration = curlew::decode_calibration(bytes);
-      calibration && !calibration->server_names.empty()) {
+      calibration && !calibration->servers.empty()) {
     curlew::resume_timekeeper(*calibration, false);
     curlew::resume_timekeeper(*calibration, true);
   }

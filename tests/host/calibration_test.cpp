@@ -15,7 +15,7 @@ Calibration make_calibration(std::uint64_t sequence) {
   return {.sequence = sequence,
           .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
           .saved_counter = CounterTime{600s},
-          .server_names = {"a1", "b1", "c1"},
+          .servers = {{{"a1", "192.0.2.1:123"}, 1ms}, {{"b1"}}, {{"c1"}}},
           .rate = Rate{-11'250.5},
           .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
           .ceiling = UnixTime{1'814'399'030s},
@@ -36,10 +36,17 @@ std::uint64_t load_newest_sequence(FileSystem& disk) {
   return loaded.generations.empty() ? 0 : loaded.generations.front().sequence;
 }
 
-TEST(CalibrationTest, MatchesTheVersion1Fixture) {
+TEST(CalibrationTest, MatchesTheVersion2Fixture) {
+  const Bytes bytes = read_fixture("host/fixtures/calibration-v2");
+  EXPECT_EQ(decode_calibration(bytes).value(), make_calibration(7));
+  EXPECT_EQ(encode_example(7), bytes);
+}
+
+TEST(CalibrationTest, ReadsTheVersion1Fixture) {
   const Bytes bytes = read_fixture("host/fixtures/calibration-v1");
   Calibration expected = make_calibration(7);
   expected.format_version = 1;
+  expected.servers[0] = {{"a1"}};
   EXPECT_EQ(decode_calibration(bytes).value(), expected);
 }
 

@@ -1,3 +1,6 @@
+#include <array>
+#include <cmath>
+
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -40,6 +43,70 @@ TEST_F(PollingTest, KissCodesSlowOnlyTheirSenders) {
     EXPECT_EQ(server.poll_interval, 1s) << server.name;
   }
   EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+// NTPsec's default limit is a score of 1 request a second, averaged with a time constant of 20 s.
+TEST_F(PollingTest, AverageRateLimitIsRarelyExceeded) {
+  std::array<double, 2> scores{};
+  std::array<UnixTime, 2> request_times{};
+  std::array<int, 2> limited_counts{};
+  for (const std::size_t index : {0U, 1U}) {
+    servers[index].modify_reading = [&, index](ReferenceReading& reading) {
+      const Duration gap = true_time - std::exchange(request_times[index], true_time);
+      scores[index] = scores[index] * std::exp(-to_seconds(gap) / 20) + 1.0 / 20;
+      const bool is_limited = scores[index] >= 1;
+      limited_counts[index] += is_limited ? 1 : 0;
+      if (index == 1) {
+        servers[index].is_down = is_limited;
+      } else if (is_limited) {
+        reading.stratum = 0;
+        reading.reference_id = make_reference_id("RATE");
+      }
+    };
+  }
+  run_for(10min);
+  EXPECT_EQ(limited_counts[0], 2);
+  limited_counts = {};
+  run_for(45min);
+  EXPECT_EQ(limited_counts, (std::array{0, 0}));
+  EXPECT_EQ(get_verdict(0), ServerVerdict::kAccepted);
+  EXPECT_EQ(get_verdict(1), ServerVerdict::kAccepted);
+}
+
+class SilentLimitTest : public HostFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(SilentLimitTest, HostFindsAnIntervalThatEveryServerAnswers) {
+  const std::chrono::seconds min_gap{GetParam()};
+  int dropped_count = 0;
+  for (TestServer& server : servers) {
+    server.modify_reading = [&, request_time = UnixTime{}](ReferenceReading&) mutable {
+      server.is_down = true_time - std::exchange(request_time, true_time) < min_gap;
+      dropped_count += server.is_down ? 1 : 0;
+    };
+  }
+  start_host();
+  run_for(10min);
+  dropped_count = unanswered_probe_count = 0;
+  run_for(10min);
+  EXPECT_EQ(dropped_count, 0);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_LT(get_status().servers[0].poll_interval, 2 * min_gap);
+}
+
+INSTANTIATE_TEST_SUITE_P(GapSeconds, SilentLimitTest, testing::Values(2, 4, 8));
+
+TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
+  for (Duration outage = 5s; outage < 200s; outage += 7s) {
+    servers.assign(6, {.is_down = true});
+    run_for(outage);
+    servers.assign(6, {});
+    run_for(3s);
+    EXPECT_EQ(read_clock().status, ClockStatus::kSynchronized) << to_seconds(outage);
+    run_for(30s);
+    for (const ServerStatus& server : get_status().servers) {
+      EXPECT_EQ(server.poll_interval, 1s) << to_seconds(outage);
+    }
+  }
 }
 
 TEST_F(PollingTest, LiarWithThreeNamesHasOneVote) {

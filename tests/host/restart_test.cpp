@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "host/world/host_fixture.h"
+#include "support/fixture_file.h"
 
 namespace curlew {
 namespace {
@@ -187,6 +188,21 @@ TEST_F(RestartTest, KeepsTheRateWhenTheServerListChanges) {
   settings.servers[0].name = "d1";
   expect_resumed_rate();
   EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(HostFixture, Version1CalibrationKeepsItsRateAndCeiling) {
+  const Bytes bytes = read_fixture("host/fixtures/calibration-v1-six-servers");
+  const Calibration saved = decode_calibration(bytes).value();
+  disk.restore_image({{"calibration", bytes}});
+  settings.counter_identity = saved.counter_identity;
+  reboot_machine(saved.ceiling - 200ms - true_time);
+  start_host();
+  EXPECT_NEAR(to_seconds(run_until_answer()), 0.2, 0.01);
+  EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
+  EXPECT_NEAR(read_clock().rate_ppb, saved.rate.value().ppb, 250);
+  run_for(11s);
+  EXPECT_EQ(decode_calibration(disk.get_image().at("calibration")).value().format_version, 2U);
+  EXPECT_TRUE(alarms.empty());
 }
 
 class DiskFaultTest : public RestartTest, public testing::WithParamInterface<sim::DiskFaultMode> {};

@@ -167,5 +167,66 @@ TEST_F(TimeJumpTest, CeilingCoversTimeServedAfterACounterJump) {
   expect_recovery();
 }
 
+class FirstAnswerTest : public HostFixture {
+ protected:
+  void expect_refusal() {
+    start_host();
+    EXPECT_EQ(run_until_answer(2min), 2min);
+    EXPECT_EQ(get_status().limit, ServiceLimit::kImplausibleTime);
+    EXPECT_TRUE(is_alarm_active(AlarmKind::kImplausibleTime));
+  }
+};
+
+TEST_F(FirstAnswerTest, SmallestQuorumDoesNotOverruleTheSystemClock) {
+  settings.system_time = true_time - 500s;
+  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  expect_refusal();
+  servers[0].is_down = false;
+  EXPECT_LT(run_until_answer(), 20s);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kImplausibleTime));
+}
+
+TEST_F(FirstAnswerTest, SmallestQuorumSufficesNearTheSystemClock) {
+  settings.system_time = true_time - 5s;
+  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  start_host();
+  EXPECT_LT(run_until_answer(), 1s);
+}
+
+TEST_F(FirstAnswerTest, WrongSystemClockAndTwoLiarsDoNotDelayTheAnswer) {
+  settings.system_time = UnixTime{};
+  set_server_errors(2, 500s);
+  start_host();
+  EXPECT_LT(run_until_answer(), 100ms);
+}
+
+TEST_F(FirstAnswerTest, MajorityOverrulesTheSystemClockAfterATimeout) {
+  settings.servers.resize(3);
+  settings.system_time = true_time + 1h;
+  servers[0].is_down = true;
+  start_host();
+  EXPECT_NEAR(to_seconds(run_until_answer()), 60, 1);
+}
+
+TEST_F(FirstAnswerTest, GpsWeekRolloverOnAllServersIsRefusedInBothDirections) {
+  for (const int week_count : {-1024, 1024}) {
+    reboot_machine(1min);
+    disk.restore_image({});
+    settings.system_time = true_time;
+    set_server_errors(6, std::chrono::weeks{week_count});
+    expect_refusal();
+    set_server_errors(6, 0s);
+    EXPECT_LT(run_until_answer(), 10s);
+  }
+}
+
+TEST_F(FirstAnswerTest, ConsentOverrulesTheSystemClock) {
+  settings.system_time = true_time - 500s;
+  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  expect_refusal();
+  EXPECT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+  EXPECT_LT(run_until_answer(), 10ms);
+}
+
 }  // namespace
 }  // namespace curlew

@@ -12,9 +12,7 @@ using namespace std::chrono_literals;
 constexpr Duration kConfirmationPollInterval = 50ms;
 constexpr Duration kConfirmationTimeout = 10s;
 
-bool is_refusing_jump(const HostStatus& host) {
-  return host.limit == ServiceLimit::kForwardJump || host.limit == ServiceLimit::kBehindServedTime;
-}
+bool is_refusing_jump(const HostStatus& host) { return needs_consent(host.limit); }
 
 Result<> wait_for_confirmation(const std::filesystem::path& runtime_directory) {
   for (Duration elapsed{}; elapsed < kConfirmationTimeout; elapsed += kConfirmationPollInterval) {

@@ -1,0 +1,73 @@
+#include "host/plausibility_guard.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/duration_text.h"
+#include "common/time_text.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Before this software existed.
+constexpr UnixTime kMinPlausibleTime = std::chrono::sys_days{2025y / 1 / 1};
+/// Longer than a machine stays off, and shorter than the 19.6 years of a GPS week rollover.
+constexpr Duration kMaxPlausibleLead = std::chrono::years{10};
+/// A real-time clock drifts this far in about a week.
+constexpr Duration kMaxSystemClockError = 10s;
+/// Time for slow lookups and for servers that boot with the host, after which a majority suffices.
+constexpr Duration kSilentServerTimeout = 1min;
+
+}  // namespace
+
+PlausibilityGuard::PlausibilityGuard(std::optional<UnixTime> system_time, CounterTime now) {
+  if (system_time) {
+    system_clock_ = {now, std::clamp(*system_time, UnixTime{}, UnixTime{kTimestampLimit})};
+  }
+}
+
+void PlausibilityGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
+                                                     Duration suspended_duration) {
+  if (system_clock_) {
+    system_clock_ = {
+        now, system_clock_->time + (last_counter - system_clock_->counter) + suspended_duration};
+  }
+}
+
+std::optional<std::string> PlausibilityGuard::find_refusal_reason(
+    UnixTime time, CounterTime now, const Estimator& estimator,
+    std::size_t tolerated_liar_count) const {
+  if (!system_clock_) {
+    return std::nullopt;
+  }
+  const Duration elapsed = now - system_clock_->counter;
+  const Duration lead = time - system_clock_->time - elapsed;
+  if (time < kMinPlausibleTime ||
+      (system_clock_->time >= kMinPlausibleTime && lead > kMaxPlausibleLead)) {
+    return fmt::format("the servers' date is implausible: {}", format_time(time));
+  }
+  if (std::chrono::abs(lead) <= kMaxSystemClockError) {
+    return std::nullopt;
+  }
+  const std::vector<SourceDiagnostics> sources = estimator.get_diagnostics(now).sources;
+  const auto count_sources = [&sources](SourceVerdict verdict) -> std::size_t {
+    return std::ranges::count(sources, verdict, &SourceDiagnostics::verdict);
+  };
+  const std::size_t supporter_count =
+      count_sources(SourceVerdict::kAccepted) + count_sources(SourceVerdict::kOutlier);
+  const bool is_vote_complete =
+      count_sources(SourceVerdict::kSilent) == 0 || elapsed >= kSilentServerTimeout;
+  if (supporter_count > tolerated_liar_count + 1 ||
+      (2 * supporter_count > sources.size() && is_vote_complete)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "only {} of {} servers support a time that is {} from the system clock", supporter_count,
+      sources.size(),
+      format_duration(std::chrono::round<std::chrono::seconds>(std::chrono::abs(lead))));
+}
+
+}  // namespace curlew

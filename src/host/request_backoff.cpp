@@ -1,0 +1,129 @@
+#include "host/request_backoff.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A rate-limited server still gets two polls within the three minutes for which a sample votes.
+constexpr Duration kMaxRateInterval = 64s;
+/// A denial suspends polling but is retried, so that a server's temporary fault or wrong access
+/// list does not remove its vote until the daemon restarts.
+constexpr Duration kMinDenyInterval = 64s;
+constexpr Duration kMaxDenyInterval = 1024s;
+/// The interval falls more slowly than it rises, so that most requests respect a server's limit.
+constexpr int kRepliesPerDecrease = 4;
+/// A limit that returns after a decrease is the server's policy, not an overload. It is retried
+/// after the first of these durations, and from then on after the second.
+constexpr Duration kFirstHoldDuration = 1h;
+constexpr Duration kMaxHoldDuration = 24h;
+
+/// Unanswered requests before the first pause. The count doubles with the pause, so that an outage
+/// rarely ends while several servers are paused.
+constexpr int kMinSilentRequestCount = 6;
+/// Pauses last 2, 4, 8 and 16 poll intervals.
+constexpr int kPauseExponentCount = 4;
+/// One silence can end after a pause by chance. This many in a row are a rate limit.
+constexpr int kMinEffectivePauseCount = 3;
+/// Two silences with this many replies between them are unrelated.
+constexpr int kMaxReplyCountBetweenPauses = 128;
+
+}  // namespace
+
+bool RequestBackoff::admit_request(CounterTime now) {
+  if (has_paused_ && unanswered_count_ > 1) {
+    has_paused_ = false;
+    effective_pause_count_ = 0;
+    pause_exponent_ = (pause_exponent_ + 1) % kPauseExponentCount;
+  }
+  const bool is_pause_due =
+      unanswered_count_ >= (kMinSilentRequestCount + server_index_)
+                               << (effective_pause_count_ == 0 ? pause_exponent_ : 0);
+  // A counter that ran backward must not extend the wait.
+  if (now >= last_request_ &&
+      now - last_request_ <
+          (is_pause_due ? std::max(min_interval_, get_pause_duration()) : min_interval_)) {
+    return false;
+  }
+  if (is_pause_due) {
+    has_paused_ = true;
+    unanswered_count_ = 0;
+  }
+  ++unanswered_count_;
+  last_request_ = now;
+  is_last_request_kissed_ = false;
+  return true;
+}
+
+void RequestBackoff::handle_rate_kiss() {
+  consecutive_kiss_count_ += is_last_request_kissed_ ? 0 : 1;
+  handle_rate_limit(2 * poll_interval_);
+}
+
+void RequestBackoff::handle_deny_kiss() {
+  increase_interval(kMinDenyInterval, kMaxDenyInterval);
+  is_denied_ = true;
+}
+
+void RequestBackoff::handle_valid_reply() {
+  consecutive_kiss_count_ = 0;
+  if (end_silence()) {
+    handle_rate_limit(get_pause_duration());
+  } else if (std::exchange(is_denied_, false)) {
+    min_interval_ = {};
+  } else if (limit_count_ != 0) {
+    answered_duration_ += std::max(min_interval_, poll_interval_);
+    if (min_interval_ == Duration::zero()) {
+      limit_count_ = answered_duration_ < kMaxHoldDuration ? limit_count_ : 0;
+    } else if (answered_duration_ >=
+               std::max(hold_duration_, kRepliesPerDecrease * min_interval_)) {
+      decrease_interval();
+    }
+  }
+}
+
+void RequestBackoff::handle_rate_limit(Duration min_interval) {
+  if (!std::exchange(is_increasing_, true) && ++limit_count_ > 1) {
+    hold_duration_ = limit_count_ == 2 ? kFirstHoldDuration : kMaxHoldDuration;
+  }
+  increase_interval(min_interval, std::max(kMaxRateInterval, min_interval));
+  is_denied_ = false;
+}
+
+void RequestBackoff::increase_interval(Duration min_interval, Duration max_interval) {
+  // The kiss codes for requests that were in flight together count once.
+  min_interval_ =
+      std::clamp((is_last_request_kissed_ ? 1 : 2) * min_interval_, min_interval, max_interval);
+  is_last_request_kissed_ = true;
+  answered_duration_ = {};
+  unanswered_count_ = 0;
+}
+
+void RequestBackoff::decrease_interval() {
+  min_interval_ = min_interval_ < 4 * poll_interval_ ? Duration::zero() : min_interval_ / 2;
+  answered_duration_ = hold_duration_ = {};
+  is_increasing_ = false;
+}
+
+bool RequestBackoff::end_silence() {
+  const bool is_ended_by_pause = std::exchange(has_paused_, false) && unanswered_count_ == 1;
+  unanswered_count_ = 0;
+  if (is_ended_by_pause) {
+    reply_count_since_pause_ = 0;
+    return ++effective_pause_count_ >= kMinEffectivePauseCount;
+  }
+  if (effective_pause_count_ == 0 || ++reply_count_since_pause_ > kMaxReplyCountBetweenPauses) {
+    effective_pause_count_ = pause_exponent_ = 0;
+  }
+  return false;
+}
+
+Duration RequestBackoff::get_pause_duration() const {
+  // Limits are usually powers of two seconds, and the half interval keeps jitter clear of them.
+  return std::min((2 << pause_exponent_) * poll_interval_ + poll_interval_ / 2, kMaxRateInterval);
+}
+
+}  // namespace curlew

@@ -1,0 +1,91 @@
+#include <gmock/gmock.h>
+
+#include "host/bound_advice.h"
+#include "host/server_error_limit.h"
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Returns the errors for one reply a second, with a `max_error` of 5 us.
+std::vector<Duration> limit_errors(std::vector<Duration> distances,
+                                   ServerErrorLimit limit = ServerErrorLimit()) {
+  CounterTime now;
+  for (Duration& distance : distances) {
+    distance = limit.limit_error(distance, false, 5us, now += 1s);
+  }
+  return distances;
+}
+
+TEST(ServerErrorLimitTest, OnlyACoarseRootDistanceHasAMinimum) {
+  EXPECT_EQ(ServerErrorLimit().limit_error(1us, false, std::nullopt, {}), 15'259ns);
+  EXPECT_EQ(ServerErrorLimit().limit_error(1us, true, std::nullopt, {}), 1us);
+  EXPECT_EQ(ServerErrorLimit().limit_error(1us, true, 5us, {}), 1us);
+  EXPECT_THAT(limit_errors({0us}), ElementsAre(5us));
+}
+
+TEST(ServerErrorLimitTest, GrowthAboveTheHealthyDistanceCounts) {
+  EXPECT_THAT(limit_errors({1200us, 1215us, 1000us, 1015us, 9000us}),
+              ElementsAre(1200us, 1215us, 5us, 20us, 8005us));
+  EXPECT_THAT(limit_errors({1200us}, ServerErrorLimit(1ms)), ElementsAre(205us));
+}
+
+TEST(ServerErrorLimitTest, ServerThatIsFirstSeenInHoldoverIsNotHealthy) {
+  const std::vector<Duration> distances = {5000us, 5015us, 5030us, 5045us, 5060us, 3000us};
+  EXPECT_EQ(limit_errors(distances), distances);
+}
+
+TEST(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
+  EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
+}
+
+TEST(BoundAdviceTest, NamesTheSettingsThatTheBestQuorumLacks) {
+  std::vector<PathSummary> paths = {
+      {"c1", 680us, 15us}, {"a1", 40us, 15us}, {"a2", 40us, 15us}, {"b1", 360us, 15us}, {"b2"}};
+  EXPECT_EQ(advise_on_bound(paths, 2),
+            "declare min_delay for b1 (see curlewctl survey), or add 1 nearby server with "
+            "tolerated_liars = 2, or accept fewer faults with tolerated_liars = 1");
+  EXPECT_EQ(advise_on_bound(paths, 1), "");
+  paths[3].min_delays = {170us, 170us};
+  EXPECT_EQ(advise_on_bound(paths, 2), "");
+  paths[3].root_distance = 100us;
+  EXPECT_THAT(advise_on_bound(paths, 2),
+              testing::StartsWith("set max_error or lower the root distance for b1,"));
+  paths[3].max_error = 5us;
+  EXPECT_EQ(advise_on_bound(paths, 2), "");
+}
+
+TEST(BoundAdviceTest, ProposesNoDeclarationForAPathWhoseSlackExceedsTheTarget) {
+  const std::vector<PathSummary> paths(3, {"far", 20ms, 1us});
+  EXPECT_EQ(advise_on_bound(paths, 1), "add 2 nearby servers with tolerated_liars = 1");
+}
+
+using DeclarationTest = HostFixture;
+
+TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) {
+  servers.assign(
+      6, {.modify_reading = [](ReferenceReading& reading) { reading.root_dispersion = 1ms; }});
+  start_host();
+  EXPECT_EQ(run_until_answer(10s), 10s);
+  EXPECT_EQ(get_status().limit, ServiceLimit::kRootDistance);
+  EXPECT_THAT(get_status().advice, HasSubstr("max_error"));
+
+  for (ServerSettings& server : settings.servers) {
+    server.max_error = 5us;
+  }
+  host->reconfigure(settings, read_counter());
+  EXPECT_LT(run_until_answer(), 4s);
+}
+
+TEST_F(DeclarationTest, FewerToleratedLiarsNeedFewerServers) {
+  settings.tolerated_liars = 1;
+  std::fill_n(servers.begin(), 4, TestServer{.is_down = true});
+  synchronize_host();
+  EXPECT_EQ(get_status().tolerated_liar_count, 1U);
+}
+
+}  // namespace
+}  // namespace curlew
