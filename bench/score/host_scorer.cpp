@@ -53,6 +53,26 @@ std::int64_t convert_to_ppt(double ppb) {
                                                          : kMaxMagnitude;
 }
 
+bool has_violation(const accumulators::BoundChecks& checks) {
+  return checks.uncovered_count.value + checks.oversized_count.value > 0;
+}
+
+void check_liars(const Probe& probe, const accumulators::BoundChecks& checks,
+                 accumulators::HostViolations& violations) {
+  bool has_excess_width = false;
+  if (probe.answer && probe.honest_width) {
+    // The width includes the estimate, so that one outside its own interval counts.
+    const auto [earliest, latest] =
+        std::minmax({probe.answer->earliest, probe.answer->time, probe.answer->latest});
+    has_excess_width = subtract_times(latest, earliest) > probe.honest_width->count();
+    violations.width_check_count.add_value(1);
+    violations.excess_width_count.add_value(has_excess_width);
+  }
+  if (has_excess_width || has_violation(checks)) {
+    violations.liars.add_time(probe.scenario_time);
+  }
+}
+
 }  // namespace
 
 HostScorer::HostScorer(const RunDescription& run, std::uint32_t host_index)
@@ -73,6 +93,7 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
   accumulators::SpanCell span{.probe_count = {1}};
   accumulators::ProofCell& proofs = data.site_proofs.get_cell(site_index_);
   proofs.probe_count.add_value(1);
+  accumulators::PeriodBounds& period = data.period_bounds.get_cell(period_index);
 
   if (probe.answer) {
     const ProbeAnswer& answer = *probe.answer;
@@ -89,6 +110,7 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
     span.max_error_ns.add_value(error_ns);
     host.within_target_count.add_value(is_within_target(error_ns));
     host.bound_within_target_count.add_value(is_within_target(bound_ns));
+    period.bound_within_target_count.add_value(is_within_target(bound_ns));
     host.max_error_ns.add_value(std::abs(error_ns));
     proofs.bound_within_100us_count.add_value(bound_ns <= score_limits::kRegulatoryError.count());
     proofs.route_compensated_count.add_value(answer.route_compensated);
@@ -111,8 +133,13 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
   }
 
   merge_into(host.probes, checks);
+  merge_into(period.probes, checks);
+  if (has_violation(checks)) [[unlikely]] {
+    data.host_violations.get_cell(host_index_).bound.add_time(probe.scenario_time);
+  }
   if (probe.liar_count >= 1 && probe.liar_count <= score_limits::kMaxLiarCount) {
     merge_into(host.liar_probes, checks);
+    check_liars(probe, checks, data.host_violations.get_cell(host_index_));
   }
   merge_into(data.seconds.get_cell(second_index), span);
   merge_into(data.site_periods.get_cell(data.layout.find_site_period(site_index_, period_index)),
@@ -123,6 +150,7 @@ void HostScorer::record_unscored_probe(const Probe& probe, Tally& tally) {
   check_sequence(probe, tally);
   if (probe.answer && measure_bound_ns(*probe.answer) > score_limits::kMaxBound.count()) {
     tally.get_data().hosts.get_cell(host_index_).probes.oversized_count.add_value(1);
+    tally.get_data().host_violations.get_cell(host_index_).bound.add_time(probe.scenario_time);
   }
 }
 
@@ -132,6 +160,7 @@ void HostScorer::check_sequence(const Probe& probe, Tally& tally) {
   }
   if (probe.answer->time < latest_answer_time_) [[unlikely]] {
     tally.get_data().hosts.get_cell(host_index_).backward_step_count.add_value(1);
+    tally.get_data().host_violations.get_cell(host_index_).monotonic.add_time(probe.scenario_time);
   } else {
     latest_answer_time_ = probe.answer->time;
   }
@@ -167,6 +196,9 @@ void HostScorer::record_loaded_calibration(const std::optional<ObservedCalibrati
   totals.min_baseline_span_ns.add_value(loaded ? loaded->baseline_span.count() : 0);
   if (!loaded || loaded->sequence < restart_.last_saved->sequence) {
     totals.lost_calibration_count.add_value(1);
+    tally.get_data()
+        .host_violations.get_cell(host_index_)
+        .calibration.add_time(restart_.scenario_time);
     totals.first_failing_host_index.add_value(host_index_);
   } else if (loaded->sequence > restart_.last_saved->sequence) {
     // This save became durable before the daemon could report it.
@@ -184,6 +216,9 @@ void HostScorer::check_resynchronization(const Probe& probe, Tally& tally) {
     }
     if (!uses_saved_rate(probe, elapsed)) {
       totals.unused_rate_count.add_value(1);
+      tally.get_data()
+          .host_violations.get_cell(host_index_)
+          .calibration.add_time(probe.scenario_time);
       totals.first_failing_host_index.add_value(host_index_);
     }
   }

@@ -24,6 +24,8 @@ struct Probe {
   Rate true_rate;
   std::uint32_t liar_count = 0;       ///< How many of the host's servers are lying.
   std::optional<ProbeAnswer> answer;  ///< Empty if the host is unsynchronized.
+  /// The most that latest - earliest would be if the liars were silent; empty if unknown.
+  std::optional<Duration> honest_width;
 };
 
 /// What a daemon reports about a calibration that it saved or loaded.

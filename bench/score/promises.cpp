@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "bench/score/score_limits.h"
 #include "bench/score/statistics.h"
+#include "common/duration_text.h"
 #include "common/number_text.h"
 
 namespace curlew {
@@ -11,6 +14,16 @@ namespace {
 
 using accumulators::BoundChecks;
 using accumulators::HostCell;
+using accumulators::HostViolations;
+
+bool exceeds_miss_limit(accumulators::Sum miss_count, accumulators::Sum answer_count) {
+  return miss_count.value > answer_count.value / score_limits::kAnswersPerPermittedMiss;
+}
+
+bool breaks_bound(const BoundChecks& checks) {
+  return exceeds_miss_limit(checks.uncovered_count, checks.answer_count) ||
+         checks.oversized_count.value > 0;
+}
 
 PromiseVerdict make_broken_verdict(std::string_view name, const std::vector<std::string>& causes) {
   return {name, PromiseStatus::kBroken, fmt::to_string(fmt::join(causes, "; "))};
@@ -26,8 +39,7 @@ PromiseVerdict evaluate_bound_checks(std::string_view name, const TallyData& dat
   for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
     const BoundChecks& host = data.hosts.read_cell(host_index).*checks;
     merge_into(total, host);
-    failing_host_count += host.uncovered_count.value >
-                          host.answer_count.value / score_limits::kAnswersPerPermittedMiss;
+    failing_host_count += exceeds_miss_limit(host.uncovered_count, host.answer_count);
     if (const double coverage = compute_coverage(host).value_or(1); coverage < worst_coverage) {
       worst_coverage = coverage;
       worst_host_index = host_index;
@@ -66,6 +78,22 @@ PromiseVerdict evaluate_liars(const TallyData& data) {
   PromiseVerdict verdict = evaluate_bound_checks("liars", data, &HostCell::liar_probes, "answer");
   if (verdict.status == PromiseStatus::kNotExercised) {
     verdict.evidence += " while one or two servers lied";
+  }
+  if (verdict.status != PromiseStatus::kHeld) {
+    return verdict;
+  }
+  for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
+    const HostViolations& host = data.host_violations.read_cell(host_index);
+    if (exceeds_miss_limit(host.excess_width_count, host.width_check_count)) {
+      return {verdict.name, PromiseStatus::kBroken,
+              fmt::format("{} of {} on host {} wider than with the liars silent",
+                          format_count(host.excess_width_count.value),
+                          format_count(host.width_check_count.value, "answer"), host_index)};
+    }
+  }
+  if (const std::int64_t count = merge_all_cells(data.host_violations).width_check_count.value;
+      count > 0) {
+    verdict.evidence += fmt::format(", {} checked against the honest width", format_count(count));
   }
   return verdict;
 }
@@ -125,12 +153,61 @@ PromiseVerdict evaluate_results(const StorageSummary& storage) {
           format_count(storage.batch_count, "batch", "es") + " read back intact"};
 }
 
+void add_violation_times(const TallyData& data, PromiseVerdict& verdict) {
+  accumulators::TimeRange times;
+  for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
+    for (const BrokenPromise& promise : list_broken_promises(data, host_index)) {
+      if (promise.name == verdict.name) {
+        merge_into(times, promise.times);
+      }
+    }
+  }
+  if (!times.is_empty()) {
+    verdict.first_violation_time = Duration{times.first_ns.value};
+    verdict.last_violation_time = Duration{times.last_ns.value};
+    const auto format_seconds = [](Duration time) {
+      return format_duration(std::chrono::duration_cast<std::chrono::seconds>(time));
+    };
+    verdict.evidence +=
+        fmt::format("; from {} to {}", format_seconds(*verdict.first_violation_time),
+                    format_seconds(*verdict.last_violation_time));
+  }
+}
+
 }  // namespace
+
+std::vector<BrokenPromise> list_broken_promises(const TallyData& data, std::size_t host_index) {
+  const HostCell& host = data.hosts.read_cell(host_index);
+  const HostViolations& violations = data.host_violations.read_cell(host_index);
+  std::vector<BrokenPromise> promises;
+  if (breaks_bound(host.probes) || breaks_bound(host.stamps)) {
+    promises.push_back({"bound", violations.bound});
+  }
+  if (breaks_bound(host.liar_probes) ||
+      exceeds_miss_limit(violations.excess_width_count, violations.width_check_count)) {
+    promises.push_back({"liars", violations.liars});
+  }
+  if (host.backward_step_count.value > 0) {
+    promises.push_back({"monotonic", violations.monotonic});
+  }
+  // A tally of version 1 names only the first failing host.
+  if (!violations.calibration.is_empty() ||
+      std::cmp_equal(data.restarts.first_failing_host_index.value, host_index)) {
+    promises.push_back({"calibration", violations.calibration});
+  }
+  return promises;
+}
 
 std::array<PromiseVerdict, 5> evaluate_promises(const TallyData& data,
                                                 const StorageSummary& storage) {
-  return {evaluate_bound(data), evaluate_liars(data), evaluate_monotonic(data),
-          evaluate_calibration(data.restarts), evaluate_results(storage)};
+  std::array verdicts{evaluate_bound(data), evaluate_liars(data), evaluate_monotonic(data),
+                      evaluate_calibration(data.restarts), evaluate_results(storage)};
+  for (PromiseVerdict& verdict : verdicts) {
+    if (verdict.status == PromiseStatus::kBroken) {
+      add_violation_times(data, verdict);
+    }
+  }
+  return verdicts;
 }
 
 }  // namespace curlew

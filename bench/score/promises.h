@@ -3,8 +3,19 @@
 #include <array>
 
 #include "bench/score/score.h"
+#include "bench/score/tally_data.h"
 
 namespace curlew {
+
+struct BrokenPromise {
+  std::string_view name;
+  /// Empty if only stamps broke it, or if the tally has version 1.
+  accumulators::TimeRange times;
+};
+
+/// Returns those of the first four promises that one host broke.
+[[nodiscard]] std::vector<BrokenPromise> list_broken_promises(const TallyData& data,
+                                                              std::size_t host_index);
 
 /// Decides the five promises by the rules of docs/reference/score.md.
 [[nodiscard]] std::array<PromiseVerdict, 5> evaluate_promises(const TallyData& data,

@@ -72,11 +72,22 @@ void find_worst_hosts(const Tally& tally, Score& score) {
   }
   // Broken promises rank before missed targets.
   std::ranges::sort(hosts, {}, [](const HostSummary& host) {
-    return std::tuple(host.backward_step_count == 0, host.coverage.value_or(1), host.within_target,
-                      -host.max_error_us.value_or(0), host.host_index);
+    return std::tuple(host.backward_step_count == 0, host.broken_promises.empty(),
+                      host.coverage.value_or(1), host.within_target, -host.max_error_us.value_or(0),
+                      host.host_index);
   });
-  hosts.resize(std::min(hosts.size(), kWorstHostCount));
-  score.worst_hosts = std::move(hosts);
+  const std::array cited_hosts{
+      std::ranges::find(hosts, score.worst_host_within_target, &HostSummary::within_target),
+      std::ranges::find(hosts, score.worst_host_coverage, &HostSummary::coverage),
+      std::ranges::find(hosts, score.worst_host_rate_coverage, &HostSummary::rate_coverage),
+      std::ranges::find(hosts, score.worst_host_stamp_coverage, [&](const HostSummary& host) {
+        return compute_coverage(tally.get_data().hosts.read_cell(host.host_index).stamps);
+      })};
+  for (auto host = hosts.begin(); host != hosts.end(); ++host) {
+    if (score.worst_hosts.size() < kWorstHostCount || std::ranges::count(cited_hosts, host) > 0) {
+      score.worst_hosts.push_back(*host);
+    }
+  }
 }
 
 void summarize_seconds(const TallyData& data, Score& score) {
@@ -173,6 +184,14 @@ std::vector<HostSummary> summarize_hosts(const Tally& tally) {
                        .rate_coverage = probes.rate_coverage,
                        .max_error_us = convert_to_microseconds(host.max_error_ns),
                        .backward_step_count = host.backward_step_count.value});
+      accumulators::TimeRange times;
+      for (const BrokenPromise& promise : list_broken_promises(data, host_index)) {
+        hosts.back().broken_promises.push_back(promise.name);
+        merge_into(times, promise.times);
+      }
+      if (!times.is_empty()) {
+        hosts.back().first_violation_time = Duration{times.first_ns.value};
+      }
     }
   }
   return hosts;

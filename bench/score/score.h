@@ -51,6 +51,9 @@ struct HostSummary {
   Share rate_coverage;
   std::optional<double> max_error_us;
   std::int64_t backward_step_count = 0;
+  std::vector<std::string_view> broken_promises;
+  /// The scenario time of the first observation against one of them, if it is known.
+  std::optional<Duration> first_violation_time;
 };
 
 struct RestartSummary {
@@ -81,6 +84,9 @@ struct PromiseVerdict {
   std::string_view name;
   PromiseStatus status = PromiseStatus::kNotExercised;
   std::string evidence;
+  /// Scenario times, over the hosts that broke the promise; empty if unknown.
+  std::optional<Duration> first_violation_time;
+  std::optional<Duration> last_violation_time;
 };
 
 /// kFailed means that a promise broke. It takes precedence over kIncomplete, and that over

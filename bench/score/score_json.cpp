@@ -82,7 +82,8 @@ Json convert_worst_hosts(const Score& score) {
                      {"coverage", host.coverage},
                      {"rate_coverage", host.rate_coverage},
                      {"max_error_us", host.max_error_us},
-                     {"backward_step_count", host.backward_step_count}});
+                     {"backward_step_count", host.backward_step_count},
+                     {"broken_promises", host.broken_promises}});
   }
   return hosts;
 }

@@ -78,6 +78,45 @@ struct ProofCell {
   }
 };
 
+/// The scenario times of the first and the last observation of some kind.
+struct TimeRange {
+  Minimum first_ns;
+  Maximum last_ns;
+
+  void add_time(Duration time) {
+    first_ns.add_value(time.count());
+    last_ns.add_value(time.count());
+  }
+  [[nodiscard]] bool is_empty() const { return first_ns.value > last_ns.value; }
+
+  static auto tie_fields(auto& self) { return std::tie(self.first_ns, self.last_ns); }
+};
+
+struct HostViolations {
+  /// Answers under liars that were compared with the honest width, and those that exceeded it.
+  Sum width_check_count;
+  Sum excess_width_count;
+  /// When an observation counted against each promise.
+  TimeRange bound;
+  TimeRange liars;
+  TimeRange monotonic;
+  TimeRange calibration;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.width_check_count, self.excess_width_count, self.bound, self.liars,
+                    self.monotonic, self.calibration);
+  }
+};
+
+struct PeriodBounds {
+  BoundChecks probes;
+  Sum bound_within_target_count;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.probes, self.bound_within_target_count);
+  }
+};
+
 /// The probes of several hosts in a span of time. The errors are signed.
 struct SpanCell {
   Sum probe_count;
@@ -207,9 +246,12 @@ struct TallyData {
   std::map<std::string, accumulators::Minimum> min_metrics;
   std::map<std::string, accumulators::Sum> invalid_reasons;
   Array<accumulators::ProofCell> site_proofs{layout.site_count};
+  Array<accumulators::HostViolations> host_violations{layout.host_count};
+  Array<accumulators::PeriodBounds> period_bounds{layout.grid.get_period_count()};
 
   static auto tie_fields(auto& self) {
-    return std::tuple_cat(tie_version_1_fields(self), std::tie(self.site_proofs));
+    return std::tuple_cat(tie_version_1_fields(self),
+                          std::tie(self.site_proofs, self.host_violations, self.period_bounds));
   }
 
   static auto tie_version_1_fields(auto& self) {

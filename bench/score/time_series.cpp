@@ -59,6 +59,12 @@ void append_server_figures(std::string_view name, const accumulators::QueueCell&
                    convert_to_microseconds(queue.max_wait_ns));
 }
 
+void append_bound_figures(const accumulators::PeriodBounds& bounds, SeriesRow& row) {
+  row.emplace_back("coverage", compute_coverage(bounds.probes));
+  row.emplace_back("bound_within_target",
+                   compute_ratio(bounds.bound_within_target_count, bounds.probes.request_count));
+}
+
 SeriesRow compute_row(const RunDescription& run, const TallyData& data, std::size_t period_index) {
   const TallyLayout& layout = data.layout;
   const std::chrono::duration<double> start_time =
@@ -75,6 +81,7 @@ SeriesRow compute_row(const RunDescription& run, const TallyData& data, std::siz
         run.servers[index].name,
         data.server_periods.read_cell(layout.find_server_period(index, period_index)), row);
   }
+  append_bound_figures(data.period_bounds.read_cell(period_index), row);
   return row;
 }
 

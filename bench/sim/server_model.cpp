@@ -158,22 +158,4 @@ Duration ServerModel::draw_error(const ServerError& error, Duration elapsed) {
   return total + error.step - std::clamp(error.step, -slew, slew);
 }
 
-LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index)
-    : timeline_(scenario,
-                [&](const Event& event) {
-                  return event.is_lie() && scenario.is_host_selected(event, host_index);
-                }),
-      server_indexes_(scenario.get_server_indexes(scenario.get_site_index(host_index))) {}
-
-std::size_t LiarCounter::count_liars(ScenarioTime time) {
-  if (timeline_.seek_time(time)) {
-    liar_count_ = std::ranges::count_if(server_indexes_, [&](std::size_t server_index) {
-      return std::ranges::any_of(timeline_.get_active_events(), [&](const ActiveEvent& active) {
-        return active.event->selects_server(server_index);
-      });
-    });
-  }
-  return liar_count_;
-}
-
 }  // namespace curlew::sim

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <optional>
-#include <vector>
 
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/random.h"
@@ -81,19 +80,6 @@ class ServerModel {
   NtpPacket last_reply_{};
   const Scenario* scenario_;
   std::size_t server_index_;
-};
-
-/// Counts the servers of one host that lie to it.
-class LiarCounter {
- public:
-  LiarCounter(const Scenario& scenario, std::size_t host_index);
-
-  std::size_t count_liars(ScenarioTime time);
-
- private:
-  std::size_t liar_count_ = 0;
-  EventTimeline timeline_;
-  std::vector<std::size_t> server_indexes_;
 };
 
 }  // namespace curlew::sim

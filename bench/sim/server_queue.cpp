@@ -13,6 +13,9 @@ constexpr Duration kSecond = std::chrono::seconds{1};
 /// A queue with load r forgets its state after a few times service_time / (1 - r)^2.
 constexpr double kRelaxationFactor = 20;
 
+/// The poll rate of the caller's hosts is measured over this many poll intervals.
+constexpr int kRateWindowPollCount = 4;
+
 /// Returns 1 + the index of the last active event that satisfies `selects_host`, or 0.
 template <typename Predicate>
 std::size_t find_group_index(const std::vector<ActiveEvent>& active_events,
@@ -32,9 +35,15 @@ ServerQueue::ServerQueue(const Scenario& scenario, std::size_t server_index, Hos
       server_(&scenario.servers[server_index]),
       caller_hosts_(caller_hosts),
       random_(scenario.seed, RandomStream::kBackgroundLoad, server_index, caller_hosts.first),
-      lockstep_timeline_(scenario, [&](const Event& event) {
-        return event.has_kind<PollLockstep>() && event.selects_server(server_index);
-      }) {
+      lockstep_timeline_(scenario,
+                         [&](const Event& event) {
+                           return event.has_kind<PollLockstep>() &&
+                                  event.selects_server(server_index);
+                         }),
+      poll_rate_(1 / to_seconds(scenario.poll_interval)) {
+  for (std::size_t index = caller_hosts.first; index <= caller_hosts.last; ++index) {
+    caller_client_count_ += server_->serves_site(scenario.get_site_index(index)) ? 1 : 0;
+  }
   count_background_hosts();
   background_host_count_ = free_host_count_;
 }
@@ -57,6 +66,7 @@ void ServerQueue::add_background_requests(ScenarioTime until) {
 
 void ServerQueue::start_second(ScenarioTime second) {
   next_second_ = second + kSecond;
+  update_poll_rate(second);
   // The requests that leave in this second's window were sent during the previous second.
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
     count_background_hosts();
@@ -64,7 +74,7 @@ void ServerQueue::start_second(ScenarioTime second) {
   for (const LockstepGroup& group : lockstep_groups_) {
     const std::ptrdiff_t earlier_count = std::ssize(lockstep_arrivals_);
     double offset_ns = to_nanoseconds(group.window);
-    for (auto count = std::lround(group.host_count); count > 0; --count) {
+    for (auto count = std::lround(group.host_count * poll_rate_); count > 0; --count) {
       // The largest of `count` uniform values below offset_ns.
       offset_ns *=
           std::exp(static_cast<float>(-random_.draw_exponential()) / static_cast<float>(count));
@@ -73,6 +83,18 @@ void ServerQueue::start_second(ScenarioTime second) {
     std::ranges::inplace_merge(lockstep_arrivals_, lockstep_arrivals_.begin() + earlier_count,
                                std::greater{});
   }
+}
+
+void ServerQueue::update_poll_rate(ScenarioTime time) {
+  if (time - rate_window_start_ < kRateWindowPollCount * scenario_->poll_interval) {
+    return;
+  }
+  const double window_s = to_seconds(time - std::exchange(rate_window_start_, time));
+  const double poll_count =
+      std::exchange(caller_request_count_, 0) / std::max(caller_client_count_, 1.0);
+  const double nominal_count = window_s / to_seconds(scenario_->poll_interval);
+  // Jitter alone can move one poll into the window.
+  poll_rate_ = (poll_count > nominal_count + 1 ? poll_count : nominal_count) / window_s;
 }
 
 void ServerQueue::count_background_hosts() {
@@ -117,7 +139,7 @@ void ServerQueue::count_site_hosts(std::size_t site_index, std::size_t first_hos
 
 void ServerQueue::add_poisson_requests(ScenarioTime until) {
   const ScenarioTime start = std::exchange(background_time_, until);
-  const double requests_per_ns = free_host_count_ * 1e-9;
+  const double requests_per_ns = free_host_count_ * poll_rate_ * 1e-9;
   if (requests_per_ns == 0) {
     return;
   }

@@ -12,8 +12,9 @@
 namespace curlew::sim {
 
 /// One server's FIFO queue. The caller supplies the requests of `caller_hosts`. Every other client
-/// of the server, background hosts included, sends one request a second: at random times, or
-/// within the window of a poll_lockstep event that selects it.
+/// of the server, background hosts included, polls at the scenario's poll_interval, or as fast as
+/// the caller's hosts just did if that is faster: at random times, or within the window of a
+/// poll_lockstep event that selects it.
 class ServerQueue {
  public:
   ServerQueue(const Scenario& scenario, std::size_t server_index, HostRange caller_hosts);
@@ -23,6 +24,7 @@ class ServerQueue {
   ScenarioTime enqueue_request(ScenarioTime arrival_time) {
     if (background_host_count_ > 0) {
       add_background_requests(arrival_time);
+      ++caller_request_count_;
     }
     return serve_request(arrival_time);
   }
@@ -44,6 +46,7 @@ class ServerQueue {
 
   void add_background_requests(ScenarioTime until);
   void start_second(ScenarioTime second);
+  void update_poll_rate(ScenarioTime time);
   void count_background_hosts();
   void count_site_hosts(std::size_t site_index, std::size_t first_host_index);
   void add_poisson_requests(ScenarioTime until);
@@ -61,6 +64,12 @@ class ServerQueue {
   /// Background requests are in the queue up to this time.
   ScenarioTime background_time_{};
   ScenarioTime next_second_{};
+  /// Requests per second of one background host.
+  double poll_rate_;
+  /// The caller's hosts that poll this server, and their requests since rate_window_start_.
+  double caller_client_count_ = 0;
+  double caller_request_count_ = 0;
+  ScenarioTime rate_window_start_{};
   double free_host_count_ = 0;
   std::vector<LockstepGroup> lockstep_groups_;
   /// The lockstep arrivals that are not yet in the queue, latest first.

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 #include <utility>
+
 #include "common/counting_sort.h"
 
 namespace curlew {
@@ -44,6 +46,7 @@ void sort_keys(std::vector<std::uint64_t>& keys, std::vector<std::uint64_t>& scr
 FleetQueues::FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts,
                          std::size_t worker_count)
     : worker_count_(worker_count),
+      request_bits_(kTimeShift - static_cast<int>(std::bit_width(hosts.last))),
       batches_(scenario.servers.size() * worker_count),
       scratch_keys_(worker_count) {
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
@@ -58,12 +61,12 @@ void FleetQueues::begin_epoch(sim::TimeSpan epoch) {
 }
 
 void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_wait) {
-  std::size_t request_count = 0;
+  request_count_ = 0;
   for (const Batch& batch : batches_) {
-    request_count += batch.keys.size();
+    request_count_ += batch.keys.size();
   }
   WorkerPool calling_thread(1);
-  WorkerPool& pool = request_count < kMinParallelRequestCount ? calling_thread : workers;
+  WorkerPool& pool = request_count_ < kMinParallelRequestCount ? calling_thread : workers;
 
   resolved_epoch_start_ = epoch_start_;
   pool.run_tasks(batches_.size(), [&](std::size_t index, std::size_t worker_index) {
@@ -85,16 +88,38 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
   });
 }
 
-Duration FleetQueues::find_backlog(std::size_t server_index, sim::ScenarioTime arrival_time) const {
+Duration FleetQueues::estimate_wait(std::size_t server_index,
+                                    sim::ScenarioTime arrival_time) const {
   const ServerState& server = servers_[server_index];
-  const auto next = std::ranges::partition_point(
-      server.delayed_requests,
-      [&](const DelayedRequest& request) { return get_arrival_time(request.key) <= arrival_time; });
-  if (next == server.delayed_requests.begin()) {
+  const auto key = static_cast<std::uint64_t>((arrival_time - resolved_epoch_start_).count())
+                   << kTimeShift;
+  const Keys& slice = server.sorted_slices[key >> (64 - kSliceBits)];
+  if (slice.empty()) {
     return Duration::zero();
   }
-  return std::max(std::prev(next)->dequeue_time + server.service_time - arrival_time,
-                  Duration::zero());
+  // The previous request's wait is an unbiased sample, unless it is from an earlier lockstep
+  // window.
+  constexpr Duration kMaxGap = std::chrono::milliseconds{500};
+  auto neighbor = std::ranges::upper_bound(slice, key);
+  if (neighbor == slice.end() ||
+      (neighbor != slice.begin() &&
+       arrival_time - get_arrival_time(*std::prev(neighbor)) < kMaxGap)) {
+    --neighbor;
+  }
+  const auto delayed =
+      std::ranges::lower_bound(server.delayed_requests, *neighbor, {}, &DelayedRequest::key);
+  return delayed != server.delayed_requests.end() && delayed->key == *neighbor
+             ? delayed->dequeue_time - get_arrival_time(*neighbor)
+             : Duration::zero();
+}
+
+double FleetQueues::get_delayed_share() const {
+  std::size_t delayed_count = 0;
+  for (const ServerState& server : servers_) {
+    delayed_count += server.delayed_requests.size();
+  }
+  return static_cast<double>(delayed_count) /
+         static_cast<double>(std::max<std::size_t>(request_count_, 1));
 }
 
 void FleetQueues::sort_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch) {
@@ -128,7 +153,7 @@ void FleetQueues::report_waits(const ServerState& server, std::size_t part_index
   const std::size_t end_index = count * (part_index + 1) / worker_count_;
   for (std::size_t index = count * part_index / worker_count_; index < end_index; ++index) {
     const auto [key, dequeue_time] = server.delayed_requests[index];
-    handle_wait((key >> kRequestBits) % (1 << kHostBits), key % (1 << kRequestBits),
+    handle_wait(key % (1 << kTimeShift) >> request_bits_, key % get_max_request_count(),
                 dequeue_time - get_arrival_time(key));
   }
 }

@@ -20,8 +20,7 @@ class FleetQueues {
   using WaitHandler =
       std::function<void(std::size_t host_index, std::size_t request_index, Duration wait)>;
 
-  /// Exclusive limits of `request_index` and of an epoch's length.
-  static constexpr std::size_t kMaxRequestCount = 1 << 11;
+  /// Exclusive.
   static constexpr Duration kMaxEpochLength{std::int64_t{1} << 36};
 
   FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts, std::size_t worker_count);
@@ -35,26 +34,31 @@ class FleetQueues {
                    std::size_t request_index) {
     const auto offset = static_cast<std::uint64_t>((arrival_time - epoch_start_).count());
     batches_[server_index * worker_count_ + worker_index].keys.push_back(
-        (offset << kHostBits | host_index) << kRequestBits | request_index);
+        offset << kTimeShift | host_index << request_bits_ | request_index);
   }
 
   void resolve_epoch(WorkerPool& workers, const WaitHandler& handle_wait);
 
-  /// Returns the backlog that a request meets if it arrives during the last resolved epoch without
-  /// having been added. It delays no other request.
-  [[nodiscard]] Duration find_backlog(std::size_t server_index,
-                                      sim::ScenarioTime arrival_time) const;
+  /// Returns a wait for a request that arrives during the last resolved epoch without having been
+  /// added. It delays no other request.
+  [[nodiscard]] Duration estimate_wait(std::size_t server_index,
+                                       sim::ScenarioTime arrival_time) const;
+
+  /// Returns the share of the last resolved epoch's requests that waited.
+  [[nodiscard]] double get_delayed_share() const;
+
+  /// Returns the exclusive limit of `request_index`.
+  [[nodiscard]] std::size_t get_max_request_count() const {
+    return std::size_t{1} << request_bits_;
+  }
 
  private:
   /// From the highest bit down: a request's arrival time within the epoch, its host index and its
   /// request index. The highest kSliceBits bits select a slice of about a second.
   using Keys = std::vector<std::uint64_t>;
-  static constexpr int kHostBits = 17;
-  static constexpr int kRequestBits = 11;
-  static constexpr int kTimeShift = kHostBits + kRequestBits;
+  static constexpr int kTimeShift = 28;
   static constexpr int kSliceBits = 6;
-  static_assert(sim::kMaxHostCount <= 1 << kHostBits && kMaxRequestCount <= 1 << kRequestBits &&
-                kMaxEpochLength.count() <= std::int64_t{1} << (64 - kTimeShift));
+  static_assert(kMaxEpochLength.count() <= std::int64_t{1} << (64 - kTimeShift));
 
   /// What one worker added for one server.
   struct alignas(64) Batch {
@@ -84,6 +88,9 @@ class FleetQueues {
                     const WaitHandler& handle_wait) const;
 
   std::size_t worker_count_;
+  int request_bits_;
+  /// Of the last resolved epoch.
+  std::size_t request_count_ = 0;
   sim::ScenarioTime epoch_start_{};
   sim::ScenarioTime resolved_epoch_start_{};
   std::size_t slice_count_ = 0;

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "bench/score/observations.h"
+#include "bench/sim/liar_counter.h"
 #include "bench/sim/scenario.h"
 #include "bench/sim/server_model.h"
 #include "curlew/reading.h"

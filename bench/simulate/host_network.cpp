@@ -29,6 +29,7 @@ HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
 }
 
 void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index) {
+  last_prediction_ = std::exchange(prediction_, {});
   epoch_end_ = epoch_end;
   worker_index_ = worker_index;
   plan_.clear();
@@ -41,6 +42,7 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
 
 void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter,
                                sim::ScenarioTime send_time) {
+  ++prediction_.planned_count;
   draw_forward_delay(plan_.emplace_back(path_index, send_counter, send_time));
   queue_last_planned_request();
 }
@@ -57,6 +59,7 @@ void HostNetwork::begin_epoch(Tally& tally) {
 
 void HostNetwork::send_request(std::size_t path_index, ByteView packet, CounterTicks send_counter,
                                sim::ScenarioTime send_time) {
+  ++prediction_.sent_count;
   while (next_index_ < plan_.size() && plan_[next_index_].send_counter < send_counter) {
     ++next_index_;
   }
@@ -70,7 +73,7 @@ void HostNetwork::send_request(std::size_t path_index, ByteView packet, CounterT
   draw_forward_delay(request);
   if (request.arrival_time < epoch_end_) {
     request.queue_wait =
-        queues_.find_backlog(paths_[path_index].server_index, request.arrival_time);
+        queues_.estimate_wait(paths_[path_index].server_index, request.arrival_time);
   }
   deliver_request(request, packet);
 }
@@ -96,7 +99,7 @@ void HostNetwork::draw_forward_delay(Request& request) {
 
 void HostNetwork::queue_last_planned_request() {
   const Request& request = plan_.back();
-  if (request.arrival_time < epoch_end_ && plan_.size() <= FleetQueues::kMaxRequestCount) {
+  if (request.arrival_time < epoch_end_ && plan_.size() <= queues_.get_max_request_count()) {
     queues_.add_request(worker_index_, paths_[request.path_index].server_index,
                         request.arrival_time, host_index_, plan_.size() - 1);
   }

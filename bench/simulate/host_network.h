@@ -28,11 +28,17 @@ struct IncomingReply {
   NtpPacket packet;
 };
 
+/// One host's requests in one epoch.
+struct LoadPrediction {
+  std::int64_t planned_count = 0;
+  std::int64_t sent_count = 0;
+};
+
 /// Carries one host's requests to its servers, and their replies back.
 ///
 /// Before each epoch, the host's predicted polls are added with plan_request(), and FleetQueues
 /// works out their waits. During the epoch, a request that matches the plan takes its delay and
-/// wait from it; any other gets a fresh delay and the backlog at its arrival.
+/// wait from it; any other gets a fresh delay and an estimated wait.
 class HostNetwork {
  public:
   using BoundReader = std::function<sim::BoundOffsets()>;
@@ -71,6 +77,8 @@ class HostNetwork {
   /// Drops everything in flight, as closing the sockets does.
   void discard_packets();
 
+  /// Returns the counts of the epoch before the last begin_plan().
+  [[nodiscard]] LoadPrediction get_last_prediction() const { return last_prediction_; }
   [[nodiscard]] std::size_t get_path_count() const { return paths_.size(); }
   [[nodiscard]] std::int64_t get_unplanned_request_count() const {
     return unplanned_request_count_;
@@ -123,6 +131,8 @@ class HostNetwork {
   std::vector<DeferredRequest> deferred_requests_;
   ServerResponder responder_;
   BoundReader read_bound_;
+  LoadPrediction prediction_;
+  LoadPrediction last_prediction_;
   std::int64_t unplanned_request_count_ = 0;
 };
 

@@ -56,6 +56,7 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
       probe_schedule_(scenario, host_index),
       probe_time_(probe_schedule_.draw_next_time()),
       ground_truth_(scenario, host_index),
+      honest_bound_(scenario, host_index),
       scorer_(run, static_cast<std::uint32_t>(host_index)),
       faults_(sim::build_fault_schedule(scenario, host_index)),
       disk_random_(scenario.seed, sim::RandomStream::kDisk, host_index) {
@@ -162,6 +163,7 @@ void SimulatedHost::start_save(ByteView encoded_calibration) {
 }
 
 void SimulatedHost::handle_exchange(const Exchange& exchange) {
+  honest_bound_.add_exchange(exchange, now_);
   if (observer_ != nullptr) {
     observer_->handle_exchange(exchange);
   }
@@ -226,10 +228,15 @@ void SimulatedHost::take_probe(bool is_scored) {
     return;
   }
   Reading reading;
-  const Probe probe = read_page(reading);
+  Probe probe = read_page(reading);
   if (!is_scored) {
     scorer_.record_unscored_probe(probe, *tally_);
     return;
+  }
+  if (probe.answer) {
+    probe.honest_width = honest_bound_.compute_width(probe, CounterTime{Duration{now_counter_}});
+  } else {
+    honest_bound_.discard_exchanges();
   }
   scorer_.record_probe(probe, *tally_);
   if (observer_ != nullptr) {
@@ -259,6 +266,7 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
   using enum sim::HostFaultKind;
   const bool was_powered_off = condition_.is_powered_off;
   condition_.apply_fault(fault);
+  honest_bound_.discard_exchanges();
   switch (fault.kind) {
     case kDiskSnapshot:
       disk_snapshots_[fault.time] = disk_.get_image();

@@ -13,6 +13,7 @@
 #include "bench/sim/probe_schedule.h"
 #include "bench/sim/simulated_disk.h"
 #include "bench/simulate/ground_truth.h"
+#include "bench/simulate/honest_bound.h"
 #include "bench/simulate/host_network.h"
 #include "bench/simulate/simulation.h"
 #include "curlew/clock_page.h"
@@ -88,6 +89,7 @@ class SimulatedHost final : private HostActions {
   sim::ScenarioTime resync_probe_time_ = sim::kNever;
   sim::ScenarioTime restart_time_{};
   GroundTruth ground_truth_;
+  HonestBound honest_bound_;
   HostScorer scorer_;
   ObservedTraffic traffic_;
   std::optional<ObservedCalibration> last_saved_;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <memory>
 #include <set>
 
+#include "bench/sim/scenario_schema.h"
 #include "bench/simulate/fleet_queues.h"
 #include "bench/simulate/scenario_description.h"
 #include "bench/simulate/simulated_host.h"
@@ -20,6 +22,12 @@ static_assert(kMaxEpochLength < FleetQueues::kMaxEpochLength);
 /// Just after a fault, polls depend on replies and are predictable only a short time ahead. Epochs
 /// restart at this length and then double.
 constexpr Duration kMinEpochLength = std::chrono::milliseconds{20};
+
+/// A host that changes its poll rate loads the queues at the new rate from the next epoch on. So
+/// epochs restart at this length when an event starts or ends, and when mispredicted load affected
+/// more than kMaxMispredictedShare of an epoch's waits.
+constexpr Duration kFeedbackEpochLength = std::chrono::seconds{1};
+constexpr double kMaxMispredictedShare = 0.01;
 
 /// With fewer, synchronization costs more than the thread gains.
 constexpr std::size_t kMinHostsPerThread = 8;
@@ -50,6 +58,17 @@ class SimulatedFleet {
         fault_times_.insert(fault.time);
       }
     }
+    for (const sim::Event& event : scenario.events) {
+      for (std::size_t index = 0; index < event.count; ++index) {
+        const auto [start, end] = event.get_occurrence(index);
+        event_times_.insert({start, end});
+      }
+    }
+    // Half of the request indexes are left for requests from earlier epochs.
+    const std::size_t max_round_count =
+        queues_.get_max_request_count() / 2 / std::min(scenario.servers.size(), kMaxServerCount);
+    max_epoch_length_ = std::min(kMaxEpochLength, sim::schema::kMinPollInterval *
+                                                      static_cast<std::int64_t>(max_round_count));
   }
 
   /// Runs whole epochs until one ends at or after `time`.
@@ -92,14 +111,32 @@ class SimulatedFleet {
         pool_, [&](std::size_t host_index, std::size_t request_index, Duration wait) {
           hosts_[host_index - host_range_.first]->get_network().set_queue_wait(request_index, wait);
         });
+    const bool has_event = *event_times_.upper_bound(next_epoch.start) <= next_epoch.end;
+    epoch_length_ = has_event || is_load_mispredicted()
+                        ? kFeedbackEpochLength
+                        : std::min(2 * epoch_length_, max_epoch_length_);
     epoch_ = next_epoch;
+  }
+
+  [[nodiscard]] bool is_load_mispredicted() const {
+    std::int64_t sent_count = 0;
+    std::int64_t mispredicted_count = 0;
+    for (const auto& host : hosts_) {
+      const LoadPrediction prediction = host->get_network().get_last_prediction();
+      sent_count += prediction.sent_count;
+      mispredicted_count += prediction.sent_count - prediction.planned_count;
+    }
+    return static_cast<double>(std::abs(mispredicted_count)) * queues_.get_delayed_share() >
+           kMaxMispredictedShare * static_cast<double>(sent_count);
   }
 
   [[nodiscard]] sim::ScenarioTime choose_epoch_end(sim::ScenarioTime start) const {
     const auto next_fault = fault_times_.upper_bound(start);
     const Duration length =
-        std::clamp(start - *std::prev(next_fault), kMinEpochLength, kMaxEpochLength);
-    return std::min({start + length, *next_fault, end_time_});
+        std::clamp(start - *std::prev(next_fault), kMinEpochLength, epoch_length_);
+    const sim::ScenarioTime event_time =
+        std::max(*event_times_.upper_bound(start), start + kFeedbackEpochLength);
+    return std::min({start + length, *next_fault, event_time, end_time_});
   }
 
   const SimulationOptions& options_;
@@ -111,6 +148,10 @@ class SimulatedFleet {
   FleetQueues queues_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;
   std::set<sim::ScenarioTime> fault_times_{sim::ScenarioTime{}, sim::kNever};
+  std::set<sim::ScenarioTime> event_times_{sim::kNever};
+  Duration max_epoch_length_{};
+  /// The limit for the next epoch to be planned.
+  Duration epoch_length_ = kFeedbackEpochLength;
   /// Planned, and not yet run.
   sim::TimeSpan epoch_;
 };

@@ -3,17 +3,35 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "bench/sim/scenario.h"
 
 namespace curlew {
 
+enum class ScenarioFamily : std::uint8_t {
+  /// Any topology, conditions and faults.
+  kGeneral,
+  /// Three sites with independent delays, and faults that end in time for check_recovery().
+  kRecovery,
+  /// Delay moves from one direction to the other, on paths so short that no answer needs floors.
+  kOppositeRamps,
+};
+
+struct GeneratedScenario {
+  sim::Scenario scenario;
+  ScenarioFamily family = ScenarioFamily::kGeneral;
+  /// The contents of the file that a link's recorded_delays names, if one does.
+  std::string recorded_delays;
+};
+
 /// Returns scenario number `scenario_index` of the swarm `seed`, with `host_count` hosts. It is
-/// inside the fault model: no host has more than f liars in any 3 minutes, and every oscillator
-/// stays in the default envelope. With `declared_share`, each link declares that share of its
-/// delay, or its lowest delay if that is less.
-[[nodiscard]] sim::Scenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
-                                              std::size_t host_count,
-                                              std::optional<double> declared_share = {});
+/// inside the fault model: no host has more than f liars in any liar window, false declarations
+/// included, and every oscillator stays in the default envelope. With `declared_share`, each link
+/// declares that share of its delay, or its lowest delay if that is less. Without it, some
+/// scenarios draw a share.
+[[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed, std::size_t scenario_index,
+                                                  std::size_t host_count,
+                                                  std::optional<double> declared_share = {});
 
 }  // namespace curlew

@@ -27,6 +27,21 @@ class Shrinker {
           site.background_host_count = 0;
         }
       });
+      try_edit([](Scenario& scenario) {
+        for (sim::Link& link : scenario.links) {
+          link.recorded_delays.clear();
+          link.recording.reset();
+        }
+      });
+      try_edit([](Scenario& scenario) {
+        for (sim::Server& server : scenario.servers) {
+          server.declaration_error = {};
+        }
+      });
+      try_edit([](Scenario& scenario) {
+        scenario.poll_interval = Scenario{}.poll_interval;
+        scenario.min_poll_interval.reset();
+      });
     } while (has_shrunk_);
     return scenario_;
   }
@@ -73,7 +88,7 @@ class Shrinker {
                  &sim::ServerError::amplitude, &sim::ServerError::noise,
                  &sim::ServerError::dispersion);
     reset_fields(index, &sim::Congestion::standing, &sim::Congestion::queue_mean,
-                 &sim::Congestion::ramp, &sim::Congestion::distribution);
+                 &sim::Congestion::fill, &sim::Congestion::drain, &sim::Congestion::distribution);
     reset_fields(index, &sim::RouteChange::forward, &sim::RouteChange::reverse);
     reset_fields(index, &sim::Restart::disk);
   }

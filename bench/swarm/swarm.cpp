@@ -9,6 +9,7 @@
 #include "bench/score/score_limits.h"
 #include "bench/sim/scenario_file.h"
 #include "bench/simulate/worker_pool.h"
+#include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_generator.h"
 #include "bench/swarm/scenario_shrinker.h"
 #include "platform/output_file.h"
@@ -18,13 +19,32 @@ namespace {
 
 constexpr double kMinCoverage = 1 - 1.0 / score_limits::kAnswersPerPermittedMiss;
 
-std::string format_evidence(const Score& score) {
-  return fmt::format(
-      "{} violated: worst host coverage {:.5f}, worst host rate coverage {:.5f}, {} backward "
-      "steps, {} lost calibrations, {} unused rates",
-      fmt::join(list_violations(score), ", "), score.worst_host_coverage.value_or(1),
-      score.worst_host_rate_coverage.value_or(1), score.backward_step_count,
-      score.restarts.lost_calibration_count, score.restarts.unused_rate_count);
+struct Outcome {
+  Score score;
+  std::vector<std::string_view> violations;
+  std::string evidence;
+};
+
+Outcome run_scenario(const sim::Scenario& scenario, ScenarioFamily family,
+                     const SimulationOptions& options) {
+  Outcome outcome{.score = score_simulation(scenario, options)};
+  outcome.violations = list_violations(outcome.score);
+  std::vector<std::string> causes;
+  for (const std::string_view name : outcome.violations) {
+    const auto promise = std::ranges::find(outcome.score.promises, name, &PromiseVerdict::name);
+    causes.push_back(promise != outcome.score.promises.end()
+                         ? fmt::format("{}: {}", name, promise->evidence)
+                         : fmt::format("{}: worst host rate coverage {:.5f}", name,
+                                       *outcome.score.worst_host_rate_coverage));
+  }
+  if (family == ScenarioFamily::kRecovery) {
+    if (const std::optional cause = check_recovery(scenario, options)) {
+      outcome.violations.emplace_back("recovery");
+      causes.push_back("recovery: " + *cause);
+    }
+  }
+  outcome.evidence = fmt::to_string(fmt::join(causes, "; "));
+  return outcome;
 }
 
 double compute_mean(const std::vector<double>& values) {
@@ -58,9 +78,10 @@ class Swarm {
  private:
   void check_scenario(std::size_t task_index) {
     const std::size_t scenario_index = options_.first_index + task_index;
-    const sim::Scenario scenario = generate_scenario(options_.seed, scenario_index,
-                                                     options_.host_count, options_.declared_share);
-    const Score score = score_simulation(scenario, options_.simulation);
+    const GeneratedScenario generated = generate_scenario(
+        options_.seed, scenario_index, options_.host_count, options_.declared_share);
+    const auto [score, violations, evidence] =
+        run_scenario(generated.scenario, generated.family, options_.simulation);
     availabilities_[task_index] = score.fleet.availability.value_or(0);
     within_target_shares_[task_index] = score.fleet.within_target.value_or(0);
 
@@ -70,10 +91,9 @@ class Swarm {
         std::min(report_.worst_host_coverage, score.worst_host_coverage.value_or(1));
     report_.worst_host_rate_coverage =
         std::min(report_.worst_host_rate_coverage, score.worst_host_rate_coverage.value_or(1));
-    if (const auto violations = list_violations(score); !violations.empty()) {
-      report_.failures.push_back({scenario_index, violations, format_evidence(score),
-                                  options_.output_directory / (scenario.name + ".toml")});
-      write_scenario(report_.failures.back().scenario_path, scenario, score);
+    if (!violations.empty()) {
+      report_.failures.push_back(
+          {scenario_index, violations, evidence, write_scenario(generated, evidence)});
     }
     if (options_.report_progress) {
       options_.report_progress(++finished_count_, report_.failures.size());
@@ -81,25 +101,39 @@ class Swarm {
   }
 
   void shrink_failure(const SwarmFailure& failure) {
-    const sim::Scenario scenario = shrink_scenario(
-        generate_scenario(options_.seed, failure.scenario_index, options_.host_count,
-                          options_.declared_share),
-        [&](const sim::Scenario& candidate) {
-          const auto violations = list_violations(score_simulation(candidate, options_.simulation));
-          return std::ranges::count(violations, failure.violations.front()) > 0;
-        });
-    const Score score = score_simulation(scenario, options_.simulation);
+    GeneratedScenario generated = generate_scenario(options_.seed, failure.scenario_index,
+                                                    options_.host_count, options_.declared_share);
+    std::string evidence = failure.evidence;
+    generated.scenario = shrink_scenario(generated.scenario, [&](const sim::Scenario& candidate) {
+      const Outcome outcome = run_scenario(candidate, generated.family, options_.simulation);
+      const bool is_failing =
+          std::ranges::count(outcome.violations, failure.violations.front()) > 0;
+      if (is_failing) {
+        evidence = outcome.evidence;
+      }
+      return is_failing;
+    });
     const std::scoped_lock lock(mutex_);
-    write_scenario(failure.scenario_path, scenario, score);
+    write_scenario(generated, evidence);
   }
 
-  void write_scenario(const std::filesystem::path& path, const sim::Scenario& scenario,
-                      const Score& score) {
+  /// Returns the path of the scenario file.
+  std::filesystem::path write_scenario(const GeneratedScenario& generated,
+                                       std::string_view evidence) {
+    for (const sim::Link& link : generated.scenario.links) {
+      if (link.recording) {
+        write_file(options_.output_directory / link.recorded_delays, generated.recorded_delays);
+      }
+    }
+    std::filesystem::path path = options_.output_directory / (generated.scenario.name + ".toml");
+    write_file(path, fmt::format("# {}\n{}", evidence, sim::format_scenario(generated.scenario)));
+    return path;
+  }
+
+  void write_file(const std::filesystem::path& path, std::string_view text) {
     // If this fails, so does the write.
     std::error_code ignored_error;
     std::filesystem::create_directories(options_.output_directory, ignored_error);
-    const std::string text =
-        fmt::format("# {}\n{}", format_evidence(score), sim::format_scenario(scenario));
     if (Result<> result = write_file_atomically(path, text); !result) {
       write_result_ = std::move(result);
     }

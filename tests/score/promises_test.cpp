@@ -89,6 +89,50 @@ TEST_F(PromisesTest, LiarsPromiseCountsOnlyProbesWithOneOrTwoLiars) {
   expect_only_broken_promise("liars");
 }
 
+TEST_F(PromisesTest, LiarsThatWidenACoveringBoundBreakOnlyTheirPromise) {
+  Probe probe = make_probe(70s, 0us, 200us);
+  probe.liar_count = 2;
+  probe.honest_width = 400us;
+  record_probe(probe);
+  EXPECT_EQ(get_promise_status("liars"), "held");
+
+  *probe.honest_width -= 1ns;
+  record_probe(probe);
+  expect_only_broken_promise("liars");
+}
+
+TEST_F(PromisesTest, BrokenPromiseNamesItsHostsAndTimes) {
+  // This miss is within the promise.
+  record_probe(make_probe(0s, -300us), 1);
+  record_exact_probes(2000, 1);
+  record_probe(make_probe(70s, 300us), 2);
+  record_probe(make_probe(130s, 300us), 3);
+  const Score score = get_score();
+  EXPECT_EQ(score.promises[0].first_violation_time, 70s);
+  EXPECT_EQ(score.promises[0].last_violation_time, 130s);
+  EXPECT_THAT(score.promises[0].evidence, testing::EndsWith("from 1m10s to 2m10s"));
+  const std::vector<HostSummary> summaries = summarize_hosts(tally);
+  EXPECT_THAT(summaries[0].broken_promises, testing::IsEmpty());
+  EXPECT_THAT(summaries[2].broken_promises, testing::ElementsAre("bound"));
+  EXPECT_EQ(summaries[2].first_violation_time, 130s);
+}
+
+TEST_F(PromisesTest, SeparatesProvedBoundsFromCompensatedOnes) {
+  record_probe(make_probe(0s, 0us, 50us));
+  Probe compensated = make_probe(1s, 0us, 50us);
+  compensated.answer->route_compensated = true;
+  record_probe(compensated);
+  record_probe(make_probe(2s, 0us, 100us));
+  record_probe(make_probe(3s, 0us, 100'001ns));
+  record_probe(make_unanswered_probe(4s));
+  const ProbeSummary fleet = get_score().fleet;
+  EXPECT_EQ(fleet.proved_within_target, 0.2);
+  EXPECT_EQ(fleet.route_compensated_share, 0.2);
+  EXPECT_EQ(fleet.bound_within_target, 0.4);
+  EXPECT_EQ(fleet.bound_within_100us, 0.6);
+  EXPECT_EQ(fleet.rate_bound_ppb.max, 1000);
+}
+
 TEST_F(PromisesTest, BackwardStepOfOneNanosecondAcrossRebootFails) {
   record_probe(make_probe(10s));
   record_probe(make_probe(10s));

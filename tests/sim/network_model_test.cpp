@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "bench/sim/liar_counter.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_model.h"
 #include "bench/sim/server_queue.h"

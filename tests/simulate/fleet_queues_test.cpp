@@ -14,9 +14,9 @@ using namespace std::chrono_literals;
 TEST(FleetQueuesTest, MatchesSequentialQueueAcrossSlicesAndEpochs) {
   constexpr std::size_t kWorkerCount = 3;
   constexpr std::size_t kRequestCount = 40'000;
-  const sim::Scenario scenario = make_test_scenario();
+  const sim::Scenario scenario = sim::scale_scenario(make_test_scenario(), 40);
   WorkerPool pool(kWorkerCount);
-  FleetQueues queues(scenario, {0, 7}, kWorkerCount);
+  FleetQueues queues(scenario, {0, 39}, kWorkerCount);
   sim::Random random(1, sim::RandomStream::kSwarm, 0);
   sim::ScenarioTime idle_time{};
   for (const sim::TimeSpan epoch : {sim::TimeSpan{0s, 2ms}, {2ms, 3s}, {3s, 70s}}) {
@@ -34,10 +34,10 @@ TEST(FleetQueuesTest, MatchesSequentialQueueAcrossSlicesAndEpochs) {
                          });
     for (const auto& [time, index] : arrivals) {
       ASSERT_EQ(time + waits[index], std::max(time, idle_time));
+      if (arrivals.count(time) + arrivals.count(time + 1ns) == 1) {
+        ASSERT_EQ(queues.estimate_wait(4, time + 1ns), waits[index]);
+      }
       idle_time = time + waits[index] + 5us;
-    }
-    if (idle_time > epoch.end) {
-      EXPECT_EQ(queues.find_backlog(4, epoch.end), idle_time - epoch.end);
     }
   }
 }

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "bench/sim/liar_counter.h"
 #include "bench/sim/oscillator.h"
 #include "bench/sim/scenario_file.h"
-#include "bench/sim/server_model.h"
-#include "estimator/exchange.h"
+#include "estimator/bound/fault_model.h"
 
 namespace curlew {
 namespace {
@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 std::vector<sim::Scenario> generate_scenarios(std::size_t count) {
   std::vector<sim::Scenario> scenarios;
   for (std::size_t index = 0; index < count; ++index) {
-    scenarios.push_back(generate_scenario(7, index, 16));
+    scenarios.push_back(generate_scenario(7, index, 16).scenario);
   }
   return scenarios;
 }
@@ -34,33 +34,45 @@ TEST(ScenarioGeneratorTest, GeneratesValidFilesWithEveryKindInsideFaultModel) {
       kinds.insert(sim::get_kind_name(event));
     }
   }
-  EXPECT_THAT(kinds, testing::ElementsAre("adaptive_error", "congestion", "disk_fault", "duplicate",
-                                          "fake_delay", "false_leap", "kiss_code", "loss", "pause",
-                                          "poll_lockstep", "replay", "restart", "route_change",
-                                          "server_error", "server_outage", "temperature_step"));
+  EXPECT_THAT(kinds,
+              testing::ElementsAre("adaptive_error", "congestion", "correlated_queue", "disk_fault",
+                                   "duplicate", "fake_delay", "false_leap", "kiss_code", "latency",
+                                   "loss", "multipath", "pause", "poll_lockstep", "replay",
+                                   "restart", "route_change", "server_error", "server_holdover",
+                                   "server_outage", "tcp_flow", "temperature_step"));
 }
 
-TEST(ScenarioGeneratorTest, KeepsLiarsWithinToleranceInEveryWindow) {
+TEST(ScenarioGeneratorTest, KeepsLiarsAndFalseDeclarationsWithinToleranceInEveryWindow) {
+  std::size_t changed_liar_count = 0;
+  std::size_t false_declaration_count = 0;
   for (sim::Scenario& scenario : generate_scenarios(500)) {
-    for (sim::Event& event : scenario.events) {
-      event.duration = event.duration.value() + 3min;
-    }
     for (std::size_t host_index = 0; host_index < 16; ++host_index) {
-      sim::LiarCounter counter(scenario, host_index);
-      const std::size_t limit = get_tolerated_liar_count(
-          scenario.get_server_indexes(scenario.get_site_index(host_index)).size());
-      for (sim::ScenarioTime time{}; time < scenario.duration; time += 1s) {
-        ASSERT_LE(counter.count_liars(time), limit) << scenario.name;
+      const sim::LiarCounter counter(scenario, host_index);
+      const std::size_t limit = scenario.get_liar_limit(scenario.get_site_index(host_index));
+      ASSERT_LE(counter.count_liars(0s), limit) << scenario.name;
+      // The count can rise only where an occurrence starts.
+      for (const sim::Event& event : scenario.events) {
+        for (std::size_t index = 0; index < event.count; ++index) {
+          ASSERT_LE(counter.count_liars(event.get_occurrence(index).start, kLiarWindow), limit)
+              << scenario.name;
+        }
       }
+      changed_liar_count +=
+          counter.count_liars(scenario.duration, scenario.duration) > limit ? 1 : 0;
     }
+    scenario.events.clear();
+    false_declaration_count += sim::LiarCounter(scenario, 0).count_liars(0s);
   }
+  EXPECT_GT(changed_liar_count, 1000);
+  EXPECT_GT(false_declaration_count, 10);
 }
 
 TEST(ScenarioGeneratorTest, KeepsExtremeOscillatorInEnvelope) {
   for (sim::Scenario& scenario : generate_scenarios(500)) {
     sim::OscillatorSettings& settings = scenario.oscillator;
-    for (sim::UniformRange* range : {&settings.frequency_error_ppm, &settings.drift_ppm_per_day,
-                                     &settings.temperature_coefficient_ppm}) {
+    for (sim::UniformRange* range :
+         {&settings.frequency_error_ppm, &settings.drift_ppm_per_day,
+          &settings.temperature_coefficient_ppm, &settings.load_step_ppm}) {
       range->low = range->high;
     }
     sim::Oscillator oscillator(scenario, 0);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"
 #include "support/temporary_directory.h"
 #include "support/test_scenario.h"
@@ -42,6 +43,21 @@ TEST(ScenarioShrinkerTest, KeepsOnlyWhatFailureNeeds) {
   EXPECT_EQ(shrunk.events[0].count, 1);
   EXPECT_EQ(std::get<sim::ServerError>(shrunk.events[0].effect).noise, 0s);
   EXPECT_EQ(shrunk.duration, 8min);
+}
+
+TEST(RecoveryCheckTest, ReportsHostThatStaysDifferentFromItsFaultFreeRun) {
+  const sim::Scenario scenario = make_test_scenario(
+      "{at = '1m', duration = '5s', kind = 'restart', mode = 'reboot', hosts = [3, 3]}",
+      "duration = '7m'");
+  EXPECT_EQ(check_recovery(scenario), std::nullopt);
+  const auto break_rebooted_host = [](std::size_t, std::size_t boot_index, HostSettings& settings) {
+    if (boot_index > 0) {
+      settings.envelope.max_nominal_error = Rate{1};
+      settings.envelope.rate_change_limit_ppb_per_s = 0;
+    }
+  };
+  EXPECT_THAT(check_recovery(scenario, {.configure_host = break_rebooted_host}),
+              testing::Optional(testing::HasSubstr("host 3 ")));
 }
 
 TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {

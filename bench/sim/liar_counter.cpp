@@ -1,0 +1,55 @@
+#include "bench/sim/liar_counter.h"
+
+#include <algorithm>
+
+#include "bench/sim/event_timeline.h"
+#include "bench/sim/network_path.h"
+
+namespace curlew::sim {
+namespace {
+
+std::vector<TimeSpan> find_lies(const Scenario& scenario, std::size_t host_index,
+                                std::size_t server_index) {
+  const MinDelays declared =
+      scenario.get_declared_delays(scenario.get_site_index(host_index), server_index);
+  NetworkPath path(scenario, host_index, server_index);
+  EventTimeline timeline(scenario, [&](const Event& event) {
+    return (event.is_lie() || (event.has_kind<RouteChange>() && declared != MinDelays{})) &&
+           scenario.is_path_selected(event, host_index, server_index);
+  });
+  std::vector<TimeSpan> lies;
+  for (ScenarioTime time{}; time != kNever; time = timeline.get_next_change_time()) {
+    timeline.seek_time(time);
+    if (path.get_min_delay(Direction::kForward, time) < declared.forward ||
+        path.get_min_delay(Direction::kReverse, time) < declared.reverse ||
+        std::ranges::any_of(timeline.get_active_events(), &Event::is_lie, &ActiveEvent::event)) {
+      lies.push_back({time, timeline.get_next_change_time()});
+    }
+  }
+  return lies;
+}
+
+}  // namespace
+
+LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index) {
+  for (const std::size_t index : scenario.get_server_indexes(scenario.get_site_index(host_index))) {
+    lies_.push_back(find_lies(scenario, host_index, index));
+  }
+}
+
+std::size_t LiarCounter::count_liars(ScenarioTime time, Duration window) const {
+  std::size_t liar_count = 0;
+  for (std::size_t index = 0; index < lies_.size(); ++index) {
+    liar_count += find_last_lie_end(index, time) > time - window ? 1 : 0;
+  }
+  return liar_count;
+}
+
+std::optional<ScenarioTime> LiarCounter::find_last_lie_end(std::size_t path_index,
+                                                           ScenarioTime time) const {
+  const std::vector<TimeSpan>& lies = lies_[path_index];
+  const auto next_lie = std::ranges::upper_bound(lies, time, {}, &TimeSpan::start);
+  return next_lie == lies.begin() ? std::nullopt : std::optional{std::prev(next_lie)->end};
+}
+
+}  // namespace curlew::sim

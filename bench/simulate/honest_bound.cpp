@@ -1,0 +1,99 @@
+#include "bench/simulate/honest_bound.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <functional>
+#include <span>
+
+#include "estimator/estimator.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A host publishes about once a second.
+constexpr Duration kPublicationDelay = 1500ms;
+constexpr Duration kMaxSampleAge = 8s;
+/// A host may exclude a server for this long after its last lie.
+constexpr Duration kExclusionTime = 4min;
+/// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
+constexpr std::size_t kMinSampleCount = 15;
+constexpr Duration kRoundingTolerance = 1us;
+
+}  // namespace
+
+HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
+    : start_time_(scenario.warmup),
+      liars_(scenario, host_index),
+      liar_limit_(scenario.get_liar_limit(scenario.get_site_index(host_index))),
+      servers_(liars_.get_server_count()) {}
+
+void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime time) {
+  Server& server = servers_[exchange.server_index];
+  if (!rate_bound_ppb_ ||
+      (server.pending &&
+       exchange.counter_receive - server.pending->exchange.counter_receive < kPublicationDelay)) {
+    return;
+  }
+  const std::optional lie_end = liars_.find_last_lie_end(exchange.server_index, time);
+  if (lie_end && *lie_end > time - kExclusionTime) {
+    server = {};
+    return;
+  }
+  if (++server.sample_count > kMinSampleCount) {
+  server.published = server.pending;
+}
+  server.pending = {exchange, *rate_bound_ppb_};
+  if (lie_end) {
+    // The lie may have disproved the declaration.
+    server.pending->exchange.min_delays = {};
+  }
+}
+
+void HonestBound::discard_exchanges() {
+  std::ranges::fill(servers_, Server{});
+  rate_bound_ppb_.reset();
+}
+
+std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTime counter) {
+  const ProbeAnswer& answer = *probe.answer;
+  rate_bound_ppb_ = answer.rate_bound_ppb;
+  if (probe.liar_count == 0 || !rate_bound_ppb_) {
+    return std::nullopt;
+  }
+  std::array<UnixTime, kMaxServerCount> earliest_times;
+  std::array<UnixTime, kMaxServerCount> latest_times;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
+    const std::optional<Sample>& sample = servers_[index].published;
+    if (!sample || counter - sample->exchange.counter_send > kMaxSampleAge ||
+        liars_.find_last_lie_end(index, probe.scenario_time) >
+            probe.scenario_time - kExclusionTime) {
+      continue;
+    }
+    const Exchange& exchange = sample->exchange;
+    const double age_s = to_seconds(counter - exchange.counter_send);
+    const double rate_bound_ppb = std::max(sample->rate_bound_ppb, *rate_bound_ppb_) +
+                                  OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
+    const Duration margin =
+        exchange.root_distance + kRoundingTolerance + round_to_duration(rate_bound_ppb * age_s);
+    const auto measure_elapsed = [&](CounterTime start) {
+      return round_to_duration(to_nanoseconds(counter - start) / (1 + answer.rate.ppb * 1e-9));
+    };
+    earliest_times[count] = exchange.server_transmit + exchange.min_delays.reverse +
+                            measure_elapsed(exchange.counter_receive) - margin;
+    latest_times[count++] = exchange.server_receive - exchange.min_delays.forward +
+                            measure_elapsed(exchange.counter_send) + margin;
+  }
+  if (count + liar_limit_ < servers_.size()) {
+    return std::nullopt;
+  }
+  // The host does not know who is honest, so it discards the f tightest limits on each side.
+  std::ranges::sort(std::span(earliest_times).first(count), std::greater{});
+  std::ranges::sort(std::span(latest_times).first(count));
+  return latest_times[liar_limit_] - earliest_times[liar_limit_];
+}
+
+}  // namespace curlew

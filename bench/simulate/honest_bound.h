@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "bench/score/observations.h"
+#include "bench/sim/liar_counter.h"
+#include "estimator/exchange.h"
+
+namespace curlew {
+
+/// Computes how wide one host's interval would be at most if its lying servers were silent. It uses
+/// one recent exchange of each honest server, and shares no code with the estimator.
+class HonestBound {
+ public:
+  HonestBound(const sim::Scenario& scenario, std::size_t host_index);
+
+  /// `exchange` reached the host's estimator at `time`.
+  void add_exchange(const Exchange& exchange, sim::ScenarioTime time) {
+    if (time >= start_time_) {
+      store_exchange(exchange, time);
+    }
+  }
+
+  /// Call it when the host loses its exchanges or its counter.
+  void discard_exchanges();
+
+  /// Returns the width for an answered `probe` that was taken at `counter`, or std::nullopt if no
+  /// server lies or fewer than n - f honest ones have replied recently.
+  [[nodiscard]] std::optional<Duration> compute_width(const Probe& probe, CounterTime counter);
+
+ private:
+  struct Sample {
+    Exchange exchange;
+    /// Of the last answer before the exchange.
+    double rate_bound_ppb;
+  };
+
+  struct Server {
+    /// Old enough that the host has published its effect.
+    std::optional<Sample> published;
+    std::optional<Sample> pending;
+    std::size_t sample_count = 0;
+  };
+
+  void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
+
+  /// Earlier exchanges are not needed.
+  sim::ScenarioTime start_time_;
+  sim::LiarCounter liars_;
+  std::size_t liar_limit_;
+  std::optional<double> rate_bound_ppb_;
+  std::vector<Server> servers_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,44 @@
+#include "bench/simulate/honest_bound.h"
+
+#include <gtest/gtest.h>
+
+#include "support/test_scenario.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Server i of the first `server_count` has one-way delays of 100 us x (i + 1). The first two lie
+/// from 1 s on. The counter is exact.
+std::optional<Duration> compute_width(std::size_t server_count) {
+  const sim::Scenario scenario =
+      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
+  HonestBound bound(scenario, 0);
+  std::optional<Duration> width;
+  for (sim::ScenarioTime time = 1s; time < 40s; time += 1s) {
+    width = bound.compute_width(
+        {.scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}},
+        CounterTime{time});
+    Duration delay{};
+    for (std::size_t index = 0; index < server_count; ++index) {
+      delay += 100us;
+      bound.add_exchange({.server_index = index,
+                          .counter_send = CounterTime{time},
+                          .server_receive = UnixTime{time + delay},
+                          .server_transmit = UnixTime{time + delay},
+                          .counter_receive = CounterTime{time + 2 * delay}},
+                         time);
+    }
+  }
+  return width;
+}
+
+TEST(HonestBoundTest, IsTheThirdShortestHonestRoundTrip) {
+  EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1004, 4);
+}
+
+TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
+
+}  // namespace
+}  // namespace curlew
