@@ -51,13 +51,21 @@ Result<std::unique_ptr<NtpServer>> NtpServer::start_workers(
         std::make_unique<ServerWorker>(make_handler(), server->interleaved_table_.get()));
   }
   for (const SocketAddress& address : settings.listen_addresses) {
-    CURLEW_RETURN_IF_ERROR(server->open_sockets(address, settings.socket_buffer_size));
+    CURLEW_RETURN_IF_ERROR(server->open_sockets(address, settings));
   }
   for (const auto& worker : server->workers_) {
     server->threads_.emplace_back(&ServerWorker::serve_requests, worker.get(),
                                   server->stop_event_.get());
   }
   return server;
+}
+
+void NtpServer::replace_keys(const NtpServerSettings& settings,
+                             const ReferenceClockFactory& make_reference) {
+  for (const auto& worker : workers_) {
+    worker->replace_handler(
+        std::make_shared<NtpRequestHandler>(settings, make_reference(), interleaved_table_.get()));
+  }
 }
 
 ServerStatistics NtpServer::get_statistics() const {
@@ -68,10 +76,11 @@ ServerStatistics NtpServer::get_statistics() const {
   return total;
 }
 
-Result<> NtpServer::open_sockets(const SocketAddress& address, int socket_buffer_size) {
+Result<> NtpServer::open_sockets(const SocketAddress& address, const NtpServerSettings& settings) {
   const UdpSocketOptions options{.use_kernel_timestamps = true,
-                                 .receive_buffer_size = socket_buffer_size,
-                                 .forbid_fragmentation = true};
+                                 .receive_buffer_size = settings.socket_buffer_size,
+                                 .forbid_fragmentation = true,
+                                 .dscp = settings.dscp};
   CURLEW_ASSIGN_OR_RETURN(UdpSocket first_socket, UdpSocket::open_bound_socket(address, options));
   addresses_.push_back(first_socket.get_local_address());
 

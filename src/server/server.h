@@ -29,6 +29,10 @@ class NtpServer {
   /// Returns the listen addresses with the ports that were bound.
   [[nodiscard]] const std::vector<SocketAddress>& get_addresses() const { return addresses_; }
 
+  /// Applies `settings.keys` to a server from start_serving(), without the loss of a request.
+  void replace_keys(const NtpServerSettings& settings, const ReferenceClockFactory& make_reference);
+
+  /// Thread-safe.
   [[nodiscard]] ServerStatistics get_statistics() const;
 
  private:
@@ -37,7 +41,8 @@ class NtpServer {
   [[nodiscard]] static Result<std::unique_ptr<NtpServer>> start_workers(
       const NtpServerSettings& settings, const RequestHandlerFactory& make_handler,
       std::unique_ptr<InterleavedTable> interleaved_table);
-  [[nodiscard]] Result<> open_sockets(const SocketAddress& address, int socket_buffer_size);
+  [[nodiscard]] Result<> open_sockets(const SocketAddress& address,
+                                      const NtpServerSettings& settings);
 
   std::vector<SocketAddress> addresses_;
   FileDescriptor stop_event_;

@@ -15,6 +15,7 @@ struct NtpServerSettings {
   std::vector<SymmetricKey> keys;
   /// Requested for each socket. If the kernel grants less, the server opens more sockets.
   int socket_buffer_size = 16 << 20;
+  std::uint8_t dscp = 0;
 };
 
 struct ServerStatistics {

@@ -26,9 +26,9 @@ void add_counts(const ServerStatistics& increment, ServerStatistics& total) {
 
 ServerWorker::ServerWorker(std::unique_ptr<RequestHandler> handler,
                            InterleavedTable* interleaved_table)
-    : handler_(std::move(handler)),
-      interleaved_table_(interleaved_table),
-      receive_batch_(kReceiveBatchSize) {}
+    : interleaved_table_(interleaved_table),
+      receive_batch_(kReceiveBatchSize),
+      handler_(std::move(handler)) {}
 
 void ServerWorker::add_socket(UdpSocket socket) { sockets_.push_back(std::move(socket)); }
 
@@ -55,32 +55,40 @@ void ServerWorker::serve_requests(int stop_descriptor) {
   }
 }
 
+void ServerWorker::replace_handler(std::shared_ptr<RequestHandler> handler) {
+  const std::scoped_lock lock(mutex_);
+  handler_.swap(handler);
+}
+
 void ServerWorker::add_statistics(ServerStatistics& total) const {
   for (const UdpSocket& socket : sockets_) {
     total.overflow_count += socket.get_drop_count();
   }
-  const std::scoped_lock lock(statistics_mutex_);
+  const std::scoped_lock lock(mutex_);
   add_counts(statistics_, total);
 }
 
 void ServerWorker::answer_batch(const UdpSocket& socket) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<RequestHandler> handler = handler_;
+  lock.unlock();
   ServerStatistics statistics;
   for (const ReceivedDatagram& datagram : receive_batch_.receive_datagrams(socket)) {
-    answer_datagram(socket, datagram, statistics);
+    answer_datagram(*handler, socket, datagram, statistics);
   }
-  const std::scoped_lock lock(statistics_mutex_);
+  lock.lock();
   add_counts(statistics, statistics_);
 }
 
-void ServerWorker::answer_datagram(const UdpSocket& socket, const ReceivedDatagram& datagram,
-                                   ServerStatistics& statistics) {
+void ServerWorker::answer_datagram(RequestHandler& handler, const UdpSocket& socket,
+                                   const ReceivedDatagram& datagram, ServerStatistics& statistics) {
   // RFC 5905, section 9.2. One forged broadcast would otherwise get a reply from every server.
   if (!datagram.is_unicast) {
     ++statistics.malformed_count;
     return;
   }
   const UnixTime now = read_system_clock();
-  const ServerReply reply = handler_->answer_request(
+  const ServerReply reply = handler.answer_request(
       datagram.bytes,
       {.system_receive = datagram.kernel_time.value_or(now), .system_transmit = now}, statistics);
   if (reply.bytes.empty()) {

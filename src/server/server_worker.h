@@ -22,22 +22,26 @@ class ServerWorker {
   /// Returns when `stop_descriptor` is readable.
   void serve_requests(int stop_descriptor);
 
+  /// Takes effect with the next batch of requests. Thread-safe.
+  void replace_handler(std::shared_ptr<RequestHandler> handler);
+
   /// Adds this worker's counts to `total`. Thread-safe.
   void add_statistics(ServerStatistics& total) const;
 
  private:
   void answer_batch(const UdpSocket& socket);
-  void answer_datagram(const UdpSocket& socket, const ReceivedDatagram& datagram,
-                       ServerStatistics& statistics);
+  void answer_datagram(RequestHandler& handler, const UdpSocket& socket,
+                       const ReceivedDatagram& datagram, ServerStatistics& statistics);
   void store_transmit_timestamps(const UdpSocket& socket);
 
-  std::unique_ptr<RequestHandler> handler_;
   InterleavedTable* interleaved_table_;
   std::vector<UdpSocket> sockets_;
   ReceiveBatch receive_batch_;
   // In a larger batch, replies would wait after their transmit timestamps are written.
   SendBatch send_batch_{1};
-  mutable std::mutex statistics_mutex_;
+  /// Guards the members that follow.
+  mutable std::mutex mutex_;
+  std::shared_ptr<RequestHandler> handler_;
   ServerStatistics statistics_;
 };
 

@@ -72,11 +72,13 @@ ReferenceReading SystemReference::describe_clock() const {
             .reference_id = select_reference_id(settings_.stratum, "LOCL")};
   }
   const KernelClockStatus status = read_status_();
-  const bool is_synchronized = status.leap != LeapIndicator::kUnsynchronized;
-  const bool is_recent = is_synchronized && status.max_error <= kMaxErrorAfterRecentUpdate;
-  const Duration max_error = settings_.declared_max_error.value_or(status.max_error);
-  return {.root_dispersion = is_recent ? max_error : std::max(max_error, status.max_error),
-          .leap = status.leap,
+  const bool is_synchronized = status.leap != LeapIndicator::kUnsynchronized &&
+                               (settings_.declared_max_error || status.has_reported_error());
+  const bool is_declaration_current = is_synchronized && settings_.declared_max_error &&
+                                      status.max_error <= kMaxErrorAfterRecentUpdate;
+  return {.root_dispersion = settings_.declared_max_error.value_or(0ns) +
+                             (is_declaration_current ? 0ns : status.max_error),
+          .leap = is_synchronized ? status.leap : LeapIndicator::kUnsynchronized,
           .stratum = is_synchronized ? settings_.stratum : std::uint8_t{0},
           .precision_log2 = kPrecisionLog2,
           .reference_id = is_synchronized ? select_reference_id(settings_.stratum, "XSYS")

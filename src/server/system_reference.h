@@ -12,6 +12,12 @@ struct KernelClockStatus {
   LeapIndicator leap = LeapIndicator::kUnsynchronized;
   /// The kernel adds 500 us to it each second until the daemon's next update.
   Duration max_error{};
+
+  /// Whether the daemon set `max_error` to more than zero. systemd-timesyncd and phc2sys write zero
+  /// at each update, whatever the clock's error is.
+  [[nodiscard]] bool has_reported_error() const {
+    return max_error % std::chrono::microseconds{500} != Duration::zero();
+  }
 };
 
 /// Reads the status without changing the clock. It is unsynchronized during a leap second, when
@@ -28,7 +34,8 @@ struct SystemReferenceSettings {
   std::uint8_t stratum = 2;
 };
 
-/// Serves the system clock, and replies "unsynchronized" while the kernel says so.
+/// Serves the system clock, and replies "unsynchronized" while the kernel says so, or while neither
+/// the operator nor the daemon limits its error.
 class SystemReference final : public ReferenceClock {
  public:
   explicit SystemReference(
@@ -38,9 +45,10 @@ class SystemReference final : public ReferenceClock {
   [[nodiscard]] std::optional<ReferenceReading> read_reference(
       const RequestTiming& timing) override;
 
- private:
+  /// Returns what the server advertises now, without times. Thread-safe.
   [[nodiscard]] ReferenceReading describe_clock() const;
 
+ private:
   SystemReferenceSettings settings_;
   std::function<KernelClockStatus()> read_status_;
   std::optional<std::int64_t> cached_interval_index_;

@@ -1,11 +1,15 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <utility>
 
+#include "apps/curlew-server/server_metrics.h"
 #include "cli/command.h"
 #include "common/duration_text.h"
+#include "common/number_text.h"
 #include "ntp/key_file.h"
 #include "platform/signal_mask.h"
+#include "platform/udp/udp_socket.h"
 #include "server/server.h"
 #include "server/system_reference.h"
 
@@ -19,6 +23,7 @@ constexpr unsigned kMaxDefaultThreadCount = 4;
 constexpr int kMaxThreadCount = 256;
 // Clients reject a root distance of 16 s or more.
 constexpr Duration kMaxDeclaredError = 15s;
+constexpr std::uint16_t kDefaultMetricsPort = 9824;
 
 struct ServerOptions {
   std::vector<std::string> listen_addresses{"127.0.0.1"};
@@ -27,16 +32,25 @@ struct ServerOptions {
   std::optional<std::filesystem::path> key_file;
   SystemReferenceSettings reference;
   int stratum = reference.stratum;
+  int dscp = 0;
+  std::optional<std::string> metrics_address;
 };
 
+Result<SocketAddress> parse_address_option(std::string_view option_name, std::string_view text,
+                                           std::uint16_t default_port) {
+  Result<SocketAddress> address = parse_socket_address(text, default_port);
+  if (!address) {
+    return make_input_error("{}: {}", option_name, address.error().message);
+  }
+  return address;
+}
+
 Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
-  NtpServerSettings settings{.thread_count = options.thread_count};
+  NtpServerSettings settings{.thread_count = options.thread_count,
+                             .dscp = static_cast<std::uint8_t>(options.dscp)};
   for (const std::string& text : options.listen_addresses) {
-    const Result<SocketAddress> address = parse_socket_address(text, kNtpPort);
-    if (!address) {
-      return make_input_error("--listen: {}", address.error().message);
-    }
-    settings.listen_addresses.push_back(*address);
+    CURLEW_ASSIGN_OR_RETURN(const auto address, parse_address_option("--listen", text, kNtpPort));
+    settings.listen_addresses.push_back(address);
   }
   if (options.key_file) {
     CURLEW_ASSIGN_OR_RETURN(const KeyFile key_file, KeyFile::load_file(*options.key_file));
@@ -48,7 +62,7 @@ Result<NtpServerSettings> make_server_settings(const ServerOptions& options) {
   return settings;
 }
 
-Result<ReferenceClockFactory> make_reference_factory(const ServerOptions& options) {
+Result<SystemReferenceSettings> make_reference_settings(const ServerOptions& options) {
   SystemReferenceSettings settings = options.reference;
   settings.stratum = static_cast<std::uint8_t>(options.stratum);
   if (const Duration max_error = settings.declared_max_error.value_or(0ns);
@@ -56,52 +70,86 @@ Result<ReferenceClockFactory> make_reference_factory(const ServerOptions& option
     return make_input_error("--max-error must be from 0s to {}, got {}",
                             format_duration(kMaxDeclaredError), format_duration(max_error));
   }
-  return [settings] { return std::make_unique<SystemReference>(settings); };
+  return settings;
 }
 
-void print_statistics(const ServerStatistics& statistics) {
-  fmt::print(stderr,
-             "answered={} malformed={} authentication_failed={} send_failed={} overflow={}\n",
-             statistics.answered_count, statistics.malformed_count,
-             statistics.authentication_failure_count, statistics.send_failure_count,
-             statistics.overflow_count);
+/// Ignores errors: after the hangup of a terminal, the server must continue without its log.
+void log_message(std::string_view message) {
+  std::fputs(fmt::format("{}\n", message).c_str(), stderr);
 }
 
-/// Returns the current state, and logs it if it is not `was_synchronized`.
-bool log_clock_state_change(bool was_synchronized) {
-  const bool is_synchronized = read_kernel_clock_status().leap != LeapIndicator::kUnsynchronized;
-  if (is_synchronized != was_synchronized) {
-    fmt::print(stderr, "the kernel reports the system clock as {}\n",
-               is_synchronized ? "synchronized"
-                               : "unsynchronized, so clients will reject the replies "
-                                 "(chronyd needs rtcsync; a test server needs --local)");
+constexpr std::string_view kSynchronizedMessage = "the system clock is synchronized";
+
+std::string_view describe_clock_state(const SystemReferenceSettings& settings) {
+  const KernelClockStatus status = read_kernel_clock_status();
+  if (SystemReference(settings, [&] { return status; }).describe_clock().stratum != 0) {
+    return kSynchronizedMessage;
   }
-  return is_synchronized;
+  return status.leap == LeapIndicator::kUnsynchronized
+             ? "the kernel reports the system clock as unsynchronized, so clients will reject the "
+               "replies (chronyd needs rtcsync; a test server needs --local)"
+             : "replying as unsynchronized, because the system clock's daemon reports an error of "
+               "zero, as systemd-timesyncd and phc2sys always do; declare a limit with --max-error";
+}
+
+void reload_keys(const ServerOptions& options, const ReferenceClockFactory& make_reference,
+                 NtpServer& server) {
+  if (const Result<NtpServerSettings> settings = make_server_settings(options)) {
+    server.replace_keys(*settings, make_reference);
+    log_message("reloaded " + format_count(std::ssize(settings->keys), "key"));
+  } else {
+    log_message("keeping the previous keys: " + settings.error().message);
+  }
 }
 
 Result<int> run_server(const ServerOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const NtpServerSettings settings, make_server_settings(options));
-  CURLEW_ASSIGN_OR_RETURN(const auto make_reference, make_reference_factory(options));
+  CURLEW_ASSIGN_OR_RETURN(const auto reference_settings, make_reference_settings(options));
+  const auto make_reference = [&] { return std::make_unique<SystemReference>(reference_settings); };
+  std::optional<SocketAddress> metrics_address;
+  if (options.metrics_address) {
+    CURLEW_ASSIGN_OR_RETURN(
+        metrics_address,
+        parse_address_option("--metrics-listen", *options.metrics_address, kDefaultMetricsPort));
+  }
 
-  // The server's threads inherit the mask, so only sigtimedwait receives these signals.
-  const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGUSR1});
+  // All other threads inherit the mask, so only sigtimedwait receives these signals.
+  const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGUSR1, SIGHUP});
+  std::signal(SIGPIPE, SIG_IGN);
 
   CURLEW_ASSIGN_OR_RETURN(const auto server, NtpServer::start_serving(settings, make_reference));
-  for (const SocketAddress& address : server->get_addresses()) {
-    fmt::print("listening on {}\n", address.to_string());
-  }
-  std::fflush(stdout);
-
-  const bool uses_kernel_status = !options.reference.is_local_reference;
-  const timespec status_check_interval{.tv_sec = 1};
-  bool is_synchronized = true;
-  int signal_number = 0;
-  while (signal_number != SIGINT && signal_number != SIGTERM) {
-    is_synchronized = !uses_kernel_status || log_clock_state_change(is_synchronized);
-    signal_number = sigtimedwait(&signals, nullptr, &status_check_interval);
-    if (signal_number > 0) {
-      print_statistics(server->get_statistics());
+  const auto wait_for_stop = [&](const std::optional<SocketAddress>& bound_metrics_address) {
+    for (const SocketAddress& address : server->get_addresses()) {
+      fmt::print("listening on {}\n", address.to_string());
     }
+    if (bound_metrics_address) {
+      fmt::print("serving metrics on {}\n", bound_metrics_address->to_string());
+    }
+    std::fflush(stdout);
+
+    const timespec status_check_interval{.tv_sec = 1};
+    std::string_view logged_state = kSynchronizedMessage;
+    int signal_number = 0;
+    while (signal_number != SIGINT && signal_number != SIGTERM) {
+      if (const auto state = describe_clock_state(reference_settings);
+          std::exchange(logged_state, state) != state) {
+        log_message(state);
+      }
+      signal_number = sigtimedwait(&signals, nullptr, &status_check_interval);
+      if (signal_number == SIGHUP) {
+        reload_keys(options, make_reference, *server);
+      } else if (signal_number > 0) {
+        log_message(format_statistics(server->get_statistics()));
+      }
+    }
+  };
+  if (metrics_address) {
+    const auto add_metrics = [&](MetricList& list) {
+      add_server_metrics(server->get_statistics(), make_reference()->describe_clock(), list);
+    };
+    CURLEW_RETURN_IF_ERROR(serve_metric_list(add_metrics, *metrics_address, wait_for_stop));
+  } else {
+    wait_for_stop(std::nullopt);
   }
   return kExitSuccess;
 }
@@ -123,6 +171,13 @@ void define_program(Command& program) {
                      "place of the kernel's");
   program.add_flag("--local", options.reference.is_local_reference,
                    "Serve the system clock even if it is unsynchronized (for tests and labs)");
+  program.add_option("--dscp", options.dscp, "Differentiated services code point of replies")
+      .set_range(0, kMaxDscp);
+  program
+      .add_option("--metrics-listen", options.metrics_address,
+                  fmt::format("Numeric address for Prometheus metrics (default port {})",
+                              kDefaultMetricsPort))
+      .set_value_name("ADDRESS[:PORT]");
   program.set_action([&options] { return run_server(options); });
 }
 
