@@ -9,4 +9,5 @@ if [[ ! -v CURLEW_BUILD_DIRECTORY ]]; then
   "$scripts_directory/install-packages.sh" check
   "$scripts_directory/build.sh"
 fi
-PYTHONPATH=$scripts_directory exec /usr/bin/python3 -B -P -m check_promises "${@:-full}"
+export PYTHONPATH=$scripts_directory:$scripts_directory/../tests/system
+exec /usr/bin/python3 -B -P -m check_promises "${@:-full}"

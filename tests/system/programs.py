@@ -8,19 +8,21 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("CURLEW_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build"))
+PROGRAM_DIRECTORY = BUILD_DIRECTORY.resolve() / "bin"
 
+Process = subprocess.Popen[str]
 Value = TypeVar("Value")
 
 
 def build_command(program: str | Path, *arguments: object) -> list[str]:
     """Returns the argument vector. A relative `program` is one of the built programs."""
-    return [str(BUILD_DIRECTORY / "bin" / program), *map(str, arguments)]
+    return [str(PROGRAM_DIRECTORY / program), *map(str, arguments)]
 
 
 def run_program(
@@ -51,13 +53,49 @@ def measure_command(command: list[str], **options: Any) -> Measurement:
     )
 
 
+def start_process(
+    command: Sequence[object], death_signal: str | None = "KILL", **options: Any
+) -> Process:
+    """Starts `command` in a new session. It gets `death_signal` when the calling thread ends."""
+    prefix = ["setpriv", "--pdeathsig", death_signal] if death_signal else []
+    arguments = [*prefix, *map(str, command)]
+    return subprocess.Popen(arguments, text=True, start_new_session=True, **options)
+
+
+def stop_process(process: Process, signal_number: int = signal.SIGKILL) -> None:
+    process.send_signal(signal_number)
+    process.wait()
+
+
+def read_output(command: Sequence[object], check: bool = True) -> str:
+    """Returns the standard output of `command`. With `check`, its exit code must be 0."""
+    process = start_process(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    output, errors = process.communicate(timeout=300)
+    if check and process.returncode != 0:
+        raise RuntimeError(f"{command[0]} exited with code {process.returncode}: {errors}")
+    return output
+
+
+def send_signal(process_ids: Iterable[int], signal_number: int) -> None:
+    for process_id in process_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
+
+
 @contextlib.contextmanager
-def start_program(
-    program: str | Path, *arguments: object, **options: Any
-) -> Iterator[subprocess.Popen[str]]:
+def pause_processes(process_ids: list[int]) -> Iterator[None]:
+    send_signal(process_ids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(process_ids, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def start_program(program: str | Path, *arguments: object, **options: Any) -> Iterator[Process]:
     """Runs `program` in its own process group, and kills the group when the context exits."""
     command = build_command(program, *arguments)
-    with subprocess.Popen(command, text=True, start_new_session=True, **options) as process:
+    with start_process(command, death_signal=None, **options) as process:
         try:
             yield process
         finally:

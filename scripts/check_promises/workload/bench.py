@@ -7,20 +7,21 @@ import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from check_promises.workload import processes
+import programs
+
 from check_promises.workload.session import Session
 from check_promises.workload.store_rows import read_rows
 
-BENCH = processes.PROGRAM_DIRECTORY / "curlew-bench"
+BENCH = programs.PROGRAM_DIRECTORY / "curlew-bench"
 # About a second of one core, and more than ten batches.
-SIMULATE = ("simulate", processes.SOURCE_DIRECTORY / "scenarios/storm.toml", "--hosts=8")
+SIMULATE = ("simulate", programs.SOURCE_DIRECTORY / "scenarios/storm.toml", "--hosts=8")
 LIVE = ("live", Path(__file__).with_name("live.toml"))
 
 # The limit of `results list`.
 _MAX_LISTED_RUNS = 1000
 _ACKNOWLEDGEMENT = re.compile(r"acknowledged run=(\S+) shard=(\d+) sequence=(\d+) checksum=(\d+)\n")
 
-Fault = Callable[[processes.Process], None]
+Fault = Callable[[programs.Process], None]
 
 
 class BenchClient:
@@ -40,19 +41,19 @@ class BenchClient:
         fault: Fault | None = None,
         arguments: Sequence[object] = SIMULATE,
         prefix: Sequence[object] = (),
-    ) -> Iterator[processes.Process]:
+    ) -> Iterator[programs.Process]:
         """Runs a bench until the context exits, with `fault` after one of its first batches."""
         command = [*prefix, BENCH, *arguments, "--results", self.location]
         command += ["--outbox-dir", self.session.directory]
         command += ["--seed", self._generator.getrandbits(31)]
-        with processes.start_process(
+        with programs.start_process(
             command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
         ) as process:
             reader = self.session.start_task(self.name, lambda: self._read_log(process, fault))
             try:
                 yield process
             finally:
-                processes.stop_process(process)
+                programs.stop_process(process)
                 reader.join()
 
     def run_bench(self, fault: Fault | None = None, arguments: Sequence[object] = SIMULATE) -> None:
@@ -62,14 +63,14 @@ class BenchClient:
     def run_random_bench(self) -> None:
         self.run_bench(self._generator.choice([None, None, self.kill_bench, self.pause_bench]))
 
-    def kill_bench(self, process: processes.Process) -> None:
+    def kill_bench(self, process: programs.Process) -> None:
         self.session.sleep(self._generator.choice([0, self._generator.uniform(0, 0.1)]))
         process.kill()
         self.session.recorder.add_fault(self.name, "bench kill")
 
-    def pause_bench(self, process: processes.Process) -> None:
+    def pause_bench(self, process: programs.Process) -> None:
         if process.poll() is None:
-            with processes.pause_processes([process.pid]):
+            with programs.pause_processes([process.pid]):
                 self.session.recorder.add_fault(self.name, "bench pause")
                 self.session.sleep(self._generator.uniform(0.1, 2))
 
@@ -78,17 +79,15 @@ class BenchClient:
         location = location or self.location
         rows = read_rows(location)
         command = [BENCH, "results", "list", "--json", "--last", _MAX_LISTED_RUNS]
-        runs = json.loads(processes.read_output([*command, "--results", location]))
+        runs = json.loads(programs.read_output([*command, "--results", location]))
         verdicts = {run["run_id"]: run["verdict"] for run in runs}
         if len(runs) == _MAX_LISTED_RUNS:
             for run_id in {row["key"][0] for row in rows} - verdicts.keys():
                 command = [BENCH, "results", "show", run_id, "--json", "--results", location]
-                verdicts[run_id] = json.loads(processes.read_output(command, check=False))[
-                    "verdict"
-                ]
+                verdicts[run_id] = json.loads(programs.read_output(command, check=False))["verdict"]
         self.session.recorder.add_event("read_back", self.name, rows=rows, verdicts=verdicts)
 
-    def _read_log(self, process: processes.Process, fault: Fault | None) -> None:
+    def _read_log(self, process: programs.Process, fault: Fault | None) -> None:
         assert process.stderr
         recorder = self.session.recorder
         fault_sequence = self._generator.randrange(3)

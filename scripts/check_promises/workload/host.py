@@ -7,7 +7,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from check_promises.workload import processes
+import programs
+
 from check_promises.workload.relays import Link, start_udp_relay
 from check_promises.workload.runtime_files import write_counter_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
@@ -47,8 +48,8 @@ class Host:
         self.directory = session.directory / self.name
         self.state_directory = self.directory / "state"
         self.runtime_directory = self.directory
-        self._daemon: processes.Process | None = None
-        self._probes: list[processes.Process] = []
+        self._daemon: programs.Process | None = None
+        self._probes: list[programs.Process] = []
         self._recorded_status: Status = {}
         self.directory.mkdir(exist_ok=True)
         self._write_configuration(ports)
@@ -71,13 +72,13 @@ class Host:
         command += [floor_path, self.plan.reads_per_second]
         for _ in range(2 if self.plan.steps else 1):
             with self.session.recorder.make_reads_path(self.name).open("x") as output:
-                self._probes.append(processes.start_process(command, stdout=output))
+                self._probes.append(programs.start_process(command, stdout=output))
         self.start_daemon(has_new_page=True)
 
     def power_off(self) -> None:
         self.stop_daemon()
         while self._probes:
-            processes.stop_process(self._probes.pop(), signal.SIGTERM)
+            programs.stop_process(self._probes.pop(), signal.SIGTERM)
 
     def start_daemon(self, has_new_page: bool = False, sync_fault: Sequence[object] = ()) -> None:
         """`sync_fault` is a command prefix under which no save can become durable."""
@@ -88,18 +89,18 @@ class Host:
         command += ["--config", self.directory / "curlewd.toml"]
         command += ["--state-dir", self.state_directory, "--runtime-dir", self.runtime_directory]
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
-            self._daemon = processes.start_process(command, stderr=log)
+            self._daemon = programs.start_process(command, stderr=log)
         self._recorded_status = {}
 
     def stop_daemon(self, signal_number: int = signal.SIGKILL) -> None:
         if self._daemon:
-            processes.stop_process(self._daemon, signal_number)
+            programs.stop_process(self._daemon, signal_number)
             self._daemon = None
 
     def run_curlewctl(self, command: str) -> Status:
         program = self._build_command("curlewctl")
         arguments = [*program, "--runtime-dir", self.runtime_directory, "--json", command]
-        return dict(json.loads(processes.read_output(arguments, check=False)))
+        return dict(json.loads(programs.read_output(arguments, check=False)))
 
     def wait_for_status(self, condition: Callable[[Status], object], description: str) -> Status:
         """Returns the running daemon's first status that meets `condition`, and records changes."""
@@ -125,12 +126,12 @@ class Host:
     def _build_command(self, program: str) -> list[object]:
         """Returns the command that runs `program` on this host's counter."""
         if self.plan.rate_ppm is None:
-            return [processes.PROGRAM_DIRECTORY / program]
+            return [programs.PROGRAM_DIRECTORY / program]
         return [
             "env",
-            f"LD_PRELOAD={processes.PROGRAM_DIRECTORY.parent}/lib/libcurlew_clock_preload.so",
+            f"LD_PRELOAD={programs.PROGRAM_DIRECTORY.parent}/lib/libcurlew_clock_preload.so",
             f"CURLEW_COUNTER_TABLE_DIR={self.runtime_directory}",
-            processes.PROGRAM_DIRECTORY / program,
+            programs.PROGRAM_DIRECTORY / program,
         ]
 
     def _write_configuration(self, ports: ServerPorts) -> None:

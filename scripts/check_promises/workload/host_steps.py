@@ -4,7 +4,9 @@ import shutil
 import signal
 import time
 
-from check_promises.workload import processes
+import programs
+
+from check_promises.workload import sync_faults
 from check_promises.workload.host import Host, Step
 
 # Longer than the 30 s ceiling, so that the first answer comes before any relearning could.
@@ -81,7 +83,7 @@ def terminate_daemon(host: Host) -> None:
 
 def pause_daemon(host: Host) -> None:
     host.add_fault("daemon pause")
-    with processes.pause_processes([host.get_daemon_id()]):
+    with programs.pause_processes([host.get_daemon_id()]):
         host.session.sleep(host.generator.uniform(0.1, 10))
 
 
@@ -104,13 +106,13 @@ def reboot_host(host: Host, change_disk: Step = keep_disk, downtime_s: float = 0
     host.power_on()
 
 
-def fail_syncs(host: Host, file_name: str, injection: str = processes.FAIL_SYNC) -> None:
+def fail_syncs(host: Host, file_name: str, injection: str = sync_faults.FAIL_SYNC) -> None:
     """Runs the daemon through one save in which `file_name` of the state cannot be synced."""
     host.add_fault("daemon fsync failure")
     host.stop_daemon()
     path = host.state_directory / file_name
     trace_path = host.directory / "syncs.trace"
-    host.start_daemon(sync_fault=processes.build_sync_fault_prefix(path, injection, trace_path))
+    host.start_daemon(sync_fault=sync_faults.build_sync_fault_prefix(path, injection, trace_path))
     host.wait_for_status(
         lambda status: status["failed_save_count"] or status["saved_calibration"],
         "the outcome of a save",

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from check_promises.workload.ntp_packet import SERVER_FLAGS, Packet, encode_timestamp
+from ntp_packet import SERVER_FLAGS, Packet, encode_timestamp
 
 # What honest servers advertise. A smaller lie cannot be told from the truth.
 HONEST_ERROR_US = 30

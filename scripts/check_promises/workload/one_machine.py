@@ -4,7 +4,9 @@ import random
 import signal
 import sys
 
-from check_promises.workload import fleet, plants, processes, sqlite_store
+import programs
+
+from check_promises.workload import fleet, plants, sqlite_store
 from check_promises.workload.postgres_store import STORE_NAME, LocalCluster
 from check_promises.workload.servers import ServerPorts
 from check_promises.workload.session import Session
@@ -35,8 +37,8 @@ def _run_servers_process(session: Session, ports: ServerPorts) -> None:
     command: list[object] = [sys.executable, "-B", "-P", "-m", "check_promises", "servers"]
     command += ["--listen", f"{ports.host}:{ports.base_port}", "--seed", session.seed]
     command += ["--record-dir", session.recorder.directory]
-    process = processes.start_process(command)
+    process = programs.start_process(command)
     try:
         session.sleep(None)
     finally:
-        processes.stop_process(process, signal.SIGTERM)
+        programs.stop_process(process, signal.SIGTERM)

@@ -5,9 +5,9 @@ from functools import partial
 from check_promises.workload import host_steps as steps
 from check_promises.workload import sqlite_store
 from check_promises.workload.host import Host, HostPlan
-from check_promises.workload.processes import SKIP_SYNC
 from check_promises.workload.runtime_files import shift_page
 from check_promises.workload.session import Session
+from check_promises.workload.sync_faults import SKIP_SYNC
 
 # For each planted host or store, the rule that must report it.
 EXPECTED_RULES = {

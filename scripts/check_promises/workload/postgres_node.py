@@ -6,9 +6,9 @@ import shutil
 import signal
 from pathlib import Path
 
-from check_promises.workload import processes
+import programs
 
-CLUSTER_SCRIPT = processes.SOURCE_DIRECTORY / "deploy/postgres-cluster.sh"
+CLUSTER_SCRIPT = programs.SOURCE_DIRECTORY / "deploy/postgres-cluster.sh"
 
 
 class PostgresNode:
@@ -18,11 +18,11 @@ class PostgresNode:
         self._backup_directory = directory.with_name(f"backup-{directory.name}")
         self._command = [CLUSTER_SCRIPT, "start", "--directory", directory, *options]
         self._log_path = log_path
-        self._supervisor: processes.Process | None = None
+        self._supervisor: programs.Process | None = None
 
     def start(self, *options: str) -> None:
         with self._log_path.open("a") as log:
-            self._supervisor = processes.start_process(
+            self._supervisor = programs.start_process(
                 [*self._command, *options], death_signal="TERM", stdout=log, stderr=log
             )
 
@@ -44,16 +44,16 @@ class PostgresNode:
     def kill(self) -> None:
         """Also appends the node's own logs to `log_path`, because its disk may be replaced."""
         while process_ids := self.find_process_ids():
-            processes.send_signal(process_ids, signal.SIGKILL)
+            programs.send_signal(process_ids, signal.SIGKILL)
         if self._supervisor:
-            processes.stop_process(self._supervisor)
+            programs.stop_process(self._supervisor)
         with self._log_path.open("ab") as log:
             for path in sorted(self._directory.glob("*/*.log")):
                 log.write(path.read_bytes())
                 path.unlink()
 
     def back_up_disk(self) -> None:
-        processes.read_output(["cp", "--archive", self._directory, self._backup_directory])
+        programs.read_output(["cp", "--archive", self._directory, self._backup_directory])
 
     def empty_disk(self) -> None:
         shutil.rmtree(self._directory)

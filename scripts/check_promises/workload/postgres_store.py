@@ -2,7 +2,8 @@
 
 import secrets
 
-from check_promises.workload import processes
+import programs
+
 from check_promises.workload.bench import BenchClient
 from check_promises.workload.postgres_node import CLUSTER_SCRIPT, PostgresNode
 from check_promises.workload.relays import Link, start_tcp_relay
@@ -75,7 +76,7 @@ class LocalCluster:
     def _run_script(self, command: str, check: bool = True) -> str:
         directory = self._session.directory / "postgres-client"
         arguments = [CLUSTER_SCRIPT, command, "--directory", directory, *self._options]
-        return processes.read_output(arguments, check)
+        return programs.read_output(arguments, check)
 
     def _start_relays(self, url: str) -> str:
         for port in _NODE_PORTS:
@@ -140,7 +141,7 @@ class LocalCluster:
         primary.start()
 
     def _pause_primary(self, client: BenchClient) -> None:
-        with processes.pause_processes(self._find_primary(client).find_process_ids()):
+        with programs.pause_processes(self._find_primary(client).find_process_ids()):
             self._add_fault("primary pause until failover")
             self._wait_for_progress(client)
 

@@ -4,7 +4,8 @@ import contextlib
 import socket
 import time
 
-from check_promises.workload import ntp_packet
+import ntp_packet
+
 from check_promises.workload.servers import Address
 from check_promises.workload.session import POLL_INTERVAL_S, Session
 

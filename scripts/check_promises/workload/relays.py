@@ -6,7 +6,8 @@ import socket
 import threading
 from dataclasses import dataclass
 
-from check_promises.workload.ntp_packet import MAX_DATAGRAM_SIZE
+from ntp_packet import MAX_DATAGRAM_SIZE
+
 from check_promises.workload.servers import Address
 from check_promises.workload.session import POLL_INTERVAL_S, Session
 

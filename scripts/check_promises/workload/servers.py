@@ -2,23 +2,20 @@
 
 import contextlib
 import selectors
-import socket
-import struct
 import subprocess
 from collections import Counter
 from typing import NamedTuple
 
-from check_promises.workload import processes
+import programs
+from ntp_packet import decode_packet, open_server_socket, receive_datagram
+
 from check_promises.workload.lies import HONEST_ERROR_US, LIES, Request
-from check_promises.workload.ntp_packet import MAX_DATAGRAM_SIZE, decode_packet
 from check_promises.workload.session import POLL_INTERVAL_S, Session
 
 SERVER_COUNT = 6
 HONEST_COUNT = 4
 # Hosts save their first rate after 20 s. An earlier outage would only lengthen the run.
 _FIRST_FAULT_DELAY_S = 22
-_SO_TIMESTAMPNS = 35
-_TIMESPEC = struct.Struct("ll")
 
 Address = tuple[str, int]
 
@@ -43,10 +40,10 @@ def start_servers(session: Session, ports: ServerPorts) -> None:
     session.start_task("liars", lambda: _run_liars(session, ports))
 
 
-def _start_server(address: Address) -> processes.Process:
-    command = [processes.PROGRAM_DIRECTORY / "curlew-server", "--local", "--threads=1"]
+def _start_server(address: Address) -> programs.Process:
+    command = [programs.PROGRAM_DIRECTORY / "curlew-server", "--local", "--threads=1"]
     command += [f"--listen={address[0]}:{address[1]}", f"--max-error={HONEST_ERROR_US}us"]
-    return processes.start_process(command, stdout=subprocess.DEVNULL)
+    return programs.start_process(command, stdout=subprocess.DEVNULL)
 
 
 def _run_honest_servers(session: Session, ports: ServerPorts) -> None:
@@ -59,19 +56,19 @@ def _run_honest_servers(session: Session, ports: ServerPorts) -> None:
             indexes = generator.sample(range(HONEST_COUNT), generator.randint(1, HONEST_COUNT))
             session.recorder.add_fault(f"servers {indexes}", "server kill")
             for index in indexes:
-                processes.stop_process(servers[index])
+                programs.stop_process(servers[index])
             session.sleep(generator.uniform(1, 5))
             for index in indexes:
                 servers[index] = _start_server(addresses[index])
             session.sleep(generator.uniform(5, 10))
             session.recorder.add_fault(f"servers {indexes}", "server pause")
-            with processes.pause_processes([servers[index].pid for index in indexes]):
+            with programs.pause_processes([servers[index].pid for index in indexes]):
                 session.sleep(generator.uniform(1, 5))
             session.sleep(generator.uniform(5, 10))
         raise RuntimeError("a curlew-server exited by itself")
     finally:
         for server in servers:
-            processes.stop_process(server)
+            programs.stop_process(server)
 
 
 def _run_liars(session: Session, ports: ServerPorts) -> None:
@@ -81,21 +78,15 @@ def _run_liars(session: Session, ports: ServerPorts) -> None:
     with selectors.DefaultSelector() as selector, contextlib.ExitStack() as stack:
         for lie in LIES:
             for index, address in enumerate(ports.get_liar_addresses(lie)):
-                listener = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                listener.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
-                listener.bind(address)
+                listener = stack.enter_context(open_server_socket(*address))
                 selector.register(listener, selectors.EVENT_READ, (listener, lie, index))
         while True:
             session.raise_if_stopped()
             for key, _ in selector.select(POLL_INTERVAL_S):
                 listener, lie, index = key.data
-                datagram, ancillary, _, client = listener.recvmsg(
-                    MAX_DATAGRAM_SIZE, socket.CMSG_SPACE(_TIMESPEC.size)
-                )
+                datagram, receive_ns, client = receive_datagram(listener)
                 if not (packet := decode_packet(datagram)):
                     continue
-                seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
-                receive_ns = seconds * 10**9 + nanoseconds
                 elapsed_s = (receive_ns - first_request_ns.setdefault(lie, receive_ns)) / 1e9
                 request = Request(packet.transmit, receive_ns, elapsed_s, index, generator)
                 if reply := LIES[lie](request):

@@ -5,7 +5,9 @@ import sqlite3
 import time
 from pathlib import Path
 
-from check_promises.workload import processes
+import programs
+
+from check_promises.workload import sync_faults
 from check_promises.workload.bench import BENCH, LIVE, BenchClient
 from check_promises.workload.session import WAIT_TIMEOUT_S, Session
 
@@ -27,14 +29,14 @@ def run_sqlite_faults(session: Session) -> None:
     client.read_back()  # After a power loss, this covers the batches from before it.
     for fault in [*[client.kill_bench] * 4, client.pause_bench, lambda _: _lock_store(client)]:
         client.run_bench(fault)
-    fail_syncs(client, processes.FAIL_SYNC)
+    fail_syncs(client, sync_faults.FAIL_SYNC)
     while session.has_time_left():
         client.run_random_bench()
     client.read_back()
     # SQLite has one disk. An old or empty store catches up by delivery from a surviving file.
     for disk, path in {"old": old_copy, "empty": old_copy.with_suffix(".empty.db")}.items():
         session.recorder.add_fault(client.name, f"SQLite disk {disk}")
-        processes.read_output([BENCH, "results", "deliver", client.location, "--results", path])
+        programs.read_output([BENCH, "results", "deliver", client.location, "--results", path])
         client.read_back(str(path))
 
 
@@ -56,7 +58,7 @@ def fail_syncs(client: BenchClient, injection: str) -> None:
     session.recorder.add_fault(client.name, "SQLite fsync failure")
     trace_path = Path(f"{client.location}.trace")
     trace_path.write_text("")
-    prefix = processes.build_sync_fault_prefix(
+    prefix = sync_faults.build_sync_fault_prefix(
         Path(f"{client.location}-wal"), f"{injection}:when={_FIRST_FAILING_SYNC}+", trace_path
     )
     initial_count = client.acknowledged_count

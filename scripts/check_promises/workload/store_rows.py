@@ -5,7 +5,7 @@ import sqlite3
 import zlib
 from typing import Any
 
-from check_promises.workload.processes import SOURCE_DIRECTORY, read_output
+from programs import SOURCE_DIRECTORY, read_output
 
 _PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
 _QUERY = "SELECT run_id, shard, sequence, is_last, checksum, {} FROM curlew_batches"
