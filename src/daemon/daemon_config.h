@@ -55,6 +55,10 @@ struct DaemonConfig {
   std::filesystem::path trace_file;
   std::filesystem::path chrony_socket;
   HistoryConfig history;
+
+  [[nodiscard]] std::size_t get_liar_count() const {
+    return tolerated_liars.value_or(get_tolerated_liar_count(servers.size()));
+  }
 };
 
 /// Reads a configuration file and the key file that it names. Queries no resolver.

@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
 
@@ -34,7 +35,7 @@ class Chronyd:
 
 
 @contextlib.contextmanager
-def start_chronyd(*directives: str) -> Iterator[Chronyd]:
+def start_chronyd(*directives: str, warning_log: IO[str] | None = None) -> Iterator[Chronyd]:
     """Yields once chronyd answers commands. It serves no port unless `directives` name one."""
     with tempfile.TemporaryDirectory(prefix="curlew-chronyd-") as directory:
         socket_path = Path(directory) / "command.sock"
@@ -42,14 +43,22 @@ def start_chronyd(*directives: str) -> Iterator[Chronyd]:
         # With directives on the command line, chronyd reads no configuration file.
         with start_program(
             TOOLS_DIRECTORY / "sbin/chronyd",
-            *("-x", "-U", "-d", "-L", "2", "-u", user_name),
+            *("-x", "-U", "-d", "-L", 1 if warning_log else 2, "-u", user_name),
             *("port 0", "cmdport 0", f"bindcmdaddress {socket_path}", f"pidfile {directory}/pid"),
             *directives,
             stdin=subprocess.DEVNULL,
+            stderr=warning_log,
         ) as process:
             chronyd = Chronyd(process.pid, socket_path)
             wait_until(lambda: socket_path.exists() and chronyd.query_fields("tracking"), "chronyd")
             yield chronyd
+
+
+def read_chronyd_warnings(*directives: str) -> str:
+    """Returns the warnings that chronyd logs while it starts."""
+    with tempfile.TemporaryFile("a+") as log, start_chronyd(*directives, warning_log=log):
+        log.seek(0)
+        return log.read()
 
 
 def build_server_directives(port: int) -> list[str]:

@@ -20,6 +20,7 @@ class ScriptedServer:
     def __init__(self, host: str = "127.0.0.1", port: int = 0) -> None:
         self.offset_ns = 0
         self.is_silent = False
+        self.forward_delay_ns = self.reverse_delay_ns = 0
         self.extra_packets: list[bytes] = []  # Sent after each reply.
         self.drops_extension_fields = False
         # The root dispersion is 15 us.
@@ -46,8 +47,10 @@ class ScriptedServer:
                 return
             if self.is_silent or (self.drops_extension_fields and len(datagram) > HEADER.size):
                 continue
-            receive = encode_timestamp(receive_ns + self.offset_ns)
-            transmit = encode_timestamp(time.time_ns() + self.offset_ns)
+            if round_trip_ns := self.forward_delay_ns + self.reverse_delay_ns:
+                time.sleep(round_trip_ns / 1e9)
+            receive = encode_timestamp(receive_ns + self.forward_delay_ns + self.offset_ns)
+            transmit = encode_timestamp(time.time_ns() - self.reverse_delay_ns + self.offset_ns)
             reply = self.header._replace(
                 reference=receive, origin=request.transmit, receive=receive, transmit=transmit
             )

@@ -2,14 +2,17 @@
 
 import signal
 import socket
+import urllib.request
 from pathlib import Path
 
 import pytest
 from chrony import AES_KEY_IDS, KEY_FILE_TEXT, Chronyd, start_chronyd
+from curlew_daemon import Host
 from curlew_server import start_curlew_server
+from ntp_packet import CLIENT_FLAGS, Packet
 from programs import run_program, wait_until
 
-CLIENT_REQUEST = b"\x23" + bytes(39) + b"12345678"
+CLIENT_REQUEST = Packet(CLIENT_FLAGS, transmit=12345678).encode()
 
 
 def query_server(port: int) -> bytes:
@@ -25,7 +28,7 @@ def is_tracking_system_clock(chronyd: Chronyd) -> bool:
     return fields.get("Stratum") == "3" and float(fields["System time"].split()[0]) < 1e-3
 
 
-@pytest.mark.parametrize("mode_option", ["", "xleave"])
+@pytest.mark.parametrize("mode_option", ["", "xleave", "extfield F323", "xleave extfield F323"])
 @pytest.mark.parametrize("key_id", [None, *AES_KEY_IDS])
 def test_chronyd_synchronizes_to_curlew_server(
     tmp_path: Path, mode_option: str, key_id: int | None
@@ -34,14 +37,15 @@ def test_chronyd_synchronizes_to_curlew_server(
     key_file.write_text(KEY_FILE_TEXT)
     options = f"minpoll -4 maxpoll -4 {mode_option} {f'key {key_id}' if key_id else ''}"
     with (
-        start_curlew_server("--local", "--key-file", key_file) as server,
+        start_curlew_server("--local", "--max-error=2us", "--key-file", key_file) as server,
         start_chronyd(
             f"keyfile {key_file}", f"server 127.0.0.1 port {server.port} {options}"
         ) as chronyd,
     ):
         expected_fields = {
             "Leap status": "Normal",
-            "Interleaved": "Yes" if mode_option else "No",
+            "Interleaved": "Yes" if "xleave" in mode_option else "No",
+            "Root dispersion": "0.000002 seconds" if "F323" in mode_option else "0.000015 seconds",
             "Authenticated": "Yes" if key_id else "No",
             "NTP tests": "111 111 1111",
         }
@@ -64,6 +68,57 @@ def test_replies_and_log_agree_on_the_kernel_clock_state() -> None:
     assert "malformed=0" in log
 
 
+def test_sighup_replaces_the_keys_unless_the_file_is_invalid(tmp_path: Path) -> None:
+    key_file = tmp_path / "server.keys"
+    key_file.write_text(f"7 AES128 {'x' * 16}\n")
+    (tmp_path / "client.keys").write_text(KEY_FILE_TEXT)
+    with start_curlew_server("--local", "--key-file", key_file) as server:
+        table = f'server = [{{address = "127.0.0.1:{server.port}", key = 7}}]'
+        host = Host(tmp_path, [], f'key_file = "client.keys"\npoll_interval = "100ms"\n{table}')
+        for text, expected_log, is_key_accepted in [
+            (KEY_FILE_TEXT, "reloaded 2 keys", True),
+            ("7 AES128 HEX:00\n", "keeping the previous keys", True),
+            (f"8 AES128 {'x' * 16}\n", "reloaded 1 key", False),
+        ]:
+            key_file.write_text(text)
+            server.process.send_signal(signal.SIGHUP)
+            assert expected_log in server.process.stderr.readline()
+            result = host.run_control("survey", host.config_path, "--duration=1s")
+            assert (result.returncode == 0) == is_key_accepted, result.stderr
+
+
+def test_sighup_with_a_closed_log_does_not_stop_the_server() -> None:
+    with start_curlew_server("--local") as server:
+        server.process.stderr.close()
+        server.process.send_signal(signal.SIGHUP)
+        assert query_server(server.port)
+        server.process.terminate()
+        assert server.process.wait(60) == 0
+
+
+def test_metrics_have_the_version_the_error_and_the_counts() -> None:
+    version = run_program("curlew-server", "--version").stdout.split()[1]
+    expected_lines = {
+        f'curlew_ntp_server_build_info{{version="{version}"}} 1',
+        "curlew_ntp_server_synchronized 1",
+        "curlew_ntp_server_root_dispersion_seconds 0.5",
+        'curlew_ntp_server_packets_total{result="answered"} 1',
+        'curlew_ntp_server_packets_total{result="overflow"} 0',
+    }
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with start_curlew_server(
+        "--local", "--max-error=500ms", "--metrics-listen=127.0.0.1:0"
+    ) as server:
+        url = f"http://{server.process.stdout.readline().split()[-1]}/metrics"
+        query_server(server.port)
+        wait_until(
+            lambda: expected_lines <= set(opener.open(url).read().decode().splitlines()),
+            "the metrics",
+        )
+        server.process.terminate()
+        assert server.process.wait(60) == 0
+
+
 def test_declared_error_and_stratum_are_advertised() -> None:
     with start_curlew_server("--local", "--max-error", "500ms", "--stratum", 7) as server:
         reply = query_server(server.port)
@@ -76,6 +131,8 @@ def test_declared_error_and_stratum_are_advertised() -> None:
         (["--listen", "time.invalid"], '--listen: "time.invalid" is not a numeric'),
         (["--listen", "127.0.0.1:70000"], "at most 65535"),
         (["--threads", "0"], "--threads"),
+        (["--dscp", "64"], "--dscp"),
+        (["--metrics-listen", "localhost"], "--metrics-listen"),
         (["--stratum", "16"], "--stratum"),
         (["--max-error=-1us"], "--max-error"),
         (["--key-file", "absent.keys"], "absent.keys"),

@@ -1,6 +1,7 @@
 """curlewd on the real counter against unmodified chronyd servers, which serve the system clock."""
 
 import contextlib
+import json
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from chrony import AES_KEY_IDS, KEY_FILE_TEXT, Chronyd, build_server_directives, start_chronyd
 from curlew_daemon import Host
 from programs import find_free_port, wait_until
+from scripted_server import ScriptedServer
 
 SERVER_COUNT = 6
 CHECKED_ANSWER_COUNT = 3000
@@ -104,6 +106,19 @@ def test_each_mode_interoperates(tmp_path: Path, is_interleaved: bool, key_id: i
                 ),
                 "measurements from each server",
             )
+        # Only the extension field can give less than the header's resolution.
+        survey = host.run_control("survey", host.config_path, "--duration=2s", "--json")
+        for server in json.loads(survey.stdout)["servers"]:
+            assert server["root_distance_ns"] < 15_000
+
+
+def test_server_that_drops_extension_fields_is_usable(tmp_path: Path) -> None:
+    with ScriptedServer() as server:
+        server.drops_extension_fields = True
+        host = Host(tmp_path, [server.address])
+        with host.start_daemon():
+            host.wait_for_sync()
+            host.read_checked_time()
 
 
 def test_wrong_key_gives_no_answer(tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 #include "common/json.h"
 #include "common/number_text.h"
 #include "daemon/daemon_config.h"
+#include "host/bound_advice.h"
 
 namespace curlew {
 namespace {
@@ -10,13 +11,21 @@ Result<int> check_config(const std::filesystem::path& path, const GlobalOptions&
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(path));
   const std::size_t server_count = config.servers.size();
   const std::size_t max_liar_count = get_tolerated_liar_count(server_count);
-  const std::size_t liar_count = config.tolerated_liars.value_or(max_liar_count);
+  const std::size_t liar_count = config.get_liar_count();
+  std::vector<PathSummary> paths;
+  paths.reserve(server_count);
+  for (const ServerConfig& server : config.servers) {
+    paths.push_back(
+        {.name = server.name, .min_delays = server.min_delays, .max_error = server.max_error});
+  }
+  const std::string advice = advise_on_bound(paths, liar_count);
   for (const std::string& warning : config.warnings) {
     fmt::print(stderr, "warning: {}\n", warning);
   }
   if (global.use_json) {
     fmt::print("{}", format_json({{"server_count", server_count},
                                   {"tolerated_liar_count", liar_count},
+                                  {"advice", advice},
                                   {"warnings", config.warnings}}));
     return kExitSuccess;
   }
@@ -25,6 +34,9 @@ Result<int> check_config(const std::filesystem::path& path, const GlobalOptions&
              liar_count < max_liar_count
                  ? fmt::format("tolerated_liars could be {}", max_liar_count)
                  : fmt::format("{} servers would tolerate {}", 2 * liar_count + 3, liar_count + 1));
+  if (!advice.empty()) {
+    fmt::print("{}\n", advice);
+  }
   return kExitSuccess;
 }
 
@@ -34,7 +46,7 @@ void add_check_config_command(Command& program, const GlobalOptions& global) {
   Command command =
       program.add_subcommand("check-config", "Validate a configuration file and its keys");
   auto& path = command.make_options<std::filesystem::path>();
-  path = "/etc/curlew/curlewd.toml";
+  path = kDefaultConfigPath;
   command.add_option("FILE", path, "Configuration file of curlewd");
   command.set_action([&path, &global] { return check_config(path, global); });
 }

@@ -6,6 +6,8 @@
 
 namespace curlew {
 
+inline constexpr const char* kDefaultConfigPath = "/etc/curlew/curlewd.toml";
+
 /// Options that are accepted before or after any subcommand. They are set when an action runs.
 struct GlobalOptions {
   std::filesystem::path runtime_directory;
@@ -16,6 +18,7 @@ struct GlobalOptions {
 void add_status_commands(Command& program, const GlobalOptions& global);  // now, status, sources
 void add_wait_sync_command(Command& program, const GlobalOptions& global);
 void add_check_config_command(Command& program, const GlobalOptions& global);
+void add_survey_command(Command& program, const GlobalOptions& global);
 void add_accept_jump_command(Command& program, const GlobalOptions& global);
 void add_metrics_command(Command& program, const GlobalOptions& global);
 void add_audit_command(Command& program, const GlobalOptions& global);

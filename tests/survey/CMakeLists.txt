@@ -1,0 +1,1 @@
+curlew_add_test(survey_test curlew_survey)

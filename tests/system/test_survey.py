@@ -1,0 +1,103 @@
+"""curlewctl survey and check-config."""
+
+import json
+import tomllib
+from pathlib import Path
+
+import pytest
+from chrony import KEY_FILE_TEXT, read_chronyd_warnings
+from curlew_daemon import Host
+from curlew_server import start_curlew_server
+from programs import find_free_port, run_program
+from scripted_server import get_addresses, start_scripted_servers
+
+FAST_POLLS = 'poll_interval = "100ms"'
+HEX_KEY = "4a" * 16
+
+
+def test_proposal_follows_each_direction_of_an_asymmetric_path(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        servers[1].forward_delay_ns, servers[1].reverse_delay_ns = 30_000_000, 10_000_000
+        servers[2].is_silent = True
+        host = Host(tmp_path, get_addresses(servers), FAST_POLLS)
+        result = host.run_control("survey", host.config_path, "--duration=3s", "--json")
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    near, remote, silent = report["servers"]
+    assert (near["min_forward_delay_ns"], near["min_reverse_delay_ns"]) == (0, 0)
+    assert 25e6 < remote["min_forward_delay_ns"] < 30e6
+    assert 8e6 < remote["min_reverse_delay_ns"] < 10e6
+    assert (silent["min_forward_delay_ns"], silent["error"]) == (None, "no reply")
+    assert f"{remote['name']} is asymmetric" in report["assumptions"][-1]
+
+
+def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> None:
+    (tmp_path / "keys").write_text(KEY_FILE_TEXT)
+    with start_curlew_server("--local", "--key-file", tmp_path / "keys") as server:
+        port = find_free_port()
+        tables = f"""server = [
+            {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, max_error = "1us"}},
+            {{address = "[::1]:{port}", interleaved = false, min_reverse_delay = "9us"}}]"""
+        host = Host(tmp_path, [], f'key_file = "keys"\n{FAST_POLLS}\n{tables}')
+        output = host.run_control("survey", host.config_path, "--duration=1s").stdout
+    for old, new in zip(
+        tomllib.loads(tables)["server"], tomllib.loads(output)["server"], strict=True
+    ):
+        assert old.items() <= new.items()
+    host = Host(tmp_path, [], f'key_file = "keys"\n{output}')
+    assert host.run_control("check-config", host.config_path).returncode == 0
+
+
+def test_servers_that_disagree_give_no_proposal(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        servers[0].offset_ns = 10**9
+        host = Host(tmp_path, get_addresses(servers), FAST_POLLS)
+        result = host.run_control("survey", host.config_path, "--duration=1s")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "disagree" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "option", ["--duration=1s", "--duration=2d", "--slack=nan", "--max-asymmetry=-1us"]
+)
+def test_invalid_option_is_named(tmp_path: Path, option: str) -> None:
+    host = Host(tmp_path, [f"127.0.0.1:{find_free_port()}"])
+    result = host.run_control("survey", host.config_path, option)
+    assert result.returncode == 2
+    assert option.partition("=")[0] in result.stderr
+
+
+@pytest.mark.parametrize(("liar_count", "needs_advice"), [(1, True), (0, False)])
+def test_check_config_says_what_a_50_us_bound_needs(
+    tmp_path: Path, liar_count: int, needs_advice: bool
+) -> None:
+    settings = f'tolerated_liars = {liar_count}\n[[server]]\naddress = "::1"\nmin_delay = "1us"'
+    host = Host(tmp_path, ["127.0.0.2", "127.0.0.3"], settings)
+    output = host.run_control("check-config", host.config_path).stdout
+    assert f"tolerates {liar_count} liar" in output
+    assert ("needs 2 of the servers" in output) == needs_advice
+
+
+@pytest.mark.parametrize(
+    ("text", "is_discarded"),
+    [
+        (f"# keys\r\n\r\n 7\tAES128  HEX:{HEX_KEY} \r\n1 password\n2 SHA1 hex:z\n", False),
+        (f"\ufeff7 AES128 HEX:{HEX_KEY}\n", True),
+        (f"7 AES128 HEX:{HEX_KEY} # site a\n", True),
+        (f"7 aes128 HEX:{HEX_KEY}\n", True),
+        (f"7 AES128 hex:{HEX_KEY}\n", True),
+        (f"7 AES128 ascii:{'J' * 16}\n", True),
+        (f"7 AES128 HEX:{HEX_KEY}\r8 AES128 HEX:{HEX_KEY}\r", True),
+        ("7 SHA1 HEX:4a4\n", True),
+    ],
+)
+def test_check_config_warns_of_the_key_lines_that_chronyd_discards(
+    tmp_path: Path, text: str, is_discarded: bool
+) -> None:
+    (tmp_path / "keys").write_bytes(text.encode())
+    host = Host(tmp_path, ["127.0.0.1"], 'key_file = "keys"')
+    result = run_program("curlewctl", "check-config", host.config_path)
+    assert result.returncode == 0, result.stderr
+    assert ("chronyd discards" in result.stderr) == is_discarded
+    assert (" key " in read_chronyd_warnings(f"keyfile {tmp_path}/keys")) == is_discarded
+    assert "4a4" not in result.stderr
