@@ -1,169 +1,130 @@
 #include "estimator/point/acquisition.h"
 
-#include <limits>
+#include <algorithm>
+#include <cmath>
 
-#include "estimator/exchange.h"
+#include "estimator/point/consensus.h"
 
 namespace curlew::point {
 namespace {
 
-// Error of the midpoint of an exchange that met no queue.
-constexpr double kMidpointNoise = 2;
-// Queueing that one exchange is assumed to carry, as a share of its round-trip time. The fastest
-// of n exchanges carries 1/n^2 of that.
-constexpr double kQueueingShare = 0.15;
-// Two estimates further apart than this many standard deviations contradict each other.
-constexpr double kContradictionDistance = 4;
+/// Prior density of a slope that a lie, a growing queue or a new counter frequency has made wrong.
+constexpr double kOutlierDensityPerPpm = 1e-4;
+/// The spread of fewer than about this many delays can be small by chance.
+constexpr double kReliableSampleCount = 10;
+/// A server's error changes by its own size in no less than about this time.
+constexpr double kServerErrorTimeS = 100;
+/// Without levels, the earlier clock's offset is as unknown as this.
+constexpr double kUnalignedErrorUs = 1e6;
 
-// A few queued exchanges can fake any slope, so only a slope this precise overrides a better prior.
-constexpr double kMaxOverridingSlopeError = 1.5;
-
-// The fastest of fewer samples has too often met a queue to serve as a floor.
-constexpr std::size_t kMinSeedSampleCount = 10;
-
-double estimate_hidden_queueing(double round_trip, std::size_t sample_count) {
-  return kQueueingShare * std::abs(round_trip) / square(static_cast<double>(sample_count));
+/// Returns the distance from the lowest of `values` to their lower quartile, or to the fourth.
+double find_edge_spread(std::vector<double>& values) {
+  std::ranges::sort(values);
+  return values[std::min(values.size() - 1, std::max<std::size_t>(3, values.size() / 4))] -
+         values[0];
 }
 
-bool are_consistent(Gaussian first, Gaussian second) {
-  return square(first.mean - second.mean) <=
-         square(kContradictionDistance) * (first.variance + second.variance);
-}
-
-// Weighted least squares on the midpoints; weight falls with the excess round-trip time.
-std::optional<Gaussian> fit_slope(std::span<const Sample> samples) {
-  if (samples.size() < 2) {
-    return std::nullopt;
-  }
-  const double min_round_trip =
-      std::ranges::min(samples, {}, &Sample::get_round_trip).get_round_trip();
-  const double min_error =
-      kMidpointNoise + estimate_hidden_queueing(min_round_trip, samples.size());
-  const auto get_weight = [&](const Sample& sample) {
-    return 1 / (square(min_error) + square((sample.get_round_trip() - min_round_trip) / 2));
+/// Returns the slope of the lower convex hull of the delays at the middle of their period.
+double find_hull_slope(std::span<const Sample> samples, std::size_t direction) {
+  const auto get_slope = [direction](const Sample* first, const Sample* second) {
+    return (second->delays_us[direction] - first->delays_us[direction]) /
+           (second->time_s - first->time_s);
   };
-  WeightedMean time;
-  WeightedMean offset;
+  std::vector<const Sample*> hull{&samples.front()};
   for (const Sample& sample : samples) {
-    time.add_value(sample.get_midpoint().time, get_weight(sample));
-    offset.add_value(sample.get_midpoint().offset, get_weight(sample));
-  }
-  double time_spread = 0;
-  double covariance = 0;
-  double queueing_covariance = 0;
-  double offset_spread = 0;
-  for (const Sample& sample : samples) {
-    const double elapsed = sample.get_midpoint().time - time.get_mean();
-    time_spread += get_weight(sample) * square(elapsed);
-    covariance += get_weight(sample) * elapsed * (sample.get_midpoint().offset - offset.get_mean());
-    offset_spread += get_weight(sample) * square(sample.get_midpoint().offset - offset.get_mean());
-    queueing_covariance +=
-        get_weight(sample) * elapsed * (sample.get_round_trip() - min_round_trip);
-  }
-  if (time_spread <= 0) {
-    return std::nullopt;
-  }
-  // A route change makes the line fit badly. A queue that grows in one direction does not, but it
-  // tilts the midpoints by half of its own slope.
-  const double slope = covariance / time_spread;
-  const double misfit = (offset_spread - slope * covariance) / static_cast<double>(samples.size());
-  return Gaussian{slope, std::max(square(misfit), 1.0) / time_spread +
-                             square(queueing_covariance / time_spread / 2)};
-}
-
-RouteMidpoint find_midpoint(std::span<const Sample> samples, double now, Gaussian slope) {
-  const double slope_error = std::sqrt(slope.variance);
-  double upper = std::numeric_limits<double>::infinity();
-  double lower = -upper;
-  for (const auto& [forward, reverse] : samples) {
-    upper = std::min(upper, forward.offset + (slope.mean + slope_error) * (now - forward.time));
-    lower = std::max(lower, reverse.offset + (slope.mean - slope_error) * (now - reverse.time));
-  }
-  const double error = kMidpointNoise / 2 + estimate_hidden_queueing(upper - lower, samples.size());
-  return {{(upper + lower) / 2, square(error)}, upper - lower};
-}
-
-RouteMidpoint remove_known_asymmetry(RouteMidpoint midpoint, const PathTracker& path,
-                                     double anchor_offset) {
-  for (const std::optional<Route>& route : {path.get_reference_route(), path.get_current_route()}) {
-    if (!route) {
+    if (sample.time_s <= hull.back()->time_s) {
       continue;
     }
-    const RouteMidpoint known = route->get_midpoint();
-    const double excess = midpoint.round_trip - known.round_trip;
-    if (route->has_round_trip(midpoint.round_trip,
-                              kContradictionDistance * std::sqrt(midpoint.offset.variance))) {
-      return {{midpoint.offset.mean - known.offset.mean + anchor_offset, square(excess / 2)}, 0};
+    while (hull.size() > 1 &&
+           get_slope(hull.end()[-2], hull.back()) >= get_slope(hull.back(), &sample)) {
+      hull.pop_back();
     }
+    hull.push_back(&sample);
   }
-  return midpoint;
+  const double middle_s = (samples.front().time_s + samples.back().time_s) / 2;
+  const auto later =
+      std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, middle_s, {}, &Sample::time_s);
+  return get_slope(later[-1], *later);
+}
+
+UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direction,
+                              const Parameters& parameters) {
+  if (samples.size() < 3 || samples.back().time_s <= samples.front().time_s) {
+    return {};
+  }
+  const double slope_ppm = find_hull_slope(samples, direction);
+  std::vector<double> residuals_us;
+  residuals_us.reserve(samples.size());
+  for (const Sample& sample : samples) {
+    residuals_us.push_back(sample.delays_us[direction] -
+                           slope_ppm * (sample.time_s - samples.front().time_s));
+  }
+  const double min_spread_us =
+      parameters.min_noise_us *
+      (1 + square(kReliableSampleCount / static_cast<double>(samples.size())));
+  return {kDirectionSigns[direction] * slope_ppm,
+          2 * (find_edge_spread(residuals_us) + min_spread_us) /
+              (samples.back().time_s - samples.front().time_s)};
 }
 
 }  // namespace
 
-Gaussian acquire_slope(SamplesByServer samples, Gaussian prior) {
-  std::vector<Gaussian> slopes;
-  std::vector<double> means;
-  std::vector<double> variances;
-  for (const std::vector<Sample>& server_samples : samples) {
-    if (const std::optional<Gaussian> slope = fit_slope(server_samples)) {
-      slopes.push_back(*slope);
-      means.push_back(slope->mean);
-      variances.push_back(slope->variance);
+UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
+                             std::span<const double> server_errors_us, UncertainValue prior_ppm,
+                             double min_ppm, double max_ppm, const Parameters& parameters) {
+  Consensus consensus(kOutlierDensityPerPpm);
+  consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    for (const std::size_t direction : kDirections) {
+      UncertainValue slope_ppm = fit_edge_slope(samples[index], direction, parameters);
+      slope_ppm.error += server_errors_us[index] / kServerErrorTimeS;
+      consensus.add_voter(slope_ppm);
     }
   }
-  if (slopes.size() <= get_tolerated_liar_count(samples.size())) {
-    return prior;
-  }
-  const Gaussian median{compute_median(means), compute_median(variances)};
-  WeightedMean consensus;
-  for (Gaussian slope : slopes) {
-    // A liar can fake any precision.
-    slope.variance = std::max(slope.variance, median.variance);
-    if (are_consistent(slope, {median.mean, 0})) {
-      consensus.add_estimate(slope);
-    }
-  }
-  if (consensus.is_empty()) {
-    consensus.add_estimate(median);
-  }
-  if (are_consistent({consensus.get_mean(), median.variance}, prior)) {
-    consensus.add_estimate(prior);
-  } else if (median.variance > square(kMaxOverridingSlopeError) &&
-             median.variance > prior.variance) {
-    return prior;
-  }
-  return consensus.get_estimate();
+  const UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
+  return {slope_ppm.value, std::min(slope_ppm.error, max_ppm - min_ppm)};
 }
 
-double acquire_offset(SamplesByServer samples, double now, Gaussian slope,
-                      const ClockTracker& tracker) {
-  std::vector<RouteMidpoint> midpoints;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    if (!samples[index].empty()) {
-      midpoints.push_back(remove_known_asymmetry(find_midpoint(samples[index], now, slope),
-                                                 tracker.get_paths()[index],
-                                                 tracker.get_anchor_offset()));
-    }
+Block acquire_block(std::span<const Sample> samples, double time_s, UncertainValue slope_ppm) {
+  Block block;
+  if (samples.empty()) {
+    return block;
   }
-  return find_symmetry_anchor(midpoints, get_tolerated_liar_count(samples.size())).offset;
+  std::array<std::vector<double>, 2> delays_us;
+  for (Sample sample : samples) {
+    const double age_s = time_s - sample.time_s;
+    for (const std::size_t direction : kDirections) {
+      // The slope's error counts as delay, so that a recent exchange wins.
+      sample.delays_us[direction] +=
+          age_s * (kDirectionSigns[direction] * slope_ppm.value + slope_ppm.error);
+      delays_us[direction].push_back(sample.delays_us[direction]);
+    }
+    block.add_sample(sample);
+  }
+  for (const std::size_t direction : kDirections) {
+    block.jitters_us[direction] = static_cast<float>(find_edge_spread(delays_us[direction]));
+  }
+  return block;
 }
 
-void seed_routes(SamplesByServer samples, double offset, double slope, ClockTracker& tracker) {
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    PathTracker& path = tracker.get_paths()[index];
-    if (samples[index].size() < kMinSeedSampleCount || path.get_reference_route()) {
+UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
+                                 const Parameters& parameters) {
+  Consensus consensus(parameters.outlier_density_per_us);
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (blocks[index].is_empty() || !paths[index].has_levels()) {
       continue;
     }
-    const RouteMidpoint midpoint = find_midpoint(samples[index], 0, {slope, 0});
-    const auto make_floor = [&](double delay) {
-      return Floor{{midpoint.offset.mean + delay - offset + tracker.get_anchor_offset(),
-                    square(kMidpointNoise)},
-                   kMidpointNoise};
-    };
-    path.set_provisional_reference(
-        {{make_floor(midpoint.round_trip / 2), make_floor(-midpoint.round_trip / 2)}});
+    const auto& [forward, reverse] = paths[index].levels;
+    const double forward_excess_us = blocks[index].delays_us[kForward] - forward.get_level_us();
+    const double reverse_excess_us = blocks[index].delays_us[kReverse] - reverse.get_level_us();
+    consensus.add_voter(
+        {(forward_excess_us - reverse_excess_us) / 2,
+         parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
+                                    forward.get_noise_us() + reverse.get_noise_us()) /
+                                       2});
   }
+  const UncertainValue advance_us = consensus.find_value();
+  return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
 
 }  // namespace curlew::point

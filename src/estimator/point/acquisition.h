@@ -1,27 +1,29 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "estimator/point/clock_tracker.h"
-#include "estimator/point/sample.h"
+#include "estimator/point/exchange_store.h"
+#include "estimator/point/local_clock.h"
 
+// Fits the first seconds of exchanges in a batch, before the local clock has levels to follow.
 namespace curlew::point {
 
-/// The first samples of each server, by server index. At least one server must have a sample.
-using SamplesByServer = std::span<const std::vector<Sample>>;
+/// Returns the slope, in [min_ppm, max_ppm], on which `prior_ppm` and the lower edges of each
+/// server's `samples` agree. The samples are measured with a clock of slope zero.
+[[nodiscard]] UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
+                                           std::span<const double> server_errors_us,
+                                           UncertainValue prior_ppm, double min_ppm, double max_ppm,
+                                           const Parameters& parameters);
 
-/// Returns the slope on which most servers agree. `prior` is ignored if they contradict it.
-[[nodiscard]] Gaussian acquire_slope(SamplesByServer samples, Gaussian prior);
+/// Returns the lowest delays of `samples`, as a clock with `slope_ppm` measures them at `time_s`.
+[[nodiscard]] Block acquire_block(std::span<const Sample> samples, double time_s,
+                                  UncertainValue slope_ppm);
 
-/// Returns the true offset at `now`. A route whose round-trip time `tracker` recognizes is
-/// corrected by its learned asymmetry.
-[[nodiscard]] double acquire_offset(SamplesByServer samples, double now, Gaussian slope,
-                                    const ClockTracker& tracker);
-
-/// Gives each path without a reference route a provisional one, so that a route change just after
-/// the start is recognized. `offset` is the true offset at time zero.
-void seed_routes(SamplesByServer samples, double offset, double slope, ClockTracker& tracker);
+/// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
+/// local clock, and so continues that clock.
+[[nodiscard]] UncertainValue align_with_levels(std::span<const Block> blocks,
+                                               std::span<const PathLevels> paths,
+                                               const Parameters& parameters);
 
 }  // namespace curlew::point

@@ -1,40 +1,21 @@
 #include "estimator/point/clock_filter.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace curlew::point {
 namespace {
 
 using ModelValues = std::array<double, ClockFilter::kModelCount>;
 
-// Random walk of the curvature in ppm/s per sqrt(s). The models stand for a steady room, the decay
-// of a thermal transient, and its onset.
-constexpr double kSteadyWalk = 2.3e-05;
-constexpr double kDecayWalk = 0.00026;
-constexpr double kOnsetWalk = 0.0075;
-constexpr ModelValues kCurvatureWalk{kSteadyWalk, kDecayWalk, kOnsetWalk};
-// Transitions per second, from the row's model to the column's.
-constexpr double kSteadyToDecay = 0.00034;
-constexpr double kSteadyToOnset = 0.004;
-constexpr double kDecayToSteady = 0.0058;
-constexpr double kDecayToOnset = 0.00052;
-constexpr double kOnsetToDecay = 0.033;
-constexpr std::array<ModelValues, ClockFilter::kModelCount> kTransitionRate{{
-    {0, kSteadyToDecay, kSteadyToOnset},
-    {kDecayToSteady, 0, kDecayToOnset},
-    {0, kOnsetToDecay, 0},
-}};
-constexpr ModelValues kInitialProbability{0.8, 0.15, 0.05};
-// Random walks of the slope (ppm per sqrt(s)) and of the servers' mean error (us per sqrt(s)).
-constexpr double kSlopeWalk = 0.0011;
-constexpr double kOffsetWalk = 0.015;
-constexpr double kInitialCurvatureError = 0.0029;
-// Time constants in seconds: thermal transients end, and the rate returns to its long-term mean.
-constexpr double kCurvatureDecayTime = 230;
-constexpr double kSlopeDecayTime = 3 * 3600;
-// A gap is crossed in steps that are short against both time constants and the transition rates.
-constexpr double kMaxStep = 4;
+/// A host often starts while it is still warming up.
+constexpr ModelValues kInitialProbabilities{0.8, 0.15, 0.05};
+constexpr double kInitialCurvatureErrorPpmPerS = 0.003;
+/// A gap is crossed in steps that are short against the time constants and the transition rates.
+constexpr double kMaxStepS = 6;
 constexpr double kMaxStepCount = 256;
 
-// Returns the share of a quantity that decays in `ratio` time constants, to first order.
+/// Returns the share of a quantity that decays in `ratio` time constants, to first order.
 double get_decayed_share(double ratio) { return ratio / (1 + ratio); }
 
 double compute_dot_product(const std::array<double, 3>& left, const std::array<double, 3>& right) {
@@ -43,39 +24,57 @@ double compute_dot_product(const std::array<double, 3>& left, const std::array<d
 
 }  // namespace
 
-ClockFilter::ClockFilter(double time, Gaussian offset, Gaussian slope)
-    : trajectory_{time, offset.mean, slope.mean, 0} {
+ClockFilter::ClockFilter(const Parameters& parameters, const Trajectory& trajectory,
+                         double slope_error_ppm)
+    : parameters_(&parameters), trajectory_(trajectory) {
   for (std::size_t index = 0; index < kModelCount; ++index) {
-    Model& model = models_[index];
-    model.covariance[0][0] = offset.variance;
-    model.covariance[1][1] = slope.variance;
-    model.covariance[2][2] = square(kInitialCurvatureError);
-    model.probability = kInitialProbability[index];
+    models_[index].covariance[2][2] = square(kInitialCurvatureErrorPpmPerS);
+    models_[index].probability = kInitialProbabilities[index];
   }
+  add_uncertainty(parameters.min_noise_us, slope_error_ppm);
 }
 
-void ClockFilter::advance_time(double time, double baseline_slope) {
-  const double elapsed = time - trajectory_.time;
+void ClockFilter::advance_time(double time_s, double baseline_slope_ppm) {
+  const double elapsed_s = time_s - trajectory_.time_s;
   const int step_count =
-      static_cast<int>(std::clamp(std::ceil(elapsed / kMaxStep), 0.0, kMaxStepCount));
+      static_cast<int>(std::clamp(std::ceil(elapsed_s / kMaxStepS), 0.0, kMaxStepCount));
   for (int step = 0; step < step_count; ++step) {
-    advance_step(elapsed / step_count, baseline_slope);
+    advance_step(elapsed_s / step_count, baseline_slope_ppm);
   }
 }
 
-void ClockFilter::advance_step(double elapsed, double baseline_slope) {
-  mix_models(std::min(elapsed, kMaxStep));
-  const double retention = 1 - get_decayed_share(elapsed / kCurvatureDecayTime);
-  const auto propagate = [&](double& offset, double& slope, double& curvature) {
-    curvature *= retention;
-    offset += elapsed * (slope + elapsed * curvature / 2);
-    slope += elapsed * curvature;
-  };
-  trajectory_.time += elapsed;
-  propagate(trajectory_.offset, trajectory_.slope, trajectory_.curvature);
-  trajectory_.slope +=
-      (baseline_slope - trajectory_.slope) * get_decayed_share(elapsed / kSlopeDecayTime);
+Trajectory ClockFilter::predict_trajectory(double time_s, double baseline_slope_ppm) const {
+  // The decay of the curvature is negligible for a few steps.
+  if (time_s - trajectory_.time_s < 3 * kMaxStepS) {
+    return trajectory_;
+  }
+  ClockFilter advanced = *this;
+  advanced.advance_time(time_s, baseline_slope_ppm);
+  return advanced.trajectory_;
+}
 
+void ClockFilter::advance_step(double elapsed_s, double baseline_slope_ppm) {
+  const Parameters& parameters = *parameters_;
+  auto& [steady, decay, onset] = models_;
+  move_probability(steady, onset, get_decayed_share(parameters.onset_rate_per_s * elapsed_s));
+  move_probability(decay, onset, get_decayed_share(parameters.onset_rate_per_s * elapsed_s));
+  move_probability(decay, steady, get_decayed_share(parameters.decay_end_rate_per_s * elapsed_s));
+  move_probability(onset, decay, get_decayed_share(parameters.onset_end_rate_per_s * elapsed_s));
+
+  const double retention = 1 - get_decayed_share(elapsed_s / parameters.curvature_decay_s);
+  const auto propagate = [&](double& phase, double& slope, double& curvature) {
+    curvature *= retention;
+    phase += elapsed_s * (slope + elapsed_s * curvature / 2);
+    slope += elapsed_s * curvature;
+  };
+  trajectory_.time_s += elapsed_s;
+  propagate(trajectory_.phase_us, trajectory_.slope_ppm, trajectory_.curvature_ppm_per_s);
+  trajectory_.slope_ppm += (baseline_slope_ppm - trajectory_.slope_ppm) *
+                           get_decayed_share(elapsed_s / parameters.slope_decay_s);
+
+  const ModelValues curvature_walks{parameters.steady_curvature_walk,
+                                    parameters.decay_curvature_walk,
+                                    parameters.onset_curvature_walk};
   for (std::size_t index = 0; index < kModelCount; ++index) {
     auto& [state, covariance, probability] = models_[index];
     propagate(state[0], state[1], state[2]);
@@ -85,50 +84,40 @@ void ClockFilter::advance_step(double elapsed, double baseline_slope) {
     for (std::size_t column = 0; column < 3; ++column) {
       propagate(covariance[0][column], covariance[1][column], covariance[2][column]);
     }
-    covariance[0][0] += square(kOffsetWalk) * elapsed;
-    covariance[1][1] += square(kSlopeWalk) * elapsed;
-    covariance[2][2] += square(kCurvatureWalk[index]) * elapsed;
+    covariance[1][1] += square(parameters.slope_walk) * elapsed_s;
+    covariance[2][2] += square(curvature_walks[index]) * elapsed_s;
   }
 }
 
-void ClockFilter::mix_models(double elapsed) {
-  for (std::size_t source_index = 0; source_index < kModelCount; ++source_index) {
-    for (std::size_t target_index = 0; target_index < kModelCount; ++target_index) {
-      Model& source = models_[source_index];
-      Model& target = models_[target_index];
-      const double moved =
-          source.probability * kTransitionRate[source_index][target_index] * elapsed;
-      if (moved == 0) {
-        continue;
-      }
-      source.probability -= moved;
-      target.probability += moved;
-      const double share = moved / target.probability;
-      Vector difference{};
-      for (std::size_t row = 0; row < 3; ++row) {
-        difference[row] = source.state[row] - target.state[row];
-        target.state[row] += share * difference[row];
-        for (std::size_t column = 0; column <= row; ++column) {
-          double& entry = target.covariance[row][column];
-          entry += share * (source.covariance[row][column] - entry +
-                            (1 - share) * difference[row] * difference[column]);
-          target.covariance[column][row] = entry;
-        }
-      }
+void ClockFilter::move_probability(Model& source, Model& target, double share) {
+  const double moved = source.probability * share;
+  source.probability -= moved;
+  target.probability += moved;
+  const double target_share = moved / target.probability;
+  Vector difference{};
+  for (std::size_t row = 0; row < 3; ++row) {
+    difference[row] = source.state[row] - target.state[row];
+    target.state[row] += target_share * difference[row];
+    for (std::size_t column = 0; column <= row; ++column) {
+      double& entry = target.covariance[row][column];
+      entry += target_share * (source.covariance[row][column] - entry +
+                               (1 - target_share) * difference[row] * difference[column]);
+      target.covariance[column][row] = entry;
     }
   }
 }
 
-void ClockFilter::add_residual(double time, Gaussian residual) {
-  const double elapsed = time - trajectory_.time;
-  const Vector sensitivity{1, elapsed, square(elapsed) / 2};
+void ClockFilter::add_residual(double time_s, UncertainValue residual_us) {
+  const double elapsed_s = time_s - trajectory_.time_s;
+  const Vector sensitivity{1, elapsed_s, square(elapsed_s) / 2};
   for (auto& [state, covariance, probability] : models_) {
     const Vector cross_covariance{compute_dot_product(covariance[0], sensitivity),
                                   compute_dot_product(covariance[1], sensitivity),
                                   compute_dot_product(covariance[2], sensitivity)};
     const double precision =
-        1 / (std::max(compute_dot_product(cross_covariance, sensitivity), 0.0) + residual.variance);
-    const double innovation = residual.mean - compute_dot_product(state, sensitivity);
+        1 / (std::max(compute_dot_product(cross_covariance, sensitivity), 0.0) +
+             square(residual_us.error));
+    const double innovation = residual_us.value - compute_dot_product(state, sensitivity);
     for (std::size_t row = 0; row < 3; ++row) {
       const double gain = cross_covariance[row] * precision;
       state[row] += gain * innovation;
@@ -160,22 +149,23 @@ void ClockFilter::recenter_trajectory() {
       model.state[row] -= mean[row];
     }
   }
-  trajectory_.offset += mean[0];
-  trajectory_.slope += mean[1];
-  trajectory_.curvature += mean[2];
+  trajectory_.phase_us += mean[0];
+  trajectory_.slope_ppm += mean[1];
+  trajectory_.curvature_ppm_per_s += mean[2];
 }
 
-void ClockFilter::add_uncertainty(double offset_error, double slope_error) {
+void ClockFilter::add_uncertainty(double phase_error_us, double slope_error_ppm) {
   for (Model& model : models_) {
-    model.covariance[0][0] += square(offset_error);
-    model.covariance[1][1] += square(slope_error);
+    model.covariance[0][0] += square(phase_error_us);
+    model.covariance[1][1] += square(slope_error_ppm);
   }
 }
 
-double ClockFilter::get_offset_variance() const {
+double ClockFilter::get_variance(std::size_t state_index) const {
   double variance = 0;
   for (const Model& model : models_) {
-    variance += model.probability * (model.covariance[0][0] + square(model.state[0]));
+    variance += model.probability *
+                (model.covariance[state_index][state_index] + square(model.state[state_index]));
   }
   return variance;
 }

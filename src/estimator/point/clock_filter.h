@@ -3,28 +3,31 @@
 #include <array>
 #include <cstddef>
 
+#include "estimator/point/parameters.h"
 #include "estimator/point/sample.h"
 
 namespace curlew::point {
 
-/// The offset as a quadratic function of counter time.
+/// The local clock minus the counter, as a quadratic function of counter time.
 struct Trajectory {
-  double time = 0;
-  double offset = 0;
-  double slope = 0;
-  double curvature = 0;
+  double time_s = 0;
+  double phase_us = 0;
+  double slope_ppm = 0;
+  double curvature_ppm_per_s = 0;
 
-  [[nodiscard]] double get_offset(double at_time) const {
-    const double elapsed = at_time - time;
-    return offset + elapsed * (slope + elapsed * curvature / 2);
+  [[nodiscard]] double get_phase_us(double at_time_s) const {
+    const double elapsed_s = at_time_s - time_s;
+    return phase_us + elapsed_s * (slope_ppm + elapsed_s * curvature_ppm_per_s / 2);
   }
-  [[nodiscard]] double get_slope(double at_time) const {
-    return slope + (at_time - time) * curvature;
-  }
-  [[nodiscard]] double get_residual(Observation observation) const {
-    return observation.offset - get_offset(observation.time);
+  [[nodiscard]] double get_slope_ppm(double at_time_s) const {
+    return slope_ppm + (at_time_s - time_s) * curvature_ppm_per_s;
   }
 };
+
+void visit_fields(MaybeConst<Trajectory> auto& trajectory, auto& visitor) {
+  visitor(trajectory.time_s, trajectory.phase_us, trajectory.slope_ppm,
+          trajectory.curvature_ppm_per_s);
+}
 
 /// Fits a Trajectory over a window whose length adapts: an interacting multiple model filter. Its
 /// Kalman filters differ only in how fast the curvature may change, so a steady oscillator is
@@ -33,36 +36,42 @@ class ClockFilter {
  public:
   static constexpr std::size_t kModelCount = 3;
 
-  ClockFilter() = default;
-  ClockFilter(double time, Gaussian offset, Gaussian slope);
+  ClockFilter(const Parameters& parameters, const Trajectory& trajectory, double slope_error_ppm);
 
-  /// Advances to `time`. Without measurements the slope relaxes to `baseline_slope` over hours.
-  void advance_time(double time, double baseline_slope);
+  /// Advances to `time_s`. Without measurements the slope relaxes to the baseline over hours.
+  void advance_time(double time_s, double baseline_slope_ppm);
 
-  /// Adds a measurement of the offset minus get_trajectory() at `time`, which may be in the past.
-  void add_residual(double time, Gaussian residual);
+  /// Returns the trajectory near `time_s`, without advancing.
+  [[nodiscard]] Trajectory predict_trajectory(double time_s, double baseline_slope_ppm) const;
 
-  /// Admits that the offset and the slope may be wrong by these amounts.
-  void add_uncertainty(double offset_error, double slope_error);
+  /// Adds a measurement of the phase minus get_trajectory() at `time_s`, which may be in the past.
+  void add_residual(double time_s, UncertainValue residual_us);
+
+  /// Admits that the phase and the slope may be wrong by these amounts.
+  void add_uncertainty(double phase_error_us, double slope_error_ppm);
 
   [[nodiscard]] const Trajectory& get_trajectory() const { return trajectory_; }
-  [[nodiscard]] double get_offset_variance() const;
+  [[nodiscard]] double get_phase_variance_us2() const { return get_variance(0); }
+  [[nodiscard]] double get_slope_variance_ppm2() const { return get_variance(1); }
 
  private:
   using Vector = std::array<double, 3>;
 
-  /// `state` is (offset, slope, curvature) minus `trajectory_`.
+  /// `state` is (phase, slope, curvature) minus `trajectory_`.
   struct Model {
     Vector state{};
     std::array<Vector, 3> covariance{};
     double probability = 0;
   };
 
-  void advance_step(double elapsed, double baseline_slope);
-  void mix_models(double elapsed);
+  void advance_step(double elapsed_s, double baseline_slope_ppm);
+  static void move_probability(Model& source, Model& target, double share);
   void recenter_trajectory();
+  [[nodiscard]] double get_variance(std::size_t state_index) const;
 
+  const Parameters* parameters_;
   Trajectory trajectory_;
+  /// A steady room, the decay of a thermal transient, and its onset.
   std::array<Model, kModelCount> models_{};
 };
 

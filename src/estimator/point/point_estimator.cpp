@@ -1,246 +1,322 @@
 #include "estimator/point/point_estimator.h"
 
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
 #include "estimator/point/acquisition.h"
-#include "estimator/point/state_codec.h"
+#include "estimator/point/offset_window.h"
 
 namespace curlew::point {
 namespace {
 
-using namespace std::chrono_literals;
+/// Acquisition ends when more servers than may lie have this many exchanges over this time.
+constexpr std::size_t kAcquisitionSampleCount = 4;
+constexpr double kAcquisitionDurationS = 16;
+/// Acquisition keeps this many exchanges for each server: its duration at 16 polls a second.
+constexpr std::size_t kMaxAcquisitionSampleCount = 256;
+/// After a longer gap in the exchanges, acquisition is faster than correcting the extrapolation.
+constexpr double kMaxGapS = 600;
 
-// Acquisition ends when more servers than can lie have this many exchanges.
-constexpr std::size_t kAcquisitionExchangeCount = 20;
-// Errors of the offset with which tracking starts: after acquisition, and from a checkpoint.
-constexpr double kAcquiredOffsetError = 3;
-constexpr double kCheckpointOffsetError = 1;
-// Error of a checkpoint's slope, and its growth per second of downtime up to a limit.
-constexpr double kCheckpointSlopeError = 0.1;
-constexpr double kSlopeErrorGrowth = 0.003;
-constexpr double kMaxSlopeError = 3;
-// Standard deviation of the slope of an uncalibrated crystal.
-constexpr double kTypicalSlope = 30;
+/// Standard deviation of the slope of an uncalibrated crystal.
+constexpr double kTypicalSlopePpm = 30;
+/// Error of the last tracked slope, and its growth with the downtime up to a limit.
+constexpr double kTrackedSlopeErrorPpm = 0.1;
+constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
+constexpr double kMaxSlopeErrorPpm = 3;
+/// A local clock whose rate is this far outside the bound has lost its levels.
+constexpr double kMaxRateExcessPpb = 2000;
 
-// Limits the distance from a checkpoint to the bound, which keeps its time in range.
-constexpr double kMaxClampNs = 1e9;
-// After this many seconds of downtime, the baseline predicts the slope as well as the checkpoint.
-constexpr double kCheckpointHalfLife = 6 * 3600;
-// A tracker that stays outside the bound this long has wrong floors, and starts afresh.
-constexpr Duration kOutsideBoundTimeout = 60s;
-// After a longer gap in the exchanges, acquisition is faster than correcting the extrapolation.
-constexpr double kMaxTrackedGap = 600;
-// A longer interval between estimates is an outage, which adds nothing to the baseline.
-constexpr Duration kMaxBaselineInterval = 300s;
-constexpr std::int64_t kTimestampLimit = std::int64_t{1} << 62;
+/// An exchange is a lie if it misses the latest bound by more than this constant and rate permit.
+constexpr double kRangeToleranceUs = 20;
+constexpr double kRangeGrowthPpm = 15;
+/// Rounded timestamps can make a round trip this negative.
+constexpr double kMinRoundTripUs = -2;
 
-Rate to_rate(double slope) { return {-1e3 * slope / (1 + 1e-6 * slope)}; }
-double to_slope(Rate rate) { return -1e-3 * rate.ppb / (1 + 1e-9 * rate.ppb); }
+/// The baseline is fitted again after this share of the run, up to a limit.
+constexpr double kBaselineIntervalShare = 0.1;
+constexpr double kMaxBaselineIntervalS = 120;
 
-Duration read_timestamp(ByteReader& reader) {
-  const auto nanoseconds = reader.read_number<std::int64_t>();
-  reader.require_valid(nanoseconds > -kTimestampLimit && nanoseconds < kTimestampLimit);
-  return Duration{nanoseconds};
+Rate to_rate(double slope_ppm) { return {-1e3 * slope_ppm / (1 + 1e-6 * slope_ppm)}; }
+double to_slope_ppm(Rate rate) { return -1e-3 * rate.ppb / (1 + 1e-9 * rate.ppb); }
+
+/// Unlike std::clamp, it returns `low` for a NaN, which a forged calibration can cause.
+double clamp_number(double value, double low, double high) {
+  return value > low ? std::min(value, high) : low;
+}
+
+Estimate make_estimate(const Bound& bound, OffsetRange range, double offset_us, Rate rate) {
+  const double position_ns = clamp_number(1e3 * (offset_us - range.min_us), 0,
+                                          to_nanoseconds(bound.latest - bound.earliest));
+  return {std::min(bound.earliest + round_to_duration(position_ns), bound.latest),
+          {clamp_number(rate.ppb, bound.min_rate.ppb, bound.max_rate.ppb)},
+          bound};
+}
+
+bool is_plausible(const Sample& sample, OffsetRange range, double tolerance_us) {
+  const auto [forward_us, reverse_us] = sample.delays_us;
+  return forward_us + tolerance_us >= range.min_us && -reverse_us - tolerance_us <= range.max_us &&
+         forward_us + reverse_us >= kMinRoundTripUs;
 }
 
 }  // namespace
 
-Observation PointEstimator::Origin::to_observation(CounterTime at_counter,
-                                                   UnixTime server_time) const {
-  const Duration elapsed = at_counter - counter;
-  return {to_seconds(elapsed), to_microseconds(server_time - time) - to_microseconds(elapsed)};
+PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
+    : parameters_(&parameters),
+      liar_count_(settings.get_liar_count()),
+      server_errors_(parameters, settings.server_count),
+      min_delays_(settings.server_count),
+      rate_error_(settings.envelope.max_nominal_error),
+      clock_(parameters, liar_count_, std::vector<PathLevels>(settings.server_count), {}, 0),
+      open_blocks_(settings.server_count),
+      stores_(settings.server_count),
+      offsets_(settings.server_count) {}
+
+Sample PointEstimator::make_sample(const RoutedExchange& routed, const Origin& origin,
+                                   const Trajectory& trajectory) {
+  const Exchange& exchange = routed.exchange;
+  const Duration send = exchange.counter_send - origin.counter;
+  const Duration receive = exchange.counter_receive - origin.counter;
+  const double half_duration_s = to_seconds(receive - send) / 2;
+  const double time_s = origin.get_time_s(exchange.counter_send) + half_duration_s;
+  const double phase_us = trajectory.get_phase_us(time_s);
+  const double half_gain_us = trajectory.slope_ppm * half_duration_s;
+  return {time_s,
+          {to_microseconds(exchange.server_receive - origin.time - send) - phase_us + half_gain_us,
+           to_microseconds(receive - (exchange.server_transmit - origin.time)) + phase_us +
+               half_gain_us},
+          phase_us,
+          routed.has_stepped};
 }
 
-Sample PointEstimator::Origin::to_sample(const Exchange& exchange) const {
-  return {to_observation(exchange.counter_send, exchange.server_receive),
-          to_observation(exchange.counter_receive, exchange.server_transmit)};
+OffsetRange PointEstimator::get_offset_range(const Bound& bound, const Origin& origin,
+                                             double phase_us) {
+  const double min_us =
+      to_microseconds(bound.earliest - origin.time - (bound.counter - origin.counter)) - phase_us;
+  return {min_us, min_us + to_microseconds(bound.latest - bound.earliest)};
 }
 
-PointEstimator::PointEstimator(std::size_t server_count)
-    : tracker_(server_count), first_exchanges_(server_count) {}
-
-void PointEstimator::add_exchange(const Exchange& exchange) {
-  if (is_tracking_ && to_seconds(exchange.counter_receive - origin_.counter) >
-                          tracker_.get_vote_time() + kMaxTrackedGap) {
+void PointEstimator::add_exchange(const Exchange& exchange, const RouteChange& route_change) {
+  server_errors_.add_exchange(exchange);
+  min_delays_[exchange.server_index] = exchange.min_delays;
+  if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) > block_end_s_ + kMaxGapS) {
     discard_offset();
   }
+  const RoutedExchange routed{exchange,
+                              {route_change.forward.has_value(), route_change.reverse.has_value()}};
   if (is_tracking_) {
-    tracker_.add_sample(exchange.server_index, origin_.to_sample(exchange),
-                        baseline_.get_span() > 0 ? baseline_.get_slope() : checkpoint_->slope);
+    track_exchange(routed);
     return;
   }
-  std::vector<Exchange>& exchanges = first_exchanges_[exchange.server_index];
-  if (exchanges.size() == kAcquisitionExchangeCount) {
-    exchanges.erase(exchanges.begin());
+  first_exchanges_.push_back(routed);
+  while (first_exchanges_.size() > kMaxAcquisitionSampleCount * stores_.size() ||
+         to_seconds(exchange.counter_receive - first_exchanges_.front().exchange.counter_receive) >
+             kMaxGapS) {
+    first_exchanges_.pop_front();
   }
-  exchanges.push_back(exchange);
+}
+
+void PointEstimator::track_exchange(const RoutedExchange& routed) {
+  const std::size_t index = routed.exchange.server_index;
+  const double time_s = origin_->get_time_s(routed.exchange.counter_receive);
+  // With slow polls, a block lasts until a server answers for the second time.
+  if (time_s - block_start_s_ >= parameters_->block_duration_s && !open_blocks_[index].is_empty()) {
+    close_block();
+  }
+  const Sample sample = make_sample(routed, *origin_, clock_.get_trajectory());
+  if (is_plausible(sample, range_,
+                   to_microseconds(routed.exchange.root_distance) + kRangeToleranceUs +
+                       kRangeGrowthPpm * std::abs(time_s - range_time_s_))) {
+    block_start_s_ = std::min(block_start_s_, time_s);
+    block_end_s_ = std::max(block_end_s_, time_s);
+    clock_.add_sample(index, sample);
+    open_blocks_[index].add_sample(sample);
+  }
+}
+
+void PointEstimator::close_block() {
+  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  const double elapsed_s = block_end_s_ - clock_.get_trajectory().time_s;
+  const double advance_us =
+      clock_.close_block(block_end_s_, get_baseline_slope_ppm(), server_errors_us);
+  const ClockFilter& filter = clock_.get_filter();
+  set_rate({filter.get_trajectory().slope_ppm, std::sqrt(filter.get_slope_variance_ppm2())});
+  drift_variance_us2_ += parameters_->drift_per_s * filter.get_phase_variance_us2() * elapsed_s;
+  range_ = {range_.min_us - advance_us, range_.max_us - advance_us};
+
+  block_start_s_ = kInfinity;
+  for (std::size_t index = 0; index < stores_.size(); ++index) {
+    Block block = std::exchange(open_blocks_[index], {});
+    if (block.is_empty()) {
+      continue;
+    }
+    block.shift_delays(advance_us);
+    block.drift_variance_us2 = drift_variance_us2_;
+    for (const std::size_t direction : kDirections) {
+      const DelayLevel& level = clock_.get_paths()[index].levels[direction];
+      block.jitters_us[direction] = static_cast<float>(
+          level.get_jitter_us() + parameters_->noise_jitter_share * level.get_noise_us());
+    }
+    stores_[index].add_block(block);
+  }
+  offset_us_ = find_offset(stores_, offsets_, range_, drift_variance_us2_, elapsed_s).value;
+
+  if (block_end_s_ >= next_baseline_time_s_) {
+    baseline_ = update_baseline(baseline_, stores_, server_errors_us, run_start_s_);
+    next_baseline_time_s_ =
+        block_end_s_ +
+        std::min(kBaselineIntervalShare * (block_end_s_ - run_start_s_), kMaxBaselineIntervalS);
+  }
+}
+
+UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores,
+                                           std::span<PathOffset> offsets, OffsetRange range,
+                                           double drift_variance_us2, double elapsed_s) {
+  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    offsets[index].current_us =
+        estimate_path_offset(stores[index].get_blocks(), drift_variance_us2,
+                             server_errors_us[index], min_delays_[index], *parameters_);
+    offsets[index].is_outvoted = is_tracking_ && clock_.get_paths()[index].is_outvoted;
+  }
+  return vote_on_offset(offsets, liar_count_, range, drift_variance_us2, elapsed_s, *parameters_);
 }
 
 Estimate PointEstimator::update_estimate(const Bound& bound) {
+  if (!is_tracking_) {
+    return acquire_estimate(bound);
+  }
+  range_time_s_ = origin_->get_time_s(bound.counter);
   const Trajectory trajectory =
-      is_tracking_ ? tracker_.get_trajectory() : acquire_trajectory(bound);
-  const Observation earliest = origin_.to_observation(bound.counter, bound.earliest);
-  const double position_ns = -1e3 * trajectory.get_residual(earliest);
-  const double clamped_ns =
-      clamp_number(position_ns, 0, to_nanoseconds(bound.latest - bound.earliest));
-  const double rate_ppb =
-      limit_rate_change(to_rate(trajectory.get_slope(earliest.time)), bound).ppb;
-  const Estimate estimate{std::min(bound.earliest + round_to_duration(clamped_ns), bound.latest),
-                          {clamp_number(rate_ppb, bound.min_rate.ppb, bound.max_rate.ppb)},
-                          bound};
-  served_rate_ = {bound.counter, estimate.rate};
-  if (is_tracking_) {
-    // The floors refer to the tracked time, so the checkpoint must not be clamped into the bound.
-    const UnixTime tracked_time =
-        estimate.time +
-        round_to_duration(clamp_number(position_ns - clamped_ns, -kMaxClampNs, kMaxClampNs));
-    record_checkpoint({{bound.counter, tracked_time}, to_slope(estimate.rate)},
-                      tracked_time == estimate.time);
+      clock_.get_filter().predict_trajectory(range_time_s_, get_baseline_slope_ppm());
+  range_ = get_offset_range(bound, *origin_, trajectory.get_phase_us(range_time_s_));
+  const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_));
+  const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
+  if (!(std::abs(rate_.ppb - clamp_number(rate_.ppb, bound.min_rate.ppb, bound.max_rate.ppb)) <
+        kMaxRateExcessPpb)) {
+    discard_offset();
   }
   return estimate;
 }
 
-// A few noisy exchanges, such as the first after a restart, can move the fitted rate by several
-// ppm. The served rate changes no faster than an oscillator can.
-Rate PointEstimator::limit_rate_change(Rate rate, const Bound& bound) const {
-  if (!checkpoint_) {
-    return rate;
-  }
-  const double max_change_ppb = bound.rate_change_limit_ppb_per_s *
-                                std::abs(to_seconds(bound.counter - served_rate_.counter));
-  return {clamp_number(rate.ppb, served_rate_.rate.ppb - max_change_ppb,
-                       served_rate_.rate.ppb + max_change_ppb)};
-}
+Estimate PointEstimator::acquire_estimate(const Bound& bound) {
+  const UnixTime middle = bound.earliest + (bound.latest - bound.earliest) / 2;
+  const double acquired_s =
+      first_exchanges_.empty()
+          ? 0
+          : to_seconds(bound.counter - first_exchanges_.front().exchange.counter_send);
+  const double downtime_s = std::max(get_downtime_s(middle), acquired_s);
+  const Origin origin{bound.counter, middle, clock_.get_trajectory().time_s + downtime_s};
 
-void PointEstimator::record_checkpoint(const Checkpoint& checkpoint, bool is_inside_bound) {
-  const CounterTime now = checkpoint.instant.counter;
-  if (checkpoint_ && now != origin_.counter &&
-      now - checkpoint_->instant.counter <= kMaxBaselineInterval) {
-    baseline_.add_interval(to_seconds(now - checkpoint_->instant.counter), checkpoint.slope);
-  }
-  checkpoint_ = checkpoint;
-  if (is_inside_bound) {
-    inside_bound_counter_ = now;
-  } else if (now - inside_bound_counter_ > kOutsideBoundTimeout) {
-    tracker_ = ClockTracker(first_exchanges_.size());
-    discard_offset();
-  }
-}
-
-Trajectory PointEstimator::acquire_trajectory(const Bound& bound) {
-  const Duration half_width = (bound.latest - bound.earliest) / 2;
-  origin_ = {bound.counter, bound.earliest + half_width};
-  const double max_slope =
-      std::max(std::abs(to_slope(bound.min_rate)), std::abs(to_slope(bound.max_rate)));
-
-  std::vector<std::vector<Sample>> samples(first_exchanges_.size());
-  std::size_t answering_count = 0;
-  std::size_t complete_count = 0;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    for (const Exchange& exchange : first_exchanges_[index]) {
-      const Sample sample = origin_.to_sample(exchange);
-      // An exchange that contradicts the bound is a lie.
-      const double limit = to_microseconds(half_width) - max_slope * sample.forward.time;
-      if (sample.forward.offset >= -limit && sample.reverse.offset <= limit) {
-        samples[index].push_back(sample);
-      }
+  const OffsetRange unaligned_range = get_offset_range(bound, origin, 0);
+  const double min_slope_ppm = to_slope_ppm(bound.max_rate);
+  const double max_slope_ppm = to_slope_ppm(bound.min_rate);
+  std::vector<std::vector<Sample>> samples(stores_.size());
+  for (const RoutedExchange& routed : first_exchanges_) {
+    const Sample sample = make_sample(routed, origin, {});
+    const double tolerance_us =
+        to_microseconds(routed.exchange.root_distance) +
+        std::max(-min_slope_ppm, max_slope_ppm) * (origin.time_s - sample.time_s);
+    if (is_plausible(sample, unaligned_range, tolerance_us)) {
+      samples[routed.exchange.server_index].push_back(sample);
     }
-    answering_count += samples[index].empty() ? 0 : 1;
-    complete_count += samples[index].size() == kAcquisitionExchangeCount ? 1 : 0;
   }
-  const Gaussian slope = acquire_slope(samples, get_prior_slope(bound));
-  const double offset = answering_count > 0 ? acquire_offset(samples, 0, slope, tracker_) : 0;
-  if (complete_count > get_tolerated_liar_count(samples.size())) {
-    seed_routes(samples, offset, slope.mean, tracker_);
-    tracker_.start_tracking({offset, square(kAcquiredOffsetError)}, slope);
-    discard_offset();
-    is_tracking_ = true;
-    inside_bound_counter_ = bound.counter;
+  const UncertainValue slope_ppm =
+      acquire_slope(samples, server_errors_.update_errors_us(), get_prior_slope(downtime_s),
+                    min_slope_ppm, max_slope_ppm, *parameters_);
+  set_rate(slope_ppm);
+
+  // The stored exchanges are still valid for a clock that continues the earlier one.
+  std::vector<Block> blocks(stores_.size());
+  std::ranges::transform(samples, blocks.begin(), [&](const std::vector<Sample>& path_samples) {
+    return acquire_block(path_samples, origin.time_s, slope_ppm);
+  });
+  const UncertainValue phase_us =
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), *parameters_) : UncertainValue{0, 0};
+  const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
+  std::vector<ExchangeStore> stores = stores_;
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    if (!blocks[index].is_empty()) {
+      blocks[index].shift_delays(phase_us.value);
+      blocks[index].drift_variance_us2 = drift_variance_us2;
+      stores[index].add_block(blocks[index]);
+    }
   }
-  return {0, offset, slope.mean, 0};
+  std::vector<PathOffset> offsets = offsets_;
+  range_ = get_offset_range(bound, origin, phase_us.value);
+  range_time_s_ = origin.time_s;
+  offset_us_ = find_offset(stores, offsets, range_, drift_variance_us2, 0).value;
+  const Estimate estimate = make_estimate(bound, range_, offset_us_, rate_);
+
+  const auto is_complete = [](const std::vector<Sample>& path_samples) {
+    return path_samples.size() >= kAcquisitionSampleCount &&
+           path_samples.back().time_s - path_samples.front().time_s >= kAcquisitionDurationS;
+  };
+  if (std::ranges::count_if(samples, is_complete) > static_cast<std::ptrdiff_t>(liar_count_) ||
+      first_exchanges_.size() == kMaxAcquisitionSampleCount * stores_.size()) {
+    drift_variance_us2_ = drift_variance_us2;
+    start_tracking(origin,
+                   {origin.time_s - acquired_s, phase_us.value - slope_ppm.value * acquired_s,
+                    slope_ppm.value},
+                   slope_ppm.error);
+  }
+  return estimate;
 }
 
-Gaussian PointEstimator::get_prior_slope(const Bound& bound) const {
-  if (!checkpoint_) {
-    const double low = to_slope(bound.max_rate);
-    const double high = to_slope(bound.min_rate);
-    return {(low + high) / 2,
-            square(std::clamp((high - low) / 2, kCheckpointSlopeError, kTypicalSlope))};
+double PointEstimator::get_downtime_s(UnixTime time) const {
+  const Trajectory& trajectory = clock_.get_trajectory();
+  return origin_ ? to_seconds(time - origin_->time) - (trajectory.time_s - origin_->time_s) -
+                       1e-6 * trajectory.phase_us
+                 : 0;
+}
+
+UncertainValue PointEstimator::get_prior_slope(double downtime_s) const {
+  if (!origin_) {
+    return {0, kTypicalSlopePpm};
   }
-  const double downtime = std::abs(to_seconds(bound.earliest - checkpoint_->instant.time));
-  const double baseline_share =
-      baseline_.get_span() > 0 ? downtime / (downtime + kCheckpointHalfLife) : 0;
-  return {std::lerp(checkpoint_->slope, baseline_.get_slope(), baseline_share),
-          square(std::min(kCheckpointSlopeError + kSlopeErrorGrowth * downtime, kMaxSlopeError))};
+  return {
+      std::lerp(get_baseline_slope_ppm(), clock_.get_trajectory().slope_ppm,
+                std::exp(-downtime_s / parameters_->slope_decay_s)),
+      std::min(kTrackedSlopeErrorPpm + kSlopeErrorGrowthPpmPerS * downtime_s, kMaxSlopeErrorPpm)};
+}
+
+void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
+                                    double slope_error_ppm) {
+  is_tracking_ = true;
+  origin_ = origin;
+  clock_ = LocalClock(*parameters_, liar_count_, std::vector<PathLevels>(stores_.size()),
+                      trajectory, slope_error_ppm);
+  run_start_s_ = block_end_s_ = trajectory.time_s;
+  next_baseline_time_s_ = origin.time_s;
+  for (const RoutedExchange& routed : std::exchange(first_exchanges_, {})) {
+    track_exchange(routed);
+  }
+}
+
+void PointEstimator::set_rate(UncertainValue slope_ppm) {
+  constexpr double kStandardErrorCount = 2;
+  rate_ = to_rate(slope_ppm.value);
+  rate_error_ = {kStandardErrorCount * 1e3 * slope_ppm.error};
 }
 
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
-  first_exchanges_ = std::vector<std::vector<Exchange>>(first_exchanges_.size());
-}
-
-void PointEstimator::save_state(ByteWriter& writer) const {
-  StateEncoder encoder(writer);
-  encoder.transfer_flag(is_tracking_);
-  encoder.transfer_flag(checkpoint_.has_value());
-  const Checkpoint checkpoint = checkpoint_.value_or(Checkpoint{});
-  writer.write_number(checkpoint.instant.counter.time_since_epoch().count());
-  writer.write_number(checkpoint.instant.time.time_since_epoch().count());
-  encoder.transfer_number(checkpoint.slope, kMaxSlope);
-  BaselineRate::transfer_state(baseline_, encoder);
-  ClockTracker::transfer_state(tracker_, encoder);
-  writer.write_number(static_cast<std::uint8_t>(tracker_.get_paths().size()));
-  for (const PathTracker& path : tracker_.get_paths()) {
-    PathTracker::transfer_state(path, encoder);
-  }
-}
-
-void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
-  StateDecoder decoder(reader);
-  bool was_tracking = false;
-  bool has_checkpoint = false;
-  decoder.transfer_flag(was_tracking);
-  decoder.transfer_flag(has_checkpoint);
-  Checkpoint checkpoint{{CounterTime{read_timestamp(reader)}, UnixTime{read_timestamp(reader)}}};
-  decoder.transfer_number(checkpoint.slope, kMaxSlope);
-  BaselineRate::transfer_state(baseline_, decoder);
-  ClockTracker::transfer_state(tracker_, decoder);
-  std::vector<PathTracker> saved_paths(reader.read_number<std::uint8_t>());
-  for (PathTracker& path : saved_paths) {
-    PathTracker::transfer_state(path, decoder);
-  }
-  if (reader.has_failed() || !has_checkpoint) {
-    return;
-  }
-
-  const std::span<PathTracker> paths = tracker_.get_paths();
-  for (std::size_t index = 0; index < std::min(paths.size(), context.saved_server_indexes.size());
-       ++index) {
-    const std::optional<std::size_t> saved_index = context.saved_server_indexes[index];
-    if (saved_index && *saved_index < saved_paths.size()) {
-      paths[index] = saved_paths[*saved_index];
-    }
-  }
-  checkpoint_ = checkpoint;
-  served_rate_ = {context.now, to_rate(checkpoint.slope)};
-  if (was_tracking && context.is_same_boot && checkpoint.instant.counter <= context.now) {
-    origin_ = checkpoint.instant;
-    tracker_.start_tracking({0, square(kCheckpointOffsetError)},
-                            {checkpoint.slope, square(kCheckpointSlopeError)});
-    is_tracking_ = true;
-    inside_bound_counter_ = context.now;
-  }
+  first_exchanges_.clear();
+  std::ranges::fill(open_blocks_, Block{});
+  block_start_s_ = kInfinity;
 }
 
 void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const {
-  if (checkpoint_) {
-    diagnostics.local_rate = to_rate(checkpoint_->slope);
+  if (origin_) {
+    diagnostics.local_rate = to_rate(clock_.get_trajectory().slope_ppm);
   }
-  if (baseline_.get_span() > 0) {
-    diagnostics.baseline_rate = to_rate(baseline_.get_slope());
-    diagnostics.baseline_span = round_to_duration(1e9 * baseline_.get_span());
+  if (baseline_) {
+    diagnostics.baseline_rate = to_rate(baseline_->slope_ppm);
+    diagnostics.baseline_span = round_to_duration(1e9 * baseline_->span_s);
   }
   for (std::size_t index = 0; index < diagnostics.sources.size(); ++index) {
     SourceVerdict& verdict = diagnostics.sources[index].verdict;
-    if (verdict == SourceVerdict::kAccepted && is_tracking_ && tracker_.is_outlier(index)) {
+    if (verdict == SourceVerdict::kAccepted && is_tracking_ && offsets_[index].is_outlier) {
       verdict = SourceVerdict::kOutlier;
     }
   }

@@ -1,27 +1,35 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "estimator/estimator.h"
-#include "estimator/point/baseline_rate.h"
-#include "estimator/point/clock_tracker.h"
+#include "estimator/point/baseline.h"
+#include "estimator/point/local_clock.h"
+#include "estimator/point/offset_vote.h"
+#include "estimator/point/server_errors.h"
+#include "estimator/route/route_tracker.h"
 
 namespace curlew::point {
 
-/// Estimates the most likely time and rate. It fits the first exchanges in a batch, then hands over
-/// to a ClockTracker. The members mirror those of Estimator.
+/// Estimates the most likely time and rate, as docs/reference/estimate.md describes. The members
+/// mirror those of Estimator.
 class PointEstimator {
  public:
-  explicit PointEstimator(std::size_t server_count);
+  /// `parameters` must outlive the estimator.
+  explicit PointEstimator(const EstimatorSettings& settings,
+                          const Parameters& parameters = kDefaultParameters);
 
-  void add_exchange(const Exchange& exchange);
+  void add_exchange(const Exchange& exchange, const RouteChange& route_change);
 
   /// Returns the estimate at `bound.counter`, clamped into `bound`.
   [[nodiscard]] Estimate update_estimate(const Bound& bound);
 
-  /// Acquires the offset again from new exchanges. The rate and the floors are kept.
+  /// Acquires the offset again from new exchanges. The rates and the stored exchanges are kept.
   void discard_offset();
 
   void save_state(ByteWriter& writer) const;
@@ -29,46 +37,81 @@ class PointEstimator {
   /// The estimator must be discarded if `reader` has failed afterwards.
   void restore_state(ByteReader& reader, const RestoreContext& context);
 
-  /// Adds the rates, and the verdicts of the second vote, to the bound's `diagnostics`.
+  /// Adds the rates, and the verdicts of the vote on the offset, to the bound's `diagnostics`.
   void extend_diagnostics(EstimatorDiagnostics& diagnostics) const;
 
+  /// The latest rate and its likely maximum error.
+  [[nodiscard]] Rate get_rate() const { return rate_; }
+  [[nodiscard]] Rate get_rate_error() const { return rate_error_; }
+
  private:
-  /// The instant at which both time and offset are zero in this namespace's coordinates.
+  /// At `counter`, a clock with phase zero shows `time`, and Sample::time_s has the value `time_s`,
+  /// which continues across reboots.
   struct Origin {
     CounterTime counter;
     UnixTime time;
+    double time_s = 0;
 
-    [[nodiscard]] Observation to_observation(CounterTime at_counter, UnixTime server_time) const;
-    [[nodiscard]] Sample to_sample(const Exchange& exchange) const;
+    [[nodiscard]] double get_time_s(CounterTime at_counter) const {
+      return time_s + to_seconds(at_counter - counter);
+    }
   };
 
-  /// The latest tracked estimate.
-  struct Checkpoint {
-    Origin instant;
-    double slope = 0;
+  struct RoutedExchange {
+    Exchange exchange;
+    std::array<bool, 2> has_stepped{};
   };
 
-  /// The rate of the latest estimate, or the saved rate at the time of its restoration.
-  struct ServedRate {
-    CounterTime counter;
-    Rate rate;
-  };
+  [[nodiscard]] static Sample make_sample(const RoutedExchange& routed, const Origin& origin,
+                                          const Trajectory& trajectory);
+  [[nodiscard]] static OffsetRange get_offset_range(const Bound& bound, const Origin& origin,
+                                                    double phase_us);
+  void track_exchange(const RoutedExchange& routed);
+  void close_block();
+  [[nodiscard]] UncertainValue find_offset(std::span<const ExchangeStore> stores,
+                                           std::span<PathOffset> offsets, OffsetRange range,
+                                           double drift_variance_us2, double elapsed_s);
+  [[nodiscard]] Estimate acquire_estimate(const Bound& bound);
+  [[nodiscard]] double get_downtime_s(UnixTime time) const;
+  [[nodiscard]] UncertainValue get_prior_slope(double downtime_s) const;
+  [[nodiscard]] double get_baseline_slope_ppm() const {
+    return baseline_ ? baseline_->slope_ppm : clock_.get_trajectory().slope_ppm;
+  }
+  void start_tracking(const Origin& origin, const Trajectory& trajectory, double slope_error_ppm);
+  void set_rate(UncertainValue slope_ppm);
 
-  [[nodiscard]] Trajectory acquire_trajectory(const Bound& bound);
-  [[nodiscard]] Gaussian get_prior_slope(const Bound& bound) const;
-  [[nodiscard]] Rate limit_rate_change(Rate rate, const Bound& bound) const;
-  void record_checkpoint(const Checkpoint& checkpoint, bool is_inside_bound);
+  const Parameters* parameters_;
+  std::size_t liar_count_;
+  ServerErrors server_errors_;
+  std::vector<MinDelays> min_delays_;
+  Rate rate_;
+  Rate rate_error_;
 
-  ClockTracker tracker_;
-  BaselineRate baseline_;
-  Origin origin_;
-  std::optional<Checkpoint> checkpoint_;
-  ServedRate served_rate_;
+  /// The exchanges since the start, until there are enough for tracking.
+  std::deque<RoutedExchange> first_exchanges_;
   bool is_tracking_ = false;
-  /// The latest counter value at which the tracked estimate was inside the bound.
-  CounterTime inside_bound_counter_;
-  /// Each server's exchanges during acquisition.
-  std::vector<std::vector<Exchange>> first_exchanges_;
+  /// The origin of `clock_`. It is unset until the first acquisition ends, and stale during others.
+  std::optional<Origin> origin_;
+  LocalClock clock_;
+  /// The variance of the local clock's drift from true time, summed since its start.
+  double drift_variance_us2_ = 0;
+
+  std::vector<Block> open_blocks_;
+  double block_start_s_ = kInfinity;
+  double block_end_s_ = 0;
+  std::vector<ExchangeStore> stores_;
+
+  std::optional<Baseline> baseline_;
+  /// The counter has run without interruption since this time.
+  double run_start_s_ = 0;
+  double next_baseline_time_s_ = 0;
+
+  std::vector<PathOffset> offsets_;
+  /// True time minus the local clock.
+  double offset_us_ = 0;
+  /// The limits of that offset by the latest bound, and the time of that bound.
+  OffsetRange range_;
+  double range_time_s_ = 0;
 };
 
 }  // namespace curlew::point

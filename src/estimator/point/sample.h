@@ -1,84 +1,61 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
-#include <span>
+#include <array>
+#include <cstddef>
+#include <limits>
 
-/// The statistical layer of the estimator. It computes in floating point, relative to an origin
-/// that PointEstimator chooses. Throughout this namespace, instants and ages are counter seconds,
-/// offsets and delays are microseconds, and slopes are microseconds per second (ppm). An offset is
-/// server time minus counter time, so a fast counter has a negative slope. The
-/// statistical constants are empirical; journal/point-estimator.md says how they were chosen.
+#include "common/field_codec.h"
+
 namespace curlew::point {
 
-/// Variance of the error of the best honest servers.
-inline constexpr double kServerErrorVariance = 1.1;
-
-/// Exceeds the slope of any oscillator envelope.
-inline constexpr double kMaxSlope = 5e5;
-
-/// An offset observed at one instant.
-struct Observation {
-  double time = 0;
-  double offset = 0;
-};
-
-/// One exchange. `forward.offset` is the true offset plus the forward delay, and `reverse.offset`
-/// is the true offset minus the reverse delay.
-struct Sample {
-  Observation forward;
-  Observation reverse;
-
-  [[nodiscard]] double get_round_trip() const { return forward.offset - reverse.offset; }
-  [[nodiscard]] Observation get_midpoint() const {
-    return {(forward.time + reverse.time) / 2, (forward.offset + reverse.offset) / 2};
-  }
-};
-
-struct Gaussian {
-  double mean = 0;
-  double variance = 0;
-};
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 [[nodiscard]] constexpr double square(double value) { return value * value; }
 
-/// Unlike std::clamp, maps NaN into the range too.
-[[nodiscard]] inline double clamp_number(double value, double low, double high) {
-  return std::isnan(value) ? (low + high) / 2 : std::clamp(value, low, high);
-}
+/// A value with its standard error, in one unit.
+struct UncertainValue {
+  double value = 0;
+  double error = kInfinity;
 
-/// Accumulates an inverse-variance weighted mean.
-class WeightedMean {
- public:
-  void add_value(double value, double weight) {
-    weighted_sum_ += weight * value;
-    weight_ += weight;
-  }
-  void add_estimate(Gaussian estimate) { add_value(estimate.mean, 1 / estimate.variance); }
-
-  [[nodiscard]] bool is_empty() const { return weight_ == 0; }
-  [[nodiscard]] double get_mean() const { return weighted_sum_ / weight_; }
-  [[nodiscard]] Gaussian get_estimate() const { return {get_mean(), 1 / weight_}; }
-
- private:
-  double weighted_sum_ = 0;
-  double weight_ = 0;
+  [[nodiscard]] bool is_known() const { return error != kInfinity; }
 };
 
-/// Inserts `value` into the ascending `lowest_values` and drops the highest value, without
-/// branches.
-inline void insert_sorted(std::span<double> lowest_values, double value) {
-  for (double& lowest_value : lowest_values) {
-    const double higher_value = std::max(value, lowest_value);
-    lowest_value = std::min(value, lowest_value);
-    value = higher_value;
-  }
+void visit_fields(MaybeConst<UncertainValue> auto& value, auto& visitor) {
+  visitor(value.value, value.error);
 }
 
-/// Sorts `values`, which must not be empty, and returns their median.
-[[nodiscard]] inline double compute_median(std::span<double> values) {
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
-}
+/// The three lowest values of a series.
+struct LowestValues {
+  double first = kInfinity;
+  double second = kInfinity;
+  double third = kInfinity;
+
+  void add_value(double value) {
+    third = std::min(third, std::max(second, value));
+    second = std::min(second, std::max(first, value));
+    first = std::min(first, value);
+  }
+};
+
+/// Indexes of the arrays that hold one value for each direction of a path.
+inline constexpr std::size_t kForward = 0;
+inline constexpr std::size_t kReverse = 1;
+inline constexpr std::array kDirections{kForward, kReverse};
+
+/// A clock that is behind by x makes each delay look longer by its sign times x.
+inline constexpr std::array<double, 2> kDirectionSigns{1, -1};
+
+/// An exchange, as seen by some clock.
+struct Sample {
+  /// Counter time halfway through the exchange, from an arbitrary origin.
+  double time_s = 0;
+  /// Apparent one-way delays, which include the clock's offset.
+  std::array<double, 2> delays_us{};
+  /// The clock minus the counter at `time_s`.
+  double phase_us = 0;
+  /// Whether the route tracker found a step at this exchange.
+  std::array<bool, 2> has_stepped{};
+};
 
 }  // namespace curlew::point

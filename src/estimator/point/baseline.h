@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "estimator/point/exchange_store.h"
+
+namespace curlew::point {
+
+/// The mean slope of true time against the counter over `span_s`.
+struct Baseline {
+  double slope_ppm = 0;
+  double span_s = 0;
+};
+
+void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
+  visitor(baseline.slope_ppm, baseline.span_s);
+}
+
+/// Fits the baseline to each path's best pair of low-delay exchanges since `run_start_s`, when the
+/// counter was last interrupted, and lets the paths vote. Returns `previous` while that has a much
+/// longer span and the fit does not contradict it.
+[[nodiscard]] std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
+                                                      std::span<const ExchangeStore> stores,
+                                                      std::span<const double> server_errors_us,
+                                                      double run_start_s);
+
+}  // namespace curlew::point

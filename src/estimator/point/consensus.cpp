@@ -1,0 +1,73 @@
+#include "estimator/point/consensus.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <utility>
+
+namespace curlew::point {
+
+void Consensus::add_voter(UncertainValue primary, UncertainValue alternative,
+                          double alternative_weight) {
+  if (primary.is_known()) {
+    options_[option_count_++] = {primary.value, 1 / primary.error, 1, !alternative.is_known()};
+  }
+  if (alternative.is_known()) {
+    options_[option_count_++] = {alternative.value, 1 / alternative.error, alternative_weight,
+                                 true};
+  }
+}
+
+double Consensus::compute_likelihood(double candidate) const {
+  double likelihood = 1;
+  double density = outlier_density_;
+  for (const Option& option : std::span(options_).first(option_count_)) {
+    density += option.get_density(option.get_closeness(candidate));
+    if (option.is_last_of_voter) {
+      likelihood *= density;
+      density = outlier_density_;
+    }
+  }
+  return likelihood;
+}
+
+UncertainValue Consensus::average_near(double candidate) const {
+  double weight_sum = std::numeric_limits<double>::min();
+  double residual_sum = 0;
+  double voter_density = 0;
+  double voter_weight = 0;
+  double voter_residual = 0;
+  for (const Option& option : std::span(options_).first(option_count_)) {
+    const double closeness = option.get_closeness(candidate);
+    const double density = option.get_density(closeness);
+    const double weight = square(option.inverse_error) * closeness * density;
+    voter_density += density;
+    voter_weight += weight;
+    voter_residual += weight * (option.value - candidate);
+    if (option.is_last_of_voter) {
+      const double scale = 1 / (std::exchange(voter_density, 0) + outlier_density_);
+      weight_sum += scale * std::exchange(voter_weight, 0);
+      residual_sum += scale * std::exchange(voter_residual, 0);
+    }
+  }
+  return {candidate + residual_sum / weight_sum, 1 / std::sqrt(weight_sum)};
+}
+
+UncertainValue Consensus::find_value(double min_value, double max_value) const {
+  if (option_count_ == 0) {
+    return {};
+  }
+  double best_candidate = 0;
+  double best_likelihood = -1;
+  for (const Option& option : std::span(options_).first(option_count_)) {
+    const double candidate = std::clamp(option.value, min_value, max_value);
+    if (const double likelihood = compute_likelihood(candidate); likelihood > best_likelihood) {
+      best_likelihood = likelihood;
+      best_candidate = candidate;
+    }
+  }
+  const UncertainValue mean = average_near(average_near(best_candidate).value);
+  return {std::clamp(mean.value, min_value, max_value), mean.error};
+}
+
+}  // namespace curlew::point

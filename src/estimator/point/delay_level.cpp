@@ -1,0 +1,98 @@
+#include "estimator/point/delay_level.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+#include <utility>
+
+namespace curlew::point {
+namespace {
+
+/// The spread of the three lowest blocks needs this many.
+constexpr std::size_t kSettlingBlockCount = 3;
+/// One outlier counts as at most this many times the current spread.
+constexpr double kMaxSpreadRatio = 5;
+
+}  // namespace
+
+void DelayLevel::start_route() {
+  is_settling_ = true;
+  block_count_ = 0;
+  block_min_us_ = kInfinity;
+  jitter_group_ = {};
+  jitter_group_size_ = 0;
+}
+
+void DelayLevel::update_jitter(const Parameters& parameters) {
+  const LowestValues group = std::exchange(jitter_group_, {});
+  jitter_group_size_ = 0;
+  const double max_spread_us =
+      has_level_ ? kMaxSpreadRatio * (jitter_us_ + parameters.min_noise_us) : kInfinity;
+  jitter_us_ += std::max(parameters.jitter_gain, 1 / ++jitter_group_count_) *
+                (std::min(group.second - group.first, max_spread_us) - jitter_us_);
+}
+
+void DelayLevel::update_edge(const Parameters& parameters) {
+  window_us_[block_count_++ % kWindowBlockCount] = std::exchange(block_min_us_, kInfinity);
+  const std::size_t size = std::min(block_count_, kWindowBlockCount);
+  LowestValues lowest;
+  for (const double delay_us : std::span(window_us_).first(size)) {
+    lowest.add_value(delay_us);
+  }
+  // The lowest of fewer blocks are further apart, and less far below the level.
+  const double filled_share = static_cast<double>(size) / kWindowBlockCount;
+  const double spread_us = (lowest.third - lowest.first) * filled_share;
+  if (size >= kSettlingBlockCount && !has_level_) {
+    noise_us_ = lowest.third - lowest.first;
+  } else if (size >= kSettlingBlockCount) {
+    const double max_spread_us = kMaxSpreadRatio * (noise_us_ + parameters.min_noise_us);
+    noise_us_ += (spread_us > noise_us_ ? parameters.noise_rise_gain : parameters.noise_fall_gain) *
+                 (std::min(spread_us, max_spread_us) - noise_us_);
+  }
+  if (size == kWindowBlockCount) {
+    const double max_noise_us = parameters.max_noise_ratio * (spread_us + parameters.min_noise_us);
+    noise_us_ = std::min(noise_us_, max_noise_us);
+    jitter_us_ = std::min(jitter_us_, kMaxSpreadRatio * max_noise_us);
+  }
+  edge_us_ = lowest.first + parameters.edge_depth_factor * noise_us_ * filled_share;
+}
+
+void DelayLevel::move_level(double shift_us, const Parameters& parameters) {
+  has_level_ = true;
+  level_us_ += shift_us;
+  level_variance_us2_ = square(noise_us_ + parameters.min_noise_us);
+  raised_block_count_ = 0;
+}
+
+void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
+                             const Parameters& parameters) {
+  const double block_excess_us = get_block_excess_us();
+  update_edge(parameters);
+  const double noise_us = noise_us_ + parameters.min_noise_us;
+  if (!has_level_ || is_settling_) {
+    if (block_count_ >= kSettlingBlockCount) {
+      is_settling_ = false;
+      if (!has_level_ || std::abs(get_edge_excess_us()) > parameters.fall_factor * noise_us) {
+        adopt_edge(parameters);
+      }
+    }
+    return;
+  }
+  const double fall_us = std::max(block_excess_us, round_trip_excess_us);
+  const double rise_us = std::min(get_edge_excess_us(), round_trip_excess_us);
+  raised_block_count_ = rise_us > parameters.rise_factor * noise_us ? raised_block_count_ + 1 : 0;
+  if (fall_us < -parameters.fall_factor * noise_us) {
+    move_level(fall_us, parameters);
+  } else if (static_cast<double>(raised_block_count_) > parameters.rise_block_count) {
+    move_level(rise_us, parameters);
+  } else if (!is_outvoted) {
+    // The gain falls to zero, or the levels and the clock would drift away together.
+    const double closeness =
+        1 / square(1 + square(block_excess_us / (parameters.residual_scale * noise_us)));
+    const double gain = closeness * level_variance_us2_ / (level_variance_us2_ + square(noise_us));
+    level_us_ += gain * block_excess_us;
+    level_variance_us2_ *= 1 - gain;
+  }
+}
+
+}  // namespace curlew::point

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "estimator/point/parameters.h"
+#include "estimator/point/sample.h"
+
+namespace curlew::point {
+
+/// Learns the level of one direction of a path: the usual lowest delay of a block on the current
+/// route, measured with the local clock. An excess is a delay minus the level.
+class DelayLevel {
+ public:
+  void add_delay(double time_s, double delay_us, bool has_stepped, const Parameters& parameters) {
+    if (has_stepped) {
+      start_route();
+    }
+    if (delay_us < block_min_us_) {
+      block_min_us_ = delay_us;
+      block_time_s_ = time_s;
+    }
+    jitter_group_.add_value(delay_us);
+    if (++jitter_group_size_ == kJitterGroupSize) {
+      update_jitter(parameters);
+    }
+  }
+
+  /// Applies a correction of the clock to the delays of the open block.
+  void shift_block(double shift_us) { block_min_us_ += shift_us; }
+
+  /// `round_trip_excess_us` is the sum of both directions' block excesses. No clock error affects
+  /// it, so only it or a route step can move the level far.
+  void close_block(double round_trip_excess_us, bool is_outvoted, const Parameters& parameters);
+
+  /// Moves the level to the edge of the window.
+  void adopt_edge(const Parameters& parameters) { move_level(get_edge_excess_us(), parameters); }
+
+  [[nodiscard]] bool has_level() const { return has_level_; }
+  [[nodiscard]] bool has_block() const { return block_min_us_ != kInfinity; }
+  /// Whether the route has stepped and the level may still be that of the previous route.
+  [[nodiscard]] bool is_settling() const { return is_settling_; }
+  [[nodiscard]] bool has_edge() const { return block_count_ > 0 && !is_settling_; }
+  [[nodiscard]] double get_level_us() const { return level_us_; }
+  [[nodiscard]] double get_block_time_s() const { return block_time_s_; }
+  [[nodiscard]] double get_block_excess_us() const { return block_min_us_ - level_us_; }
+  [[nodiscard]] double get_edge_excess_us() const { return edge_us_ - level_us_; }
+  /// Returns the spread of the lowest blocks of the window.
+  [[nodiscard]] double get_noise_us() const { return noise_us_; }
+  /// Returns the spread of the lowest of a few consecutive delays, which grows with a queue.
+  [[nodiscard]] double get_jitter_us() const { return jitter_us_; }
+
+  friend void visit_fields(MaybeConst<DelayLevel> auto& level, auto& visitor) {
+    visitor(level.has_level_, level.level_us_, level.level_variance_us2_, level.noise_us_,
+            level.jitter_us_, level.jitter_group_count_);
+  }
+
+  static constexpr std::size_t kWindowBlockCount = 8;
+
+ private:
+  static constexpr std::size_t kJitterGroupSize = 5;
+
+  void start_route();
+  void update_jitter(const Parameters& parameters);
+  void update_edge(const Parameters& parameters);
+  void move_level(double shift_us, const Parameters& parameters);
+
+  double block_min_us_ = kInfinity;
+  double block_time_s_ = 0;
+  LowestValues jitter_group_;
+  std::size_t jitter_group_size_ = 0;
+  double jitter_group_count_ = 0;
+  double jitter_us_ = 0;
+
+  /// The lowest delays of the latest blocks of this route, and the level that they suggest.
+  std::array<double, kWindowBlockCount> window_us_{};
+  std::size_t block_count_ = 0;
+  double edge_us_ = 0;
+  double noise_us_ = 0;
+
+  double level_us_ = 0;
+  double level_variance_us2_ = 0;
+  std::size_t raised_block_count_ = 0;
+  bool has_level_ = false;
+  bool is_settling_ = false;
+};
+
+}  // namespace curlew::point

@@ -1,0 +1,239 @@
+#include "estimator/point/local_clock.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <utility>
+
+#include "estimator/exchange.h"
+
+namespace curlew::point {
+namespace {
+
+/// An error that a quorum finds has built up over about this time, which gives the slope's error.
+constexpr double kErrorBuildUpS = 30;
+
+/// An interval-intersection vote on the clock's error.
+class ErrorVote {
+ public:
+  /// By one path, the clock is at most limits_us[kForward] behind and limits_us[kReverse] ahead.
+  void add_interval(const std::array<double, 2>& limits_us) {
+    for (const std::size_t direction : kDirections) {
+      if (limits_us[direction] < 0) {
+        negative_limits_us_[direction][counts_[direction]++] = limits_us[direction];
+      }
+    }
+  }
+
+  /// Returns the smallest advance of the clock that at most `liar_count` paths exclude on a side.
+  [[nodiscard]] double find_advance_us(std::size_t liar_count) {
+    double advance_us = 0;
+    for (const std::size_t direction : kDirections) {
+      if (counts_[direction] > liar_count) {
+        const std::span limits =
+            std::span(negative_limits_us_[direction]).first(counts_[direction]);
+        std::ranges::sort(limits);
+        advance_us += kDirectionSigns[direction] * limits[liar_count];
+      }
+    }
+    return advance_us;
+  }
+
+ private:
+  std::array<std::array<double, kMaxServerCount>, 2> negative_limits_us_;
+  std::array<std::size_t, 2> counts_{};
+};
+
+}  // namespace
+
+struct LocalClock::WeightedResidual {
+  double weight = 0;
+  double residual_us = 0;
+  double time_s = 0;
+
+  void add_scaled(const WeightedResidual& other, double scale) {
+    weight += scale * other.weight;
+    residual_us += scale * other.residual_us;
+    time_s += scale * other.time_s;
+  }
+};
+
+LocalClock::LocalClock(const Parameters& parameters, std::size_t liar_count,
+                       std::vector<PathLevels> paths, const Trajectory& trajectory,
+                       double slope_error_ppm)
+    : parameters_(&parameters),
+      liar_count_(liar_count),
+      paths_(std::move(paths)),
+      filter_(parameters, trajectory, slope_error_ppm) {}
+
+double LocalClock::close_block(double time_s, double baseline_slope_ppm,
+                               std::span<const double> server_errors_us) {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    paths_[index].server_error_us = server_errors_us[index];
+  }
+  const double elapsed_s = time_s - get_trajectory().time_s;
+  const double middle_s = time_s - std::min(elapsed_s, parameters_->block_duration_s) / 2;
+  const double old_phase_us = get_trajectory().get_phase_us(middle_s);
+  filter_.advance_time(time_s, baseline_slope_ppm);
+  const double predicted_phase_us = get_trajectory().get_phase_us(middle_s);
+  shift_blocks(predicted_phase_us - old_phase_us);
+
+  const double correction_us = vote_on_correction();
+  filter_.add_uncertainty(correction_us, correction_us / std::max(elapsed_s, kErrorBuildUpS));
+  add_measurement({correction_us, std::sqrt(filter_.get_phase_variance_us2())});
+  const double new_phase_us = get_trajectory().get_phase_us(middle_s);
+  shift_blocks(new_phase_us - predicted_phase_us);
+
+  for (PathLevels& path : paths_) {
+    if (path.has_block()) {
+      const double round_trip_excess_us = path.get_round_trip_excess_us();
+      for (DelayLevel& level : path.levels) {
+        level.close_block(round_trip_excess_us, path.is_outvoted, *parameters_);
+      }
+    }
+  }
+  mark_outvoted_paths(time_s, elapsed_s);
+  return new_phase_us - old_phase_us;
+}
+
+void LocalClock::shift_blocks(double advance_us) {
+  for (PathLevels& path : paths_) {
+    for (const std::size_t direction : kDirections) {
+      path.levels[direction].shift_block(-kDirectionSigns[direction] * advance_us);
+    }
+  }
+}
+
+double LocalClock::get_tolerance_us(const PathLevels& path, std::size_t direction) const {
+  return parameters_->vote_tolerance_us +
+         parameters_->vote_noise_factor * path.levels[direction].get_noise_us() +
+         parameters_->server_error_factor * path.server_error_us;
+}
+
+// Queues only add delay. A delay below its level therefore shows an error of the clock, except for
+// the part by which the round trip is shorter too.
+double LocalClock::vote_on_correction() const {
+  ErrorVote vote;
+  for (const PathLevels& path : paths_) {
+    if (!path.has_block() || !path.has_levels()) {
+      continue;
+    }
+    const auto get_limit_us = [&](std::size_t direction) {
+      const DelayLevel& level = path.levels[direction];
+      return level.is_settling()
+                 ? kInfinity
+                 : level.get_block_excess_us() - std::min(0.0, path.get_round_trip_excess_us()) +
+                       parameters_->correction_tolerance_share * get_tolerance_us(path, direction);
+    };
+    vote.add_interval({get_limit_us(kForward), get_limit_us(kReverse)});
+  }
+  return vote.find_advance_us(liar_count_);
+}
+
+// A path offers three residuals: for an unqueued request, an unqueued reply, and equal queues.
+LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
+                                                      UncertainValue expected_us) const {
+  const Parameters& parameters = *parameters_;
+  WeightedResidual sum;
+  const auto get_weight = [&](const WeightedResidual& residual, double variance_us2) {
+    const double scale_us2 =
+        square(parameters.residual_scale) * (variance_us2 + square(expected_us.error));
+    const double distance_us2 = square(residual.residual_us - expected_us.value);
+    return square(scale_us2) / (variance_us2 * square(scale_us2 + distance_us2));
+  };
+  WeightedResidual midpoint;
+  double midpoint_variance_us2 = 0;
+  for (const std::size_t direction : kDirections) {
+    const DelayLevel& level = path.levels[direction];
+    const double suspected_us = std::min(std::abs(path.get_round_trip_excess_us()),
+                                         parameters.max_suspicion_factor * level.get_noise_us());
+    const double variance_us2 = square(level.get_noise_us()) + square(parameters.min_noise_us) +
+                                square(parameters.suspicion_share * suspected_us);
+    const WeightedResidual residual{1, kDirectionSigns[direction] * level.get_block_excess_us(),
+                                    level.get_block_time_s()};
+    sum.add_scaled(residual, get_weight(residual, variance_us2));
+    midpoint.add_scaled(residual, 0.5);
+    midpoint_variance_us2 += variance_us2 / 2;
+  }
+  sum.add_scaled(midpoint,
+                 parameters.midpoint_weight * get_weight(midpoint, midpoint_variance_us2));
+  return sum;
+}
+
+void LocalClock::add_measurement(UncertainValue expected_us) {
+  std::array<WeightedResidual, kMaxServerCount> residuals;
+  std::array<double, kMaxServerCount> server_weights{};
+  std::array<double, kMaxServerCount> ranked_weights{};
+  std::size_t count = 0;
+  for (const PathLevels& path : paths_) {
+    if (path.has_block() && path.has_levels() && !path.is_outvoted) {
+      const double variance_us2 = square(parameters_->min_noise_us) +
+                                  square(std::min(path.levels[kForward].get_noise_us(),
+                                                  path.levels[kReverse].get_noise_us()));
+      const double server_variance_us2 = square(path.server_error_us);
+      residuals[count] = measure_path(path, expected_us);
+      server_weights[count] = variance_us2 / (variance_us2 + server_variance_us2);
+      // An imprecise server is expected to disagree, so it must not lower the limit on the others.
+      ranked_weights[count] =
+          residuals[count].weight + square(square(1 - server_weights[count])) / variance_us2;
+      ++count;
+    }
+  }
+  std::ranges::sort(std::span(ranked_weights).first(count), std::greater{});
+  const double max_weight =
+      count > liar_count_ ? parameters_->max_weight_ratio * ranked_weights[liar_count_] : kInfinity;
+  WeightedResidual sum;
+  for (std::size_t index = 0; index < count; ++index) {
+    sum.add_scaled(residuals[index],
+                   server_weights[index] * std::min(1.0, max_weight / residuals[index].weight));
+  }
+  if (sum.weight > 0) {
+    filter_.add_residual(
+        sum.time_s / sum.weight,
+        {sum.residual_us / sum.weight, parameters_->correlation_factor / std::sqrt(sum.weight)});
+  }
+}
+
+std::array<double, 2> LocalClock::get_edge_limits_us(const PathLevels& path) const {
+  const auto get_limit_us = [&](std::size_t direction) {
+    const DelayLevel& level = path.levels[direction];
+    return level.has_edge() ? level.get_edge_excess_us() + get_tolerance_us(path, direction)
+                            : kInfinity;
+  };
+  return {get_limit_us(kForward), get_limit_us(kReverse)};
+}
+
+void LocalClock::mark_outvoted_paths(double time_s, double block_duration_s) {
+  ErrorVote vote;
+  for (const PathLevels& path : paths_) {
+    if (path.has_levels() &&
+        time_s - path.last_sample_time_s < DelayLevel::kWindowBlockCount * block_duration_s) {
+      vote.add_interval(get_edge_limits_us(path));
+    }
+  }
+  const double advance_us = vote.find_advance_us(liar_count_);
+  for (PathLevels& path : paths_) {
+    if (!path.has_levels()) {
+      continue;
+    }
+    auto& [forward, reverse] = path.levels;
+    const std::array<double, 2> limits_us = get_edge_limits_us(path);
+    const bool was_outvoted = std::exchange(
+        path.is_outvoted, advance_us > limits_us[kForward] || -advance_us > limits_us[kReverse]);
+    if (was_outvoted && time_s - path.noted_time_s < parameters_->outvoted_timeout_s) {
+      continue;
+    }
+    const double offset_us = (forward.get_edge_excess_us() - reverse.get_edge_excess_us()) / 2;
+    const double max_movement_us =
+        (get_tolerance_us(path, kForward) + get_tolerance_us(path, kReverse)) / 4;
+    if (was_outvoted && path.is_outvoted &&
+        std::abs(offset_us - path.noted_offset_us) < max_movement_us) {
+      forward.adopt_edge(*parameters_);
+      reverse.adopt_edge(*parameters_);
+    }
+    path.noted_time_s = time_s;
+    path.noted_offset_us = offset_us;
+  }
+}
+
+}  // namespace curlew::point

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "estimator/point/clock_filter.h"
+#include "estimator/point/delay_level.h"
+
+namespace curlew::point {
+
+/// What the local clock knows of one path.
+struct PathLevels {
+  std::array<DelayLevel, 2> levels;
+  double last_sample_time_s = -kInfinity;
+  double server_error_us = 0;
+  /// Whether the server's time has moved against that of the majority.
+  bool is_outvoted = false;
+  /// While it is outvoted: when its offset was last noted, and that offset.
+  double noted_time_s = 0;
+  double noted_offset_us = 0;
+
+  [[nodiscard]] bool has_block() const { return levels[kForward].has_block(); }
+  [[nodiscard]] bool has_levels() const {
+    return levels[kForward].has_level() && levels[kReverse].has_level();
+  }
+  [[nodiscard]] double get_round_trip_excess_us() const {
+    return levels[kForward].get_block_excess_us() + levels[kReverse].get_block_excess_us();
+  }
+};
+
+void visit_fields(MaybeConst<PathLevels> auto& path, auto& visitor) {
+  visitor(path.levels[kForward], path.levels[kReverse]);
+}
+
+/// The counter, corrected by the local rate. It runs like true time, from an arbitrary offset: it
+/// keeps each unqueued one-way delay at its level, so one intact direction is enough.
+class LocalClock {
+ public:
+  LocalClock(const Parameters& parameters, std::size_t liar_count, std::vector<PathLevels> paths,
+             const Trajectory& trajectory, double slope_error_ppm);
+
+  /// `sample` is measured with get_trajectory().
+  void add_sample(std::size_t server_index, const Sample& sample) {
+    PathLevels& path = paths_[server_index];
+    path.last_sample_time_s = sample.time_s;
+    for (const std::size_t direction : kDirections) {
+      path.levels[direction].add_delay(sample.time_s, sample.delays_us[direction],
+                                       sample.has_stepped[direction], *parameters_);
+    }
+  }
+
+  /// Fits the samples since the last call. Returns how far that advanced the clock at their time.
+  double close_block(double time_s, double baseline_slope_ppm,
+                     std::span<const double> server_errors_us);
+
+  [[nodiscard]] const ClockFilter& get_filter() const { return filter_; }
+  [[nodiscard]] const Trajectory& get_trajectory() const { return filter_.get_trajectory(); }
+  [[nodiscard]] const std::vector<PathLevels>& get_paths() const { return paths_; }
+
+ private:
+  /// Sums of weights, and of the residuals and times that they multiply.
+  struct WeightedResidual;
+
+  [[nodiscard]] double get_tolerance_us(const PathLevels& path, std::size_t direction) const;
+  [[nodiscard]] std::array<double, 2> get_edge_limits_us(const PathLevels& path) const;
+  void shift_blocks(double advance_us);
+  [[nodiscard]] double vote_on_correction() const;
+  [[nodiscard]] WeightedResidual measure_path(const PathLevels& path,
+                                              UncertainValue expected_us) const;
+  void add_measurement(UncertainValue expected_us);
+  void mark_outvoted_paths(double time_s, double block_duration_s);
+
+  const Parameters* parameters_;
+  std::size_t liar_count_;
+  std::vector<PathLevels> paths_;
+  ClockFilter filter_;
+};
+
+}  // namespace curlew::point

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "estimator/point/parameters.h"
+#include "estimator/point/sample.h"
+
+namespace curlew::point {
+
+/// One path's offsets of true time from the local clock.
+struct PathOffset {
+  UncertainValue current_us;
+  /// Whether the local clock has seen this server move against the majority.
+  bool is_outvoted = false;
+  /// The mean of its accepted offsets, and the drift variance when the last one was added.
+  std::optional<UncertainValue> accepted_us;
+  double accepted_drift_variance_us2 = 0;
+  double accepted_duration_s = 0;
+  bool is_outlier = false;
+};
+
+void visit_fields(MaybeConst<PathOffset> auto& offset, auto& visitor) {
+  visitor(offset.accepted_us, offset.accepted_drift_variance_us2, offset.accepted_duration_s);
+}
+
+/// Limits on the offset, from the bound.
+struct OffsetRange {
+  double min_us = -kInfinity;
+  double max_us = kInfinity;
+};
+
+/// Returns the offset that the paths agree on, which is unknown if none has one. Adds those that
+/// agree with it to their `accepted_us`, with the weight of `elapsed_s`, and marks the others.
+[[nodiscard]] UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_count,
+                                            OffsetRange range, double drift_variance_us2,
+                                            double elapsed_s, const Parameters& parameters);
+
+}  // namespace curlew::point

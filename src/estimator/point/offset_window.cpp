@@ -1,0 +1,139 @@
+#include "estimator/point/offset_window.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace curlew::point {
+namespace {
+
+struct RoundTripFloor {
+  double lowest_us = 0;
+  /// The part of `lowest_us` that may still be queueing.
+  double unconfirmed_us = 0;
+};
+
+/// The lowest delay in each direction of a window.
+struct WindowDelays {
+  std::array<double, 2> delays_us;
+  std::array<float, 2> jitters_us;
+  /// Standard deviation of the local clock's drift since each delay was measured.
+  std::array<double, 2> drifts_us{};
+
+  [[nodiscard]] double get_round_trip_us() const {
+    return delays_us[kForward] + delays_us[kReverse];
+  }
+
+  /// A queue's jitter grows with its length, so the jitters show where the queueing is.
+  [[nodiscard]] double get_forward_share(const Parameters& parameters) const {
+    return (jitters_us[kForward] + parameters.min_noise_us) /
+           (jitters_us[kForward] + jitters_us[kReverse] + 2 * parameters.min_noise_us);
+  }
+
+  [[nodiscard]] double get_offset_us(double queueing_us, double forward_share) const {
+    return (delays_us[kForward] - delays_us[kReverse]) / 2 + queueing_us * (0.5 - forward_share);
+  }
+};
+
+// A floor is confirmed by other blocks that come near it, and by both directions having been quiet.
+RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& parameters) {
+  // A path's first jitters rest on a few delays.
+  constexpr double kJitterSettlingS = 30;
+  const Block& latest = blocks.back();
+  LowestValues round_trips;
+  std::array<float, 2> jitters_us = latest.jitters_us;
+  for (const Block& block : blocks) {
+    round_trips.add_value(block.round_trip_us);
+    if (block.time_s > blocks.front().start_s + kJitterSettlingS) {
+      jitters_us = {std::min(jitters_us[kForward], block.jitters_us[kForward]),
+                    std::min(jitters_us[kReverse], block.jitters_us[kReverse])};
+    }
+  }
+  const auto [quiet_us, noisy_us] = std::minmax(jitters_us[kForward], jitters_us[kReverse]);
+  const double hidden_us =
+      parameters.hidden_queue_factor *
+      std::max(0.0, noisy_us - parameters.max_jitter_ratio * quiet_us - parameters.min_noise_us);
+  const double spread_us =
+      round_trips.third == kInfinity ? quiet_us + noisy_us : round_trips.third - round_trips.first;
+  return {round_trips.first, std::min(spread_us + hidden_us, std::abs(round_trips.first))};
+}
+
+WindowDelays extend_window(WindowDelays window, std::span<const Block> blocks,
+                           double min_round_trip_us, double drift_variance_us2) {
+  for (auto block = blocks.rbegin();
+       block != blocks.rend() && window.get_round_trip_us() > min_round_trip_us; ++block) {
+    const std::array<double, 2> newer_delays_us = window.delays_us;
+    for (const std::size_t direction : kDirections) {
+      // Newer exchanges overrule older ones, so a past error of the local clock has no lasting
+      // effect.
+      const double delay_us =
+          std::max(block->delays_us[direction], min_round_trip_us - newer_delays_us[1 - direction]);
+      const double gain_us = window.delays_us[direction] + window.drifts_us[direction] - delay_us;
+      const double drift_us2 = std::max(0.0, drift_variance_us2 - block->drift_variance_us2);
+      if (gain_us > 0 && square(gain_us) > drift_us2) {
+        window.delays_us[direction] = delay_us;
+        window.jitters_us[direction] = block->jitters_us[direction];
+        window.drifts_us[direction] = std::sqrt(drift_us2);
+      }
+    }
+  }
+  return window;
+}
+
+/// Returns the asymmetry nearest to zero that lies `margin_us` inside what `min_delays` permit.
+double find_declared_asymmetry_us(MinDelays min_delays, double round_trip_us, double margin_us) {
+  const double slack_us = round_trip_us - to_microseconds(min_delays.forward + min_delays.reverse);
+  const double middle_us = to_microseconds(min_delays.forward - min_delays.reverse) / 2;
+  const double radius_us = std::max(0.0, slack_us / 2 - margin_us);
+  return slack_us < 0 ? 0 : std::clamp(0.0, middle_us - radius_us, middle_us + radius_us);
+}
+
+}  // namespace
+
+UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_variance_us2,
+                                    double server_error_us, MinDelays min_delays,
+                                    const Parameters& parameters) {
+  if (blocks.empty()) {
+    return {};
+  }
+  const RoundTripFloor floor = find_floor(blocks, parameters);
+  const auto get_queueing_us = [&](const WindowDelays& delays) {
+    return std::max(0.0, delays.get_round_trip_us() - floor.lowest_us +
+                             parameters.unconfirmed_share * floor.unconfirmed_us);
+  };
+
+  // The latest block has no drift, but its queueing must be divided between the directions.
+  const WindowDelays latest{blocks.back().delays_us, blocks.back().jitters_us};
+  const double latest_share = latest.get_forward_share(parameters);
+  const double explained_us = std::min(
+      get_queueing_us(latest),
+      parameters.queue_jitter_factor * (latest.jitters_us[kForward] + latest.jitters_us[kReverse]));
+  const double latest_variance_us2 = square(parameters.division_error_share * explained_us) * 4 *
+                                         latest_share * (1 - latest_share) +
+                                     square(get_queueing_us(latest) - explained_us) +
+                                     square(parameters.min_noise_us);
+
+  // The window has little queueing, but the clock has drifted since its exchanges.
+  WindowDelays window = latest;
+  window.drifts_us.fill(
+      std::sqrt(std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2)));
+  window =
+      extend_window(window, blocks.first(blocks.size() - 1), floor.lowest_us, drift_variance_us2);
+  const double window_share = window.get_forward_share(parameters);
+  const auto [forward_drift_us, reverse_drift_us] = window.drifts_us;
+  const double window_variance_us2 = square(
+      parameters.age_error_factor * std::lerp(forward_drift_us, reverse_drift_us, window_share));
+
+  const double offset_us =
+      std::lerp(window.get_offset_us(get_queueing_us(window), window_share),
+                latest.get_offset_us(explained_us, latest_share),
+                window_variance_us2 / (window_variance_us2 + latest_variance_us2));
+  const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
+  return {
+      offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
+      std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
+                square(server_error_us) +
+                square(parameters.unconfirmed_error_share * floor.unconfirmed_us) +
+                square(parameters.age_error_share * std::min(forward_drift_us, reverse_drift_us)))};
+}
+
+}  // namespace curlew::point

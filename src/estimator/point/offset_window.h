@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+
+#include "estimator/exchange.h"
+#include "estimator/point/exchange_store.h"
+#include "estimator/point/parameters.h"
+
+namespace curlew::point {
+
+/// Returns true time minus the local clock by one path's `blocks`, oldest first. The window reaches
+/// back until it holds an unqueued packet in each direction, or until the clock's drift outweighs
+/// the queueing. `drift_variance_us2` is the current value of that of Block.
+[[nodiscard]] UncertainValue estimate_path_offset(std::span<const Block> blocks,
+                                                  double drift_variance_us2, double server_error_us,
+                                                  MinDelays min_delays,
+                                                  const Parameters& parameters);
+
+}  // namespace curlew::point

@@ -1,0 +1,98 @@
+// The point estimator's part of the calibration. docs/reference/estimate.md specifies the bytes.
+
+#include <cmath>
+#include <cstdint>
+
+#include "estimator/point/point_estimator.h"
+
+namespace curlew::point {
+namespace {
+
+/// Error of a saved slope, with which the local clock resumes.
+constexpr double kSavedSlopeErrorPpm = 0.05;
+/// Far beyond any oscillator and any baseline.
+constexpr double kMaxSlopePpm = 2e5;
+constexpr double kMaxSpanS = 1e9;
+
+struct SavedEstimateFormat : FixedWidthFormat {
+  static constexpr std::size_t kMaxElementCount = ExchangeStore::kMaxBlockCount;
+
+  template <StoredNumber Value>
+  static void read_number(ByteReader& reader, Value& value) {
+    FixedWidthFormat::read_number(reader, value);
+    reader.require_valid(std::abs(static_cast<double>(value)) < to_nanoseconds(kTimestampLimit));
+  }
+};
+
+/// Returns an element of `saved` for each configured server, or a new one for a new server.
+template <typename Value>
+std::vector<Value> select_saved(const std::vector<Value>& saved, const RestoreContext& context,
+                                std::size_t server_count) {
+  std::vector<Value> values(server_count);
+  for (std::size_t index = 0; index < std::min(server_count, context.saved_server_indexes.size());
+       ++index) {
+    if (const auto saved_index = context.saved_server_indexes[index];
+        saved_index && *saved_index < saved.size()) {
+      values[index] = saved[*saved_index];
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+void PointEstimator::save_state(ByteWriter& writer) const {
+  FieldEncoder<SavedEstimateFormat> encoder(writer);
+  encoder(origin_.has_value());
+  if (origin_) {
+    const Trajectory& trajectory = clock_.get_trajectory();
+    encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
+            drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, stores_);
+  }
+}
+
+void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
+  FieldDecoder<SavedEstimateFormat> decoder(reader);
+  bool has_origin = false;
+  bool was_tracking = false;
+  Origin origin;
+  Trajectory trajectory;
+  std::vector<PathLevels> paths;
+  std::vector<PathOffset> offsets;
+  std::vector<ExchangeStore> stores;
+  if (context.format_version == 1) {
+    // Version 1 has learned floors instead of exchanges, so only its rates carry over.
+    constexpr std::size_t kAnchorSize = 12;
+    constexpr std::size_t kPathSize = 116;
+    Baseline baseline;
+    decoder(was_tracking, has_origin, origin.counter, origin.time, trajectory.slope_ppm, baseline);
+    std::ignore = reader.read_bytes(kAnchorSize);
+    std::ignore = reader.read_bytes(kPathSize * reader.read_number<std::uint8_t>());
+    baseline_ = baseline.span_s > 0 ? std::optional(baseline) : std::nullopt;
+    was_tracking = false;
+  } else if (decoder(has_origin); has_origin) {
+    decoder(was_tracking, origin.counter, origin.time, origin.time_s, trajectory, offset_us_,
+            drift_variance_us2_, run_start_s_, baseline_, paths, offsets, stores);
+  }
+  const Baseline baseline = baseline_.value_or(Baseline{});
+  reader.require_valid(std::abs(trajectory.slope_ppm) < kMaxSlopePpm &&
+                       std::abs(baseline.slope_ppm) < kMaxSlopePpm &&
+                       std::abs(baseline.span_s) < kMaxSpanS);
+  if (reader.has_failed() || !has_origin) {
+    return;
+  }
+  const std::size_t server_count = stores_.size();
+  origin_ = origin;
+  clock_ = LocalClock(*parameters_, liar_count_, select_saved(paths, context, server_count),
+                      trajectory, kSavedSlopeErrorPpm);
+  offsets_ = select_saved(offsets, context, server_count);
+  stores_ = select_saved(stores, context, server_count);
+  block_end_s_ = trajectory.time_s;
+  is_tracking_ =
+      was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
+  // Another boot may have calibrated the counter differently, so its rate error stays the nominal
+  // one.
+  set_rate({trajectory.slope_ppm, is_tracking_ ? kSavedSlopeErrorPpm : 1e-3 * rate_error_.ppb});
+}
+
+}  // namespace curlew::point
