@@ -1,7 +1,9 @@
+#include "estimator/feed_forward_estimator.h"
+
 #include <utility>
+#include <vector>
 
 #include "estimator/bound/bound_estimator.h"
-#include "estimator/estimator.h"
 #include "estimator/point/point_estimator.h"
 
 namespace curlew {
@@ -11,12 +13,16 @@ namespace {
 /// estimate cannot break coverage.
 class FeedForwardEstimator final : public Estimator {
  public:
-  explicit FeedForwardEstimator(const EstimatorSettings& settings)
-      : bound_estimator_(settings), point_estimator_(settings.server_count) {}
+  FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
+      : route_trackers_(settings.server_count),
+        bound_estimator_(settings),
+        point_estimator_(settings, parameters) {}
 
   void add_exchange(const Exchange& exchange) override {
+    const RouteChange route_change = route_trackers_[exchange.server_index].add_exchange(
+        exchange, point_estimator_.get_rate(), point_estimator_.get_rate_error());
     bound_estimator_.add_exchange(exchange);
-    point_estimator_.add_exchange(exchange);
+    point_estimator_.add_exchange(exchange, route_change);
   }
 
   std::optional<Estimate> update_estimate(CounterTime now) override {
@@ -32,6 +38,7 @@ class FeedForwardEstimator final : public Estimator {
   }
 
   void handle_counter_discontinuity() override {
+    route_trackers_.assign(route_trackers_.size(), {});
     bound_estimator_.handle_counter_discontinuity();
     point_estimator_.discard_offset();
   }
@@ -58,6 +65,7 @@ class FeedForwardEstimator final : public Estimator {
   }
 
  private:
+  std::vector<RouteTracker> route_trackers_;
   BoundEstimator bound_estimator_;
   point::PointEstimator point_estimator_;
   std::uint64_t contradiction_count_ = 0;
@@ -65,8 +73,13 @@ class FeedForwardEstimator final : public Estimator {
 
 }  // namespace
 
+std::unique_ptr<Estimator> make_tuned_estimator(const EstimatorSettings& settings,
+                                                const point::Parameters& parameters) {
+  return std::make_unique<FeedForwardEstimator>(settings, parameters);
+}
+
 std::unique_ptr<Estimator> make_feed_forward_estimator(const EstimatorSettings& settings) {
-  return std::make_unique<FeedForwardEstimator>(settings);
+  return make_tuned_estimator(settings, point::kDefaultParameters);
 }
 
 }  // namespace curlew

@@ -1,9 +1,6 @@
-#include "estimator/point/point_estimator.h"
+#include <cmath>
 
-#include <gtest/gtest.h>
-
-#include <array>
-#include <random>
+#include "point/point_fixture.h"
 #include "support/fixture_file.h"
 
 namespace curlew::point {
@@ -11,148 +8,155 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kServerCount = 6;
-
-/// Feeds a PointEstimator from two near and four distant servers, under a bound too wide to help.
-class PointEstimatorTest : public testing::Test {
- protected:
-  struct Path {
-    Duration forward;
-    Duration reverse;
-    Duration server_error{};
-    Duration forward_queue_mean = 2us;
-  };
-
-  /// Polls every server once a second and returns the largest error in microseconds.
-  double run_for(std::chrono::seconds duration) {
-    double max_error_us = 0;
-    for (auto elapsed = 0s; elapsed < duration; ++elapsed) {
-      for (std::size_t index = 0; index < kServerCount; ++index) {
-        const Path& path = paths_[index];
-        const Duration forward = path.forward + draw_delay(path.forward_queue_mean);
-        const Duration reverse = path.reverse + draw_delay(2us);
-        const UnixTime server_time = time_ + forward + path.server_error;
-        estimator_.add_exchange(
-            {index, counter_, server_time, server_time, counter_ + forward + reverse});
-        advance_clocks(Duration{1s} / kServerCount);
-      }
-      estimate_ =
-          estimator_.update_estimate({counter_, time_ - 2ms, time_ + 4ms, Rate{-5e5}, Rate{5e5},
-                                      OscillatorEnvelope{}.rate_change_limit_ppb_per_s});
-      max_error_us = std::max(max_error_us, std::abs(to_microseconds(estimate_.time - time_)));
-    }
-    return max_error_us;
-  }
-
-  /// Like run_for(), and calls `change_world` before each second.
-  double run_changing(std::chrono::seconds duration, const std::function<void()>& change_world) {
-    double max_error_us = 0;
-    for (auto elapsed = 0s; elapsed < duration; ++elapsed) {
-      change_world();
-      max_error_us = std::max(max_error_us, run_for(1s));
-    }
-    return max_error_us;
-  }
-
-  void change_routes(Duration forward, Duration reverse) {
-    for (Path& path : paths_) {
-      path.forward += forward;
-      path.reverse += reverse;
-    }
-  }
-
-  void shift_near_servers(Duration error) {
-    paths_[0].server_error += error;
-    paths_[1].server_error += error;
-  }
-
-  void restart_host(bool is_same_boot) {
-    Bytes state;
-    ByteWriter writer(state);
-    estimator_.save_state(writer);
-    restart_from(state, is_same_boot);
-  }
-
-  void restart_from(ByteView state, bool is_same_boot) {
-    advance_clocks(20s);
-    counter_ = is_same_boot ? counter_ : CounterTime{5s};
-    estimator_ = PointEstimator(kServerCount);
-    ByteReader reader(state);
-    estimator_.restore_state(reader, {is_same_boot, counter_, {0, 1, 2, 3, 4, 5}});
-    ASSERT_FALSE(reader.has_failed());
-    ASSERT_EQ(reader.get_remaining_size(), 0U);
-  }
-
-  [[nodiscard]] EstimatorDiagnostics get_diagnostics() const {
-    EstimatorDiagnostics diagnostics;
-    diagnostics.sources.assign(kServerCount, {.verdict = SourceVerdict::kAccepted});
-    estimator_.extend_diagnostics(diagnostics);
-    return diagnostics;
-  }
-
-  void advance_clocks(Duration duration) {
-    time_ += duration;
-    counter_ += round_to_duration(to_nanoseconds(duration) * (1 + 1e-9 * rate_.ppb));
-  }
-
-  Duration draw_delay(Duration mean) {
-    return round_to_duration(to_nanoseconds(mean) * std::exponential_distribution{}(generator_));
-  }
-
-  std::array<Path, kServerCount> paths_{
-      {{20us, 20us}, {20us, 20us}, {185us, 175us}, {178us, 182us}, {330us, 350us}, {348us, 332us}}};
-  Rate rate_{31'000};
-  UnixTime time_{1'800'000'000s};
-  CounterTime counter_{1000s};
-  std::mt19937_64 generator_{1};
-  PointEstimator estimator_{kServerCount};
-  Estimate estimate_;
-};
-
 TEST_F(PointEstimatorTest, AcquiresTimeFromTheFirstRepliesAndThenTheRate) {
-  EXPECT_LT(run_for(1s), 31) << "the unknown rate of 31 ppm acts for at most 1 s";
+  EXPECT_LT(run_for(1s), 10);
   EXPECT_LT(run_for(5min), 10);
   EXPECT_LT(run_for(5min), 1.5);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 20);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 20);
 }
 
 TEST_F(PointEstimatorTest, FollowsAThermalTransient) {
   run_for(10min);
-  const double final_rate_ppb = rate_.ppb + 8000;
-  EXPECT_LT(run_changing(10min, [&] { rate_.ppb += (final_rate_ppb - rate_.ppb) / 120; }), 12);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 50);
+  const double final_rate_ppb = rate.ppb + 8000;
+  EXPECT_LT(run_for(10min, [&] { rate.ppb += (final_rate_ppb - rate.ppb) / 120; }), 12);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
 }
 
 TEST_F(PointEstimatorTest, KeepsTimeThroughRouteChangesOnAllPaths) {
   run_for(10min);
-  change_routes(2500us, 700us);
+  add_delay_to_all_paths(2500us, 700us);
   EXPECT_LT(run_for(5min), 4);
-  change_routes(-1800us, 1800us);
+  add_delay_to_all_paths(-1800us, 1800us);
   EXPECT_LT(run_for(5min), 4);
-  change_routes(-700us, -2500us);
+  add_delay_to_all_paths(-700us, -2500us);
   EXPECT_LT(run_for(5min), 4);
 }
 
 TEST_F(PointEstimatorTest, KeepsTimeThroughARouteChangeJustAfterAcquisition) {
   run_for(22s);
-  change_routes(3ms, 0us);
+  add_delay_to_all_paths(3ms, 0us);
   EXPECT_LT(run_for(10min), 5);
 }
 
 TEST_F(PointEstimatorTest, IgnoresAStandingQueueThatGrowsInOneDirection) {
   run_for(10min);
-  const auto grow_queue = [&] {
-    change_routes(1us, 0us);
-    for (Path& path : paths_) {
-      path.forward_queue_mean += 100ns;
+  const auto draw_delays_us = [&] {
+    return std::array{
+        to_seconds(elapsed - 10min) * (1 + std::exponential_distribution{10.0}(random)), 0.0};
+  };
+  EXPECT_LT(run_with_queues(10min, draw_delays_us), 5);
+}
+
+TEST_F(PointEstimatorTest, DividesUnequalStandingQueuesByTheirJitter) {
+  run_for(10min);
+  const auto draw_delays_us = [&] {
+    const double load = std::min(1.0, to_seconds(elapsed - 10min) / 600);
+    return std::array{load * draw_uniform(200, 400), load * draw_uniform(50, 100)};
+  };
+  run_with_queues(15min, draw_delays_us);
+  double error_sum_us = 0;
+  for (int second = 0; second < 1800; ++second) {
+    error_sum_us += run_with_queues(1s, draw_delays_us);
+  }
+  EXPECT_LT(error_sum_us / 1800, 25) << "the lowest delays are 75 us off";
+}
+
+TEST_F(PointEstimatorTest, FollowsRareCleanExchangesWhenStartingInAFullQueue) {
+  int exchange_count = 0;
+  const auto draw_delays_us = [&] {
+    return std::array{++exchange_count % 83 == 0 ? 0 : draw_uniform(800, 1400), 0.0};
+  };
+  run_with_queues(30s, draw_delays_us);
+  EXPECT_LT(run_with_queues(5min, draw_delays_us), 25);
+}
+
+TEST_F(PointEstimatorTest, PrefersServersThatAdvertiseASmallError) {
+  const auto move_imprecise_servers = [&] {
+    for (const std::size_t index : {0, 1, 4, 5}) {
+      paths[index].root_distance = 153us;
+      paths[index].server_error = round_to_duration(
+          150e3 * std::sin(to_seconds(elapsed) / 160 + static_cast<double>(index)));
     }
   };
-  EXPECT_LT(run_changing(10min, grow_queue), 5);
+  run_for(5min, move_imprecise_servers);
+  EXPECT_LT(run_for(40min, move_imprecise_servers), 15);
+}
+
+TEST_F(PointEstimatorTest, RemovesADeclaredAsymmetry) {
+  add_delay_to_all_paths(300us, 0us);
+  for (ScriptedPath& path : paths) {
+    path.min_delays = {path.forward_delay - 2us, path.reverse_delay - 2us};
+  }
+  run_for(1min);
+  EXPECT_LT(run_for(5min), 3);
+}
+
+TEST_F(PointEstimatorTest, ForgetsCongestionAtTheFirstStart) {
+  run_with_queues(20s, [&] { return std::array{draw_uniform(200, 600), draw_uniform(0, 100)}; });
+  run_for(2min);
+  EXPECT_LT(run_for(10min), 2);
+}
+
+TEST_F(PointEstimatorTest, ForgetsAnErrorThatOppositeRampsCaused) {
+  run_for(10min);
+  add_delay_to_all_paths(400us, 0us);
+  EXPECT_GT(run_for(400s, [&] { add_delay_to_all_paths(-1us, 1us); }), 300);
+  shift_near_servers(1ms);
+  add_delay_to_all_paths(0us, -400us);
+  run_for(20s);
+  EXPECT_LT(run_for(10min), 10) << "the remaining paths are asymmetric by up to 10 us";
+}
+
+TEST_F(PointEstimatorTest, FindsTheBaselineUnderMillisecondsOfJitterAndTwoDriftingLiars) {
+  run_with_queues(2h, [&] {
+    shift_near_servers(40ns);
+    return std::array{draw_uniform(0, 600), draw_uniform(0, 6500)};
+  });
+  EXPECT_NEAR(get_diagnostics().baseline_rate.value().ppb, rate.ppb, 30);
+  EXPECT_GT(get_diagnostics().baseline_span, 115min);
+}
+
+TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {
+  run_for(6h);
+  const Rate usual_rate = rate;
+  run_for(5min, [&] { rate.ppb += 10; });
+  rate = usual_rate;
+  advance_time(16h);
+  restart_host(false);
+  run_for(1s);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 150) << "the last local rate is 3000 ppb too high";
+}
+
+TEST_F(PointEstimatorTest, AdoptsANewCounterFrequencyAfterAReboot) {
+  run_for(1h);
+  restart_host(false);
+  rate.ppb += 50'000;
+  run_for(10s);
+  EXPECT_LT(run_for(5min), 10);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
+  EXPECT_NEAR(get_diagnostics().baseline_rate.value().ppb, rate.ppb, 50);
+}
+
+TEST_F(PointEstimatorTest, KeepsADayOfExchangesInBoundedState) {
+  poll_interval = 16s;
+  run_for(60h);
+  EXPECT_GT(get_diagnostics().baseline_span, 20h);
+  EXPECT_LT(save_state().size(), 12'000U);
+}
+
+TEST_F(PointEstimatorTest, RejectsTruncatedState) {
+  run_for(1min);
+  const Bytes state = save_state();
+  for (std::size_t size = 0; size < state.size(); ++size) {
+    ByteReader reader(ByteView(state).first(size));
+    PointEstimator(kSettings).restore_state(reader, {});
+    EXPECT_TRUE(reader.has_failed()) << "size " << size;
+  }
 }
 
 TEST_F(PointEstimatorTest, OutvotesTwoNearServersThatDriftTogether) {
   run_for(10min);
-  EXPECT_LT(run_changing(5min, [&] { shift_near_servers(200ns); }), 5);
+  EXPECT_LT(run_for(5min, [&] { shift_near_servers(200ns); }), 5);
   EXPECT_LT(run_for(1h), 2) << "a lie must not win by outlasting the honest history";
   EXPECT_EQ(get_diagnostics().sources[0].verdict, SourceVerdict::kOutlier);
   EXPECT_EQ(get_diagnostics().sources[2].verdict, SourceVerdict::kAccepted);
@@ -169,21 +173,21 @@ TEST_F(PointEstimatorTest, ReadmitsServersThatLiedFromTheStart) {
 }
 
 TEST_F(PointEstimatorTest, AnchorsOnShorterRoutesAfterStartingBehindADetour) {
-  change_routes(400us, 0us);
+  add_delay_to_all_paths(400us, 0us);
   EXPECT_GT(run_for(20min), 190) << "constant asymmetry is not observable";
-  change_routes(-400us, 0us);
+  add_delay_to_all_paths(-400us, 0us);
   run_for(100s);
   EXPECT_LT(run_for(1h), 2);
 }
 
 TEST_F(PointEstimatorTest, ResumesBehindADetourAfterACrashAndAReboot) {
   run_for(1h);
-  change_routes(300us, 0us);
+  add_delay_to_all_paths(300us, 0us);
   run_for(2min);
   for (const bool is_same_boot : {true, false}) {
     restart_host(is_same_boot);
     EXPECT_LT(run_for(1s), 5);
-    EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 50);
+    EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
     EXPECT_LT(run_for(3min), 5);
     EXPECT_GT(get_diagnostics().baseline_span, 1h);
   }
@@ -194,56 +198,57 @@ TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenQueuesFakeAnotherAfterAReboot) {
   restart_host(false);
   shift_near_servers(-1s);
   run_for(1s);
-  change_routes(100us, -90us);
+  add_delay_to_all_paths(100us, -90us);
   run_for(1s);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 50);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
 }
 
-TEST_F(PointEstimatorTest, ResumesRateBaselineAndDetourFromVersion1Fixture) {
-  advance_clocks(66min);
-  change_routes(300us, 0us);
-  restart_from(read_fixture("point/fixtures/state-v1.bin"), false);
+TEST_F(PointEstimatorTest, ResumesRateAndBaselineFromVersion1Fixture) {
+  rate = {31'000};
+  advance_time(66min);
+  restart_from(read_fixture("point/fixtures/state-v1.bin"), false, 1);
   EXPECT_LT(run_for(1s), 5);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 50);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
+  run_for(5min);
   EXPECT_GT(get_diagnostics().baseline_span, 1h);
 }
 
 TEST_F(PointEstimatorTest, KeepsTheSavedRateWhileAQueueGrowsAfterAReboot) {
   run_for(10min);
   restart_host(false);
-  run_changing(15s, [&] { change_routes(10us, 0us); });
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 100);
+  run_for(15s, [&] { add_delay_to_all_paths(10us, 0us); });
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 100);
 }
 
 TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenADetourSwapsDirectionAfterAReboot) {
-  change_routes(0us, 800us);
+  add_delay_to_all_paths(0us, 800us);
   run_for(10min);
   restart_host(false);
   run_for(7s);
-  change_routes(800us, -800us);
+  add_delay_to_all_paths(800us, -800us);
   run_for(15s);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 100);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 100);
 }
 
 TEST_F(PointEstimatorTest, RecoversAtOnceAfterAYearWithoutExchanges) {
   run_for(10min);
-  rate_.ppb += 2000;
-  advance_clocks(std::chrono::years{1});
+  rate.ppb += 2000;
+  advance_time(std::chrono::years{1});
   EXPECT_LT(run_for(5min), 6);
 }
 
 TEST_F(PointEstimatorTest, IgnoresServersThatAreDecadesWrong) {
   shift_near_servers(-std::chrono::years{41});
-  EXPECT_LT(run_for(1s), 31);
+  EXPECT_LT(run_for(1s), 10);
   EXPECT_LT(run_for(10min), 15);
-  EXPECT_NEAR(estimate_.rate.ppb, rate_.ppb, 50);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
 }
 
 TEST_F(PointEstimatorTest, ClampsTimeAndRateIntoTheBound) {
   run_for(1min);
-  const Estimate estimate =
-      estimator_.update_estimate({counter_, time_ + 100us, time_ + 300us, Rate{-10}, Rate{10}});
-  EXPECT_EQ(estimate.time, time_ + 100us);
+  estimate = estimator.update_estimate(
+      {counter, true_time + 100us, true_time + 300us, Rate{-10}, Rate{10}});
+  EXPECT_EQ(estimate.time, true_time + 100us);
   EXPECT_EQ(estimate.rate, Rate{10});
 }
 

@@ -12,5 +12,7 @@ void add_results_command(Command& program);
 void add_simulate_command(Command& program);
 void add_swarm_command(Command& program);
 void add_trace_command(Command& program);
+void add_tune_command(Command& program);
+void add_ablate_command(Command& program);
 
 }  // namespace curlew

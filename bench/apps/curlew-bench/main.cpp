@@ -10,6 +10,8 @@ void define_program(Command& program) {
   add_compare_command(program);
   add_swarm_command(program);
   add_trace_command(program);
+  add_tune_command(program);
+  add_ablate_command(program);
   add_report_command(program);
   add_results_command(program);
 }

@@ -90,19 +90,26 @@ Block acquire_block(std::span<const Sample> samples, double time_s, UncertainVal
   if (samples.empty()) {
     return block;
   }
-  std::array<std::vector<double>, 2> delays_us;
-  for (Sample sample : samples) {
-    const double age_s = time_s - sample.time_s;
-    for (const std::size_t direction : kDirections) {
-      // The slope's error counts as delay, so that a recent exchange wins.
-      sample.delays_us[direction] +=
-          age_s * (kDirectionSigns[direction] * slope_ppm.value + slope_ppm.error);
-      delays_us[direction].push_back(sample.delays_us[direction]);
-    }
+  for (const Sample& sample : samples) {
     block.add_sample(sample);
   }
   for (const std::size_t direction : kDirections) {
-    block.jitters_us[direction] = static_cast<float>(find_edge_spread(delays_us[direction]));
+    std::vector<double> delays_us;
+    double lowest_cost_us = kInfinity;
+    for (const Sample& sample : samples) {
+      const double age_s = time_s - sample.time_s;
+      delays_us.push_back(sample.delays_us[direction] +
+                          age_s * kDirectionSigns[direction] * slope_ppm.value);
+      // An old exchange counts only if the slope's error cannot explain its advantage.
+      if (const double cost_us = delays_us.back() + 2 * age_s * slope_ppm.error;
+          cost_us < lowest_cost_us) {
+        lowest_cost_us = cost_us;
+        block.delays_us[direction] = delays_us.back();
+      }
+    }
+    if (static_cast<double>(samples.size()) >= kReliableSampleCount) {
+      block.jitters_us[direction] = static_cast<float>(find_edge_spread(delays_us));
+    }
   }
   return block;
 }

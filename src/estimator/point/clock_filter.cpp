@@ -28,10 +28,11 @@ ClockFilter::ClockFilter(const Parameters& parameters, const Trajectory& traject
                          double slope_error_ppm)
     : parameters_(&parameters), trajectory_(trajectory) {
   for (std::size_t index = 0; index < kModelCount; ++index) {
+    models_[index].covariance[0][0] = square(parameters.min_noise_us);
+    models_[index].covariance[1][1] = square(slope_error_ppm);
     models_[index].covariance[2][2] = square(kInitialCurvatureErrorPpmPerS);
     models_[index].probability = kInitialProbabilities[index];
   }
-  add_uncertainty(parameters.min_noise_us, slope_error_ppm);
 }
 
 void ClockFilter::advance_time(double time_s, double baseline_slope_ppm) {
@@ -154,10 +155,12 @@ void ClockFilter::recenter_trajectory() {
   trajectory_.curvature_ppm_per_s += mean[2];
 }
 
-void ClockFilter::add_uncertainty(double phase_error_us, double slope_error_ppm) {
+void ClockFilter::admit_error(double phase_error_us, double duration_s) {
+  const double slope_error_ppm = 2 * phase_error_us / duration_s;
   for (Model& model : models_) {
     model.covariance[0][0] += square(phase_error_us);
     model.covariance[1][1] += square(slope_error_ppm);
+    model.covariance[2][2] += square(slope_error_ppm / duration_s);
   }
 }
 

@@ -10,9 +10,6 @@
 namespace curlew::point {
 namespace {
 
-/// An error that a quorum finds has built up over about this time, which gives the slope's error.
-constexpr double kErrorBuildUpS = 30;
-
 /// An interval-intersection vote on the clock's error.
 class ErrorVote {
  public:
@@ -79,8 +76,10 @@ double LocalClock::close_block(double time_s, double baseline_slope_ppm,
   shift_blocks(predicted_phase_us - old_phase_us);
 
   const double correction_us = vote_on_correction();
-  filter_.add_uncertainty(correction_us, correction_us / std::max(elapsed_s, kErrorBuildUpS));
-  add_measurement({correction_us, std::sqrt(filter_.get_phase_variance_us2())});
+  filter_.admit_error(parameters_->correction_error_share * correction_us,
+                      std::max(elapsed_s, parameters_->error_build_up_s));
+  add_measurement(
+      {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
   shift_blocks(new_phase_us - predicted_phase_us);
 

@@ -127,11 +127,14 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
       std::lerp(window.get_offset_us(get_queueing_us(window), window_share),
                 latest.get_offset_us(explained_us, latest_share),
                 window_variance_us2 / (window_variance_us2 + latest_variance_us2));
+  // Delays that sum to less than any round trip were measured before and after a server's step.
+  const double inconsistency_us =
+      std::max(0.0, floor.lowest_us - floor.unconfirmed_us - latest.get_round_trip_us());
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
   return {
       offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
       std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
-                square(server_error_us) +
+                square(server_error_us) + square(inconsistency_us) +
                 square(parameters.unconfirmed_error_share * floor.unconfirmed_us) +
                 square(parameters.age_error_share * std::min(forward_drift_us, reverse_drift_us)))};
 }

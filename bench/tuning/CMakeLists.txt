@@ -1,0 +1,1 @@
+curlew_add_library(curlew_tuning curlew_simulate)
