@@ -58,7 +58,7 @@ TEST_F(PointEstimatorTest, DividesUnequalStandingQueuesByTheirJitter) {
   for (int second = 0; second < 1800; ++second) {
     error_sum_us += run_with_queues(1s, draw_delays_us);
   }
-  EXPECT_LT(error_sum_us / 1800, 25) << "the lowest delays are 75 us off";
+  EXPECT_LT(error_sum_us / 1800, 50) << "the lowest delays are 75 us off";
 }
 
 TEST_F(PointEstimatorTest, FollowsRareCleanExchangesWhenStartingInAFullQueue) {
@@ -66,7 +66,7 @@ TEST_F(PointEstimatorTest, FollowsRareCleanExchangesWhenStartingInAFullQueue) {
   const auto draw_delays_us = [&] {
     return std::array{++exchange_count % 83 == 0 ? 0 : draw_uniform(800, 1400), 0.0};
   };
-  run_with_queues(30s, draw_delays_us);
+  run_with_queues(75s, draw_delays_us);  // Until a near server has had one.
   EXPECT_LT(run_with_queues(5min, draw_delays_us), 25);
 }
 

@@ -8,8 +8,10 @@ namespace {
 
 struct RoundTripFloor {
   double lowest_us = 0;
-  /// The part of `lowest_us` that may still be queueing.
+  /// The part of `lowest_us` that is likely to be queueing, because no other block comes near it.
   double unconfirmed_us = 0;
+  /// That part, and what a direction that has never been quiet can hide.
+  double doubtful_us = 0;
 };
 
 /// The lowest delay in each direction of a window.
@@ -34,7 +36,6 @@ struct WindowDelays {
   }
 };
 
-// A floor is confirmed by other blocks that come near it, and by both directions having been quiet.
 RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& parameters) {
   // A path's first jitters rest on a few delays.
   constexpr double kJitterSettlingS = 30;
@@ -54,7 +55,8 @@ RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& param
       std::max(0.0, noisy_us - parameters.max_jitter_ratio * quiet_us - parameters.min_noise_us);
   const double spread_us =
       round_trips.third == kInfinity ? quiet_us + noisy_us : round_trips.third - round_trips.first;
-  return {round_trips.first, std::min(spread_us + hidden_us, std::abs(round_trips.first))};
+  const double max_us = std::abs(round_trips.first);
+  return {round_trips.first, std::min(spread_us, max_us), std::min(spread_us + hidden_us, max_us)};
 }
 
 WindowDelays extend_window(WindowDelays window, std::span<const Block> blocks,
@@ -113,11 +115,8 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
                                      square(parameters.min_noise_us);
 
   // The window has little queueing, but the clock has drifted since its exchanges.
-  WindowDelays window = latest;
-  window.drifts_us.fill(
-      std::sqrt(std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2)));
-  window =
-      extend_window(window, blocks.first(blocks.size() - 1), floor.lowest_us, drift_variance_us2);
+  const WindowDelays window = extend_window(latest, blocks.first(blocks.size() - 1),
+                                            floor.lowest_us, blocks.back().drift_variance_us2);
   const double window_share = window.get_forward_share(parameters);
   const auto [forward_drift_us, reverse_drift_us] = window.drifts_us;
   const double window_variance_us2 = square(
@@ -131,12 +130,13 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
   const double inconsistency_us =
       std::max(0.0, floor.lowest_us - floor.unconfirmed_us - latest.get_round_trip_us());
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
-  return {
-      offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
-      std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
-                square(server_error_us) + square(inconsistency_us) +
-                square(parameters.unconfirmed_error_share * floor.unconfirmed_us) +
-                square(parameters.age_error_share * std::min(forward_drift_us, reverse_drift_us)))};
+  const double drift_us2 = square(std::min(forward_drift_us, reverse_drift_us)) +
+                           std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2);
+  return {offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
+          std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
+                    square(server_error_us) + square(inconsistency_us) +
+                    square(parameters.doubtful_error_share * floor.doubtful_us) +
+                    square(parameters.age_error_share) * drift_us2)};
 }
 
 }  // namespace curlew::point

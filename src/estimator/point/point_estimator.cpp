@@ -21,7 +21,7 @@ constexpr double kMaxGapS = 600;
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
 /// Error of the last tracked slope, and its growth with the downtime up to a limit.
-constexpr double kTrackedSlopeErrorPpm = 0.1;
+constexpr double kTrackedSlopeErrorPpm = 0.03;
 constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxSlopeErrorPpm = 3;
 /// A local clock whose rate is this far outside the bound has lost its levels.
