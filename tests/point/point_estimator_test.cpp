@@ -103,8 +103,8 @@ TEST_F(PointEstimatorTest, ForgetsAnErrorThatOppositeRampsCaused) {
   EXPECT_GT(run_for(400s, [&] { add_delay_to_all_paths(-1us, 1us); }), 300);
   shift_near_servers(1ms);
   add_delay_to_all_paths(0us, -400us);
-  run_for(20s);
-  EXPECT_LT(run_for(10min), 10) << "the remaining paths are asymmetric by up to 10 us";
+  run_for(1min);
+  EXPECT_LT(run_for(10min), 5);
 }
 
 TEST_F(PointEstimatorTest, FindsTheBaselineUnderMillisecondsOfJitterAndTwoDriftingLiars) {
