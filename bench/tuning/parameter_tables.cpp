@@ -50,7 +50,7 @@ std::span<const NamedParameter> list_parameters() {
       {"max_jitter_ratio", &Parameters::max_jitter_ratio},
       {"hidden_queue_factor", &Parameters::hidden_queue_factor},
       {"unconfirmed_share", &Parameters::unconfirmed_share},
-      {"unconfirmed_error_share", &Parameters::unconfirmed_error_share},
+      {"doubtful_error_share", &Parameters::doubtful_error_share},
       {"min_offset_error_us", &Parameters::min_offset_error_us},
       {"asymmetry_share", &Parameters::asymmetry_share},
       {"age_error_share", &Parameters::age_error_share},
