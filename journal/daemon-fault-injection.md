@@ -17,7 +17,7 @@ unsynced writes, which SIGKILL alone does not.
 
 ## Choice
 
-The decorator (`bench.disk_fault_file`) serves the bench and the tests of full, failing and stalled
+The decorator (`curlew-bench-daemon --fault-file`) serves the bench and the tests of full, failing and stalled
 disks. It covers calibration saves. The history shares their thread, so it stalls with them, but it
 gets no injected errors.
 

@@ -17,12 +17,12 @@ def read_raw_ns() -> int:
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
-# True time is CLOCK_MONOTONIC_RAW plus this value, so adjustments of the system clock do not matter.
+# True time is CLOCK_MONOTONIC_RAW plus this value, whatever adjusts the system clock.
 TRUE_OFFSET_NS = time.time_ns() - read_raw_ns()
 
 
 def draw_rates_ppb(generator: random.Random, second_count: int) -> list[float]:
-    """Returns each second's frequency error: a scenario's default oscillator, less its daily terms."""
+    """Returns each second's frequency error: an offset, a random walk and a thermal cycle."""
     rate_ppb = generator.uniform(-50_000, 50_000)
     cycle_ppb = generator.uniform(-150, 150)
     cycle_phase = generator.uniform(0, math.tau)
