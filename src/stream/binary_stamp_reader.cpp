@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "common/prefetch.h"
 #include "stream/stamp_file_index.h"
 #include "stream/stamp_reader.h"
 
@@ -87,6 +88,10 @@ class BinaryStampReader final : public StampReader {
     const std::size_t request_size =
         std::min({kBufferRecordCount, max_record_count, end_index_ - record_index_}) *
         sizeof(StampRecord);
+    // The cache misses on the destination overlap the system call.
+    prefetch_range(std::span(batch.events.data() + batch.events.size(),
+                             std::min(request_size / sizeof(StampRecord),
+                                      batch.events.capacity() - batch.events.size())));
     CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
                             file_.read_bytes({buffer.data(), request_size}));
     StampRecord record;

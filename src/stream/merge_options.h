@@ -22,8 +22,8 @@ struct TimeSlice {
 struct MergeOptions {
   /// How far the merge looks for overlaps. The default is kMaxBoundNs, or the widest bound so far.
   std::optional<Duration> max_bound;
-  /// Decoded events of all inputs; about a million. The result does not depend on it.
-  std::size_t buffer_byte_count = std::size_t{32} << 20;
+  /// Decoded events of all inputs; 1.7 million. The result does not depend on it.
+  std::size_t buffer_byte_count = std::size_t{64} << 20;
   /// How far a time may be below an earlier one of its input. The default is what the input
   /// declares or has shown so far.
   std::optional<Duration> max_disorder;

@@ -9,14 +9,16 @@
 #include <tuple>
 #include <utility>
 
+#include "common/prefetch.h"
 #include "stream/range_sorter.h"
 
 namespace curlew {
 namespace {
 
 /// Enough time ranges to occupy the threads; few enough that each has a run from every source.
-constexpr std::size_t kRangeCount = 32;
-constexpr std::size_t kSamplesPerRange = 64;
+constexpr std::size_t kRangeCount = 64;
+constexpr std::size_t kSamplesPerRange = 32;
+constexpr std::size_t kMaxScanPrefetchCount = 512;
 
 /// The buffered events of one source that no unread event can precede.
 struct ReadyEvents {
@@ -85,6 +87,7 @@ void split_into_ranges(std::span<ReadyEvents> ready) {
   tbb::parallel_for(std::size_t{0}, ready.size(), [&](std::size_t ready_index) {
     ReadyEvents& source = ready[ready_index];
     // A scan beats a binary search here: the events are not in cache, and ranges are short.
+    prefetch_range(source.events.first(std::min(source.events.size(), kMaxScanPrefetchCount)));
     std::uint32_t index = 0;
     for (std::size_t range = 1; range < kRangeCount; ++range) {
       const auto start = samples[range * samples.size() / kRangeCount];

@@ -12,8 +12,8 @@ namespace curlew {
 namespace {
 
 /// More threads outrun the single writer, and each costs memory.
-constexpr int kMaxThreadCount = 16;
-constexpr std::size_t kPipelineDepth = kMaxThreadCount;
+constexpr int kMaxThreadCount = 32;
+constexpr std::size_t kPipelineDepth = 16;
 
 /// A batch on its way through the pipeline.
 struct PipelineSlot {

@@ -31,7 +31,7 @@ StampMerger::StampMerger(std::unique_ptr<CarriedColumns> columns, std::vector<Me
     : buffer_byte_count_(options.buffer_byte_count),
       columns_(std::move(columns)),
       sources_(std::move(sources)),
-      marker_(identify_clocks(sources_), 2 * options.buffer_byte_count),
+      marker_(identify_clocks(sources_), options.buffer_byte_count * 3 / 2),
       lookahead_ns_(options.max_bound.value_or(Duration{kMaxBoundNs}).count()) {}
 
 Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
