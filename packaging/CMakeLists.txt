@@ -11,7 +11,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/curlew DESTINATION lib/python3/di
 
 install(EXPORT curlew_targets NAMESPACE Curlew:: FILE CurlewTargets.cmake
         DESTINATION ${cmake_package_directory})
-write_basic_package_version_file(CurlewConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(CurlewConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES CurlewConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/CurlewConfigVersion.cmake
         DESTINATION ${cmake_package_directory})
 

@@ -1,1 +1,2 @@
 curlew_add_library(curlew_daemon curlew_audit curlew_host curlew_udp spdlog::spdlog)
+target_compile_definitions(curlew_daemon PRIVATE CURLEW_VERSION="${PROJECT_VERSION}")

@@ -65,7 +65,8 @@ Daemon::Daemon(const DaemonConfig& config, PublishedPage page, const SignalRecei
       status_{.process_id = ::getpid(),
               .start_time = steady_clock::now().time_since_epoch(),
               .counter_name = host_settings_.counter_identity.source_name,
-              .ticks_per_second = scale_.get_ticks_per_second()} {
+              .ticks_per_second = scale_.get_ticks_per_second(),
+              .program_version = CURLEW_VERSION} {
   for (const ServerConfig& server : config.servers) {
     links_.emplace_back(links_.size(), server, link_environment_);
   }

@@ -55,6 +55,11 @@ void visit_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
           status.output_errors);
 }
 
+/// Visits the fields that version 2 appends to the payload of version 1.
+void visit_appended_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
+  visitor(status.program_version, status.reload_count, status.reload_error);
+}
+
 struct StatusFormat : FixedWidthFormat {
   // With these limits, every payload fits in a slot of the status file.
   static constexpr std::size_t kMaxStringSize = 320;
@@ -78,12 +83,20 @@ struct StatusFormat : FixedWidthFormat {
 }  // namespace
 
 void encode_status(const DaemonStatus& status, ByteWriter& writer) {
-  FieldEncoder<StatusFormat>{writer}(status);
+  FieldEncoder<StatusFormat> encoder(writer);
+  encoder(status);
+  visit_appended_fields(status, encoder);
 }
 
-std::optional<DaemonStatus> decode_status(ByteReader& reader) {
+std::optional<DaemonStatus> decode_status(ByteReader& reader, std::uint32_t version) {
   DaemonStatus status;
-  FieldDecoder<StatusFormat>{reader}(status);
+  FieldDecoder<StatusFormat> decoder(reader);
+  decoder(status);
+  if (version == 1) {
+    status.program_version = "0.1.0";
+  } else {
+    visit_appended_fields(status, decoder);
+  }
   if (reader.has_failed() || status.ticks_per_second == 0 ||
       status.links.size() != status.host.servers.size()) {
     return std::nullopt;

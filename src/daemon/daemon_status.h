@@ -10,6 +10,8 @@
 
 namespace curlew {
 
+inline constexpr std::uint32_t kStatusVersion = 2;
+
 struct LinkStatus {
   /// The numeric address in use; empty until the name resolves.
   std::string address;
@@ -32,12 +34,17 @@ struct DaemonStatus {
   std::vector<LinkStatus> links;
   /// The current errors of the history, the trace and the chrony socket.
   std::vector<std::string> output_errors;
+  std::string program_version;
+  /// Number of finished reloads of the configuration, failed ones included.
+  std::uint64_t reload_count = 0;
+  /// Empty unless the last reload failed.
+  std::string reload_error;
 };
 
 /// Appends the payload that docs/reference/status-file.md specifies.
 void encode_status(const DaemonStatus& status, ByteWriter& writer);
 
-/// Accepts any bytes, and returns std::nullopt unless they are a valid payload.
-[[nodiscard]] std::optional<DaemonStatus> decode_status(ByteReader& reader);
+/// Accepts any bytes, and returns std::nullopt unless they are a valid payload of `version`.
+[[nodiscard]] std::optional<DaemonStatus> decode_status(ByteReader& reader, std::uint32_t version);
 
 }  // namespace curlew

@@ -15,7 +15,6 @@ namespace {
 
 constexpr const char* kFileName = "status";
 constexpr std::uint32_t kMagic = 0x5453'5743;  // "CWST"
-constexpr std::uint32_t kVersion = 1;
 constexpr std::size_t kSlotSize = 32768;
 constexpr std::size_t kSlotCount = 2;
 constexpr Duration kUnresponsiveAge = std::chrono::seconds{5};
@@ -45,9 +44,9 @@ Result<Slot> read_slot(const FileDescriptor& file, std::size_t slot_index) {
   if (!read_bytes(&header, sizeof header, 0) || header.magic != kMagic) {
     return make_failure("not a status file");
   }
-  if (header.version != kVersion) {
-    return make_failure("expected format version {}, got {}; restart curlewd after an upgrade",
-                        kVersion, header.version);
+  if (header.version < 1 || header.version > kStatusVersion) {
+    return make_failure("expected format version 1 to {}, got {}; upgrade curlewctl",
+                        kStatusVersion, header.version);
   }
   Bytes body(std::min<std::size_t>(header.body_size, kMaxBodySize));
   if (!read_bytes(body.data(), body.size(), sizeof header) ||
@@ -56,7 +55,7 @@ Result<Slot> read_slot(const FileDescriptor& file, std::size_t slot_index) {
   }
   ByteReader reader(body);
   const auto generation = reader.read_number<std::uint64_t>();
-  std::optional<DaemonStatus> status = decode_status(reader);
+  std::optional<DaemonStatus> status = decode_status(reader, header.version);
   if (!status) {
     return make_failure("malformed payload");
   }
@@ -127,7 +126,7 @@ void StatusWriter::write_status(const DaemonStatus& status) {
   encode_status(status, writer);
   body_.resize(std::min(body_.size(), kMaxBodySize));
 
-  const SlotHeader header{kMagic, kVersion, static_cast<std::uint32_t>(body_.size()),
+  const SlotHeader header{kMagic, kStatusVersion, static_cast<std::uint32_t>(body_.size()),
                           compute_crc32(body_)};
   std::uint8_t* const slot = &mapping_.get_writable_bytes()[generation_++ % kSlotCount * kSlotSize];
   std::memcpy(slot, &header, sizeof header);

@@ -1,1 +1,1 @@
-curlew_add_test(daemon_test curlew_daemon curlew_monitoring)
+curlew_add_test(daemon_test curlew_daemon curlew_status)

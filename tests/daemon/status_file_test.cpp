@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "apps/curlewctl/status/snapshot_formats.h"
 #include "estimator/exchange.h"
-#include "monitoring/snapshot_text.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -70,9 +70,9 @@ TEST(StatusFileTest, WriteInterruptedAtAnyByteLeavesThePreviousStatus) {
 TEST(StatusFileTest, ForeignFileIsAnErrorAndNotAnAbsentDaemon) {
   const TemporaryDirectory directory;
   EXPECT_EQ(read_daemon_status(directory.get_path()).value().liveness, Liveness::kAbsent);
-  directory.write_file("status", std::string("CWST\2\0\0\0________", 16));
+  directory.write_file("status", std::string("CWST\3\0\0\0________", 16));
   EXPECT_THAT(read_daemon_status(directory.get_path()).error().message,
-              ContainsRegex("version 1, got 2"));
+              ContainsRegex("version 1 to 2, got 3"));
 }
 
 TEST(StatusFileTest, ReadsBackEveryServiceLimit) {

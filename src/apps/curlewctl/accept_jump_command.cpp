@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "apps/curlewctl/commands.h"
-#include "monitoring/service_snapshot.h"
+#include "apps/curlewctl/status/service_snapshot.h"
 
 namespace curlew {
 namespace {

@@ -2,7 +2,7 @@
 #include <cstdio>
 
 #include "apps/curlewctl/commands.h"
-#include "monitoring/metrics.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
 #include "platform/signal_mask.h"
 
 namespace curlew {
@@ -16,8 +16,13 @@ struct MetricsOptions {
 };
 
 Result<int> export_metrics(const MetricsOptions& options, const GlobalOptions& global) {
+  const auto collect_metrics = [&global](MetricList& list) {
+    // An unreadable status is exported like an absent daemon, which raises the same alert.
+    add_snapshot_metrics(
+        take_service_snapshot(global.runtime_directory).value_or(ServiceSnapshot{}), list);
+  };
   if (!options.is_serving) {
-    fmt::print("{}", format_metrics(global.runtime_directory));
+    fmt::print("{}", format_metric_list(collect_metrics));
     return kExitSuccess;
   }
   CURLEW_ASSIGN_OR_RETURN(const auto address,
@@ -30,7 +35,7 @@ Result<int> export_metrics(const MetricsOptions& options, const GlobalOptions& g
     int signal_number = 0;
     ::sigwait(&signals, &signal_number);
   };
-  CURLEW_RETURN_IF_ERROR(serve_metrics(global.runtime_directory, address, wait_for_signal));
+  CURLEW_RETURN_IF_ERROR(serve_metric_list(collect_metrics, address, wait_for_signal));
   return kExitSuccess;
 }
 

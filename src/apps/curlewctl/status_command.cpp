@@ -1,6 +1,5 @@
 #include "apps/curlewctl/commands.h"
-#include "monitoring/snapshot_json.h"
-#include "monitoring/snapshot_text.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
 
 namespace curlew {
 namespace {

@@ -1,9 +1,8 @@
 #include <thread>
 
 #include "apps/curlewctl/commands.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
 #include "common/duration_text.h"
-#include "monitoring/snapshot_json.h"
-#include "monitoring/snapshot_text.h"
 
 namespace curlew {
 namespace {

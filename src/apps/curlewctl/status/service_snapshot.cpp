@@ -1,4 +1,4 @@
-#include "monitoring/service_snapshot.h"
+#include "apps/curlewctl/status/service_snapshot.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "monitoring/snapshot_text.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
 
 #include "common/duration_text.h"
 #include "common/text_table.h"

@@ -1,15 +1,10 @@
-#include "monitoring/metrics.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
 
 #include <algorithm>
 #include <limits>
 
-#include "monitoring/service_snapshot.h"
-#include "platform/metrics/metric_list.h"
-
 namespace curlew {
 namespace {
-
-using Labels = MetricList::Labels;
 
 void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
   const Reading& reading = snapshot.reading;
@@ -30,7 +25,7 @@ void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
 }
 
 void add_server_metrics(const ServerStatus& server, MetricList& list) {
-  const Labels labels{{"server", server.name}};
+  const MetricList::Labels labels{{"server", server.name}};
   list.add_sample("server_verdict", "1 for the server's current verdict.", 1,
                   {labels[0], {"verdict", std::string(get_name(server.verdict))}});
   list.add_sample("server_offset_seconds", "Server time minus the estimate.", server.offset,
@@ -49,6 +44,8 @@ void add_server_metrics(const ServerStatus& server, MetricList& list) {
 
 void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const HostStatus& host = status.host;
+  list.add_sample("build_info", "1 for the version of the running curlewd.", 1,
+                  {{"version", status.program_version}});
   list.add_sample("uptime_seconds", "Time since curlewd started.",
                   status.update_time - status.start_time);
   list.add_sample("limit", "1 for the condition that limits the answer.", 1,
@@ -73,28 +70,15 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   }
 }
 
-MetricSource make_metric_source(const std::filesystem::path& runtime_directory) {
-  return [runtime_directory](MetricList& list) {
-    // An unreadable status is exported like an absent daemon, which raises the same alert.
-    const auto snapshot = take_service_snapshot(runtime_directory).value_or(ServiceSnapshot{});
-    list.add_sample("daemon_up", "Whether curlewd is running and responsive.",
-                    snapshot.is_daemon_running());
-    add_page_metrics(snapshot, list);
-    if (snapshot.is_daemon_running()) {
-      add_daemon_metrics(snapshot.report.status, list);
-    }
-  };
-}
-
 }  // namespace
 
-std::string format_metrics(const std::filesystem::path& runtime_directory) {
-  return format_metric_list(make_metric_source(runtime_directory));
-}
-
-Result<> serve_metrics(const std::filesystem::path& runtime_directory, SocketAddress address,
-                       const std::function<void(const SocketAddress&)>& wait_for_stop) {
-  return serve_metric_list(make_metric_source(runtime_directory), address, wait_for_stop);
+void add_snapshot_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
+  list.add_sample("daemon_up", "Whether curlewd is running and responsive.",
+                  snapshot.is_daemon_running());
+  add_page_metrics(snapshot, list);
+  if (snapshot.is_daemon_running()) {
+    add_daemon_metrics(snapshot.report.status, list);
+  }
 }
 
 }  // namespace curlew

@@ -1,4 +1,5 @@
-#include "monitoring/snapshot_json.h"
+#include "apps/curlewctl/status/snapshot_formats.h"
+
 #include "common/json.h"
 
 namespace curlew {
