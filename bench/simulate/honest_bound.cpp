@@ -21,6 +21,8 @@ constexpr Duration kExclusionTime = 4min;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
 constexpr Duration kRoundingTolerance = 1us;
+/// A host keeps few limits for each server, so it can hold one that has just become the looser.
+constexpr double kWidthTolerance = 1.1;
 
 }  // namespace
 
@@ -43,8 +45,8 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
     return;
   }
   if (++server.sample_count > kMinSampleCount) {
-  server.published = server.pending;
-}
+    server.published = server.pending;
+  }
   server.pending = {exchange, *rate_bound_ppb_};
   if (lie_end) {
     // The lie may have disproved the declaration.
@@ -93,7 +95,8 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
   // The host does not know who is honest, so it discards the f tightest limits on each side.
   std::ranges::sort(std::span(earliest_times).first(count), std::greater{});
   std::ranges::sort(std::span(latest_times).first(count));
-  return latest_times[liar_limit_] - earliest_times[liar_limit_];
+  return round_to_duration(kWidthTolerance *
+                           to_nanoseconds(latest_times[liar_limit_] - earliest_times[liar_limit_]));
 }
 
 }  // namespace curlew

@@ -2,30 +2,32 @@
 
 #include <gtest/gtest.h>
 
+#include "support/scripted_network.h"
+
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr EstimatorSettings kSettings{.server_count = 6};
-constexpr UnixTime kStartTime{1'800'000'000s};
 constexpr double kTrueRatePpb = 30'000;
 
 /// A noiseless host that polls every server once a second.
 class PollingHost {
  public:
   explicit PollingHost(EstimatorFactory make_estimator)
-      : make_estimator_(std::move(make_estimator)), estimator_(make_estimator_(kSettings)) {}
+      : make_estimator_(std::move(make_estimator)), estimator_(make_estimator_(kSettings)) {
+    network_.rate = {kTrueRatePpb};
+  }
 
   void poll_servers(Duration duration, Duration extra_forward_delay = 0s) {
-    for (const Duration end = elapsed_ + duration; elapsed_ < end;) {
-      const Duration arrival = elapsed_ + 20us + extra_forward_delay;
-      for (std::size_t index = 0; index < kSettings.server_count; ++index) {
-        estimator_->add_exchange({index, get_counter(elapsed_), kStartTime + arrival,
-                                  kStartTime + arrival, get_counter(arrival + 20us), 15us});
-      }
-      elapsed_ += 1s;
-      estimate_ = estimator_->update_estimate(get_counter(elapsed_)).value();
+    network_.paths.assign(
+        kSettings.server_count,
+        {.forward_delay = 20us + extra_forward_delay, .reverse_delay = 20us, .queue_mean = 0s});
+    for (const Duration end = network_.elapsed + duration; network_.elapsed < end;) {
+      network_.run_second([&](const Exchange& exchange) { estimator_->add_exchange(exchange); },
+                          [] {});
+      estimate_ = estimator_->update_estimate(network_.counter).value();
     }
   }
 
@@ -35,11 +37,11 @@ class PollingHost {
     estimator_->save_state(writer);
     estimator_ = make_estimator_(kSettings);
     ByteReader reader(state);
-    EXPECT_TRUE(estimator_->restore_state(reader, {.now = get_counter(elapsed_)}));
+    EXPECT_TRUE(estimator_->restore_state(reader, {.now = network_.counter}));
   }
 
   [[nodiscard]] double get_error_us() const {
-    return to_microseconds(estimate_.time - kStartTime - elapsed_);
+    return to_microseconds(estimate_.time - network_.true_time);
   }
   [[nodiscard]] double get_rate_error_ppb() const { return estimate_.rate.ppb - kTrueRatePpb; }
   [[nodiscard]] Duration get_bound_width() const {
@@ -47,10 +49,7 @@ class PollingHost {
   }
 
  private:
-  static CounterTime get_counter(Duration elapsed) {
-    return CounterTime{round_to_duration(to_nanoseconds(elapsed) * (1 + kTrueRatePpb * 1e-9))};
-  }
-
+  ScriptedNetwork network_;
   EstimatorFactory make_estimator_;
   std::unique_ptr<Estimator> estimator_;
   Duration elapsed_{};

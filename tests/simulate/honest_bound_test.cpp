@@ -34,8 +34,8 @@ std::optional<Duration> compute_width(std::size_t server_count) {
   return width;
 }
 
-TEST(HonestBoundTest, IsTheThirdShortestHonestRoundTrip) {
-  EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1004, 4);
+TEST(HonestBoundTest, IsATenthAboveTheThirdShortestHonestRoundTrip) {
+  EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1105, 5);
 }
 
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
