@@ -48,13 +48,16 @@ ScenarioTime Oscillator::find_time(Duration phase, ScenarioTime now) {
   while (get_remaining_ns(get_segment(start + kSegmentLength)) >= 0) {
     start += kSegmentLength;
   }
-  // Solves the segment's quadratic, in the form that is stable for a small slope.
+  // Solves the segment's quadratic, in the form that is stable for a small slope. Below
+  // kMaxLinearChange, the first-order solution is within 0.05 ns and needs no square root.
+  constexpr double kMaxLinearChange = 1e-5;
   const Segment& segment = get_segment(start);
-  const double remaining_ns = std::max(0.0, get_remaining_ns(segment));
-  const double speed = 1 + segment.frequency_error;
-  const double elapsed_ns =
-      2 * remaining_ns /
-      (speed + std::sqrt(speed * speed + 2 * segment.frequency_slope_per_ns * remaining_ns));
+  const double period = 1 / (1 + segment.frequency_error);
+  const double linear_ns = std::max(0.0, get_remaining_ns(segment)) * period;
+  const double change = segment.frequency_slope_per_ns * period * linear_ns;
+  const double elapsed_ns = std::abs(change) < kMaxLinearChange
+                                ? linear_ns * (1 - change / 2)
+                                : 2 * linear_ns / (1 + std::sqrt(1 + 2 * change));
   return std::max(now, start + Duration{static_cast<std::int64_t>(elapsed_ns) + 1});
 }
 
