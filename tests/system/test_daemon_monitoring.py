@@ -31,7 +31,8 @@ def test_check_config_counts_liars_and_locates_errors(tmp_path: Path) -> None:
     path = Host(tmp_path, addresses).config_path
     assert "6 servers, tolerates 2 liars" in run_program("curlewctl", "check-config", path).stdout
     summary = json.loads(run_program("curlewctl", "check-config", path, "--json").stdout)
-    assert summary == {"server_count": 6, "tolerated_liar_count": 2}
+    assert (summary["server_count"], summary["tolerated_liar_count"]) == (6, 2)
+    assert "needs 3 of the servers" in summary["advice"] and summary["warnings"] == []
 
     Host(tmp_path, addresses, 'poll_intervall = "1s"')
     result = run_program("curlewctl", "check-config", path)
