@@ -9,8 +9,8 @@
 namespace curlew {
 namespace {
 
-/// Joins the two layers. Information flows only from the bound to the point estimate, so a wrong
-/// estimate cannot break coverage.
+/// Joins the two layers. The point estimate affects only when route changes are reported and which
+/// of two valid bounds is served, so a wrong estimate can cost width but not coverage.
 class FeedForwardEstimator final : public Estimator {
  public:
   FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
@@ -21,7 +21,7 @@ class FeedForwardEstimator final : public Estimator {
   void add_exchange(const Exchange& exchange) override {
     const RouteChange route_change = route_trackers_[exchange.server_index].add_exchange(
         exchange, point_estimator_.get_rate(), point_estimator_.get_rate_error());
-    bound_estimator_.add_exchange(exchange);
+    bound_estimator_.add_exchange(exchange, route_change);
     point_estimator_.add_exchange(exchange, route_change);
   }
 
@@ -34,7 +34,9 @@ class FeedForwardEstimator final : public Estimator {
     if (!bound) {
       return std::nullopt;
     }
-    return point_estimator_.update_estimate(*bound);
+    Estimate estimate = point_estimator_.update_estimate(*bound);
+    estimate.bound = bound_estimator_.select_served_bound(estimate.time);
+    return estimate;
   }
 
   void handle_counter_discontinuity() override {

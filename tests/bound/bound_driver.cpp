@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 BoundDriver::BoundDriver(const EstimatorSettings& initial_settings)
     : ScriptedNetwork(initial_settings.server_count),
       settings(initial_settings),
-      estimator(settings) {
+      estimator(settings),
+      route_trackers_(paths.size()) {
   for (std::size_t index = 0; index < paths.size(); ++index) {
     saved_server_indexes.emplace_back(index);
   }
@@ -21,8 +22,7 @@ int BoundDriver::run_for(Duration duration, const std::function<void()>& prepare
     if (prepare_second) {
       prepare_second();
     }
-    run_second([&](const Exchange& exchange) { estimator.add_exchange(exchange); },
-               [&] { update_bound(); });
+    run_second([&](const Exchange& exchange) { add_exchange(exchange); }, [&] { update_bound(); });
     unanswered_count += max_error_ > 1ms ? 1 : 0;
   }
   return unanswered_count;
@@ -30,12 +30,21 @@ int BoundDriver::run_for(Duration duration, const std::function<void()>& prepare
 
 void BoundDriver::poll_server(std::size_t server_index) {
   if (const std::optional<Exchange> exchange = make_exchange(server_index)) {
-    estimator.add_exchange(*exchange);
+    add_exchange(*exchange);
   }
+}
+
+void BoundDriver::add_exchange(const Exchange& exchange) {
+  const RouteChange change =
+      route_trackers_[exchange.server_index].add_exchange(exchange, rate, Rate{500});
+  estimator.add_exchange(exchange, filter_route_change ? filter_route_change(change) : change);
 }
 
 void BoundDriver::update_bound() {
   bound = estimator.update_bound(counter);
+  if (bound) {
+    bound = estimator.select_served_bound(std::clamp(true_time, bound->earliest, bound->latest));
+  }
   max_error_ =
       bound ? std::max(true_time - bound->earliest, bound->latest - true_time) : Duration::max();
   if (bound && checks_coverage && !testing::Test::HasFailure()) {
@@ -56,6 +65,7 @@ Bytes BoundDriver::save_state() const {
 
 bool BoundDriver::restart_from(ByteView state, bool is_same_boot) {
   estimator = BoundEstimator(settings);
+  std::ranges::fill(route_trackers_, RouteTracker{});
   ByteReader reader(state);
   return estimator.restore_state(
       reader,

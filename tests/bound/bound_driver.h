@@ -33,11 +33,17 @@ class BoundDriver : public ScriptedNetwork {
   EstimatorSettings settings;
   BoundEstimator estimator;
   std::vector<std::optional<std::size_t>> saved_server_indexes;
+  /// The bound that is served with an exact estimate.
   std::optional<Bound> bound;
   /// False while a test is outside the fault model and the estimator cannot know it yet.
   bool checks_coverage = true;
+  /// Replaces what the route tracker reports, if set.
+  std::function<RouteChange(const RouteChange&)> filter_route_change;
 
  private:
+  void add_exchange(const Exchange& exchange);
+
+  std::vector<RouteTracker> route_trackers_;
   Duration max_error_ = Duration::max();
 };
 

@@ -15,13 +15,6 @@ class CompensatedBoundTest : public testing::Test, public BoundDriver {
     add_delay_to_all_paths(3ms, 0ms);
     EXPECT_EQ(run_for(5min), 0);
   }
-
-  template <typename Value>
-  void set_on_all_paths(Value ScriptedPath::*field, std::type_identity_t<Value> value) {
-    for (ScriptedPath& path : paths) {
-      path.*field = value;
-    }
-  }
 };
 
 TEST_F(CompensatedBoundTest, DetourOnAllPathsKeepsNarrowFlaggedBound) {

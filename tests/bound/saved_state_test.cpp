@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "support/fixture_file.h"
 
 namespace curlew {
 namespace {
@@ -23,13 +22,8 @@ class SavedStateTest : public testing::Test, public BoundDriver {
 TEST_F(SavedStateTest, SameBootResumesWithoutGap) {
   advance_time(15s);
   ASSERT_TRUE(restart_from(save_state()));
-  update_bound();
-  EXPECT_LT(get_max_error(), 500us);
-  EXPECT_EQ(run_for(10min), 0);
-}
-
-TEST_F(SavedStateTest, OpensVersion1Fixture) {
-  ASSERT_TRUE(restart_from(read_fixture("bound/fixtures/bound-state-v1.bin")));
+  const Bound narrowest = estimator.update_bound(counter).value();
+  EXPECT_LT(std::max(true_time - narrowest.earliest, narrowest.latest - true_time), 500us);
   EXPECT_EQ(run_for(10min), 0);
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "estimator/bound/fault_model.h"
+#include "estimator/bound/parameters.h"
 
 namespace curlew {
 namespace {
@@ -14,10 +15,6 @@ constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds{500};
 /// Pause after a contradiction. It outlasts an update interval, so that readers see the
 /// unsynchronized status, and it excludes exchanges that were in flight during the fault.
 constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
-
-/// Added to compensated drift limits before they are served. Queues that ramp in opposite
-/// directions imitate drift, and the margin costs only 5 us for each second between updates.
-constexpr double kServedDriftMargin = 5'000;
 
 /// The first byte of the saved state.
 enum class SavedLayers : std::uint8_t { kNone, kCausal, kCausalAndCompensated };
@@ -31,7 +28,7 @@ bool has_saved_quorum(const RestoreContext& context, std::size_t liar_count) {
 
 }  // namespace
 
-void BoundEstimator::add_exchange(Exchange exchange) {
+void BoundEstimator::add_exchange(Exchange exchange, const RouteChange& change) {
   if (!has_state_for(exchange.counter_receive)) {
     start_acquisition(exchange.counter_receive);
   }
@@ -47,7 +44,7 @@ void BoundEstimator::add_exchange(Exchange exchange) {
   if (!causal_->add_exchange(exchange)) {
     handle_contradiction(now);
   } else if (compensated_) {
-    compensated_->add_exchange(exchange);
+    compensated_->add_exchange(exchange, change);
   }
 }
 
@@ -66,24 +63,41 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
   }
   is_contradicted_ = false;
 
-  BoundSnapshot served = *causal;
+  const auto make_bound = [&,
+                           fresh_until = causal_->get_fresh_until()](const BoundSnapshot& limits) {
+    return Bound{.counter = now,
+                 .earliest = limits.time.low,
+                 .latest = limits.time.high,
+                 .min_rate = to_rate(limits.drift.high),
+                 .max_rate = to_rate(limits.drift.low),
+                 .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
+                 .fresh_until = fresh_until,
+                 .route_compensated = limits.time != causal->time || limits.drift != causal->drift};
+  };
+  causal_bound_ = narrowest_bound_ = make_bound(*causal);
   if (compensated_) {
-    compensated_->update_limits(*causal);
-    if (causal->time.get_width() > kMaxUncompensatedWidth) {
-      served = compensated_->get_snapshot();
-      served.drift = served.drift.widen_by(kServedDriftMargin).intersect_with(causal->drift);
-    }
+    narrowest_bound_ = make_bound(compensated_->update_limits(*causal));
   } else if (settings_.use_route_floors) {
     compensated_.emplace(settings_, *causal);
   }
-  return Bound{.counter = now,
-               .earliest = served.time.low,
-               .latest = served.time.high,
-               .min_rate = to_rate(served.drift.high),
-               .max_rate = to_rate(served.drift.low),
-               .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
-               .fresh_until = causal_->get_fresh_until(),
-               .route_compensated = served.time != causal->time || served.drift != causal->drift};
+  return narrowest_bound_;
+}
+
+Bound BoundEstimator::select_served_bound(UnixTime time) const {
+  const Interval<Duration> errors{time - causal_bound_.earliest, causal_bound_.latest - time};
+  const auto is_declared = [](const DeclarationCheck& check) {
+    return check.get_usable_delays() != MinDelays{};
+  };
+  const bool is_declared_and_detoured =
+      std::max(errors.low, errors.high) > bound::kMaxDeclaredCausalError && compensated_ &&
+      std::ranges::any_of(declarations_, is_declared) && compensated_->has_usable_floor();
+  const Duration max_error =
+      is_declared_and_detoured ? bound::kMaxDeclaredCausalError : bound::kMaxCausalError;
+  const Interval<bool> is_compensated{errors.low > max_error, errors.high > max_error};
+  Bound served = is_compensated.low || is_compensated.high ? narrowest_bound_ : causal_bound_;
+  served.earliest = (is_compensated.low ? narrowest_bound_ : causal_bound_).earliest;
+  served.latest = (is_compensated.high ? narrowest_bound_ : causal_bound_).latest;
+  return served;
 }
 
 void BoundEstimator::handle_counter_discontinuity() {
@@ -110,6 +124,9 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
 
 void BoundEstimator::handle_withdrawn_declaration(std::size_t server_index, CounterTime counter) {
   causal_->discard_source_limits(server_index);
+  if (compensated_) {
+    compensated_->discard_path(server_index);
+  }
   // A path with a false declaration is a liar, so the votes so far hold unless there were too many.
   if (std::cmp_greater(std::ranges::count_if(declarations_, &DeclarationCheck::is_disproved),
                        settings_.get_liar_count())) {
@@ -132,6 +149,9 @@ void BoundEstimator::save_state(ByteWriter& writer) const {
 }
 
 bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
+  if (context.format_version == 1) {
+    return true;
+  }
   const SavedLayers layers{reader.read_number<std::uint8_t>()};
   reader.require_valid(layers <= SavedLayers::kCausalAndCompensated);
   if (layers == SavedLayers::kNone) {
@@ -141,7 +161,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   std::optional<CompensatedBound> compensated;
   if (layers == SavedLayers::kCausalAndCompensated) {
     compensated = CompensatedBound::restore_state(reader, settings_, context);
-    reader.require_valid(compensated->get_snapshot().counter == causal.counter);
+    reader.require_valid(compensated->get_counter() == causal.counter);
   }
   if (reader.has_failed()) {
     return false;

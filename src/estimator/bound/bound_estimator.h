@@ -17,10 +17,17 @@ class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings) : settings_(settings) {}
 
-  void add_exchange(Exchange exchange);
+  /// `change` is what the path's RouteTracker returned for `exchange`.
+  void add_exchange(Exchange exchange, const RouteChange& change = {});
 
-  /// Returns the bound at `now`, or std::nullopt before a quorum and after a contradiction.
+  /// Returns the narrowest bound at `now`, or std::nullopt before a quorum and after a
+  /// contradiction.
   [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
+
+  /// Returns the bound to serve with `time`, which is inside the result of the last update_bound().
+  /// It is the causal bound if that gives an answer, unless the operator declared minimum delays
+  /// and a detour has made them useless.
+  [[nodiscard]] Bound select_served_bound(UnixTime time) const;
 
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
   /// counter's frequency, and the nominal limits suffice for a bound from one round of replies.
@@ -28,7 +35,8 @@ class BoundEstimator {
 
   void save_state(ByteWriter& writer) const;
 
-  /// State from another boot or from other servers is validated and then ignored.
+  /// State from another boot or from other servers is validated and then ignored. State of
+  /// format version 1 is not read, because its floors can be wrong.
   [[nodiscard]] bool restore_state(ByteReader& reader, const RestoreContext& context);
 
   /// Leaves the baseline and the local rate unset.
@@ -55,6 +63,9 @@ class BoundEstimator {
   std::optional<CausalBound> causal_;
   /// Set while there is a causal bound, unless floors are turned off.
   std::optional<CompensatedBound> compensated_;
+  /// Results of the last update.
+  Bound causal_bound_;
+  Bound narrowest_bound_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
   bool is_contradicted_ = false;

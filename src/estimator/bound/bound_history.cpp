@@ -26,9 +26,8 @@ void BoundHistory::add_bound(CounterTime counter, const TimeInterval& bound) {
       counter + std::clamp(counter - first_counter_, kMinEntrySpacing, kMaxEntrySpacing);
 }
 
-DriftInterval BoundHistory::measure_drift(const TimeInterval& bound,
+DriftInterval BoundHistory::measure_drift(const TimeInterval& bound, DriftInterval drift,
                                           const DriftIntegrator& integrator) const {
-  DriftInterval drift = integrator.get_drift();
   for (const Entry& entry : std::span(entries_).first(std::min(added_count_, kCapacity))) {
     const Duration span = integrator.get_counter() - entry.counter;
     if (span < kMinEntrySpacing) {

@@ -13,9 +13,9 @@ class BoundHistory {
   /// `counter` never decreases.
   void add_bound(CounterTime counter, const TimeInterval& bound);
 
-  /// Returns the drift limits of `integrator`, narrowed by the slopes from each stored bound to
+  /// Returns `drift`, narrowed by the slopes from each stored bound to
   /// `bound`, which is valid at the integrator's counter value. Empty after a contradiction.
-  [[nodiscard]] DriftInterval measure_drift(const TimeInterval& bound,
+  [[nodiscard]] DriftInterval measure_drift(const TimeInterval& bound, DriftInterval drift,
                                             const DriftIntegrator& integrator) const;
 
  private:

@@ -57,7 +57,7 @@ bool CausalBound::update_limits(CounterTime now) {
     return true;
   }
   time_ = hull;
-  const DriftInterval drift = history_.measure_drift(*hull, integrator_);
+  const DriftInterval drift = history_.measure_drift(*hull, integrator_.get_drift(), integrator_);
   history_.add_bound(now, *hull);
   return integrator_.narrow_drift(drift);
 }

@@ -1,29 +1,32 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <vector>
 
+#include "estimator/bound/bound_history.h"
 #include "estimator/bound/compensated_path.h"
 #include "estimator/bound/saved_state.h"
 
 namespace curlew {
 
-/// Limits on time and drift that also rely on learned delay floors. They always lie inside the
+/// Limits on time and drift that also rely on the path assumption. They always lie inside the
 /// causal limits, and never feed back into them.
 class CompensatedBound {
  public:
   CompensatedBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot);
 
-  void add_exchange(const Exchange& exchange) {
-    paths_[exchange.server_index].add_exchange(exchange, integrator_, normalized_time_);
-  }
+  void add_exchange(const Exchange& exchange, const RouteChange& change);
 
-  /// Votes at the counter value of `causal`. Floors that contradict `causal` are discarded.
-  void update_limits(const BoundSnapshot& causal);
+  void discard_path(std::size_t server_index) { paths_[server_index].reset(); }
 
-  [[nodiscard]] BoundSnapshot get_snapshot() const {
-    return {integrator_.get_counter(), normalized_time_.advance_by(integrator_.get_integral()),
-            integrator_.get_drift()};
-  }
+  /// Votes at the counter value of `causal`, and returns the limits. Floors that contradict
+  /// `causal` are discarded.
+  [[nodiscard]] BoundSnapshot update_limits(const BoundSnapshot& causal);
+
+  [[nodiscard]] CounterTime get_counter() const { return integrator_.get_counter(); }
+
+  [[nodiscard]] bool has_usable_floor() const;
 
   /// Sets the round-trip time of `source` and, if its path has a floor, narrows its interval.
   void describe_source(std::size_t server_index, CounterTime now, SourceDiagnostics& source) const;
@@ -36,18 +39,22 @@ class CompensatedBound {
                                                       const RestoreContext& context);
 
  private:
-  void update_drift(const DriftInterval& causal_drift);
+  [[nodiscard]] TimeInterval get_time() const {
+    return normalized_time_.advance_by(integrator_.get_integral());
+  }
   void set_time(const TimeInterval& time);
+  void update_drift(const DriftInterval& causal_drift);
+  [[nodiscard]] std::optional<TimeInterval> vote_on_time(const TimeInterval& prior) const;
 
   std::size_t liar_count_;
   DriftIntegrator integrator_;
   TimeInterval normalized_time_;
   CounterTime next_drift_vote_;
-  std::vector<CompensatedPath> paths_;
+  /// Unset before a server's first exchange.
+  std::vector<std::optional<CompensatedPath>> paths_;
+  /// Whether each server's last exchange excluded the bound.
+  std::array<bool, kMaxServerCount> is_falseticker_{};
+  BoundHistory history_;
 };
-
-/// A causal bound up to this width is served as it is: both ends stay within the 1 ms limit of any
-/// point inside it for several seconds, so floors would add an assumption and no availability.
-inline constexpr Duration kMaxUncompensatedWidth = std::chrono::microseconds{750};
 
 }  // namespace curlew

@@ -1,173 +1,191 @@
 #include "estimator/bound/compensated_path.h"
 
 #include <algorithm>
-#include <cstdint>
+#include <utility>
 
-#include "estimator/bound/fault_model.h"
+#include "estimator/bound/parameters.h"
 #include "estimator/bound/saved_state.h"
 
 namespace curlew {
-namespace {
 
-/// Under more jitter, two round-trip times are equal only by chance.
-constexpr double kMaxComparableJitterNs = 200e3;
-
-/// The residual may fall by this share of the two edges' noise, which rarely peak together.
-constexpr double kResidualNoiseShare = 0.8;
-
-/// The base residual rises by at most this many ns/s: 180 us an hour forgets a false minimum, and
-/// absorbs little of a standing queue.
-constexpr double kMaxBaseResidualSlope = 50;
-
-/// Under wider drift limits, as just after a start, an edge absorbs a large step within a few
-/// samples. The causal limits behind a 3 ms detour are 50 ppm wide.
-constexpr double kMaxStepDetectionDriftWidth = 70e3;
-
-Duration to_forward_limit(UnixTime time) { return time.time_since_epoch(); }
-Duration to_reverse_limit(UnixTime time) { return -time.time_since_epoch(); }
-
-TimeInterval to_time_interval(Duration reverse_limit, Duration forward_limit,
-                              const Interval<Duration>& integral) {
-  return TimeInterval{UnixTime{-reverse_limit}, UnixTime{forward_limit}}.advance_by(integral);
+CompensatedPath::CompensatedPath(const Exchange& first, const DriftIntegrator& integrator)
+    : origin_(integrator.normalize_exchange(first).high),
+      last_counter_(first.counter_send),
+      integral_width_ns_(
+          to_nanoseconds(integrator.get_integral(first.counter_receive).get_width())) {
+  const Interval<DelaySample> samples = make_samples(first, integrator.normalize_exchange(first));
+  forward_ = DelayFloor(samples.high);
+  reverse_ = DelayFloor(samples.low);
 }
 
-}  // namespace
+Interval<DelaySample> CompensatedPath::make_samples(const Exchange& exchange,
+                                                    const TimeInterval& normalized) const {
+  const double error_ns = to_nanoseconds(get_max_honest_error(exchange));
+  return {{to_nanoseconds(origin_ - normalized.low), error_ns,
+           to_nanoseconds(exchange.min_delays.reverse), exchange.counter_send},
+          {to_nanoseconds(normalized.high - origin_), error_ns,
+           to_nanoseconds(exchange.min_delays.forward), exchange.counter_send}};
+}
 
-void CompensatedPath::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator,
+void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval& normalized,
+                                   const RouteChange& change, const DriftIntegrator& integrator,
                                    const TimeInterval& normalized_bound) {
-  const CounterTime counter = exchange.counter_receive;
-  const Interval<Duration> integral = integrator.get_integral(counter);
-  const TimeInterval limits = integrator.normalize_exchange(exchange);
-  const double root_distance_ns = to_nanoseconds(get_max_honest_error(exchange));
-  const double round_trip_ns = to_nanoseconds(limits.advance_by(integral).get_width());
-  const double elapsed_seconds = to_seconds(counter - last_counter_);
+  const EdgeNoise noise = get_noise(integrator);
+  const Interval<DelaySample> samples = make_samples(exchange, normalized);
+  const double width_ns =
+      to_nanoseconds(integrator.get_integral(exchange.counter_receive).get_width());
+  const double widening_ns = width_ns - std::exchange(integral_width_ns_, width_ns);
+  recent_exchanges_[exchange_count_++ % recent_exchanges_.size()] = {
+      {samples.low.timestamp_ns, samples.high.timestamp_ns},
+      samples.low.timestamp_ns + samples.high.timestamp_ns + width_ns};
+  update_edges(samples, widening_ns, noise);
 
-  const bool was_settling = is_settling();
-  bool has_stepped = true;
-  if (is_silent(counter)) {
-    forward_ = DelayFloor(to_forward_limit(limits.high), root_distance_ns);
-    reverse_ = DelayFloor(to_reverse_limit(limits.low), root_distance_ns);
-    base_residual_ns_ = std::max(round_trip_ns, 0.0);
-    has_base_residual_ = false;
-  } else {
-    const Duration widening = integral.get_width() - last_integral_.get_width();
-
-    DelaySample sample{.limit = to_forward_limit(limits.high),
-                       .bound_limit = to_forward_limit(normalized_bound.high),
-                       .root_distance_ns = root_distance_ns,
-                       .elapsed_seconds = elapsed_seconds,
-                       .widening_ns = std::max(to_nanoseconds(widening) / 2, 0.0),
-                       .has_same_round_trip = has_same_round_trip(round_trip_ns)};
-    has_stepped = forward_.add_sample(sample);
-    sample.limit = to_reverse_limit(limits.low);
-    sample.bound_limit = to_reverse_limit(normalized_bound.low);
-    has_stepped = reverse_.add_sample(sample) || has_stepped;
+  const double forward_bound_ns = to_nanoseconds(normalized_bound.high - origin_);
+  const double reverse_bound_ns = to_nanoseconds(origin_ - normalized_bound.low);
+  if (change.forward || change.reverse) {
+    const NewRoute forward_route = measure_route(change.forward, samples, &Interval<double>::high);
+    const NewRoute reverse_route = measure_route(change.reverse, samples, &Interval<double>::low);
+    const EdgeChange forward = forward_.start_route(forward_route, forward_bound_ns, noise);
+    const EdgeChange reverse = reverse_.start_route(reverse_route, reverse_bound_ns, noise);
+    settle_routes(forward, reverse, noise);
   }
 
-  expiry_ = exchange.counter_send + kLiarWindow - round_to_duration(get_edge_age_seconds() * 1e9);
-  last_counter_ = counter;
-  last_integral_ = integral;
-  check_round_trip(was_settling);
-  const bool may_miss_steps = integrator.get_drift().get_width() > kMaxStepDetectionDriftWidth;
-  update_history(has_stepped || was_settling || may_miss_steps, elapsed_seconds);
+  block_min_round_trip_ns_ = std::min(block_min_round_trip_ns_, get_likely_round_trip_ns());
+  if (drift_.add_exchange(exchange, integrator)) {
+    raise_peaks(std::min(previous_block_min_round_trip_ns_, block_min_round_trip_ns_));
+    forward_.decay_steps();
+    reverse_.decay_steps();
+    previous_block_min_round_trip_ns_ = std::exchange(block_min_round_trip_ns_, kNoRoundTrip);
+  }
+
+  // The other paths' limits have grown for up to one poll interval.
+  forward_.compare_with_bound(forward_bound_ns - widening_ns / 2);
+  reverse_.compare_with_bound(reverse_bound_ns - widening_ns / 2);
+  if (last_counter_ >= next_proof_counter_) {
+    next_proof_counter_ = last_counter_ + bound::kProofInterval;
+    forward_.discard_unproved_floor();
+    reverse_.discard_unproved_floor();
+  }
 }
 
-bool CompensatedPath::has_same_round_trip(double round_trip_ns) const {
-  return std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns()) <= kMaxComparableJitterNs &&
-         std::abs(round_trip_ns - to_nanoseconds(get_min_round_trip())) <= kRoundTripToleranceNs;
+void CompensatedPath::adopt_floors(const Interval<double>& max_floors_ns,
+                                   const DriftIntegrator& integrator,
+                                   const TimeInterval& normalized_bound) {
+  const EdgeChange forward =
+      forward_.adopt_floor(max_floors_ns.high, to_nanoseconds(normalized_bound.high - origin_));
+  const EdgeChange reverse =
+      reverse_.adopt_floor(max_floors_ns.low, to_nanoseconds(origin_ - normalized_bound.low));
+  settle_routes(forward, reverse, get_noise(integrator));
 }
 
-void CompensatedPath::check_round_trip(bool was_settling) {
-  if (get_floor_sum_ns() == 0) {
-    reference_residual_ns_ = 0;
+NewRoute CompensatedPath::measure_route(const std::optional<RouteStep>& step,
+                                        const Interval<DelaySample>& latest,
+                                        double Interval<double>::*direction) const {
+  if (!step) {
+    return {};
+  }
+  const bool is_forward = direction == &Interval<double>::high;
+  NewRoute route{.lowest = is_forward ? latest.high : latest.low,
+                 .size_ns = to_nanoseconds(step->size)};
+  route.lowest.counter = std::min(step->start, route.lowest.counter);
+  double min_round_trip_ns = kNoRoundTrip;
+  double max_base_ns = -kNoRoundTrip;
+  const std::size_t count = std::min(
+      {std::max<std::size_t>(step->exchange_count, 1), exchange_count_, recent_exchanges_.size()});
+  for (std::size_t age = 1; age <= count; ++age) {
+    const RecentExchange& recent =
+        recent_exchanges_[(exchange_count_ - age) % recent_exchanges_.size()];
+    route.lowest.timestamp_ns =
+        std::min(route.lowest.timestamp_ns, recent.timestamps_ns.*direction);
+    min_round_trip_ns = std::min(min_round_trip_ns, recent.round_trip_ns);
+    max_base_ns = std::max(max_base_ns, recent.timestamps_ns.*direction - recent.round_trip_ns);
+  }
+  // An exchange's queueing is at most its round trip minus that of the new route.
+  const double rise_ns =
+      route.lowest.timestamp_ns - (is_forward ? forward_ : reverse_).get_edge().timestamp_ns;
+  const double round_trip_ns = std::min(min_round_trip_ns, get_round_trip_ns() + rise_ns);
+  route.recovered_ns = std::max(max_base_ns + round_trip_ns - route.lowest.timestamp_ns, 0.0);
+  return route;
+}
+
+void CompensatedPath::settle_routes(const EdgeChange& forward, const EdgeChange& reverse,
+                                    const EdgeNoise& noise) {
+  if (forward.is_hit || reverse.is_hit) {
+    raise_peaks(get_likely_round_trip_ns());
+    settle_exposures(forward, reverse, noise);
+  }
+}
+
+void CompensatedPath::update_edges(const Interval<DelaySample>& samples, double widening_ns,
+                                   const EdgeNoise& noise) {
+  const double elapsed_seconds =
+      to_seconds(samples.high.counter - std::exchange(last_counter_, samples.high.counter));
+  const double gap_seconds = bound::kGapPollCount * std::max(poll_interval_seconds_, 1.0);
+  poll_interval_seconds_ +=
+      (std::min(elapsed_seconds, gap_seconds) - poll_interval_seconds_) * bound::kAveragingGain;
+  if (elapsed_seconds > gap_seconds) {
+    forward_.handle_gap(get_round_trip_ns());
+    reverse_.handle_gap(get_round_trip_ns());
+  }
+  const EdgeChange forward = forward_.add_sample(samples.high, widening_ns, noise);
+  const EdgeChange reverse = reverse_.add_sample(samples.low, widening_ns, noise);
+  if (forward.is_step_down || reverse.is_step_down) {
+    drift_.handle_step();
+  }
+  settle_exposures(forward, reverse, noise);
+}
+
+void CompensatedPath::settle_exposures(const EdgeChange& forward, const EdgeChange& reverse,
+                                       const EdgeNoise& noise) {
+  if (forward_.get_floor_ns() + reverse_.get_floor_ns() == 0) {
     return;
   }
-  const double deficit_ns = reference_residual_ns_ - get_residual_ns();
-  if (deficit_ns > 0) {
-    // The round-trip time does not show which direction lost the delay, so both floors lose it.
-    forward_.reduce_floor(deficit_ns);
-    reverse_.reduce_floor(deficit_ns);
-    reference_residual_ns_ = std::max(get_residual_ns(), 0.0);
-  }
-  if (was_settling && !is_settling()) {
-    const double noise_ns =
-        kResidualNoiseShare * (forward_.get_edge_noise_ns() + reverse_.get_edge_noise_ns());
-    reference_residual_ns_ = std::max(reference_residual_ns_, get_residual_ns() - noise_ns);
-  }
+  const double round_trip_ns = get_round_trip_ns();
+  forward_.settle_exposure(forward, reverse, round_trip_ns, noise);
+  reverse_.settle_exposure(reverse, forward, round_trip_ns, noise);
 }
 
-void CompensatedPath::update_history(bool has_stepped, double elapsed_seconds) {
-  if (has_stepped) {
-    history_.clear_entries();
-    return;
-  }
-  base_residual_ns_ = std::min(std::max(get_residual_ns(), 0.0),
-                               base_residual_ns_ + kMaxBaseResidualSlope * elapsed_seconds);
-  if (history_.is_entry_due(last_counter_)) {
-    history_.add_entry(get_edges());
-    has_base_residual_ = has_base_residual_ || history_.has_stable_round_trip();
-  }
+void CompensatedPath::raise_peaks(double round_trip_ns) {
+  forward_.raise_peak(round_trip_ns);
+  reverse_.raise_peak(round_trip_ns);
 }
 
-TimeInterval CompensatedPath::get_interval(const Interval<Duration>& integral) const {
-  return to_time_interval(reverse_.get_compensated_limit(), forward_.get_compensated_limit(),
-                          integral);
-}
-
-std::optional<DriftInterval> CompensatedPath::measure_drift(
-    const DriftIntegrator& integrator) const {
-  const double base_round_trip_ns = has_base_residual_ ? base_residual_ns_ + get_floor_sum_ns() : 0;
-  return history_.measure_drift(get_edges(), base_round_trip_ns, integrator);
-}
-
-PathEdges CompensatedPath::get_edges() const {
-  return {.counter = last_counter_,
-          .times = to_time_interval(reverse_.get_edge(), forward_.get_edge(), last_integral_),
-          .age_seconds = get_edge_age_seconds(),
-          .forward_noise_ns = forward_.get_edge_noise_ns(),
-          .reverse_noise_ns = reverse_.get_edge_noise_ns(),
-          .root_distance_ns =
-              std::max(forward_.get_root_distance_ns(), reverse_.get_root_distance_ns())};
+EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
+  const double depth_ns = drift_.get_outlier_depth_ns();
+  const double jitter_ns = std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns());
+  const double step_ns = bound::kMinStepNs + std::max(bound::kStepPerOutlierDepth * depth_ns,
+                                                      bound::kStepPerJitter * jitter_ns);
+  const double swing_ns =
+      step_ns + bound::kSwingHoldoverSeconds * integrator.get_drift().get_width() +
+      bound::kSwingPerOutlierDepth * std::max(depth_ns - bound::kSharpOutlierDepthNs, 0.0);
+  return {
+      .step_ns = step_ns,
+      .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),
+      .margin_ns = std::min(bound::kMarginPerOutlierDepth * depth_ns, bound::kMaxNoiseMarginNs)};
 }
 
 void CompensatedPath::save_state(ByteWriter& writer, const DriftIntegrator& integrator) const {
-  const bool has_state = !is_silent(integrator.get_counter());
-  writer.write_number<std::uint8_t>(has_state ? 1 : 0);
-  if (!has_state) {
-    return;
-  }
-  const TimeInterval edges =
-      to_time_interval(reverse_.get_edge(), forward_.get_edge(), integrator.get_integral());
+  // The restored integrals are zero, so the origin and the reverse edge take up the present ones.
+  const double width_ns = to_nanoseconds(integrator.get_integral().get_width());
+  write_time_limit(writer, std::clamp(origin_ + integrator.get_integral().high, kSupportedTimes.low,
+                                      kSupportedTimes.high));
   write_counter_field(writer, last_counter_);
-  write_counter_field(writer, expiry_);
-  write_delay_ns(writer, reference_residual_ns_);
-  write_delay_ns(writer, base_residual_ns_);
-  writer.write_number<std::uint8_t>(has_base_residual_ ? 1 : 0);
-  write_time_limit(writer, edges.high);
-  forward_.save_state(writer);
-  write_time_limit(writer, edges.low);
-  reverse_.save_state(writer);
+  forward_.save_state(writer, 0);
+  reverse_.save_state(writer, width_ns);
+  write_delay_ns(writer, drift_.get_outlier_depth_ns());
+  write_delay_ns(writer, poll_interval_seconds_ * 1e9);
 }
 
 CompensatedPath CompensatedPath::restore_state(ByteReader& reader,
                                                const DriftIntegrator& integrator) {
   CompensatedPath path;
-  if (reader.read_number<std::uint8_t>() == 0) {
-    return path;
-  }
+  path.origin_ = read_time_limit(reader);
   path.last_counter_ = read_counter_field(reader);
-  path.expiry_ = read_counter_field(reader);
-  path.reference_residual_ns_ = read_delay_ns(reader);
-  path.base_residual_ns_ = read_delay_ns(reader);
-  path.has_base_residual_ = reader.read_number<std::uint8_t>() != 0;
-  path.forward_ = DelayFloor::restore_state(reader, to_forward_limit(read_time_limit(reader)));
-  path.reverse_ = DelayFloor::restore_state(reader, to_reverse_limit(read_time_limit(reader)));
-  reader.require_valid(std::chrono::abs(path.last_counter_ - integrator.get_counter()) <=
-                           kMaxIntegrationStep &&
-                       path.expiry_ - path.last_counter_ <= kLiarWindow);
-  if (!reader.has_failed()) {
-    path.last_integral_ = integrator.get_integral(path.last_counter_);
-  }
+  path.forward_ = DelayFloor::restore_state(reader);
+  path.reverse_ = DelayFloor::restore_state(reader);
+  path.drift_.set_outlier_depth_ns(read_delay_ns(reader));
+  path.poll_interval_seconds_ = read_delay_ns(reader) * 1e-9;
+  path.next_proof_counter_ = integrator.get_counter() + bound::kProofInterval;
   return path;
 }
 

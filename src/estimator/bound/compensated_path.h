@@ -1,39 +1,67 @@
 #pragma once
 
+#include <array>
+#include <limits>
 #include <optional>
 
 #include "estimator/bound/delay_floor.h"
 #include "estimator/bound/drift_integrator.h"
-#include "estimator/bound/edge_history.h"
+#include "estimator/bound/fault_model.h"
+#include "estimator/bound/path_drift.h"
+#include "estimator/route/route_tracker.h"
 
 namespace curlew {
 
 /// The delay floors of both directions of one server's path, and the limits on time and drift that
-/// follow from them. Every call takes the same integrator.
+/// follow from the path assumption. Every call takes the same integrator.
 class CompensatedPath {
  public:
-  /// `normalized_bound` is the host's bound, normalized by `integrator`.
-  void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator,
+  /// Starts without floors.
+  CompensatedPath(const Exchange& first, const DriftIntegrator& integrator);
+
+  /// `normalized` is the integrator's normalize_exchange(), and `normalized_bound` the host's
+  /// bound.
+  void add_exchange(const Exchange& exchange, const TimeInterval& normalized,
+                    const RouteChange& change, const DriftIntegrator& integrator,
                     const TimeInterval& normalized_bound);
 
-  /// Whether the edges are too old to vote at `now`. The other getters need a path that is not
-  /// silent.
-  [[nodiscard]] bool is_silent(CounterTime now) const { return now >= expiry_; }
+  /// Whether the last exchange completed the path's first block, which has found its edges.
+  [[nodiscard]] bool has_just_settled() const { return exchange_count_ == bound::kMinBlockSize; }
 
-  /// Returns the limits on true time at a counter value whose integrals are `integral`.
-  [[nodiscard]] TimeInterval get_interval(const Interval<Duration>& integral) const;
+  /// Gives a path that started during a detour the floors that `normalized_bound` proves, up to
+  /// `max_floors_ns`.
+  void adopt_floors(const Interval<double>& max_floors_ns, const DriftIntegrator& integrator,
+                    const TimeInterval& normalized_bound);
 
-  /// Returns limits on the drift at the integrator's counter value, or std::nullopt if the last
-  /// step is too recent.
-  [[nodiscard]] std::optional<DriftInterval> measure_drift(const DriftIntegrator& integrator) const;
-
-  [[nodiscard]] bool has_usable_floor() const {
-    return forward_.get_usable_floor_ns() > 0 || reverse_.get_usable_floor_ns() > 0;
+  /// Returns the reverse floor as `low` and the forward floor as `high`.
+  [[nodiscard]] Interval<double> get_floors_ns() const {
+    return {reverse_.get_floor_ns(), forward_.get_floor_ns()};
   }
 
-  /// Returns the sum of the lowest recent one-way delays.
-  [[nodiscard]] Duration get_min_round_trip() const {
-    return forward_.get_edge() + reverse_.get_edge() + last_integral_.get_width();
+  /// Whether an edge is too old to vote at `now`.
+  [[nodiscard]] bool is_silent(CounterTime now) const {
+    return now - std::min(forward_.get_edge().counter, reverse_.get_edge().counter) >= kLiarWindow;
+  }
+
+  /// Returns the limits on true time at `now`, where the integrals are `integral`.
+  [[nodiscard]] TimeInterval get_interval(CounterTime now,
+                                          const Interval<Duration>& integral) const {
+    return TimeInterval{origin_ - round_to_duration(reverse_.get_best_limit_ns(now)),
+                        origin_ + round_to_duration(forward_.get_best_limit_ns(now))}
+        .advance_by(integral);
+  }
+
+  [[nodiscard]] std::optional<DriftInterval> get_drift(const DriftIntegrator& integrator) const {
+    return drift_.get_drift(integrator);
+  }
+
+  [[nodiscard]] bool has_usable_floor() const {
+    return forward_.get_usable_floor_ns() + reverse_.get_usable_floor_ns() > 0;
+  }
+
+  /// Returns the sum of the one-way delays of the edges.
+  [[nodiscard]] double get_round_trip_ns() const {
+    return forward_.get_edge().timestamp_ns + reverse_.get_edge().timestamp_ns + integral_width_ns_;
   }
 
   void save_state(ByteWriter& writer, const DriftIntegrator& integrator) const;
@@ -43,40 +71,51 @@ class CompensatedPath {
                                                      const DriftIntegrator& integrator);
 
  private:
-  [[nodiscard]] bool has_same_round_trip(double round_trip_ns) const;
-  void check_round_trip(bool was_settling);
-  void update_history(bool has_stepped, double elapsed_seconds);
-  [[nodiscard]] PathEdges get_edges() const;
+  static constexpr double kNoRoundTrip = std::numeric_limits<double>::infinity();
 
-  [[nodiscard]] bool is_settling() const {
-    return forward_.is_settling() || reverse_.is_settling();
+  struct RecentExchange {
+    /// As in make_samples().
+    Interval<double> timestamps_ns;
+    double round_trip_ns = 0;
+  };
+
+  CompensatedPath() = default;
+
+  /// Returns the reverse direction's sample as `low`, and the forward direction's as `high`.
+  [[nodiscard]] Interval<DelaySample> make_samples(const Exchange& exchange,
+                                                   const TimeInterval& normalized) const;
+  void update_edges(const Interval<DelaySample>& samples, double widening_ns,
+                    const EdgeNoise& noise);
+  void settle_exposures(const EdgeChange& forward, const EdgeChange& reverse,
+                        const EdgeNoise& noise);
+  [[nodiscard]] NewRoute measure_route(const std::optional<RouteStep>& step,
+                                       const Interval<DelaySample>& latest,
+                                       double Interval<double>::*direction) const;
+  void settle_routes(const EdgeChange& forward, const EdgeChange& reverse, const EdgeNoise& noise);
+  void raise_peaks(double round_trip_ns);
+  [[nodiscard]] EdgeNoise get_noise(const DriftIntegrator& integrator) const;
+
+  /// Returns the distance between the edges if the drift is in the middle of its limits.
+  [[nodiscard]] double get_likely_round_trip_ns() const {
+    return get_round_trip_ns() -
+           (forward_.get_edge_widening_ns() + reverse_.get_edge_widening_ns()) / 2;
   }
 
-  [[nodiscard]] double get_edge_age_seconds() const {
-    return std::max(forward_.get_edge_age_seconds(), reverse_.get_edge_age_seconds());
-  }
-
-  [[nodiscard]] double get_floor_sum_ns() const {
-    return forward_.get_floor_ns() + reverse_.get_floor_ns();
-  }
-
-  /// Returns the residual: the part of the round-trip time that the floors do not explain.
-  [[nodiscard]] double get_residual_ns() const {
-    return to_nanoseconds(get_min_round_trip()) - get_floor_sum_ns();
-  }
-
-  CounterTime expiry_;
+  /// The normalized time to which samples are relative.
+  UnixTime origin_;
+  std::size_t exchange_count_ = 0;
   CounterTime last_counter_;
-  Interval<Duration> last_integral_;
-  /// The residual when the floors were measured. A lower one means that delay has left the path.
-  double reference_residual_ns_ = 0;
-  /// The lowest residual of the long term, which is the path without queues.
-  double base_residual_ns_ = 0;
-  /// False until the round-trip time has been stable once: the host may have started in a queue.
-  bool has_base_residual_ = false;
-  EdgeHistory history_;
+  CounterTime next_proof_counter_;
+  /// Width of the integrals at the last exchange.
+  double integral_width_ns_ = 0;
+  double poll_interval_seconds_ = 1;
+  double block_min_round_trip_ns_ = kNoRoundTrip;
+  double previous_block_min_round_trip_ns_ = kNoRoundTrip;
   DelayFloor forward_;
   DelayFloor reverse_;
+  PathDrift drift_;
+  /// A ring buffer.
+  std::array<RecentExchange, StepDetector::kMaxRunLength> recent_exchanges_;
 };
 
 }  // namespace curlew

@@ -1,131 +1,162 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <cstddef>
-#include <cstdint>
-#include <optional>
+#include <limits>
 
 #include "common/byte_stream.h"
-#include "common/units.h"
+#include "estimator/bound/fault_model.h"
+#include "estimator/bound/parameters.h"
 
 namespace curlew {
 
-/// One direction of one exchange. Limits are normalized (see DriftIntegrator), and negated for the
+/// One direction of one exchange. Values are normalized (see DriftIntegrator), and negated for the
 /// reverse direction, so that in both directions more delay gives a higher and looser limit.
 struct DelaySample {
-  /// The limit on true time that the server's timestamp gives, without root distance.
-  Duration limit{};
-  /// The same side of the host's bound.
-  Duration bound_limit{};
+  /// The server's timestamp: true time plus the one-way delay plus the server's error.
+  double timestamp_ns = 0;
   double root_distance_ns = 0;
-  /// Time since the previous sample.
-  double elapsed_seconds = 0;
-  /// Half of the width of the drift limits, times `elapsed_seconds`: how far `limit` falls from one
-  /// sample to the next at a constant delay, if the true drift is in the middle of its limits.
-  double widening_ns = 0;
-  /// Whether the exchange took about as long as the fastest recent ones.
-  bool has_same_round_trip = false;
+  double declared_delay_ns = 0;
+  CounterTime counter;
+
+  [[nodiscard]] double get_causal_limit_ns() const {
+    return timestamp_ns + root_distance_ns - declared_delay_ns;
+  }
 };
 
-/// Learns a lower limit, the floor, on the one-way delay of one direction of one path.
+/// The first samples of one direction after a step that the route tracker reported.
+struct NewRoute {
+  DelaySample lowest;
+  /// The tracker's estimate of the step. It can only lower the floor.
+  double size_ns = 0;
+  /// How far an earlier sample, less its queueing, is above `lowest`. The difference is growth of
+  /// the integrals, which the floor need not lose.
+  double recovered_ns = 0;
+};
+
+/// What one sample or one route change did to an edge.
+struct EdgeChange {
+  bool is_hit = false;
+  bool is_step_down = false;
+  /// The delay has fallen by at most this much since the previous hit.
+  double drop_ns = 0;
+  /// Part of the drop that may have moved to the other direction since the last sample, without a
+  /// change of the round trip. It assumes a drift in the middle of its limits.
+  double hidden_step_ns = 0;
+  /// Part of the floor that has certainly left the path.
+  double ended_detour_ns = 0;
+  /// Upper limit on a rise of the delay that exceeds the noise and undoes no step down.
+  double rise_ns = 0;
+  double floor_gain_ns = 0;
+};
+
+/// Changes of one path's edges that are too small to tell from their noise.
+struct EdgeNoise {
+  /// For a step of one edge.
+  double step_ns = 0;
+  /// For a slow swing of the round trip.
+  double swing_ns = 0;
+  /// Least margin of a floor.
+  double margin_ns = 0;
+};
+
+/// The floor of one direction of one path: delay that a detour added, and that has not left since.
 ///
-/// Over a few seconds the counter is far more stable than the network, so a step in one-way delay
-/// can be measured without knowing the time. It shows as a step of the edge: the lower envelope of
-/// the samples' limits. The floor is the sum of the upward steps minus the sum of the downward
-/// steps. A gradual rise cannot be told from drift and adds nothing.
+/// The *edge* is the sample with the lowest normalized timestamp, and a *hit* is a sample that
+/// replaces it. Normalizing assumes the least favourable drift, so when a hit is d below the edge,
+/// the delay has fallen by at most d. Each such drop is *exposure*: it is subtracted from the floor
+/// until the round trip shows that it was drift. docs/reference/bound.md has the argument.
 class DelayFloor {
  public:
   DelayFloor() = default;
+  explicit DelayFloor(const DelaySample& first) : edge_(first), fastest_(first) {}
 
-  /// Starts with a floor of zero at the limit of a first sample.
-  DelayFloor(Duration limit, double root_distance_ns)
-      : edge_(limit), root_distance_ns_(root_distance_ns) {}
+  /// `widening_ns` is the growth of the integrals' width since the previous sample.
+  [[nodiscard]] EdgeChange add_sample(const DelaySample& sample, double widening_ns,
+                                      const EdgeNoise& noise);
 
-  /// Returns true if the sample completes the evidence for a change of the minimum delay.
-  bool add_sample(const DelaySample& sample);
+  /// Moves the edge up to the lowest sample of a longer route. A detour adds its size to the floor,
+  /// but no more than `bound_ns`, this side of the host's bound, proves.
+  [[nodiscard]] EdgeChange start_route(const NewRoute& route, double bound_ns,
+                                       const EdgeNoise& noise);
 
-  void reduce_floor(double reduction_ns) { floor_ns_ = std::max(floor_ns_ - reduction_ns, 0.0); }
+  /// Gives a direction whose earlier route is unknown the floor that `bound_ns` proves, up to
+  /// `max_floor_ns`.
+  [[nodiscard]] EdgeChange adopt_floor(double max_floor_ns, double bound_ns);
 
-  [[nodiscard]] Duration get_edge() const { return edge_; }
+  /// Decides what becomes of the exposure. Call after both edges have taken a sample or a route.
+  void settle_exposure(const EdgeChange& own, const EdgeChange& opposite, double round_trip_ns,
+                       const EdgeNoise& noise);
 
-  /// Returns the time from the last sample near the edge to the last sample.
-  [[nodiscard]] double get_edge_age_seconds() const { return edge_age_seconds_; }
+  /// Records that the edges have stayed at least `round_trip_ns` apart for a while.
+  void raise_peak(double round_trip_ns);
 
-  /// Returns a high quantile of the queueing delay that the edge includes.
-  [[nodiscard]] double get_edge_noise_ns() const;
+  /// Call after raise_peak() for each block.
+  void decay_steps() { opposite_rise_ns_ *= bound::kStepDecay; }
 
-  [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
+  /// Makes all that the edge falls after a gap in the replies leave the floor. `round_trip_ns` is
+  /// the distance between the edges at the end of the gap.
+  void handle_gap(double round_trip_ns);
+
+  /// Records how far get_limit_ns() is inside `bound_ns`, this side of the host's bound.
+  void compare_with_bound(double bound_ns) {
+    min_unproved_ns_ =
+        std::min(min_unproved_ns_, bound_ns - get_limit_ns() + edge_widening_ns_ / 2);
+  }
+
+  /// Removes the part of the floor that no comparison since the previous call has proved.
+  void discard_unproved_floor();
+
+  [[nodiscard]] const DelaySample& get_edge() const { return edge_; }
+  [[nodiscard]] double get_edge_widening_ns() const { return edge_widening_ns_; }
   [[nodiscard]] double get_jitter_ns() const { return jitter_ns_; }
-
-  /// Returns the part of the floor that exceeds its safety margin.
+  [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
   [[nodiscard]] double get_usable_floor_ns() const {
-    return floor_ns_ > 0 ? std::max(floor_ns_ - get_margin_ns(), 0.0) : 0;
+    return std::max(floor_ns_ - std::max(margin_ns_, exposure_ns_), 0.0);
   }
 
-  /// Returns the limit on true time: the edge, plus root distance, minus the usable floor.
-  [[nodiscard]] Duration get_compensated_limit() const {
-    return edge_ + round_to_duration(root_distance_ns_ - get_usable_floor_ns());
+  /// Returns the limit on true time that the edge and the floor give.
+  [[nodiscard]] double get_limit_ns() const {
+    return edge_.get_causal_limit_ns() - get_usable_floor_ns();
   }
 
-  [[nodiscard]] double get_root_distance_ns() const { return root_distance_ns_; }
+  /// Returns get_limit_ns(), or the causal limit of a recent sample if that is tighter.
+  [[nodiscard]] double get_best_limit_ns(CounterTime now) const {
+    return now - fastest_.counter < kLiarWindow
+               ? std::min(get_limit_ns(), fastest_.get_causal_limit_ns())
+               : get_limit_ns();
+  }
 
-  /// Whether the size of the last step is still being measured.
-  [[nodiscard]] bool is_settling() const { return settling_sample_count_ > 0; }
-
-  /// Saves everything but the edge, whose normalization only the caller knows.
-  void save_state(ByteWriter& writer) const;
-  [[nodiscard]] static DelayFloor restore_state(ByteReader& reader, Duration edge);
+  /// `shift_ns` converts timestamps to the normalization of the restored integrator.
+  void save_state(ByteWriter& writer, double shift_ns) const;
+  [[nodiscard]] static DelayFloor restore_state(ByteReader& reader);
 
  private:
-  /// One of the latest consecutive samples that were all well above the edge.
-  struct RunSample {
-    /// Distances of the sample's limit above the edge and above the host's bound.
-    double excess_ns = 0;
-    double bound_excess_ns = 0;
-    double likely_drop_ns = 0;
-  };
+  static constexpr double kNotCompared = std::numeric_limits<double>::infinity();
 
-  struct Increase {
-    /// Distance from the edge to the lowest sample after the step.
-    double rise_ns = 0;
-    /// `rise_ns` plus the part of the step that the edge has absorbed by widening since.
-    double step_ns = 0;
-    /// The new minimum delay, measured against the host's bound.
-    double proven_delay_ns = 0;
-  };
+  void raise_floor(double gain_ns, double server_step_ns);
+  void lower_floor(double amount_ns);
+  void charge_exposure(double amount_ns);
+  [[nodiscard]] double offset_steps_down(double rise_ns);
 
-  static constexpr std::size_t kMaxRunLength = 32;
-
-  void refine_step(double drop_ns, const DelaySample& sample);
-  bool detect_decrease(double drop_ns, const DelaySample& sample);
-  void update_jitter(double excess_ns, const DelaySample& sample);
-  bool detect_increase(const DelaySample& sample);
-  [[nodiscard]] std::optional<Increase> find_increase() const;
-  void raise_edge(double rise_ns, const DelaySample& sample);
-  void start_settling();
-  [[nodiscard]] double get_detection_threshold_ns() const;
-  [[nodiscard]] double get_hidden_step_ns() const;
-  [[nodiscard]] double get_margin_ns() const;
-
-  Duration edge_{};
-  double edge_age_seconds_ = 0;
-  /// Largest root distance since the sample that set the edge.
-  double root_distance_ns_ = 0;
-  double floor_ns_ = 0;
-  /// Largest decrease that can have gone undetected since the floor was last zero.
-  double max_hidden_step_ns_ = 0;
-  /// Mean absolute difference of consecutive delays. For an exponential queue it is the mean wait.
+  DelaySample edge_;
+  /// The recent sample with the best causal limit, which a new route does not replace.
+  DelaySample fastest_;
+  /// Growth of the integrals' width since the last hit.
+  double edge_widening_ns_ = 0;
   double jitter_ns_ = 0;
-  double last_widening_ns_ = 0;
-  double last_excess_ns_ = 0;
-  /// CUSUM statistic: how far the edge has fallen beyond what drift explains.
-  double unexplained_drop_ns_ = 0;
-  /// How far the edge has fallen in all since that statistic was last zero.
-  double total_drop_ns_ = 0;
-  std::uint8_t settling_sample_count_ = 0;
-  std::size_t run_length_ = 0;
-  std::array<RunSample, kMaxRunLength> run_;
+  double floor_ns_ = 0;
+  /// Largest fall of the delay that was taken for noise.
+  double margin_ns_ = 0;
+  /// Negative while the edges are further apart than the peak.
+  double exposure_ns_ = 0;
+  /// Part of the exposure that came in steps.
+  double stepped_exposure_ns_ = 0;
+  /// Recent steps up of the opposite direction.
+  double opposite_rise_ns_ = 0;
+  /// Longest and shortest round trip since a swing or a detour.
+  double peak_ns_ = 0;
+  double trough_ns_ = 0;
+  double min_unproved_ns_ = kNotCompared;
 };
 
 }  // namespace curlew

@@ -79,11 +79,11 @@ class DriftIntegrator {
   [[nodiscard]] CounterTime get_counter() const { return counter_; }
   [[nodiscard]] const DriftInterval& get_drift() const { return drift_; }
 
- private:
   [[nodiscard]] double get_max_drift_change(double seconds) const {
     return std::min(change_limit_ * seconds, 2 * max_baseline_deviation_);
   }
 
+ private:
   CounterTime counter_;
   Interval<Duration> integral_;
   DriftInterval nominal_drift_;

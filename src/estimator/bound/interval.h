@@ -24,6 +24,10 @@ struct Interval {
     return !intersect_with(other).is_empty();
   }
 
+  [[nodiscard]] constexpr Interval extend_to(Value value) const {
+    return {std::min(low, value), std::max(high, value)};
+  }
+
   template <typename Margin>
   [[nodiscard]] constexpr Interval widen_by(Margin margin) const {
     return {low - margin, high + margin};

@@ -12,6 +12,9 @@ constexpr double kMaxDrift = 1e9;
 /// Above the largest root distance. Only a liar causes a larger delay statistic.
 constexpr double kMaxDelayNs = 100e9;
 
+/// More than the drift limits can integrate to in a century.
+constexpr double kMaxOffsetNs = 0x1p56;
+
 template <typename Value>
 Value read_in_range(ByteReader& reader, const Interval<Value>& range) {
   const auto value = reader.read_number<Value>();
@@ -45,6 +48,14 @@ void write_delay_ns(ByteWriter& writer, double delay_ns) {
 }
 
 double read_delay_ns(ByteReader& reader) { return read_in_range<double>(reader, {0, kMaxDelayNs}); }
+
+void write_offset_ns(ByteWriter& writer, double offset_ns) {
+  writer.write_number(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
+}
+
+double read_offset_ns(ByteReader& reader) {
+  return read_in_range<double>(reader, {-kMaxOffsetNs, kMaxOffsetNs});
+}
 
 void write_snapshot(ByteWriter& writer, const BoundSnapshot& snapshot) {
   write_counter_field(writer, snapshot.counter);

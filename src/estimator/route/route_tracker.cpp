@@ -30,14 +30,12 @@ std::optional<RouteStep> StepDetector::add_delay(CounterTime counter, double cha
   const double threshold_us =
       kMinStepUs + kVariationFactor * edge_variation_us_ + drift_us * kBlockSize;
   if (delay_us_ > edge_us + threshold_us) {
-    run_start_ = run_length_ == 0 ? counter : run_start_;
+    run_counters_[run_length_] = counter;
     run_excesses_us_[run_length_++] = static_cast<float>(delay_us_ - edge_us);
     return run_length_ < kMinRunLength ? std::nullopt : evaluate_run(edge_us, threshold_us);
   }
   if (delay_us_ < edge_us - threshold_us && previous_block_min_us_ != kUnknown) {
-    run_start_ = counter;
-    run_length_ = 1;
-    return start_route(edge_us, delay_us_);
+    return start_route(counter, 1, edge_us, delay_us_);
   }
   block_size_ += std::exchange(run_length_, 0);
   extend_edge(delay_us_);
@@ -58,14 +56,26 @@ void StepDetector::extend_edge(double delay_us) {
 }
 
 std::optional<RouteStep> StepDetector::evaluate_run(double edge_us, double threshold_us) {
+  // Queued packets just before a step are part of the run, so the step can be at any index from
+  // which the excess stays more than twice that of the delay before it.
   const std::span run = std::span(run_excesses_us_).first(run_length_);
-  std::ranges::sort(run);
-  const double step_us = run.front();
-  // Exponential waits with an unknown mean all exceed step_us with probability
-  // (1 + step_us / mean_wait_us)^-(count - 1). The median makes the mean robust to heavy tails.
-  const double mean_wait_us = (run[run.size() / 2] - step_us) / std::log(2.0) + threshold_us / 8;
-  if (static_cast<double>(run.size() - 1) * std::log1p(step_us / mean_wait_us) > kMinEvidence) {
-    return start_route(edge_us, edge_us + step_us);
+  std::array<float, kMaxRunLength> sorted_us{};
+  double step_us = 0;
+  for (std::size_t count = 1; count <= run.size(); ++count) {
+    const std::size_t first = run.size() - count;
+    auto* const position = std::upper_bound(sorted_us.data(), &sorted_us[count - 1], run[first]);
+    std::shift_right(position, sorted_us.data() + count, 1);
+    *position = run[first];
+    step_us = sorted_us.front();
+    if (count < kMinRunLength || (first > 0 && run[first - 1] > step_us / 2)) {
+      continue;
+    }
+    // Exponential waits with an unknown mean all exceed step_us with probability
+    // (1 + step_us / mean_wait_us)^-(count - 1). The median makes the mean robust to heavy tails.
+    const double mean_wait_us = (sorted_us[count / 2] - step_us) / std::log(2.0) + threshold_us / 8;
+    if (static_cast<double>(count - 1) * std::log1p(step_us / mean_wait_us) > kMinEvidence) {
+      return start_route(run_counters_[first], count, edge_us, edge_us + step_us);
+    }
   }
   if (run_length_ == kMaxRunLength) {
     // A queue hides the edge, so the lowest delay of the run replaces it.
@@ -77,14 +87,15 @@ std::optional<RouteStep> StepDetector::evaluate_run(double edge_us, double thres
   return std::nullopt;
 }
 
-RouteStep StepDetector::start_route(double old_edge_us, double new_edge_us) {
+RouteStep StepDetector::start_route(CounterTime start, std::size_t exchange_count,
+                                    double old_edge_us, double new_edge_us) {
   // Moving the origin keeps the precision after a server has stepped by years.
   delay_us_ -= new_edge_us;
   block_min_us_ = 0;
   previous_block_min_us_ = 0;
   block_size_ = 0;
-  return {run_start_, std::exchange(run_length_, 0),
-          round_to_duration(1e3 * (new_edge_us - old_edge_us))};
+  run_length_ = 0;
+  return {start, exchange_count, round_to_duration(1e3 * (new_edge_us - old_edge_us))};
 }
 
 RouteChange RouteTracker::add_exchange(const Exchange& exchange, Rate rate, Rate rate_error) {

@@ -39,7 +39,8 @@ class StepDetector {
 
   void extend_edge(double delay_us);
   [[nodiscard]] std::optional<RouteStep> evaluate_run(double edge_us, double threshold_us);
-  [[nodiscard]] RouteStep start_route(double old_edge_us, double new_edge_us);
+  [[nodiscard]] RouteStep start_route(CounterTime start, std::size_t exchange_count,
+                                      double old_edge_us, double new_edge_us);
 
   /// All delays have one arbitrary origin.
   double delay_us_ = 0;
@@ -51,7 +52,7 @@ class StepDetector {
   double edge_variation_us_ = 0;
   /// The latest consecutive delays that are well above the edge.
   std::size_t run_length_ = 0;
-  CounterTime run_start_;
+  std::array<CounterTime, kMaxRunLength> run_counters_{};
   std::array<float, kMaxRunLength> run_excesses_us_{};
 };
 

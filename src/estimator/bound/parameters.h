@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/units.h"
+
+/// The constants of the compensated layer. journal/delay-floors.md has the effect of each.
+namespace curlew::bound {
+
+// When the layer is served.
+
+/// An end of the causal bound is served up to this distance from the time. The rest of the 1 ms
+/// limit covers growth at 30 ppm until the next update.
+inline constexpr Duration kMaxCausalError = std::chrono::microseconds{950};
+/// The same during a detour if the operator has declared delays, and so asks for a 50 us bound.
+inline constexpr Duration kMaxDeclaredCausalError = std::chrono::microseconds{42};
+
+// Floors.
+
+/// A smaller step up gives no floor: queues take such steps too, and a causal answer remains.
+inline constexpr double kMinDetourNs = 400e3;
+/// A smaller floor is discarded. What outlasts the end of a detour is mostly its measurement error.
+inline constexpr double kMinFloorNs = 300e3;
+/// The host's bound must prove each floor once in every such interval. Two of them and the age of
+/// an edge fit in kLiarWindow, so a floor that a lie created ends within that window.
+inline constexpr Duration kProofInterval = std::chrono::seconds{30};
+/// Paths differ by about this much without a fault. With less, they wear down each other's floors.
+inline constexpr double kProofToleranceNs = 5e3;
+/// No reply for this many poll intervals, each counted as at least 1 s, is a gap.
+inline constexpr double kGapPollCount = 3;
+
+// The noise of a path's edges. *Jitter* is the mean change of an edge from one hit to the next, and
+// *outlier depth* is how far the fastest packet of a block undercuts both adjacent blocks.
+
+/// Weight of one sample in the jitter and in the poll interval.
+inline constexpr double kAveragingGain = 1.0 / 32;
+/// Share of the outlier depth that is kept for each block. Its 13 minutes span a host's idle
+/// period.
+inline constexpr double kOutlierDecay = 0.99;
+/// The outlier depth of a path whose edge is hit by every second packet.
+inline constexpr double kSharpOutlierDepthNs = 8e3;
+/// A step of an edge exceeds this, plus the larger of the two multiples below.
+inline constexpr double kMinStepNs = 8e3;
+inline constexpr double kStepPerOutlierDepth = 1.5;
+/// An exponential tail passes this multiple of its mean once in 1,000 hits.
+inline constexpr double kStepPerJitter = 7;
+/// Share of a step up that is remembered for each block, until the peak round trip includes it.
+inline constexpr double kStepDecay = 0.8;
+/// A swing of the round trip exceeds a step, plus the growth of both edges in this time without a
+/// hit, plus a multiple of the outlier depth beyond that of a sharp edge. Over minutes, correlated
+/// queues swing by about that multiple of their changes within seconds.
+inline constexpr double kSwingHoldoverSeconds = 3;
+inline constexpr double kSwingPerOutlierDepth = 8;
+/// One larger swing ends the service anyway, so treating it as noise gains nothing.
+inline constexpr double kMaxSwingNs = 800e3;
+/// The least margin covers the queueing in the samples that measured the floor.
+inline constexpr double kMarginPerOutlierDepth = 2;
+/// Deeper outliers are rare packets that pass a full queue. Each lowers the floor when it arrives.
+inline constexpr double kMaxNoiseMarginNs = 200e3;
+
+// Blocks and path drift limits.
+
+/// A block ends when it has the minimum size and duration, or the maximum of either. If half of the
+/// packets are queued, all but 1 block in 256 show the edge.
+inline constexpr std::size_t kMinBlockSize = 8;
+inline constexpr std::size_t kMaxBlockSize = 32;
+inline constexpr double kMinBlockSeconds = 6;
+inline constexpr double kMaxBlockSeconds = 14;
+/// Slopes span this many blocks. In a shorter span, a step can pass for a slope. The longest is the
+/// best one for an error of 150 us.
+inline constexpr std::size_t kMinSlopeBlockCount = 3;
+inline constexpr std::size_t kMaxSlopeBlockCount = 7;
+/// Correlated queues move about this much delay between directions within one span, unseen.
+inline constexpr double kMinSlopeErrorNs = 12e3;
+/// Between two votes, the drift limits widen by a tenth or less at the default envelope.
+inline constexpr Duration kDriftVoteInterval = std::chrono::seconds{2};
+
+}  // namespace curlew::bound

@@ -1,0 +1,170 @@
+#include "estimator/bound/path_drift.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <span>
+#include <utility>
+
+#include "estimator/bound/fault_model.h"
+
+namespace curlew {
+namespace {
+
+constexpr DriftInterval kUnlimitedDrift{-std::numeric_limits<double>::infinity(),
+                                        std::numeric_limits<double>::infinity()};
+
+/// Returns the index of the value that `rank` values precede in sorted order. Counting has no
+/// data-dependent branch, which makes it faster than std::nth_element at these sizes.
+std::size_t find_index_of_rank(std::span<const float> values, std::size_t rank) {
+  if (rank == 0) {
+    return std::ranges::min_element(values) - values.begin();
+  }
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    unsigned lower_count = 0;
+    unsigned not_higher_count = 0;
+    for (const float value : values) {
+      lower_count += value < values[index] ? 1 : 0;
+      not_higher_count += value <= values[index] ? 1 : 0;
+    }
+    if (lower_count <= rank && rank < not_higher_count) {
+      return index;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+bool PathDrift::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
+  const Interval<Duration> offsets{
+      exchange.server_transmit.time_since_epoch() - exchange.counter_receive.time_since_epoch(),
+      exchange.server_receive.time_since_epoch() - exchange.counter_send.time_since_epoch()};
+  if (sample_count_ == 0 && block_count_ == 0) {
+    origin_counter_ = exchange.counter_send;
+    origin_offset_ = offsets.high;
+  }
+  const double seconds = to_seconds(exchange.counter_send - origin_counter_);
+  if (sample_count_ == 0) {
+    block_drift_ = (integrator.get_drift().low + integrator.get_drift().high) / 2;
+  }
+  // Both offsets refer to the time of the request.
+  const Interval<double> offsets_ns{
+      to_nanoseconds(offsets.low - origin_offset_) -
+          block_drift_ * to_seconds(exchange.counter_receive - exchange.counter_send),
+      to_nanoseconds(offsets.high - origin_offset_)};
+  if (sample_count_ == 0) {
+    block_start_seconds_ = seconds;
+    block_start_offsets_ns_ = offsets_ns;
+    block_root_distance_ns_ = 0;
+  }
+  const double block_seconds = seconds - block_start_seconds_;
+  const double trend_ns = block_drift_ * block_seconds;
+  sample_seconds_[sample_count_] = static_cast<float>(block_seconds);
+  forward_delays_ns_[sample_count_] =
+      static_cast<float>(offsets_ns.high - block_start_offsets_ns_.high - trend_ns);
+  reverse_delays_ns_[sample_count_] =
+      static_cast<float>(block_start_offsets_ns_.low + trend_ns - offsets_ns.low);
+  block_root_distance_ns_ =
+      std::max(block_root_distance_ns_, to_nanoseconds(get_max_honest_error(exchange)));
+  ++sample_count_;
+  if (sample_count_ < bound::kMaxBlockSize &&
+      seconds - previous_block_end_seconds_ < (sample_count_ < bound::kMinBlockSize
+                                                   ? bound::kMaxBlockSeconds
+                                                   : bound::kMinBlockSeconds)) {
+    return false;
+  }
+
+  previous_block_end_seconds_ = seconds;
+  ++block_count_;
+  steady_block_count_ = std::exchange(has_stepped_, false) ? 0 : steady_block_count_ + 1;
+  DriftInterval drift = extend_series(minima_, get_quantile(0), integrator);
+  drift =
+      drift.intersect_with(extend_series(medians_, get_quantile(sample_count_ / 2), integrator));
+  if (drift != kUnlimitedDrift && !drift.is_empty()) {
+    drift_ = drift;
+    drift_counter_ = exchange.counter_send;
+  }
+  update_outlier_depth();
+  sample_count_ = 0;
+  return true;
+}
+
+PathDrift::Quantile PathDrift::get_quantile(std::size_t rank) const {
+  const std::size_t forward =
+      find_index_of_rank(std::span(forward_delays_ns_).first(sample_count_), rank);
+  const std::size_t reverse =
+      find_index_of_rank(std::span(reverse_delays_ns_).first(sample_count_), rank);
+  const Interval<double> offsets_ns = block_start_offsets_ns_.advance_by(
+      Interval<double>{-reverse_delays_ns_[reverse], forward_delays_ns_[forward]});
+  const auto get_point = [this](double block_seconds, double offset_ns) {
+    return Point{block_start_seconds_ + block_seconds, offset_ns + block_drift_ * block_seconds};
+  };
+  return {get_point(sample_seconds_[forward], offsets_ns.high),
+          get_point(sample_seconds_[reverse], offsets_ns.low), offsets_ns.get_width(),
+          block_root_distance_ns_};
+}
+
+DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
+                                       const DriftIntegrator& integrator) const {
+  series[(block_count_ - 1) % series.size()] = latest;
+  const double now_seconds = block_start_seconds_ + sample_seconds_[sample_count_ - 1];
+  // Returns an upper limit on the drift, times `sign`.
+  const auto get_limit = [&](const Point& start, const Point& end, double sign, double error_ns) {
+    const double span = end.seconds - start.seconds;
+    return span <= 0 ? kUnlimitedDrift.high
+                     : (sign * (end.offset_ns - start.offset_ns) + error_ns) / span +
+                           integrator.get_max_drift_change(span / 2 + now_seconds - end.seconds);
+  };
+  DriftInterval drift = kUnlimitedDrift;
+  Interval<double> forward_changes_ns{kUnlimitedDrift.high, kUnlimitedDrift.low};
+  Interval<double> reverse_changes_ns = forward_changes_ns;
+  Interval<double> round_trips_ns{latest.round_trip_ns, latest.round_trip_ns};
+  for (std::size_t age = 1; age < std::min(steady_block_count_, series.size()); ++age) {
+    const Quantile& block = get_block(series, age);
+    round_trips_ns = round_trips_ns.extend_to(block.round_trip_ns);
+    const Quantile& next = get_block(series, age - 1);
+    const auto get_change_ns = [this](const Point& start, const Point& end) {
+      return end.offset_ns - start.offset_ns - block_drift_ * (end.seconds - start.seconds);
+    };
+    forward_changes_ns = forward_changes_ns.extend_to(get_change_ns(block.forward, next.forward));
+    reverse_changes_ns = reverse_changes_ns.extend_to(get_change_ns(block.reverse, next.reverse));
+    if (age < bound::kMinSlopeBlockCount) {
+      continue;
+    }
+    // Delay that moves between directions at once bends both series, in at most two blocks.
+    const double error_ns =
+        round_trips_ns.get_width() +
+        2 * std::min(forward_changes_ns.get_width(), reverse_changes_ns.get_width()) +
+        std::max(bound::kMinSlopeErrorNs, block.root_distance_ns + latest.root_distance_ns);
+    drift = drift.intersect_with({-get_limit(block.reverse, latest.reverse, -1, error_ns),
+                                  get_limit(block.forward, latest.forward, 1, error_ns)});
+  }
+  return drift;
+}
+
+void PathDrift::update_outlier_depth() {
+  if (block_count_ < 3) {
+    return;
+  }
+  const auto get_depth_ns = [this](Point Quantile::*direction, double sign) {
+    const auto get_delay_ns = [&](std::size_t age) {
+      const Point& point = get_block(minima_, age).*direction;
+      return sign * (point.offset_ns - block_drift_ * point.seconds);
+    };
+    return std::min(get_delay_ns(0), get_delay_ns(2)) - get_delay_ns(1);
+  };
+  outlier_depth_ns_ =
+      std::max({outlier_depth_ns_ * bound::kOutlierDecay, get_depth_ns(&Quantile::forward, 1),
+                get_depth_ns(&Quantile::reverse, -1)});
+}
+
+std::optional<DriftInterval> PathDrift::get_drift(const DriftIntegrator& integrator) const {
+  if (!drift_) {
+    return std::nullopt;
+  }
+  return drift_->widen_by(integrator.get_max_drift_change(
+      std::abs(to_seconds(integrator.get_counter() - drift_counter_))));
+}
+
+}  // namespace curlew
