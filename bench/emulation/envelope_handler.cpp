@@ -1,14 +1,9 @@
 #include "bench/emulation/envelope_handler.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace curlew {
 namespace {
-
-Duration get_residence_time(const RequestTiming& timing) {
-  return std::max(timing.system_transmit - timing.system_receive, Duration::zero());
-}
 
 /// Evaluates a reference for the current contents of `envelope`.
 class EnvelopeClock final : public ReferenceClock {
@@ -16,8 +11,8 @@ class EnvelopeClock final : public ReferenceClock {
   EnvelopeClock(const WireEnvelope& envelope, EnvelopeReference reference)
       : envelope_(envelope), reference_(std::move(reference)) {}
 
-  std::optional<ReferenceReading> read_reference(const RequestTiming& timing) override {
-    return reference_(envelope_, get_residence_time(timing));
+  std::optional<ReferenceReading> read_reference(const RequestTiming& /*timing*/) override {
+    return reference_(envelope_);
   }
 
  private:
@@ -27,8 +22,10 @@ class EnvelopeClock final : public ReferenceClock {
 
 class EnvelopeHandler final : public RequestHandler {
  public:
-  EnvelopeHandler(const NtpServerSettings& settings, EnvelopeReference reference)
-      : ntp_handler_(settings, std::make_unique<EnvelopeClock>(envelope_, std::move(reference)),
+  EnvelopeHandler(const NtpServerSettings& settings, EnvelopeReference reference,
+                  Duration service_time)
+      : service_time_(service_time),
+        ntp_handler_(settings, std::make_unique<EnvelopeClock>(envelope_, std::move(reference)),
                      nullptr) {}
 
   ServerReply answer_request(ByteView request, const RequestTiming& timing,
@@ -61,11 +58,12 @@ class EnvelopeHandler final : public RequestHandler {
     }
     // Unsigned addition is defined for any received wire time.
     envelope_.wire_time = static_cast<std::int64_t>(
-        static_cast<std::uint64_t>(envelope_.wire_time) + get_residence_time(timing).count());
+        static_cast<std::uint64_t>(envelope_.wire_time) + service_time_.count());
     encode_envelope(envelope_, reply.bytes, enveloped_reply_);
     return enveloped_reply_;
   }
 
+  Duration service_time_;
   WireEnvelope envelope_;
   NtpRequestHandler ntp_handler_;
   Bytes enveloped_reply_;
@@ -75,8 +73,9 @@ class EnvelopeHandler final : public RequestHandler {
 }  // namespace
 
 std::unique_ptr<RequestHandler> make_envelope_handler(const NtpServerSettings& settings,
-                                                      EnvelopeReference reference) {
-  return std::make_unique<EnvelopeHandler>(settings, std::move(reference));
+                                                      EnvelopeReference reference,
+                                                      Duration service_time) {
+  return std::make_unique<EnvelopeHandler>(settings, std::move(reference), service_time);
 }
 
 }  // namespace curlew

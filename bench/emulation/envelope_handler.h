@@ -10,11 +10,11 @@
 namespace curlew {
 
 /// Returns a server's timestamps for a request, or std::nullopt to leave it unanswered.
-using EnvelopeReference = std::function<std::optional<ReferenceReading>(
-    const WireEnvelope& envelope, Duration residence_time)>;
+using EnvelopeReference = std::function<std::optional<ReferenceReading>(const WireEnvelope&)>;
 
-/// Returns a handler for enveloped requests and for bundles of them.
+/// Returns a handler for enveloped requests and for bundles of them. A reply's wire time is
+/// `service_time` after its request's, however long the real server takes.
 [[nodiscard]] std::unique_ptr<RequestHandler> make_envelope_handler(
-    const NtpServerSettings& settings, EnvelopeReference reference);
+    const NtpServerSettings& settings, EnvelopeReference reference, Duration service_time);
 
 }  // namespace curlew

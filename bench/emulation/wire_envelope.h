@@ -12,7 +12,7 @@ namespace curlew {
 
 /// The live bench's emulated network card: a prefix on each NTP packet that replaces kernel
 /// timestamps. Between a daemon and its relay both times are the daemon's counter ticks. Between a
-/// relay and a server `wire_time` is scenario nanoseconds; the server adds its residence time to
+/// relay and a server `wire_time` is scenario nanoseconds; the server adds its service time to
 /// it and echoes the other fields.
 struct WireEnvelope {
   std::uint32_t host_index = 0;

@@ -35,7 +35,7 @@ TEST(EnvelopeTransportTest, SuppliesBothCounters) {
 
 class EnvelopeHandlerTest : public testing::Test {
  protected:
-  static constexpr Duration kResidenceTime{30};
+  static constexpr Duration kServiceTime{30};
 
   Bytes make_request(const WireEnvelope& envelope) {
     Bytes request;
@@ -44,26 +44,28 @@ class EnvelopeHandlerTest : public testing::Test {
   }
 
   ByteView answer_request(ByteView request) {
-    return handler->answer_request(request, {now, now + kResidenceTime}, statistics).bytes;
+    return handler->answer_request(request, {now, now + std::chrono::seconds{1}}, statistics).bytes;
   }
 
   UnixTime now = read_system_clock();
-  std::unique_ptr<RequestHandler> handler =
-      make_envelope_handler({}, [this](const WireEnvelope& /*envelope*/, Duration residence_time) {
-        return ReferenceReading{now, now + residence_time};
-      });
+  std::unique_ptr<RequestHandler> handler = make_envelope_handler(
+      {},
+      [this](const WireEnvelope& /*envelope*/) {
+        return ReferenceReading{now, now + kServiceTime};
+      },
+      kServiceTime);
   ServerStatistics statistics;
   ClientAssociation client;
   SecureNonceSource nonce_source;
 };
 
-TEST_F(EnvelopeHandlerTest, EchoesTheEnvelopeAndAddsItsResidenceTime) {
+TEST_F(EnvelopeHandlerTest, EchoesTheEnvelopeAndAddsItsServiceTime) {
   WireEnvelope envelope{.host_index = 5, .request_time = 6, .wire_time = 7, .context = {8, 9}};
   const EnvelopedPacket reply = decode_envelope(answer_request(make_request(envelope))).value();
   const auto [status, measurement] = client.process_reply(reply.payload, 1000);
   ASSERT_EQ(status, ReplyStatus::kMeasured);
-  EXPECT_EQ(measurement.server_transmit - measurement.server_receive, kResidenceTime);
-  envelope.wire_time += kResidenceTime.count();
+  EXPECT_EQ(measurement.server_transmit - measurement.server_receive, kServiceTime);
+  envelope.wire_time += kServiceTime.count();
   EXPECT_EQ(reply.envelope, envelope);
 }
 

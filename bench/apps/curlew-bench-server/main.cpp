@@ -15,27 +15,27 @@ namespace {
 class SimulatedReference {
  public:
   SimulatedReference(const sim::Scenario& scenario, std::size_t server_index)
-      : scenario_(scenario) {
+      : scenario_(scenario), service_time_(scenario.servers[server_index].service_time) {
     for (std::size_t host_index = 0; host_index < scenario_.get_host_count(); ++host_index) {
       models_.emplace_back(scenario_, host_index, server_index);
     }
   }
 
-  std::optional<ReferenceReading> operator()(const WireEnvelope& envelope,
-                                             Duration residence_time) {
+  std::optional<ReferenceReading> operator()(const WireEnvelope& envelope) {
     const sim::ScenarioTime dequeue_time{envelope.wire_time};
     if (envelope.host_index >= models_.size() ||
         !sim::TimeSpan{{}, scenario_.duration}.contains_time(dequeue_time)) {
       return std::nullopt;
     }
     const sim::ServerResponse response = models_[envelope.host_index].draw_response(
-        {dequeue_time, dequeue_time + residence_time},
+        {dequeue_time, dequeue_time + service_time_},
         {Duration{envelope.context[0]}, Duration{envelope.context[1]}});
     return response.is_down ? std::nullopt : std::optional(sim::to_reference_reading(response));
   }
 
  private:
   const sim::Scenario& scenario_;
+  Duration service_time_;
   /// By host index.
   std::vector<sim::ServerModel> models_;
 };
@@ -55,7 +55,8 @@ Result<int> run_simulated_server(const SimulatedServerOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const auto address, parse_socket_address(options.listen_address, 0));
   const NtpServerSettings settings{.listen_addresses = {address}};
   const auto make_handler = [&] {
-    return make_envelope_handler(settings, SimulatedReference(scenario, options.server_index));
+    return make_envelope_handler(settings, SimulatedReference(scenario, options.server_index),
+                                 scenario.servers[options.server_index].service_time);
   };
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
   CURLEW_ASSIGN_OR_RETURN(const auto server,
