@@ -54,6 +54,10 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
       reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{});
     }
   }
+  calibration.tolerated_liar_count =
+      version >= 2
+          ? reader.read_number<std::uint8_t>()
+          : static_cast<std::uint8_t>(get_tolerated_liar_count(calibration.servers.size()));
   FieldDecoder{reader}(calibration.counter_identity);
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
@@ -85,7 +89,7 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   for (const SavedServer& server : calibration.servers) {
     FieldEncoder{writer}(server.path.name, server.path.address, server.healthy_root_distance);
   }
-  FieldEncoder{writer}(calibration.counter_identity);
+  FieldEncoder{writer}(calibration.tolerated_liar_count, calibration.counter_identity);
   writer.write_sized_bytes(calibration.estimator_state);
   writer.write_number(compute_crc32(output));
 }

@@ -64,6 +64,7 @@ struct Calibration {
   CounterTime saved_counter;
   /// By the server index of `estimator_state`.
   std::vector<SavedServer> servers;
+  std::uint8_t tolerated_liar_count = 0;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
   /// The reference for forward jumps; normally the last published estimate.

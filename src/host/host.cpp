@@ -1,7 +1,10 @@
 #include "host/host.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bitset>
+#include <iterator>
 
 #include "common/duration_text.h"
 #include "host/bound_advice.h"
@@ -12,6 +15,10 @@
 namespace curlew {
 namespace {
 
+/// The estimator's diagnostics cost too much for the packet path, so a timer reviews them.
+constexpr Duration kReviewInterval = std::chrono::seconds{10};
+constexpr Duration kFirstReviewDelay = std::chrono::seconds{1};
+
 int get_leap_direction(LeapIndicator leap) {
   return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
@@ -21,10 +28,15 @@ std::vector<SavedServer> get_saved_servers(const ResumePlan& plan) {
   return plan.calibration != nullptr ? plan.calibration->servers : std::vector<SavedServer>{};
 }
 
-std::vector<PathKey> get_path_keys(const std::vector<SavedServer>& servers) {
-  std::vector<PathKey> keys(servers.size());
-  std::ranges::transform(servers, keys.begin(), &SavedServer::path);
-  return keys;
+/// Saved paths vote before their addresses are confirmed. They may include as many liars as were
+/// tolerated then, so a host that tolerates fewer starts without them.
+PathRegistry restore_paths(const std::vector<SavedServer>& servers, std::size_t saved_liar_count,
+                           const HostSettings& settings) {
+  std::vector<PathKey> keys;
+  if (saved_liar_count <= settings.get_liar_count()) {
+    std::ranges::transform(servers, std::back_inserter(keys), &SavedServer::path);
+  }
+  return PathRegistry(std::move(keys));
 }
 
 /// Returns why saved state was not used, or an empty string if there is nothing to report.
@@ -49,10 +61,14 @@ struct Host::State {
         actions(host_actions),
         nonce_source(host_nonce_source),
         servers(settings, get_saved_servers(plan)),
-        paths(get_path_keys(get_saved_servers(plan))),
-        poll_scheduler(settings.servers.size(), settings.poll_interval, settings.seed,
+        paths(restore_paths(
+            get_saved_servers(plan),
+            plan.calibration != nullptr ? plan.calibration->tolerated_liar_count : 0, settings)),
+        poll_scheduler(settings.servers.size(), settings.poll_interval,
+                       settings.get_min_poll_interval(), settings.seed,
                        CounterScale(plan.ticks_per_second).to_counter_time(now)),
         save_scheduler(settings.seed, CounterScale(plan.ticks_per_second).to_counter_time(now)),
+        next_review(CounterScale(plan.ticks_per_second).to_counter_time(now) + kFirstReviewDelay),
         alarms(host_actions),
         timekeeper(settings, plan, paths.assign_paths(servers.get_path_keys()), page_writer,
                    host_actions, alarms, now) {}
@@ -68,6 +84,7 @@ struct Host::State {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now) {
     timekeeper.handle_counter_discontinuity(suspended_duration, now);
     servers.handle_counter_discontinuity();
+    next_review = {};
     poll_scheduler.start_burst(timekeeper.get_counter_time());
     save_scheduler.restart_interval(timekeeper.get_counter_time());
   }
@@ -107,7 +124,32 @@ struct Host::State {
       }
       confirmed_paths.set(server_index);
     }
-    return timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
+    if (!timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
+      return false;
+    }
+    server.fast_poll_policy.add_exchange(exchange, timekeeper.get_half_width());
+    poll_scheduler.set_fast_polling(server_index, server.is_polled_fast(), now);
+    return true;
+  }
+
+  void review_sources(CounterTime now) {
+    next_review = now + kReviewInterval;
+    const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
+    servers.review_verdicts(sources, now);
+    std::vector<std::string_view> names;
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      if (sources[index].is_declaration_disproved) {
+        names.emplace_back(settings.servers[index].name);
+      }
+    }
+    if (names.empty()) {
+      alarms.clear_alarm(AlarmKind::kDeclarationDisproved);
+    } else {
+      alarms.raise_alarm(AlarmKind::kDeclarationDisproved,
+                         fmt::format("a round trip was shorter than the declared minimum delays, "
+                                     "which are now ignored, for {}",
+                                     fmt::join(names, ", ")));
+    }
   }
 
   bool start_save() {
@@ -118,6 +160,7 @@ struct Host::State {
     save_scheduler.record_save_start(timekeeper.get_counter_time());
     ++calibration.sequence;
     calibration.servers = servers.save_servers(paths.get_keys());
+    calibration.tolerated_liar_count = static_cast<std::uint8_t>(settings.get_liar_count());
     timekeeper.save_state(calibration);
     encode_calibration(calibration, encoded_calibration);
     actions.start_save(encoded_calibration);
@@ -145,6 +188,7 @@ struct Host::State {
   std::bitset<kMaxServerCount> confirmed_paths;
   PollScheduler poll_scheduler;
   SaveScheduler save_scheduler;
+  CounterTime next_review;
   bool was_route_compensated = false;
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
@@ -192,13 +236,15 @@ void Host::handle_timer(CounterTicks now) {
   const CounterTime counter_time = state.advance_counter(now);
   // Requests come first, so that no computation lies between `now` and their departure.
   while (state.poll_scheduler.get_next_due() <= counter_time) {
+    const bool is_extra = state.poll_scheduler.is_next_poll_extra();
     const std::size_t server_index = state.poll_scheduler.take_due_poll(counter_time);
-    if (state.servers.admit_request(server_index, counter_time)) {
-      const NtpPacket request =
-          state.servers.get_server(server_index).association.make_request(now, state.nonce_source);
+    ServerState& server = state.servers.get_server(server_index);
+    if (state.servers.admit_request(server_index, is_extra, counter_time)) {
+      const NtpPacket request = server.association.make_request(now, state.nonce_source);
       ++state.progress.request_count;
       state.actions.send_packet(server_index, request.get_bytes());
     }
+    state.poll_scheduler.set_fast_polling(server_index, server.is_polled_fast(), counter_time);
   }
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
@@ -206,6 +252,9 @@ void Host::handle_timer(CounterTicks now) {
   }
   state.timekeeper.handle_timer();
   state.observe_timekeeper();
+  if (counter_time >= state.next_review) {
+    state.review_sources(counter_time);
+  }
   if (counter_time >= state.save_scheduler.get_deadline()) {
     state.handle_save_deadline(counter_time);
   }
@@ -278,12 +327,15 @@ void Host::set_server_address(std::size_t server_index, const std::string& addre
 void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
+  const std::vector<SavedServer> saved_servers = state.servers.save_servers(state.paths.get_keys());
+  state.paths = restore_paths(saved_servers, state.settings.get_liar_count(), settings);
   state.settings = settings;
-  state.servers.reconfigure(settings, state.servers.save_servers(state.paths.get_keys()));
+  state.servers.reconfigure(settings, saved_servers);
   state.confirmed_paths.reset();
+  state.next_review = counter_time + kFirstReviewDelay;
   state.timekeeper.reconfigure(settings, state.paths.assign_paths(state.servers.get_path_keys()));
-  state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
-                          counter_time};
+  state.poll_scheduler = {settings.servers.size(), settings.poll_interval,
+                          settings.get_min_poll_interval(), settings.seed, counter_time};
 }
 
 void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {
@@ -305,6 +357,9 @@ HostStatus Host::get_status(CounterTicks now) const {
   state_->timekeeper.fill_status(now, status);
   for (std::size_t index = 0; index < status.servers.size(); ++index) {
     state_->servers.fill_status(index, counter_time, status.servers[index]);
+    if (state_->servers.get_server(index).is_polled_fast()) {
+      status.servers[index].poll_interval = state_->poll_scheduler.get_fast_interval();
+    }
   }
   status.advice = advise_on_status(status);
   return status;

@@ -21,6 +21,9 @@ struct ServerSettings {
   std::optional<Duration> max_error;
 };
 
+/// Requests to a server in one poll interval while faster polls narrow the bound.
+inline constexpr int kDefaultFastPollCount = 8;
+
 struct HostSettings {
   /// From 1 to kMaxServerCount entries.
   std::vector<ServerSettings> servers;
@@ -39,6 +42,10 @@ struct HostSettings {
   /// served.
   std::optional<UnixTime> system_time;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
+
+  [[nodiscard]] Duration get_min_poll_interval() const {
+    return min_poll_interval.value_or(poll_interval / kDefaultFastPollCount);
+  }
 
   [[nodiscard]] std::size_t get_liar_count() const {
     return tolerated_liars.value_or(get_tolerated_liar_count(servers.size()));

@@ -19,9 +19,11 @@ constexpr std::int64_t kBurstPauseIntervalCount = 8;
 
 }  // namespace
 
-PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
-                             CounterTime now)
-    : server_count_(static_cast<std::int64_t>(server_count)), poll_interval_(poll_interval) {
+PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval,
+                             Duration min_poll_interval, std::uint64_t seed, CounterTime now)
+    : server_count_(static_cast<std::int64_t>(server_count)),
+      poll_interval_(poll_interval),
+      fast_poll_count_(poll_interval / std::clamp(min_poll_interval, Duration{1}, poll_interval)) {
   std::seed_seq seed_sequence{seed, seed >> 32};
   random_engine_.seed(seed_sequence);
   order_index_ = static_cast<std::int64_t>(random_engine_() % server_count);
@@ -32,10 +34,20 @@ PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval, s
 }
 
 std::size_t PollScheduler::take_due_poll(CounterTime now) {
+  if (is_next_poll_extra()) {
+    const std::size_t server_index =
+        std::ranges::min_element(extra_due_times_) - extra_due_times_.begin();
+    schedule_extra_poll(server_index, now);
+    return server_index;
+  }
   // Even indexes come first. Adjacent servers, which usually share a site, are half a round apart.
   const std::int64_t modulus = (server_count_ - 1) | 1;
   const std::int64_t server_index = 2 * order_index_ - (2 * order_index_ >= modulus ? modulus : 0);
   order_index_ = order_index_ + 1 == server_count_ ? 0 : order_index_ + 1;
+  regular_poll_times_[server_index] = now;
+  if (fast_servers_[server_index]) {
+    schedule_extra_poll(server_index, now);
+  }
 
   if (const Duration delay = now - next_due_; delay > kBurstPauseIntervalCount * poll_interval_) {
     schedule_lead_ = std::max(schedule_lead_, Duration::zero()) - delay;
@@ -50,9 +62,21 @@ std::size_t PollScheduler::take_due_poll(CounterTime now) {
 }
 
 void PollScheduler::start_burst(CounterTime now) {
+  fast_servers_.reset();
+  extra_due_times_.fill(next_extra_due_ = CounterTime::max());
   burst_round_duration_ = kFirstBurstRoundDuration;
   start_round();
   schedule_slot(now);
+}
+
+void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime now) {
+  const CounterTime start = regular_poll_times_[server_index];
+  const std::int64_t poll_index = (now - start) / get_fast_interval() + 1;
+  extra_due_times_[server_index] =
+      fast_servers_[server_index] && now >= start && poll_index < fast_poll_count_
+          ? start + poll_index * get_fast_interval()
+          : CounterTime::max();
+  next_extra_due_ = std::ranges::min(extra_due_times_);
 }
 
 void PollScheduler::start_round() {

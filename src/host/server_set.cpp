@@ -7,6 +7,10 @@
 namespace curlew {
 namespace {
 
+/// Queueing makes an honest server an outlier for seconds at a time. The estimator acts on that at
+/// once, but operators hear only of a disagreement that lasts.
+constexpr Duration kMinOutlierDuration = std::chrono::seconds{30};
+
 ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdict,
                            CounterTime now) {
   if (server.is_duplicate) {
@@ -19,7 +23,9 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
     case SourceVerdict::kAccepted:
       return ServerVerdict::kAccepted;
     case SourceVerdict::kOutlier:
-      return ServerVerdict::kOutlier;
+      return now - server.outlier_since.value_or(now) >= kMinOutlierDuration
+                 ? ServerVerdict::kOutlier
+                 : ServerVerdict::kAccepted;
     case SourceVerdict::kFalseticker:
       return ServerVerdict::kFalseticker;
     case SourceVerdict::kSelfContradictory:
@@ -52,6 +58,7 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       server.settings = server_settings;
       server.association.discard_requests();
       server.is_duplicate = false;
+      server.fast_poll_policy = {};
       server.identity.clear();
       server.address.clear();
     }
@@ -113,6 +120,7 @@ bool ServerSet::set_address(std::size_t server_index, const std::string& address
   }
   if (!server.address.empty()) {
     server.association.discard_requests();
+    server.fast_poll_policy = {};
   }
   server.error_limit = ServerErrorLimit(find_healthy_distance({.address = address}));
   server.address = address;
@@ -151,11 +159,20 @@ std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) co
   return saved != saved_servers_.end() ? saved->healthy_root_distance : std::nullopt;
 }
 
+void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now) {
+  for (std::size_t index = 0; index < std::min(sources.size(), servers_.size()); ++index) {
+    std::optional<CounterTime>& since = servers_[index].outlier_since;
+    since = sources[index].verdict == SourceVerdict::kOutlier ? std::optional{since.value_or(now)}
+                                                              : std::nullopt;
+  }
+}
+
 void ServerSet::handle_counter_discontinuity() {
   for (ServerState& server : servers_) {
     server.association.discard_requests();
     server.last_exchange.reset();
     server.last_drop.reset();
+    server.outlier_since.reset();
   }
 }
 

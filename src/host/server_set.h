@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "host/calibration.h"
+#include "host/fast_poll_policy.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
 #include "host/request_backoff.h"
@@ -22,7 +23,12 @@ struct ServerState {
         association(host_settings.servers[server_index].association),
         settings(host_settings.servers[server_index]) {}
 
+  [[nodiscard]] bool is_polled_fast() const {
+    return fast_poll_policy.is_fast() && !backoff.has_rate_limit() && !is_duplicate;
+  }
+
   RequestBackoff backoff;
+  FastPollPolicy fast_poll_policy;
   std::optional<CounterTime> last_exchange;
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
@@ -38,6 +44,8 @@ struct ServerState {
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};
+  /// Set while every review has found the server to be an outlier.
+  std::optional<CounterTime> outlier_since;
   std::string address;
   std::string identity;
 };
@@ -55,12 +63,19 @@ class ServerSet {
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
 
   /// Returns whether a request may be sent at `now`, and if so counts it as sent.
-  [[nodiscard]] bool admit_request(std::size_t server_index, CounterTime now) {
+  [[nodiscard]] bool admit_request(std::size_t server_index, bool is_extra, CounterTime now) {
     ServerState& server = servers_[server_index];
+    if (is_extra) {
+      return server.is_polled_fast() && server.fast_poll_policy.admit_extra_request();
+    }
     if (server.is_duplicate) [[unlikely]] {
       claim_vote(server_index, now);
     }
-    return !server.is_duplicate && server.backoff.admit_request(now);
+    if (server.is_duplicate || !server.backoff.admit_request(now)) {
+      return false;
+    }
+    server.fast_poll_policy.record_regular_request();
+    return true;
   }
 
   /// Drops a measurement of a server that a Curlew host feeds, unless an independent server answers
@@ -85,6 +100,9 @@ class ServerSet {
   [[nodiscard]] std::vector<PathKey> get_path_keys() const;
   /// Returns the saved form of the servers at the end of `paths`.
   [[nodiscard]] std::vector<SavedServer> save_servers(std::span<const PathKey> paths) const;
+
+  /// Call every few seconds with the estimator's `sources`.
+  void review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now);
 
   /// Rejects the replies to all earlier requests, and forgets their counter values.
   void handle_counter_discontinuity();

@@ -69,6 +69,15 @@ class Timekeeper {
   [[nodiscard]] const std::optional<Rate>& get_first_published_rate() const {
     return first_published_rate_;
   }
+  [[nodiscard]] std::vector<SourceDiagnostics> get_sources() const {
+    return estimator_->get_diagnostics(now_).sources;
+  }
+  /// Returns Duration::max() if there is no bound.
+  [[nodiscard]] Duration get_half_width() const {
+    return published_estimate_
+               ? (published_estimate_->bound.latest - published_estimate_->bound.earliest) / 2
+               : Duration::max();
+  }
   [[nodiscard]] bool is_route_compensated() const {
     return published_estimate_ && published_estimate_->bound.route_compensated;
   }

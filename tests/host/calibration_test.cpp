@@ -16,6 +16,7 @@ Calibration make_calibration(std::uint64_t sequence) {
           .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
           .saved_counter = CounterTime{600s},
           .servers = {{{"a1", "192.0.2.1:123"}, 1ms}, {{"b1"}}, {{"c1"}}},
+          .tolerated_liar_count = 1,
           .rate = Rate{-11'250.5},
           .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
           .ceiling = UnixTime{1'814'399'030s},

@@ -80,6 +80,19 @@ TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) 
   EXPECT_LT(run_until_answer(), 4s);
 }
 
+TEST_F(DeclarationTest, DisprovedDeclarationRaisesAnAlarmUntilItIsCorrected) {
+  settings.servers[3].min_delays = {150us, 150us};
+  start_host();
+  run_for(2s);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_THAT(alarms.at(0).message, testing::EndsWith("for b2"));
+
+  settings.servers[3].min_delays = {90us, 90us};
+  host->reconfigure(settings, read_counter());
+  run_for(2s);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+}
+
 TEST_F(DeclarationTest, FewerToleratedLiarsNeedFewerServers) {
   settings.tolerated_liars = 1;
   std::fill_n(servers.begin(), 4, TestServer{.is_down = true});

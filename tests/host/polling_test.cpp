@@ -1,6 +1,7 @@
 #include <array>
 #include <cmath>
 
+#include "host/server_set.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -109,6 +110,23 @@ TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
   }
 }
 
+TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
+  servers[0].error = 100us;
+  run_for(10min);
+  EXPECT_EQ(get_verdict(0), ServerVerdict::kOutlier);
+
+  ServerSet server_set(settings, {});
+  const std::array outlier = {SourceDiagnostics{.verdict = SourceVerdict::kOutlier}};
+  const std::array accepted = {SourceDiagnostics{.verdict = SourceVerdict::kAccepted}};
+  for (int review = 0; review < 12; ++review) {
+    const CounterTime now{review * 10s};
+    server_set.review_verdicts(review % 3 == 2 ? accepted : outlier, now);
+    ServerStatus status{.diagnostics = outlier[0]};
+    server_set.fill_status(0, now, status);
+    EXPECT_EQ(status.verdict, ServerVerdict::kAccepted);
+  }
+}
+
 TEST_F(PollingTest, LiarWithThreeNamesHasOneVote) {
   reboot_machine(1min);
   start_host();
@@ -174,12 +192,14 @@ TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
   EXPECT_FALSE(is_alarm_active(AlarmKind::kQuorumLost));
 }
 
-TEST_F(PollingTest, BootBehindADetourNamesTheLimit) {
+TEST_F(PollingTest, BootBehindADetourReportsTheLimitAndTheRate) {
   reboot_machine(1min);
   one_way_delay = 1500us;
   start_host();
   EXPECT_EQ(run_until_answer(10s), 10s);
   EXPECT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);
+  run_for(1h);
+  EXPECT_NEAR(get_status().baseline_rate.value().ppb, kTrueRatePpb, 50);
 }
 
 TEST_F(PollingTest, LongPollIntervalRaisesNoAlarm) {

@@ -181,6 +181,17 @@ TEST_F(RestartTest, RescalesTheRateToANewNominalFrequency) {
   }
 }
 
+TEST_F(RestartTest, RebootWithAnotherTrueFrequencyLeavesTheSavedRateWithinSeconds) {
+  reboot_machine(1min);
+  counter_rate_ppb += 50'000;
+  start_host();
+  run_for(10s);
+  for (int second = 0; second < 600; ++second) {
+    ASSERT_NEAR(read_clock().rate_ppb, counter_rate_ppb, 1'000) << second;
+    run_for(1s);
+  }
+}
+
 TEST_F(RestartTest, KeepsTheRateWhenTheServerListChanges) {
   kill_host();
   std::ranges::reverse(settings.servers);

@@ -81,6 +81,15 @@ TEST_F(ServerChangeTest, RestartWithExchangedNames) {
   expect_consistent_servers();
 }
 
+TEST_F(ServerChangeTest, RestartWithFewerServersUnderTheNamesOfTheLiars) {
+  kill_host();
+  rotate_machines();
+  settings.servers.resize(3);
+  start_host();
+  report_addresses();
+  expect_consistent_servers();
+}
+
 TEST_F(ServerChangeTest, NameResolvesToAnotherMachineWhileRunning) {
   machines[0] = 6;
   machines[1] = 7;

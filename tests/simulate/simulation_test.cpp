@@ -45,8 +45,10 @@ TEST(SimulationTest, GivesSameScoreAtAnyThreadCount) {
 }
 
 TEST(SimulationTest, LockstepSwellsQueuesAlikeWithRealAndBackgroundHosts) {
-  const sim::Scenario fleet = sim::scale_scenario(
+  sim::Scenario fleet = sim::scale_scenario(
       make_short_scenario("{at = '3m', kind = 'poll_lockstep', window = '1ms'}"), 400);
+  // Background hosts never poll faster.
+  fleet.min_poll_interval = fleet.poll_interval;
   const Score score = score_simulation(fleet);
   const double swell = score.server_queue_swell.value();
   EXPECT_GT(swell, 50);

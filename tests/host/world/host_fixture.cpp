@@ -125,10 +125,12 @@ void HostFixture::send_packet(std::size_t server_index, ByteView packet) {
   if (server.modify_reading) {
     server.modify_reading(reading);
   }
-  const UnixTime arrival_time = true_time + 2 * one_way_delay;
+  const UnixTime arrival_time =
+      true_time + 2 * one_way_delay + (server.draw_queue_delay ? server.draw_queue_delay() : 0s);
   Reply reply{arrival_time, to_counter(arrival_time), server_index};
   if (!server.is_down && is_answered(responder_.answer_request(packet, reading, reply.packet))) {
-    replies_.push_back(reply);
+    replies_.insert(std::ranges::upper_bound(replies_, arrival_time, {}, &Reply::arrival_time),
+                    reply);
   }
 }
 
@@ -152,7 +154,8 @@ UnixTime HostFixture::to_utc(UnixTime time) const {
 
 CounterTicks HostFixture::to_counter(UnixTime time) const {
   const Duration uptime = time - boot_time_;
-  return counter_origin + (uptime + round_to_duration(to_seconds(uptime) * kTrueRatePpb)).count();
+  return counter_origin +
+         (uptime + round_to_duration(to_seconds(uptime) * counter_rate_ppb)).count();
 }
 
 }  // namespace curlew

@@ -20,6 +20,8 @@ struct TestServer {
   bool is_down = false;
   /// Applied last to each reply.
   std::function<void(ReferenceReading&)> modify_reading;
+  /// Returns the queueing delay of a reply.
+  std::function<Duration()> draw_queue_delay;
   int request_count = 0;
 };
 
@@ -62,6 +64,8 @@ class HostFixture : public testing::Test, public HostActions {
 
   HostSettings settings;
   std::vector<TestServer> servers{6};
+  /// May change only during a reboot.
+  double counter_rate_ppb = kTrueRatePpb;
   Duration one_way_delay = 100us;
   /// Without the leap second.
   UnixTime true_time{1'800'000'000s};

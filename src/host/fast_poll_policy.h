@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "estimator/exchange.h"
+
+namespace curlew {
+
+/// Decides whether extra requests to one server narrow the bound. They do while few packets cross
+/// the path without queueing, and just after its route has changed. See journal/faster-polls.md.
+class FastPollPolicy {
+ public:
+  /// `bound` is half the width of the host's bound, or Duration::max() if it has none.
+  void add_exchange(const Exchange& exchange, Duration bound);
+
+  void record_regular_request();
+
+  /// Returns whether an extra request may be sent, and if so counts it as sent. It may not while a
+  /// reply is outstanding, so the queue of an overloaded server stops the extra requests at once.
+  [[nodiscard]] bool admit_extra_request();
+
+  [[nodiscard]] bool is_fast() const { return is_useful_ && remaining_backoff_count_ == 0; }
+
+ private:
+  void update_clean_share(Duration round_trip);
+  void start_backoff();
+
+  /// The route's floor is the lowest round trip of the current block and the previous one.
+  Duration block_min_ = Duration::max();
+  Duration previous_block_min_ = Duration::max();
+  Duration lowest_round_trip_ = Duration::max();
+  Duration lowest_service_time_ = Duration::max();
+  std::uint64_t exchange_count_ = 0;
+  /// Moving average of the share of round trips near the floor.
+  double clean_share_ = 0.5;
+  /// Lengths of the current runs of exchanges or requests.
+  int step_run_length_ = 0;
+  int overload_run_length_ = 0;
+  int lost_extra_count_ = 0;
+  int remaining_step_count_ = 0;
+  /// In regular requests.
+  int remaining_backoff_count_ = 0;
+  int backoff_length_ = 0;
+  bool is_queued_ = false;
+  bool is_useful_ = false;
+  bool is_reply_outstanding_ = false;
+  bool is_last_request_extra_ = false;
+};
+
+}  // namespace curlew

@@ -1,0 +1,131 @@
+#include <random>
+
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+class FastPollingTest : public HostFixture {
+ protected:
+  void SetUp() override {
+    for (ServerSettings& server : settings.servers) {
+      server.min_delays = {95us, 95us};
+    }
+    synchronize_host();
+  }
+
+  /// One reply in a hundred passes a full queue without waiting.
+  void fill_queues() {
+    for (TestServer& server : servers) {
+      server.draw_queue_delay = [this] {
+        return random_engine() % 100 == 0 ? 0ns : 2ms + Duration{random_engine() % 2'000'000};
+      };
+    }
+  }
+
+  /// Returns the requests per second to the first server.
+  double measure_request_rate(Duration duration) {
+    servers[0].request_count = 0;
+    run_for(duration);
+    return servers[0].request_count / to_seconds(duration);
+  }
+
+  double measure_mean_width_us() {
+    constexpr int kSampleCount = 600;
+    double sum_us = 0;
+    for (int index = 0; index < kSampleCount; ++index) {
+      run_for(1s);
+      const BoundTerms terms = get_status().bound_terms.value();
+      sum_us += to_microseconds(terms.path + terms.rate_uncertainty);
+    }
+    return sum_us / kSampleCount;
+  }
+
+  std::mt19937 random_engine{1};
+};
+
+TEST_F(FastPollingTest, PollsFasterOnlyWhileAQueueIsFull) {
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  fill_queues();
+  EXPECT_NEAR(measure_request_rate(5min), 7, 1);
+  servers.assign(6, {});
+  run_for(5s);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+}
+
+TEST_F(FastPollingTest, NarrowsTheBoundBehindAFullQueue) {
+  fill_queues();
+  const double fast_width_us = measure_mean_width_us();
+  settings.min_poll_interval = 1s;
+  host->reconfigure(settings, read_counter());
+  EXPECT_GT(measure_mean_width_us(), 3 * fast_width_us);
+}
+
+TEST_F(FastPollingTest, RespectsMinPollInterval) {
+  settings.min_poll_interval = 400ms;
+  host->reconfigure(settings, read_counter());
+  run_for(2min);
+  fill_queues();
+  EXPECT_NEAR(measure_request_rate(5min), 1.95, 0.05);
+}
+
+TEST_F(FastPollingTest, MeasuresANewRouteAndSlowsDown) {
+  one_way_delay = 1600us;
+  EXPECT_GT(measure_request_rate(6s), 4);
+  run_for(15s);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+}
+
+TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
+  reboot_machine(1min);
+  one_way_delay = 10ms;
+  fill_queues();
+  start_host();
+  run_for(3min);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+}
+
+TEST_F(FastPollingTest, SlowServerIsNotPolledFaster) {
+  kill_host();
+  servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 166us; };
+  fill_queues();
+  servers[0].draw_queue_delay = [draw = servers[0].draw_queue_delay] { return 166us + draw(); };
+  start_host();
+  run_for(2min);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+}
+
+TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
+  fill_queues();
+  // Each request stands for those of a fleet, which take the server 170 ms.
+  servers[0].draw_queue_delay = [this, draw = servers[0].draw_queue_delay,
+                                 idle_time = true_time]() mutable {
+    const UnixTime start_time = std::max(idle_time, true_time);
+    idle_time = start_time + 170ms;
+    return start_time - true_time + draw();
+  };
+  EXPECT_NEAR(measure_request_rate(30min), 1.015, 0.012);
+}
+
+TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {
+  fill_queues();
+  servers[0].modify_reading = [this, request_time = UnixTime{}](ReferenceReading&) mutable {
+    servers[0].is_down = true_time - std::exchange(request_time, true_time) < 500ms;
+  };
+  EXPECT_NEAR(measure_request_rate(30min), 1.02, 0.015);
+}
+
+TEST_F(FastPollingTest, OneRateCodeEndsFasterPolls) {
+  fill_queues();
+  run_for(1min);
+  servers[0].modify_reading = [is_first = true](ReferenceReading& reading) mutable {
+    if (std::exchange(is_first, false)) {
+      reading.stratum = 0;
+      reading.reference_id = make_reference_id("RATE");
+    }
+  };
+  EXPECT_NEAR(measure_request_rate(30min), 1, 0.01);
+}
+
+}  // namespace
+}  // namespace curlew
