@@ -108,7 +108,7 @@ Json make_declarations_json(const HostDeclarations& declarations) {
           {"max_rate_change_ppb_per_s", declarations.rate_change_limit_ppb_per_s}};
 }
 
-Json make_host_json(const HostSummary& host) {
+Json make_host_json(const AuditedHost& host) {
   const std::optional<OffsetRange>& offset = host.system_offset;
   Json object = {{"host_name", host.host_name},
                  {"machine_id", host.machine_id},
@@ -125,7 +125,7 @@ Json make_host_json(const HostSummary& host) {
   return object;
 }
 
-Json make_fleet_host_json(const HostSummary& host, const std::vector<FleetTotals>& days) {
+Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals>& days) {
   Json object = make_host_json(host);
   object["days"] = make_array(days, [&host](const FleetTotals& day) {
     return make_shares_json(day.period, host.sum_days(day.period), Json::object());
@@ -190,7 +190,7 @@ void write_audit_json(const FleetReport& report, const TextSink& write_text) {
     writer.write_element(make_totals_json(day));
   }
   writer.start_array("hosts");
-  for (const HostSummary& host : report.hosts) {
+  for (const AuditedHost& host : report.hosts) {
     writer.write_element(make_fleet_host_json(host, report.days));
   }
   writer.finish_object();

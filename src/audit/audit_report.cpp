@@ -52,7 +52,7 @@ std::string format_reference(const ServerReference& reference) {
              : fmt::format("{}", fmt::join(bytes, "."));
 }
 
-void HostSummary::add_period(const GradedPeriod& part) {
+void AuditedHost::add_period(const GradedPeriod& part) {
   if (part.period.is_empty()) {
     return;
   }
@@ -72,7 +72,7 @@ void HostSummary::add_period(const GradedPeriod& part) {
   }
 }
 
-GradeDurations HostSummary::sum_days(const Period& days) const {
+GradeDurations AuditedHost::sum_days(const Period& days) const {
   GradeDurations sum;
   for (auto day = recorded_days.lower_bound(std::chrono::floor<std::chrono::days>(days.begin));
        day != recorded_days.end() && day->first < days.end; ++day) {

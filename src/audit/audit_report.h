@@ -100,7 +100,7 @@ struct OffsetRange {
 };
 
 /// The audit of one host. Its size does not depend on the number of violations.
-struct HostSummary {
+struct AuditedHost {
   std::filesystem::path state_directory;
   std::string machine_id;
   /// The newest; empty in a version 1 history.
@@ -135,7 +135,7 @@ struct HostSummary {
 
 struct ServerRejection {
   Period period;
-  /// Into HostSummary::servers.
+  /// Into AuditedHost::servers.
   std::size_t server_index = 0;
   ServerVerdict verdict{};
 };
@@ -152,7 +152,7 @@ struct AlarmEvent {
 /// The audit of one host, with every event.
 struct AuditReport {
   Duration tolerance{};
-  HostSummary host;
+  AuditedHost host;
   SpillVector<GradedPeriod> violations;
   SpillVector<Period> gaps;
   /// In the order in which they ended.

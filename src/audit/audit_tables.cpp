@@ -13,7 +13,7 @@ namespace {
 /// The hosts that failed share this many rows of failed periods, and each has at least one.
 constexpr std::size_t kFailedPeriodRowCount = 1000;
 
-using HostList = std::vector<const HostSummary*>;
+using HostList = std::vector<const AuditedHost*>;
 
 /// Rounds down, so that only the whole total shows 100%.
 std::string format_percentage(const GradeDurations& durations, GradeDurations::Total part) {
@@ -71,7 +71,7 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
 AuditTable make_day_table(const FleetReport& report) {
   AuditTable table{"Days", {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
   for (const FleetTotals& day : report.days) {
-    const HostSummary& host = report.hosts[day.worst_host_index];
+    const AuditedHost& host = report.hosts[day.worst_host_index];
     const GradeDurations worst = host.sum_days(day.period);
     table.rows.push_back(
         {format_days(day.period),
@@ -91,7 +91,7 @@ AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_ho
                    {"Host", "From", "To", "Time failed", "Largest bound", "Kinds", "Reasons"}};
   const std::size_t max_period_count =
       std::max<std::size_t>(kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1);
-  for (const HostSummary* host : hosts) {
+  for (const AuditedHost* host : hosts) {
     std::vector<FailedPeriod> periods = host->failed_periods;
     join_failed_periods(periods, max_period_count);
     for (const FailedPeriod& failed : periods) {
@@ -118,7 +118,7 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
                          "Largest bound", "System clock offset", "Configuration"}};
   std::map<std::vector<AuditRow>, std::string> labels_by_configuration;
   int configuration_count = 0;
-  for (const HostSummary* host : hosts) {
+  for (const AuditedHost* host : hosts) {
     std::vector<AuditTable> configuration = make_configuration_tables(*host);
     std::vector<AuditRow> key;
     for (const AuditTable& table : configuration) {
@@ -147,7 +147,7 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
 
 AuditTable make_rejection_table(const HostList& hosts) {
   std::map<AuditRow, std::pair<std::size_t, Duration>> totals_by_server;
-  for (const HostSummary* host : hosts) {
+  for (const AuditedHost* host : hosts) {
     for (const ServerSummary& server : host->servers) {
       if (server.rejected_duration > Duration::zero()) {
         auto& [host_count, max_duration] = totals_by_server[{server.name, server.address}];
@@ -166,7 +166,7 @@ AuditTable make_rejection_table(const HostList& hosts) {
 
 AuditTable make_alarm_table(const HostList& hosts) {
   std::map<AlarmKind, std::pair<std::size_t, std::size_t>> counts_by_kind;
-  for (const HostSummary* host : hosts) {
+  for (const AuditedHost* host : hosts) {
     for (const auto& [kind, raise_count] : host->alarm_counts) {
       ++counts_by_kind[kind].first;
       counts_by_kind[kind].second += raise_count;
@@ -182,7 +182,7 @@ AuditTable make_alarm_table(const HostList& hosts) {
 
 AuditTable make_defect_table(const HostList& hosts) {
   AuditTable table{"Defects", {"Host", "Defect"}};
-  for (const HostSummary* host : hosts) {
+  for (const AuditedHost* host : hosts) {
     for (const std::string& defect : host->defects) {
       table.rows.push_back({host->get_label(), defect});
     }
@@ -197,7 +197,7 @@ std::string format_max_bound(Duration bound) {
 }
 
 std::vector<AuditRow> make_summary_rows(const AuditReport& report) {
-  const HostSummary& host = report.host;
+  const AuditedHost& host = report.host;
   std::vector<AuditRow> rows = {{"Host", host.get_label()}, {"Machine ID", host.machine_id}};
   append_grade_rows(rows, host.period, report.tolerance, host.durations);
   rows.push_back({"Largest bound", format_max_bound(host.max_bound)});
@@ -212,7 +212,7 @@ std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
   return rows;
 }
 
-std::vector<AuditTable> make_configuration_tables(const HostSummary& host) {
+std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
   AuditTable servers{"Servers",
                      {"Server", "Address", "References", "Declared forward delay",
                       "Declared reverse delay", "Declared error"}};
@@ -249,7 +249,7 @@ std::vector<AuditTable> make_configuration_tables(const HostSummary& host) {
 std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {
   HostList hosts(report.hosts.size());
   std::iota(hosts.begin(), hosts.end(), report.hosts.data());
-  std::ranges::stable_sort(hosts, {}, [](const HostSummary* host) {
+  std::ranges::stable_sort(hosts, {}, [](const AuditedHost* host) {
     return host->durations.get_share_within_tolerance();
   });
   std::vector<AuditTable> tables = {

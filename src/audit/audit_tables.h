@@ -25,7 +25,7 @@ struct AuditTable {
 [[nodiscard]] std::vector<AuditRow> make_summary_rows(const FleetReport& report);
 
 /// Returns the tables of the host's servers and of its fault model.
-[[nodiscard]] std::vector<AuditTable> make_configuration_tables(const HostSummary& host);
+[[nodiscard]] std::vector<AuditTable> make_configuration_tables(const AuditedHost& host);
 
 [[nodiscard]] std::vector<AuditTable> make_fleet_tables(const FleetReport& report);
 

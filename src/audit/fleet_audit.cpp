@@ -24,7 +24,7 @@ Result<> check_distinct(std::span<const std::filesystem::path> state_directories
   return {};
 }
 
-Result<HostSummary> summarize_host(const std::filesystem::path& state_directory,
+Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
                                    const AuditSettings& settings) {
   CURLEW_ASSIGN_OR_RETURN(AuditReport report, audit_host(state_directory, settings));
   std::vector<std::string>& defects = report.host.defects;
@@ -39,7 +39,7 @@ Result<HostSummary> summarize_host(const std::filesystem::path& state_directory,
 std::vector<FleetTotals> list_days(const FleetReport& report) {
   const Period& period = report.totals.period;
   std::set<UnixTime> ends = {period.end};
-  for (const HostSummary& host : report.hosts) {
+  for (const AuditedHost& host : report.hosts) {
     for (const auto& [day, durations] : host.recorded_days) {
       ends.insert({day, day + std::chrono::days{1}});
     }
@@ -68,7 +68,7 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_directories,
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
-  std::vector<Result<HostSummary>> results(state_directories.size());
+  std::vector<Result<AuditedHost>> results(state_directories.size());
   tbb::task_arena(std::min(kMaxThreadCount, tbb::this_task_arena::max_concurrency())).execute([&] {
     tbb::parallel_for(std::size_t{0}, results.size(), [&](std::size_t index) {
       results[index] = summarize_host(state_directories[index], settings);
@@ -76,7 +76,7 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
   });
 
   std::optional<Period> recorded_period;
-  for (const Result<HostSummary>& host : results) {
+  for (const Result<AuditedHost>& host : results) {
     if (host) {
       recorded_period = recorded_period.value_or(host->period).extend_over(host->period);
     }
@@ -89,9 +89,9 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
   FleetReport report{.tolerance = settings.tolerance, .totals = {period}};
   std::map<std::string, std::size_t> first_indexes_by_machine_id;
   for (std::size_t index = 0; index < results.size(); ++index) {
-    HostSummary& host = report.hosts.emplace_back(
+    AuditedHost& host = report.hosts.emplace_back(
         results[index] ? std::move(*results[index])
-                       : HostSummary{.state_directory = state_directories[index],
+                       : AuditedHost{.state_directory = state_directories[index],
                                      .period = {period.begin, period.begin},
                                      .defects = {results[index].error().message}});
     host.add_period({{period.begin, host.period.begin}});

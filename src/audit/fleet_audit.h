@@ -24,7 +24,7 @@ struct FleetReport {
   /// One for each UTC day. Consecutive days for which no host has a record share one element.
   std::vector<FleetTotals> days;
   /// In the order of the state directories. All have the fleet's period.
-  std::vector<HostSummary> hosts;
+  std::vector<AuditedHost> hosts;
 };
 
 /// Audits the hosts in parallel. A host without a readable history has a defect and one gap. Fails

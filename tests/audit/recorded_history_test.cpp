@@ -272,7 +272,7 @@ TEST_F(RecordedHistoryTest, NamesEachAddressAndDeclarationWithItsPeriod) {
   addresses[0] = "192.0.2.9:123";
   settings.servers[0].min_delays = {90us, 80us};
   run_for(1min);
-  const HostSummary summary = audit_history({}).host;
+  const AuditedHost summary = audit_history({}).host;
   ASSERT_EQ(summary.servers.size(), 7U);
   EXPECT_EQ(summary.host_name, "capture-1");
   EXPECT_EQ(summary.declarations.at(0).tolerated_liar_count, 2U);

@@ -28,7 +28,7 @@ TEST(TimelineTest, GivesEachInstantTheWorstGradeOfOverlappingRunsThatExceedMemor
     }
   }
   std::int64_t time_ns = 0;
-  HostSummary summary;
+  AuditedHost summary;
   timeline.visit_periods({UnixTime{}, UnixTime{Duration{kEndNs}}}, [&](const GradedPeriod& part) {
     summary.add_period(part);
     for (; time_ns < part.period.end.time_since_epoch().count() && !HasFailure(); ++time_ns) {
