@@ -1,0 +1,34 @@
+# Auditing a fleet
+
+## Memory
+
+The first audit sorted every violation in memory and built one JSON tree. A bound that crosses the
+tolerance every second makes five million violations in 60 days.
+
+| Option | Result |
+| --- | --- |
+| Keep the longest violations | Not built: an auditor cannot conclude anything about an unlisted time |
+| Stream in time order | Not built: one boot dated by a wrong system clock would hide all later records |
+| **Spill ascending runs to a file, and merge them** | 23 MiB for 60 days, with every violation listed |
+
+A fleet report joins each host's closest failures into 20 periods, which still cover all of them.
+
+## Speed
+
+One core, for each host and day (21 MB), on a loaded machine:
+
+| Version | No violation | A crossing every second |
+| --- | --- | --- |
+| zlib's CRC-32, and every span bisected | 33 ms | 72 ms |
+| libdeflate's CRC-32, and only the ends of a span with one grade | 15 ms | 54 ms |
+
+The two changes were timed together. In the profile without violations, the CRC had been 29% and the
+grading 34%. Finding each crossing to the tick, in 30 evaluations, is most of the remainder.
+
+## How far back a contradiction reaches
+
+A host cannot tell when its fault model broke, only when it noticed. The audit doubts everything since
+the last fresh quorum's exchanges, which covers a freeze at any time in a holdover, and 30 s more for
+an error that grows while the servers still agree. Marking only the last segment would miss a
+segment published between a resume and the third reply. Marking the whole boot would turn one pause
+into a failed month.

@@ -1,0 +1,43 @@
+# Converting system-clock timestamps
+
+## Problem
+
+Packets carry `CLOCK_REALTIME`, which another daemon slews and steps. With the served bound set to
+zero, `now()` after `recvmsg` missed the arrival of 999,390 of a million packets to a busy receiver.
+
+## Options
+
+Only the last was built. The figures of the others are calculated.
+
+| Option | Result |
+| --- | --- |
+| The daemon publishes samples | A new shared format, nothing in holdover, and samples 1 s apart |
+| Only the kernel's slew limit | Always right, but 750 us after a 10 ms stall, and 75 ms in the history |
+| The daemon's margin for exchanges, 1,000 ppm | Up to 500 us in the history, and blind to a fast slew that reverses |
+| **The smaller of the kernel's limit and a margin from the neighboring intervals** | A median half width of 0.36 us live, and 5 to 10 us in the history |
+
+The factor 4 and the floor of 10 ppm were not tuned. A factor of 1 covers one change of frequency in
+an interval; the rest is slack for several.
+
+## On a machine whose clock is disturbed
+
+A million loopback packets in each row, on a 2-core virtual machine, with `disturb_system_clock.py`.
+
+| Disturbance, mean gap | Wrong | Refused | p99 half width |
+| --- | --- | --- | --- |
+| None | 0 | 0 | 0.7 us |
+| Steps, 1 s | 0 | 25% | 0.8 us |
+| Steps, 0.3 s | 0 | 68% | 0.7 us |
+| Steps undone within 1 ms, 0.7 s | 0 | 32% | 0.8 us |
+| Slews of up to 10%, 0.3 s | 0 | 0 | 1.3 us |
+| Slews of up to 10%, 3 ms | 0 | 0 | 75 us |
+
+## What failed
+
+The history first had only one sample a second. A step that was undone exactly before the next
+sample was invisible: `restamp` got 505 of 21,172 times wrong, by up to 12 ms. The daemon already
+woke at each step to detect a resume, so it now samples then too. After that, none of 117,081 times
+was wrong, and 29% were refused, with a step every 1 to 4 s.
+
+With a slew of up to 10% every 6 s, `restamp` was never wrong but refused 99%. Samples a second
+apart cannot locate an event under such a clock; the live converter answered all of those times.
