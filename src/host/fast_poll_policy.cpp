@@ -1,6 +1,7 @@
 #include "host/fast_poll_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "curlew/reading.h"
 
@@ -26,9 +27,10 @@ constexpr Duration kSufficientBound = 25us;
 /// Until then, a path that seems too long for an answer may only be behind a full queue.
 constexpr std::uint64_t kExplorationExchangeCount = 256;
 
-/// A server that never answers faster has no capacity for the extra requests of thousands of hosts,
-/// and its queue looks like one in the network.
+/// A busy server's queue looks like one in the network, so extra requests need evidence of capacity
+/// for those of thousands of hosts: a service time this short, or this share of clean exchanges.
 constexpr Duration kMaxServiceTime = 60us;
+constexpr double kIdleCleanShare = 0.75;
 /// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kOverloadExcess = 50ms;
 constexpr int kOverloadRunLength = 2;
@@ -48,7 +50,7 @@ void FastPollPolicy::add_exchange(const Exchange& exchange, Duration bound) {
   const Duration round_trip = duration - service_time;
   update_clean_share(round_trip);
   lowest_round_trip_ = std::min(lowest_round_trip_, round_trip);
-  lowest_service_time_ = std::min(lowest_service_time_, service_time);
+  has_spare_capacity_ |= service_time <= kMaxServiceTime;
 
   overload_run_length_ = duration - lowest_round_trip_ > kOverloadExcess
                              ? std::min(overload_run_length_ + 1, kOverloadRunLength)
@@ -63,7 +65,7 @@ void FastPollPolicy::add_exchange(const Exchange& exchange, Duration bound) {
   const Duration max_bound{kMaxBoundNs};
   const bool is_short_enough = best_bound < std::min(bound, max_bound) ||
                                (bound > max_bound && exchange_count_ < kExplorationExchangeCount);
-  is_useful_ = is_queued_ && lowest_service_time_ <= kMaxServiceTime &&
+  is_useful_ = is_queued_ && has_spare_capacity_ &&
                (remaining_step_count_ > 0 ? best_bound < max_bound || is_short_enough
                                           : is_short_enough && bound > kSufficientBound);
 }
@@ -102,6 +104,10 @@ void FastPollPolicy::update_clean_share(Duration round_trip) {
   block_min_ = std::min(block_min_, round_trip);
   const Duration excess = round_trip - std::min(block_min_, previous_block_min_);
   clean_share_ += kCleanShareWeight * ((excess <= kCleanExcess ? 1 : 0) - clean_share_);
+  clean_count_ += excess <= kCleanExcess ? 1 : 0;
+  if (constexpr int kPairSize = 2 * kBlockSize; exchange_count_ % kPairSize == 0) {
+    has_spare_capacity_ |= std::exchange(clean_count_, 0) >= kIdleCleanShare * kPairSize;
+  }
   step_run_length_ = excess > kStepExcess ? step_run_length_ + 1 : 0;
   remaining_step_count_ = std::max(remaining_step_count_ - 1, 0);
   if (step_run_length_ >= kStepRunLength && !is_queued_) {

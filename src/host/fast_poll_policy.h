@@ -29,7 +29,6 @@ class FastPollPolicy {
   Duration block_min_ = Duration::max();
   Duration previous_block_min_ = Duration::max();
   Duration lowest_round_trip_ = Duration::max();
-  Duration lowest_service_time_ = Duration::max();
   std::uint64_t exchange_count_ = 0;
   /// Moving average of the share of round trips near the floor.
   double clean_share_ = 0.5;
@@ -41,6 +40,9 @@ class FastPollPolicy {
   /// In regular requests.
   int remaining_backoff_count_ = 0;
   int backoff_length_ = 0;
+  /// Of the current pair of blocks.
+  int clean_count_ = 0;
+  bool has_spare_capacity_ = false;
   bool is_queued_ = false;
   bool is_useful_ = false;
   bool is_reply_outstanding_ = false;

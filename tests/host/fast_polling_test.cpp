@@ -85,7 +85,7 @@ TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
   EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
 }
 
-TEST_F(FastPollingTest, SlowServerIsNotPolledFaster) {
+TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
   kill_host();
   servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 166us; };
   fill_queues();
@@ -93,6 +93,11 @@ TEST_F(FastPollingTest, SlowServerIsNotPolledFaster) {
   start_host();
   run_for(2min);
   EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+
+  const auto draw_queue_delay = std::exchange(servers[0].draw_queue_delay, [] { return 166us; });
+  run_for(3min);
+  servers[0].draw_queue_delay = draw_queue_delay;
+  EXPECT_GT(measure_request_rate(5min), 6);
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
