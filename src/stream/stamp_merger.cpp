@@ -24,11 +24,20 @@ std::vector<std::uint32_t> identify_clocks(std::span<const MergeSource> sources)
   return clock_indices;
 }
 
+/// Events with text need about twice their size, because text grows geometrically and is copied.
+std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
+                                     const MergeOptions& options) {
+  const auto csv_count = std::ranges::count_if(sources, [](const MergeSource& source) {
+    return !source.get_reader().get_event_id_column();
+  });
+  return options.buffer_byte_count * sources.size() / (sources.size() + csv_count);
+}
+
 }  // namespace
 
 StampMerger::StampMerger(std::unique_ptr<CarriedColumns> columns, std::vector<MergeSource> sources,
                          const MergeOptions& options)
-    : buffer_byte_count_(options.buffer_byte_count),
+    : buffer_byte_count_(choose_buffer_byte_count(sources, options)),
       columns_(std::move(columns)),
       sources_(std::move(sources)),
       marker_(identify_clocks(sources_), options.buffer_byte_count * 3 / 2),

@@ -14,10 +14,11 @@
 namespace curlew {
 namespace {
 
-/// With these malloc thresholds, batches reuse each other's memory instead of faulting it in again
+/// With these malloc settings, batches reuse each other's memory instead of faulting it in again
 /// (journal/merge.md).
 constexpr int kMinMappedAllocationSize = 8 << 20;
 constexpr int kMaxRetainedFreeSize = 64 << 20;
+constexpr int kMaxArenaCount = 4;
 
 struct MergeArguments {
   std::vector<std::string> paths;
@@ -111,6 +112,7 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
 void configure_process() {
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationSize);
   ::mallopt(M_TRIM_THRESHOLD, kMaxRetainedFreeSize);
+  ::mallopt(M_ARENA_MAX, kMaxArenaCount);
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);
