@@ -14,7 +14,7 @@ endfunction()
 
 read_page_assets(PAGE_STYLES ${DYGRAPHS_DIRECTORY}/dygraph.min.css page/report.css)
 read_page_assets(DYGRAPHS_SCRIPT ${DYGRAPHS_DIRECTORY}/dygraph.min.js)
-read_page_assets(PAGE_SCRIPT page/elements.js page/chart.js page/report.js)
+read_page_assets(PAGE_SCRIPT page/elements.js page/figures.js page/chart.js page/report.js)
 read_page_assets(PAGE_HTML page/report.html)
 string(CONFIGURE "${PAGE_HTML}" PAGE_HTML @ONLY)
 configure_file(page_template.inc.in page_template.inc @ONLY)

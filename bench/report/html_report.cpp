@@ -1,5 +1,8 @@
 #include "bench/report/html_report.h"
 
+#include <algorithm>
+
+#include "bench/score/figures.h"
 #include "bench/score/score_format.h"
 #include "bench/score/time_series.h"
 #include "common/json.h"
@@ -16,22 +19,38 @@ constexpr const char* kPageTemplate =
 
 constexpr std::string_view kDataPlaceholder = "{{REPORT_DATA}}";
 
-std::string format_quantile(const Quantiles& quantiles, double Quantiles::*quantile,
-                            const char* unit_suffix = "") {
-  return quantiles.sample_count == 0 ? "-" : format_figure(quantiles.*quantile) + unit_suffix;
+std::string format_quantile(const Quantiles& quantiles, double Quantiles::*quantile) {
+  return quantiles.sample_count == 0 ? "-" : format_figure(quantiles.*quantile);
 }
 
 Json make_table(const Row& headings, const std::vector<Row>& rows) {
   return {{"headings", headings}, {"rows", rows}};
 }
 
-std::vector<Row> list_headlines(const Score& score) {
-  const ProbeSummary& fleet = score.fleet;
-  return {{"Answered within 50 us", format_share(fleet.within_target)},
-          {"Error p99.9", format_quantile(fleet.error_us, &Quantiles::p999, " us")},
-          {"Bound p99", format_quantile(fleet.bound_us, &Quantiles::p99, " us")},
-          {"Rate error p99", format_quantile(fleet.rate_error_ppb, &Quantiles::p99, " ppb")},
-          {"Coverage, worst host", format_share(score.worst_host_coverage)}};
+Json convert_figures(const Score& score) {
+  Json figures = Json::array();
+  for (const auto& [label, value, definition] : list_figures(score)) {
+    if (value.text == kNoFigure) {
+      continue;
+    }
+    Json figure{{"label", label},
+                {"definition", definition},
+                {"text", value.text},
+                {"number", value.number},
+                {"is_share", value.is_share}};
+    if (const auto& quantiles = value.quantiles) {
+      for (const double number :
+           {quantiles->p50, quantiles->p99, quantiles->p999, quantiles->max}) {
+        figure["quantiles"].push_back({{"text", format_figure(number)}, {"number", number}});
+      }
+    }
+    figures.push_back(std::move(figure));
+  }
+  return figures;
+}
+
+Json convert_scenario_time(std::optional<Duration> time) {
+  return time ? Json(to_seconds(*time)) : Json();
 }
 
 Json tabulate_sites(const Score& score) {
@@ -39,30 +58,45 @@ Json tabulate_sites(const Score& score) {
   for (const SiteDescription& site : score.run.sites) {
     const ProbeSummary& probes = score.sites[rows.size()];
     rows.push_back({site.name, format_count(site.host_count), format_share(probes.within_target),
-                    format_share(probes.availability), format_share(probes.coverage),
+                    format_share(probes.bound_within_target), format_share(probes.availability),
+                    format_share(probes.coverage),
                     format_quantile(probes.error_us, &Quantiles::p999),
                     format_quantile(probes.error_us, &Quantiles::max),
                     format_quantile(probes.bound_us, &Quantiles::p99),
                     format_quantile(probes.rate_error_ppb, &Quantiles::p99)});
   }
-  return make_table({"Site", "Hosts", "Within 50 us", "Answered", "Coverage", "Error p99.9, us",
-                     "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
-                    rows);
+  return make_table(
+      {"Site", "Hosts", "Within 50 us", "Bound within 50 us", "Answered", "Coverage",
+       "Error p99.9, us", "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
+      rows);
 }
 
-Json tabulate_worst_hosts(const Score& score) {
-  std::vector<Row> rows;
-  for (const HostSummary& host : score.worst_hosts) {
-    const SiteDescription& site = score.run.sites[find_site_index(score.run, host.host_index)];
-    rows.push_back({std::to_string(host.host_index), site.name, format_share(host.within_target),
-                    format_share(host.availability), format_share(host.coverage),
+Json convert_hosts(const RunDescription& run, std::span<const HostSummary> hosts) {
+  Json list = Json::array();
+  for (const HostSummary& host : hosts) {
+    const Row cells{std::to_string(host.host_index),
+                    run.sites[find_site_index(run, host.host_index)].name,
+                    format_share(host.within_target),
+                    format_share(host.availability),
+                    format_share(host.coverage),
                     format_share(host.rate_coverage),
                     host.max_error_us ? format_figure(*host.max_error_us) : "-",
-                    format_count(host.backward_step_count)});
+                    format_count(host.backward_step_count)};
+    list.push_back({{"cells", cells},
+                    {"broken_promises", host.broken_promises},
+                    {"first_violation_s", convert_scenario_time(host.first_violation_time)}});
   }
-  return make_table({"Host", "Site", "Within 50 us", "Answered", "Coverage", "Rate coverage",
-                     "Largest error, us", "Backward steps"},
-                    rows);
+  return {{"headings", Row{"Host", "Site", "Within 50 us", "Answered", "Coverage", "Rate coverage",
+                           "Largest error, us", "Backward steps"}},
+          {"hosts", list}};
+}
+
+/// Returns every host that broke a promise, in the order of their first violations.
+std::vector<HostSummary> list_failing_hosts(const Tally& tally) {
+  std::vector<HostSummary> hosts = summarize_hosts(tally);
+  std::erase_if(hosts, [](const HostSummary& host) { return host.broken_promises.empty(); });
+  std::ranges::stable_sort(hosts, {}, &HostSummary::first_violation_time);
+  return hosts;
 }
 
 Json tabulate_servers(const Score& score) {
@@ -89,16 +123,18 @@ Json convert_run(const ScoredRun& scored_run) {
            {"settings", format_run_settings(score.run)},
            {"verdict", get_verdict_name(score.verdict)},
            {"defects", list_run_defects(score)},
-           {"headlines", list_headlines(score)},
-           {"figures", tabulate_figures({&score, 1})},
+           {"figures", convert_figures(score)},
            {"sites", tabulate_sites(score)},
-           {"hosts", tabulate_worst_hosts(score)},
+           {"worst_hosts", convert_hosts(score.run, score.worst_hosts)},
+           {"failing_hosts", convert_hosts(score.run, list_failing_hosts(scored_run.tally))},
            {"servers", tabulate_servers(score)},
            {"faults", Json::array()}};
   for (const PromiseVerdict& promise : score.promises) {
     run["promises"].push_back({{"name", promise.name},
                                {"status", format_status_label(promise.status)},
-                               {"evidence", promise.evidence}});
+                               {"evidence", promise.evidence},
+                               {"start_s", convert_scenario_time(promise.first_violation_time)},
+                               {"end_s", convert_scenario_time(promise.last_violation_time)}});
   }
   for (const FaultDescription& fault : score.run.faults) {
     run["faults"].push_back({{"kind", fault.kind},
@@ -124,7 +160,7 @@ std::string serialize_for_script(const Json& data) {
 }  // namespace
 
 std::string format_html_report(std::span<const ScoredRun> runs) {
-  Json data{{"figures", tabulate_figures(list_scores(runs))}};
+  Json data;
   for (const ScoredRun& run : runs) {
     data["runs"].push_back(convert_run(run));
   }

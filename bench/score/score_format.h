@@ -23,9 +23,6 @@ namespace curlew {
 /// Returns a text table with one row for each score.
 [[nodiscard]] std::string format_score_list_text(std::span<const Score> scores);
 
-/// Returns rows of a label and one figure for each score. Omits figures that no score has.
-[[nodiscard]] std::vector<std::vector<std::string>> tabulate_figures(std::span<const Score> scores);
-
 /// Returns text such as "simulate, 4,000 hosts, 2h after 6h of warmup, seed 1".
 [[nodiscard]] std::string format_run_settings(const RunDescription& run);
 

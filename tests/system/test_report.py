@@ -1,7 +1,11 @@
 """The HTML report in headless Chromium."""
 
+import base64
+import re
+import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 from programs import wait_until
 from recorded_runs import record_run, run_bench, start_recording
@@ -19,6 +23,42 @@ return [...document.querySelectorAll(".plot")].map((plot) => {
   return data.filter(isLinePixel).length;
 });
 """
+
+LIST_CLIPPED_ELEMENTS = """
+return [...document.querySelectorAll("html, .card")]
+  .filter((element) => element.scrollWidth > element.clientWidth)
+  .map((element) => element.textContent.slice(0, 80));
+"""
+
+FAULT_SCENARIO = """
+name = "faults"
+duration = "10m"
+warmup = "2m"
+site = [{name = "a", hosts = 12}]
+server = [{name = "a1", site = "a"}, {name = "a2", site = "a"}, {name = "a3", site = "a"}]
+link = [{between = ["a", "a"], delay = "20us"}]
+event = [
+  {kind = "route_change", at = "4m", duration = "3m", hosts = [0, 5], forward = "3ms"},
+  {kind = "route_change", at = "4m", duration = "3m", hosts = [6, 11], reverse = "10us"},
+  {kind = "server_error", at = "8m", duration = "2m", servers = ["a3"], step = "200ms"},
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def comparison_url(tmp_path_factory: pytest.TempPathFactory) -> str:
+    """Returns a report whose second run follows the liar, and so breaks a promise on every host."""
+    directory = tmp_path_factory.mktemp("comparison")
+    (directory / "faults.toml").write_text(FAULT_SCENARIO)
+    run_bench(directory, "simulate", "faults.toml")
+    run_bench(directory, "simulate", "faults.toml", "--estimator", "mean", exit_code=1)
+    run_bench(directory, "report", "--last", 2)
+    return (directory / "curlew-report.html").as_uri()
+
+
+def open_view(browser: webdriver.Chrome, url: str) -> None:
+    browser.get("about:blank")  # A change of only the fragment would render asynchronously.
+    browser.get(url)
 
 
 def open_report(browser: webdriver.Chrome, directory: Path, *arguments: object) -> None:
@@ -49,7 +89,7 @@ def test_shows_verdicts_tables_and_charts(browser: webdriver.Chrome, tmp_path: P
     expected_hosts = [str(host["host"]) for host in score["worst_hosts"]]
     assert read_texts(browser, ".hosts td:first-child") == expected_hosts
     pixel_counts = browser.execute_script(COUNT_LINE_PIXELS)
-    assert len(pixel_counts) == len(find_elements(browser, ".fault")) == 7
+    assert len(pixel_counts) == len(find_elements(browser, ".fault")) == 9
     assert all(pixel_counts)
 
 
@@ -84,9 +124,96 @@ def test_names_stay_text(browser: webdriver.Chrome, tmp_path: Path) -> None:
     text = "</script><!--<u>Zürich &amp; \"'{{REPORT_DATA}}"
     record_run(tmp_path, "run", "--text", text)
     open_report(browser, tmp_path)
-    webdriver.ActionChains(browser).move_to_element(find_elements(browser, ".plot")[3]).perform()
+    webdriver.ActionChains(browser).move_to_element(find_elements(browser, ".plot")[5]).perform()
 
     assert find_elements(browser, "u") == []
     assert read_texts(browser, "h1")[0].startswith(f"{text}example")
     assert read_texts(browser, ".sites td")[0] == f"{text}a"
     assert text in find_elements(browser, ".fault")[0].get_property("title")
+
+
+def test_shows_when_and_where_a_promise_broke(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
+    open_view(browser, comparison_url + "#run-2")
+
+    # The detour breaks the bound promise, and the liar the second promise.
+    assert [text[:4] for text in read_texts(browser, ".violation")] == ["0:04", "0:08"]
+    assert sorted(map(int, read_texts(browser, ".failing-hosts td:first-child"))) == [*range(12)]
+    assert "Coverage" in read_texts(browser, ".chart h3")
+    labels = read_texts(browser, ".figures .term, .quantiles .term")
+    assert {"Bound within 100 us", "Rate bound, ppb", "Answered from learned floors"} < set(labels)
+    assert set(labels) < set(read_texts(browser, "dt"))
+    assert "_" not in "".join(labels)
+
+
+def test_separates_and_names_overlapping_faults(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
+    open_view(browser, comparison_url + "#run-1")
+
+    first, second, _ = (marker.rect for marker in find_elements(browser, ".large .fault"))
+    assert first["y"] + first["height"] <= second["y"]
+    webdriver.ActionChains(browser).move_to_element(find_elements(browser, ".plot")[0]).perform()
+    assert read_texts(browser, ".active-faults li") == [
+        "route change, 0:04:00 to 0:07:00: forward 3ms, hosts [0, 5]",
+        "route change, 0:04:00 to 0:07:00: reverse 10us, hosts [6, 11]",
+    ]
+
+
+def test_comparison_gives_differences_and_ratios(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
+    open_view(browser, comparison_url)
+
+    def read_row(label: str) -> list[float]:
+        rows = [row.text for row in find_elements(browser, ".promises tr")]
+        text = next(row for row in rows if row.startswith(label)).removeprefix(label)
+        return [float(number) for number in re.findall(r"-?[\d.]+", text.replace(",", ""))]
+
+    first, second, difference = read_row("Answered")
+    assert difference == pytest.approx(second - first, rel=0.01)
+    first, second, ratio = read_row("Error, us (p99.9)")
+    assert ratio == pytest.approx(second / first, rel=0.02)
+
+
+@pytest.mark.parametrize("fragment", ["", "#run-2"])
+def test_nothing_is_clipped_at_390_px(
+    browser: webdriver.Chrome, comparison_url: str, fragment: str
+) -> None:
+    metrics = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        open_view(browser, comparison_url + fragment)
+        for summary in find_elements(browser, "details:not([open]) summary"):
+            summary.click()
+        wait_until(lambda: not browser.execute_script(LIST_CLIPPED_ELEMENTS), "the tables to fit")
+        assert all(300 < plot.rect["width"] < 390 for plot in find_elements(browser, ".plot"))
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_prints_whole_charts_fault_bars_and_the_verdict(
+    browser: webdriver.Chrome, comparison_url: str
+) -> None:
+    open_view(browser, comparison_url + "#run-2")
+    screen_width = find_elements(browser, ".plot")[0].rect["width"]
+    options = {"paperWidth": 8.27, "paperHeight": 11.69, "printBackground": False}
+    pdf = base64.b64decode(browser.execute_cdp_cmd("Page.printToPDF", options)["data"])
+    image = subprocess.check_output(["pdftoppm", "-singlefile", "-r", "150"], input=pdf)
+    _, size, _, data = image.split(b"\n", 3)
+    width, height = map(int, size.split())
+    pixels = np.frombuffer(data, np.uint8).reshape(height, width, 3).astype(int)
+
+    def find_pixels(color: str) -> tuple[np.ndarray, ...]:
+        return np.nonzero(np.abs(pixels - list(bytes.fromhex(color))).max(axis=2) < 8)
+
+    # The liar's bar and the error line both end at the end of the time axis, inside the margin.
+    line_end, bar_end = (find_pixels(color)[1].max() for color in ("0072b2", "d9a520"))
+    assert line_end == pytest.approx(bar_end, abs=10)
+    assert 0.8 * width < bar_end < 0.92 * width
+    assert find_pixels("9b1111")[0].min() < 0.15 * height
+    text = subprocess.check_output(["pdftotext", "-", "-"], input=pdf).decode()
+    assert text.count("Scenario time (h:mm:ss)") == len(find_elements(browser, ".plot"))
+    assert "step 200ms" in text
+    assert find_elements(browser, ".plot")[0].rect["width"] == screen_width

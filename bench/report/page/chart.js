@@ -2,7 +2,8 @@
 
 // The Okabe-Ito colours, which stay distinct with colour-vision deficiency.
 const SERIES_COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#333333"];
-const FAULT_COLORS = ["#8d6cc4", "#d9a520", "#3aa6a6", "#7a8699", "#d6455d", "#5f9e3c", "#8a5a3c"];
+const FAULT_COLORS = ["#8d6cc4", "#d9a520", "#3aa6a6", "#7a8699", "#e58fb4", "#5f9e3c", "#8a5a3c"];
+const VIOLATION_COLOR = "#b71c1c";
 const FAULT_SHADE = "#40609009";
 const TARGET_COLOR = "#6b7685";
 const TARGET_MICROSECONDS = 50;
@@ -12,7 +13,8 @@ const TICK_INTERVALS = [
   1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200,
 ];
 const SECONDS_PER_DAY = 86400;
-const PIXELS_PER_TICK = 80;
+const PIXELS_PER_TICK = 64;
+const MAX_LISTED_FAULTS_PER_KIND = 6;
 
 function getSeriesColor(index) {
   return SERIES_COLORS[index % SERIES_COLORS.length];
@@ -21,6 +23,25 @@ function getSeriesColor(index) {
 function formatScenarioTime(seconds) {
   const formatPart = (value) => String(Math.floor(value) % 60).padStart(2, "0");
   return `${Math.floor(seconds / 3600)}:${formatPart(seconds / 60)}:${formatPart(seconds)}`;
+}
+
+function formatTimeSpan({ start_s, end_s }) {
+  return [...new Set([start_s, end_s].map(formatScenarioTime))].join(" to ");
+}
+
+function formatFaultKind(kind) {
+  return kind.replaceAll("_", " ");
+}
+
+/** Turns the scenario syntax 'queue_mean = "500us"' into "queue mean 500us". */
+function formatFaultDetails(details) {
+  return details.replace(/"((?:[^"\\]|\\.)*)"|(\w+) =/g, (_match, text, key) =>
+    key ? key.replaceAll("_", " ") : text,
+  );
+}
+
+function describeFault(fault) {
+  return `${formatFaultKind(fault.kind)}, ${formatTimeSpan(fault)}: ${formatFaultDetails(fault.details)}`;
 }
 
 function formatChartValue(value, isShare) {
@@ -91,34 +112,52 @@ function createLegendEntry({ label, color, isDashed }) {
   return createElement("span", swatch, label, " ", createElement("b"));
 }
 
-function groupFaults(faults) {
-  return [...new Set(faults.map((fault) => fault.kind))].map((kind, index) => ({
-    label: kind.replaceAll("_", " "),
-    color: FAULT_COLORS[index % FAULT_COLORS.length],
-    faults: faults.filter((fault) => fault.kind === kind),
-  }));
+/** Distributes `faults` over the fewest lanes in which none overlap. */
+function assignLanes(faults) {
+  const lanes = [];
+  for (const fault of [...faults].sort((left, right) => left.start_s - right.start_s)) {
+    const freeLane = lanes.find((lane) => lane.at(-1).end_s < fault.start_s);
+    freeLane ? freeLane.push(fault) : lanes.push([fault]);
+  }
+  return lanes;
 }
 
-/** Shades the faults of `group` on the canvas, and returns their row of markers. */
+function groupFaults(faults) {
+  return [...new Set(faults.map((fault) => fault.kind))].map((kind, index) => {
+    const members = faults.filter((fault) => fault.kind === kind);
+    // Past the palette, hues advance by the golden angle, so that no two kinds share a colour.
+    const color = FAULT_COLORS[index] ?? `hsl(${index * 137.5} 55% 30%)`;
+    return {
+      label: formatFaultKind(kind),
+      color: members[0].isViolation ? VIOLATION_COLOR : color,
+      lanes: assignLanes(members),
+    };
+  });
+}
+
+/** Shades the faults of `group` on the canvas, and returns their lanes of markers. */
 function markFaults(group, canvas, area, graph) {
-  const row = createElement("div.fault-row");
-  Object.assign(row.style, { marginLeft: `${area.x}px`, width: `${area.w}px` });
   const shading = new Path2D(); // One path, so that overlapping faults do not darken it.
-  for (const fault of group.faults) {
+  const createMarker = (fault) => {
     const left = graph.toDomXCoord(fault.start_s);
     const width = graph.toDomXCoord(fault.end_s) - left;
     shading.rect(left, area.y, width, area.h);
-    const marker = row.appendChild(createElement("span.fault"));
-    marker.title = `${formatScenarioTime(fault.start_s)} ${fault.kind} ${fault.details}`;
+    const marker = Object.assign(createElement("span.fault"), { title: describeFault(fault) });
     Object.assign(marker.style, {
       left: `${left - area.x}px`,
       width: `${width}px`,
       background: group.color,
     });
-  }
+    return marker;
+  };
+  const element = createElement(
+    "div.fault-group",
+    group.lanes.map((lane) => createElement("div.fault-row", lane.map(createMarker))),
+  );
+  Object.assign(element.style, { marginLeft: `${area.x}px`, width: `${area.w}px` });
   canvas.fillStyle = FAULT_SHADE;
   canvas.fill(shading);
-  return row;
+  return element;
 }
 
 function markTarget(canvas, area, graph) {
@@ -131,9 +170,11 @@ function markTarget(canvas, area, graph) {
 class ChartGroup {
   #drawFunctions = [];
   #graphs = [];
+  #faults;
   #faultGroups;
 
   constructor(faults) {
+    this.#faults = faults;
     this.#faultGroups = groupFaults(faults);
   }
 
@@ -143,7 +184,7 @@ class ChartGroup {
     card.append(createElement("span.cursor-time"), createElement("h3", title));
     const rows = joinLines(lines, isShare);
     if (!rows.some((row) => row.slice(1).some(Number.isFinite))) {
-      card.append(createElement("p.note", "No value above zero was recorded."));
+      card.append(createElement("p.note", isShare ? "Not recorded." : "No value above zero."));
       return card;
     }
     const targetLines = hasTarget ? [{ label: "50 us target", color: TARGET_COLOR }] : [];
@@ -151,6 +192,8 @@ class ChartGroup {
       createElement("div.legend", [...lines, ...targetLines].map(createLegendEntry)),
       createElement("div.fault-rows"),
       createElement("div.plot"),
+      createElement("div.axis-title", "Scenario time (h:mm:ss)"),
+      createElement("ul.active-faults"),
     );
     if (isLarge) {
       card.append(
@@ -166,12 +209,32 @@ class ChartGroup {
     this.#graphs = this.#drawFunctions.map((drawChart) => drawChart());
   }
 
+  resizeCharts() {
+    this.#graphs.forEach((graph) => graph.resize());
+  }
+
   destroyCharts() {
     this.#graphs.forEach((graph) => graph.destroy());
   }
 
+  /** Returns list items for the faults that are active in the period of row `rowIndex`. */
+  #listActiveFaults(rows, rowIndex) {
+    const [start, end] = [rows[rowIndex][0], rows[rowIndex + 1]?.[0] ?? Infinity];
+    const active = this.#faults.filter(
+      (fault) => fault.start_s < end && (fault.end_s > start || fault.start_s >= start),
+    );
+    const texts = groupFaults(active).flatMap(({ label, lanes }) => {
+      const faults = lanes.flat();
+      return faults.length > MAX_LISTED_FAULTS_PER_KIND
+        ? `${label}: ${faults.length} faults`
+        : faults.map(describeFault);
+    });
+    return texts.map((text) => createElement("li", text));
+  }
+
   #drawChart(card, lines, rows, { isShare, hasTarget }) {
-    const showValues = ([time, ...values]) => {
+    const showValues = ([time, ...values], activeFaults = []) => {
+      card.querySelector(".active-faults").replaceChildren(...activeFaults);
       card.querySelector(".cursor-time").textContent = values.length
         ? formatScenarioTime(time)
         : "";
@@ -192,6 +255,8 @@ class ChartGroup {
       labels: ["time", ...series.map(([name]) => name)],
       series: Object.fromEntries(series),
       legend: "never",
+      pixelRatio: Math.max(2, devicePixelRatio), // Enough for a printer.
+      rightGap: 20,
       strokeWidth: 1.5,
       yRangePad: 8,
       gridLineColor: "#aab2bd",
@@ -200,7 +265,8 @@ class ChartGroup {
         x: { ticker: listTimeTicks },
         y: { axisLabelWidth: 58, ...buildValueAxis(rows, isShare, hasTarget) },
       },
-      highlightCallback: (_event, _time, _points, rowIndex) => showValues(rows[rowIndex]),
+      highlightCallback: (_event, _time, _points, rowIndex) =>
+        showValues(rows[rowIndex], this.#listActiveFaults(rows, rowIndex)),
       unhighlightCallback: () => showValues([]),
       zoomCallback: (low, high) =>
         this.#graphs.forEach((graph) => graph.updateOptions({ dateWindow: [low, high] })),

@@ -18,10 +18,15 @@ function createBadge(status) {
 }
 
 function createTable(className, headings, rows) {
+  const createCell = (tagName, content, index) => {
+    const cell = createElement(tagName, createElement("span", content));
+    cell.dataset.heading = headings[index];
+    return cell;
+  };
   const createRow = (tagName, cells) =>
     createElement(
       "tr",
-      cells.map((cell) => createElement(tagName, cell)),
+      cells.map((content, index) => createCell(tagName, content, index)),
     );
   return createElement(
     `div.card.${className}`,
@@ -36,6 +41,17 @@ function createTable(className, headings, rows) {
   );
 }
 
+/** Shows each row of a table that is wider than its card as a list of headings and values. */
+function fitTables() {
+  for (const table of document.querySelectorAll("table")) {
+    table.classList.remove("stacked");
+    const card = table.parentElement;
+    table.classList.toggle("stacked", card.scrollWidth > card.clientWidth);
+  }
+}
+
 function createDetails(title, content) {
-  return createGrid(createElement("details.card", createElement("summary", title), content));
+  const details = createElement("details.card", createElement("summary", title), content);
+  details.addEventListener("toggle", fitTables);
+  return details;
 }

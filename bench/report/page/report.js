@@ -10,9 +10,15 @@ const PROMISE_TITLES = [
   "5. No acknowledged result is lost",
 ];
 
-const CHART_HELP =
-  "Bars above a chart mark the faults; point at one for details. " +
-  "Drag to zoom, double-click to reset.";
+const MAX_EXPANDED_HOST_COUNT = 50;
+
+function createChartHelp() {
+  const interactionHelp = createElement(
+    "span.interaction-help",
+    " Point at a chart to list the active ones. Drag to zoom, double-click to reset.",
+  );
+  return createElement("p.note", "Bars above a chart mark the faults.", interactionHelp);
+}
 
 function listQuantileLines(run, figure, name, colors) {
   return ["max", "p99", "p50"].map((quantile, index) => ({
@@ -34,19 +40,48 @@ function listNamedLines(run, table, kind, figure) {
   }));
 }
 
+/** Returns the broken promises whose times are known, in the form of faults. */
+function listViolations(run) {
+  const kind = "first to last violation of a promise";
+  return run.promises
+    .map((promise, index) => ({ ...promise, kind, details: PROMISE_TITLES[index] }))
+    .filter((violation) => violation.start_s !== null)
+    .map((violation) => ({ ...violation, isViolation: true }));
+}
+
+function createFailingHosts(run) {
+  const { headings, hosts } = run.failing_hosts;
+  if (hosts.length === 0) {
+    return [];
+  }
+  const findNumber = (name) => run.promises.findIndex((promise) => promise.name === name) + 1;
+  const rows = hosts.map((host) => [
+    ...host.cells,
+    host.broken_promises.map(findNumber).join(", "),
+    host.first_violation_s === null ? "-" : formatScenarioTime(host.first_violation_s),
+  ]);
+  const details = createDetails(
+    `Every host that broke a promise (${hosts.length})`,
+    createTable("failing-hosts", [...headings, "Broken promises", "First violation"], rows),
+  );
+  details.open = hosts.length <= MAX_EXPANDED_HOST_COUNT;
+  return [details];
+}
+
 function createRunSummary(run) {
-  const createHeadline = ([label, figure]) =>
-    createElement("div.card", createElement("strong", figure), label);
   const promiseRows = run.promises.map((promise, index) => [
     PROMISE_TITLES[index],
-    createBadge(promise.status),
+    [
+      createBadge(promise.status),
+      promise.start_s === null ? "" : createElement("small.violation", formatTimeSpan(promise)),
+    ],
     promise.evidence,
   ]);
   return [
     createElement("h1", `${run.scenario} · ${run.estimator}`, createBadge(run.verdict)),
     createElement("p.note", `${run.settings} · run ${run.id}`),
     ...run.defects.map((defect) => createElement("p.defect", defect)),
-    createElement("div.grid.headlines", run.headlines.map(createHeadline)),
+    createHeadlines(run),
     createTable("promises.prose", ["Promise", "Verdict", "Evidence"], promiseRows),
   ];
 }
@@ -64,21 +99,27 @@ function createRunView(run, charts) {
     { run, column: "within_target", label: "within 50 us", color: getSeriesColor(0) },
     { run, column: "availability", label: "answered", color: getSeriesColor(1), isDashed: true },
   ];
+  const listLine = (column, label) => [{ run, column, label, color: getSeriesColor(0) }];
+  const worstHostRows = run.worst_hosts.hosts.map((host) => host.cells);
   const listSiteLines = (figure) => listNamedLines(run, run.sites, "site", figure);
   const listServerLines = (figure) => listNamedLines(run, run.servers, "server", figure);
   const faultRows = run.faults.map((fault) => [
+    formatFaultKind(fault.kind),
     formatScenarioTime(fault.start_s),
     formatScenarioTime(fault.end_s),
-    fault.kind,
-    fault.details,
+    formatFaultDetails(fault.details),
   ]);
   return [
     ...createRunSummary(run),
     createElement("h2", "Fleet over time"),
-    createElement("p.note", CHART_HELP),
+    createChartHelp(),
     createGrid(createChart("Error and bound, us", errorLines, { isLarge: true, hasTarget: true })),
     createGrid(
       createChart("Share of all probes", shareLines, { isShare: true }),
+      createChart("Coverage", listLine("coverage", "all answers"), { isShare: true }),
+      createChart("Bound within 50 us", listLine("bound_within_target", "all probes"), {
+        isShare: true,
+      }),
       createChart("Rate error, ppb", listQuantileLines(run, "rate_error_ppb", "", errorColors)),
     ),
     createElement("h2", "Sites"),
@@ -88,7 +129,8 @@ function createRunView(run, charts) {
     ),
     createRunTable("sites"),
     createElement("h2", "Worst hosts"),
-    createRunTable("hosts"),
+    createTable("hosts", run.worst_hosts.headings, worstHostRows),
+    ...createFailingHosts(run),
     createElement("h2", "Server queues"),
     createGrid(
       createChart("Mean wait, us", listServerLines("mean_wait_us")),
@@ -96,9 +138,10 @@ function createRunView(run, charts) {
     ),
     createRunTable("servers"),
     createElement("h2", "All figures"),
-    createTable("figures", ["Figure", "Value"], run.figures),
+    ...createFigureTables(run),
+    ...createDefinitions([run]),
     createElement("h2", "Scenario"),
-    createDetails("Faults", createTable("prose", ["Start", "End", "Kind", "Details"], faultRows)),
+    createDetails("Faults", createTable("prose", ["Kind", "Start", "End", "Details"], faultRows)),
     createDetails("Scenario file", createElement("pre", run.scenario_text)),
   ];
 }
@@ -129,32 +172,40 @@ function createComparisonView(charts) {
   const createRow = (label, createCell) => [label, ...runs.map(createCell)];
   const summaryRows = [
     createRow("Verdict", (run) => createBadge(run.verdict)),
-    ...runs[0].headlines.map(([label], index) =>
-      createRow(label, (run) => createElement("b", run.headlines[index][1])),
-    ),
+    ...compareFigures(runs, HEADLINE_LABELS),
     ...PROMISE_TITLES.map((title, index) =>
       createRow(title, (run) => createBadge(run.promises[index].status)),
     ),
   ];
-  const figureRows = [createRow("Settings", (run) => run.settings), ...report.figures];
+  const settingRows = runs.map((run, index) => [labels[index], run.settings, run.id]);
   return [
     createElement("h1", "Side by side"),
     createElement("p.note", [...new Set(runs.map((run) => run.scenario))].join(", ")),
     ...runs.flatMap((run, index) =>
       run.defects.map((defect) => createElement("p.defect", `${labels[index]}: ${defect}`)),
     ),
+    createElement(
+      "p.note",
+      `Small figures compare a run with ${labels[0]}: a ratio, or for a share a difference in ` +
+        "percentage points (pp). Errors and bounds cover answered probes only, so read them " +
+        "beside the share answered.",
+    ),
     createTable("promises", ["", ...labels], summaryRows),
     createElement("h2", "Fleet over time"),
-    createElement("p.note", CHART_HELP),
+    createChartHelp(),
     createGrid(createChart("Error p99, us", "error_us.p99", { isLarge: true, hasTarget: true })),
     createGrid(
       createChart("Within 50 us", "within_target", { isShare: true }),
       createChart("Answered", "availability", { isShare: true }),
+      createChart("Coverage", "coverage", { isShare: true }),
+      createChart("Bound within 50 us", "bound_within_target", { isShare: true }),
       createChart("Bound p99, us", "bound_us.p99"),
       createChart("Rate error p99, ppb", "rate_error_ppb.p99"),
     ),
     createElement("h2", "All figures"),
-    createTable("figures", ["Figure", ...labels], figureRows),
+    createTable("figures", ["Figure", ...labels], compareFigures(runs)),
+    createTable("prose", ["Run", "Settings", "Identifier"], settingRows),
+    ...createDefinitions(runs),
   ];
 }
 
@@ -185,13 +236,36 @@ function showSelectedView() {
       .replaceChildren(createLink("Side by side", "#", !selected), ...links);
   }
   visibleCharts?.destroyCharts();
-  visibleCharts = new ChartGroup(selected ? selected.faults : findCommonFaults());
+  visibleCharts = new ChartGroup(
+    selected ? [...selected.faults, ...listViolations(selected)] : findCommonFaults(),
+  );
   const view = selected
     ? createRunView(selected, visibleCharts)
     : createComparisonView(visibleCharts);
   document.querySelector("main").replaceChildren(...view);
+  fitTables();
   visibleCharts.drawCharts();
 }
 
+let detailsOpenedForPrint = [];
+
+/** No script runs once the browser has laid out the paper, so the page takes its width first. */
+function setPrintLayout(isPrinting) {
+  if (document.body.classList.contains("printing") === isPrinting) {
+    return;
+  }
+  document.body.classList.toggle("printing", isPrinting);
+  if (isPrinting) {
+    detailsOpenedForPrint = [...document.querySelectorAll("details:not([open])")];
+  }
+  detailsOpenedForPrint.forEach((details) => details.toggleAttribute("open", isPrinting));
+  fitTables();
+  visibleCharts.resizeCharts();
+}
+
+window.addEventListener("beforeprint", () => setPrintLayout(true));
+window.addEventListener("afterprint", () => setPrintLayout(false));
+matchMedia("print").addEventListener("change", (event) => setPrintLayout(event.matches));
+window.addEventListener("resize", fitTables);
 window.addEventListener("hashchange", showSelectedView);
 showSelectedView();
