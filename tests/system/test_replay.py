@@ -124,6 +124,54 @@ def test_polling_gap_gives_holdover_then_no_answer_then_recovery(gap_seconds: in
     check_accuracy(answers[-1])
 
 
+def format_declared_trace(min_delay: int | str, root_distance_ns: int) -> str:
+    rows = [[*row[:6], root_distance_ns, min_delay, min_delay] for row in make_rows(range(120))]
+    return format_trace(rows).replace(HEADER, f"{HEADER},min_forward_delay_ns,Min_Reverse_Delay_ns")
+
+
+def get_last_half_width(text: str) -> float:
+    answer = replay_text(text)[-1]
+    return (int(answer["latest_ns"]) - int(answer["earliest_ns"])) / 2
+
+
+def test_only_a_trace_with_declarations_has_a_fine_root_distance() -> None:
+    rows = [[*row[:6], 1_000] for row in make_rows(range(120))]
+    assert get_last_half_width(format_trace(rows)) > 115_259
+    assert 101_000 < get_last_half_width(format_declared_trace("", 1_000)) < 115_259
+    assert 7_000 < get_last_half_width(format_declared_trace(94_000, 1_000)) < 12_000
+
+
+@pytest.mark.parametrize("min_delay_ns", [-1, SECOND + 1])
+def test_declaration_out_of_range_is_located(min_delay_ns: int) -> None:
+    result = run_program("curlewctl", "replay", "-", input=format_declared_trace(min_delay_ns, 0))
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "2: min_forward_delay_ns: must be from 0 to 1000000000" in result.stderr
+
+
+def test_diagnostics_give_the_rate_on_paths_too_long_for_an_answer() -> None:
+    rows = make_rows(range(1_800))
+    for row in rows:
+        row[5] += 5_000_000
+    result = run_program("curlewctl", "replay", "--diagnostics", "-", input=format_trace(rows))
+    assert result.stdout.startswith(f"{OUTPUT_HEADER},limit,baseline_rate_ppb\n")
+    answer = list(csv.DictReader(result.stdout.splitlines()))[-1]
+    assert (answer["status"], answer["limit"]) == ("unsynchronized", "bound_too_wide")
+    assert float(answer["baseline_rate_ppb"]) == pytest.approx(RATE_PPB, abs=10)
+
+
+def test_tolerated_liars_sets_the_quorum() -> None:
+    rows = [row for row in make_rows(range(1, 60)) if row[1] not in SERVERS[2:]]
+    text = format_trace(make_rows(range(1)) + rows)
+    results = [
+        run_program("curlewctl", "replay", f"--tolerated-liars={count}", "-", input=text)
+        for count in (1, 2, 3)
+    ]
+    assert ",synchronized," in results[0].stdout.splitlines()[-1]
+    assert ",synchronized," not in results[1].stdout.splitlines()[-1]
+    assert (results[2].returncode, results[2].stdout) == (2, "")
+    assert "at most 2 for the trace's 6 servers, got 3" in results[2].stderr
+
+
 def test_trace_without_exchanges() -> None:
     assert replay_and_check([]) == []
     assert replay_and_check([make_query(0)])[0]["status"] == "unsynchronized"
