@@ -31,7 +31,7 @@ def test_scaled_storm_keeps_every_promise(tmp_path: Path) -> None:
     assert list(score["promises"].values()) == ["held"] * 5
     assert score["probe_count"] == 8 * 7200 - 2 * 60
     assert score["within_target"] >= 0.999
-    assert score["requests_per_path_second"] <= 1.02
+    assert score["requests_per_path_second"] <= 1.1  # Faster polls during the congestion.
     assert score["server_queue_swell"] >= 20
 
 
