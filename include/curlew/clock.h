@@ -28,7 +28,8 @@ enum class PageState {
 /// valid across fork(). It holds no file descriptor.
 ///
 /// A read never waits for the daemon, and a read that gives a time makes no system call, lock or
-/// allocation. While unsynchronized, reads occasionally look for a new page file.
+/// allocation. While unsynchronized or without a daemon process, reads occasionally look for a new
+/// page file.
 class CURLEW_EXPORT Clock {
  public:
   /// The daemon need not have started. Throws only std::bad_alloc.
@@ -55,7 +56,8 @@ class CURLEW_EXPORT Clock {
   /// As read_counter(), but the processor may read the counter before earlier loads complete.
   [[nodiscard, gnu::always_inline]] std::uint64_t read_counter_unordered() const noexcept {
 #if defined(__x86_64__)
-    if (SharedMemory::load(get_page().counter_key) == tsc_key_) [[likely]] {
+    if (SharedMemory::load(get_page().counter_key) == tsc_key_.load(std::memory_order_relaxed))
+        [[likely]] {
       return Tsc::read_ticks_unordered();
     }
 #endif
@@ -78,7 +80,7 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
       [[maybe_unused]] Stamp& stamp) const noexcept {
 #if defined(__x86_64__)
-    return try_read_stamp(get_page(), tsc_key_, Tsc{}, stamp);
+    return try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp);
 #else
     return false;
 #endif
@@ -94,7 +96,7 @@ class CURLEW_EXPORT Clock {
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
 
   mutable std::atomic<const ClockPage*> page_;
-  std::uint64_t tsc_key_;
+  mutable std::atomic<std::uint64_t> tsc_key_;
   std::unique_ptr<Attachments> attachments_;
 };
 

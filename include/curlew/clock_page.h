@@ -14,11 +14,16 @@ inline constexpr std::uint64_t kClockPageMagic = 0x4750'5745'4c52'5543;  // "CUR
 inline constexpr std::uint32_t kClockPageVersion = 1;
 /// About a minute of publications.
 inline constexpr std::uint64_t kSegmentRingSize = 64;
+/// Bit of ClockPage::writer_state that the kernel sets when the writer dies: FUTEX_OWNER_DIED.
+inline constexpr std::uint64_t kWriterExitedFlag = 0x4000'0000;
 
 enum class CounterKind : std::uint32_t {
   kTsc = 1,
   kMonotonicRaw = 2,
   kExternal = 3,  ///< Supplied by a program that embeds the daemon; libcurlew cannot read it.
+  /// kMonotonicRaw from a writer in a time namespace. Readers of release 0.1.0, which do not
+  /// subtract a namespace's offset, refuse this value.
+  kNamespacedMonotonicRaw = 4,
 };
 
 using BootId = std::array<std::uint8_t, 16>;
@@ -36,7 +41,8 @@ struct alignas(64) ClockPage {
   std::uint64_t head = 0;
   std::uint64_t first_sequence = 0;   ///< Older segments belong to another run of the counter.
   std::uint64_t publish_counter = 0;  ///< A counter value that has already passed.
-  std::uint64_t reserved = 0;
+  /// With kWriterExitedFlag, the page answers only while it is the runtime directory's file.
+  std::uint64_t writer_state = 0;
   std::array<Segment, kSegmentRingSize> segments{};
 
   [[nodiscard]] const Segment& get_segment(std::uint64_t sequence) const noexcept {
@@ -50,9 +56,10 @@ static_assert(sizeof(ClockPage) == 8256);
   return static_cast<std::int64_t>(left - right) < 0;
 }
 
-/// The common case of a read: the newest segment answers and no commit is in progress. Returns
-/// false otherwise. `counter.read_ticks()` must follow earlier loads, and `counter.order_load()`
-/// must return its argument such that a load from it follows the counter read.
+/// The common case of a read: the newest segment answers, no commit is in progress and the writer
+/// has not exited. Returns false otherwise. `counter.read_ticks()` must follow earlier loads, and
+/// `counter.order_load()` must return its argument such that a load from it follows the counter
+/// read.
 template <typename Memory = SharedMemory, typename Counter>
 [[nodiscard, gnu::always_inline]] inline bool try_read_stamp(const ClockPage& page,
                                                              std::uint64_t counter_key,
@@ -65,7 +72,8 @@ template <typename Memory = SharedMemory, typename Counter>
   const std::uint64_t ticks = counter.read_ticks();
   const Segment& segment = page.get_segment(head / 2);
   return evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp) &&
-         Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1});
+         Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&
+         (Memory::load(counter.order_load(page.writer_state, ticks)) & kWriterExitedFlag) == 0;
 }
 
 }  // namespace curlew

@@ -23,13 +23,21 @@ constexpr std::int64_t kAttachedRetryNs = 250'000'000;
 constexpr std::uint64_t kUnmatchableKey = 2;
 
 constexpr ClockPage kBlankPage{};
+/// Its only segment starts after every counter value, so each converts to kTooOld.
+constexpr ClockPage kExpiredPage{.segments = {Segment{.start_counter = INT64_MAX}}};
 
 /// A mapped page and the counter on which it is defined.
 struct Attachment {
   ReadOnlyMapping mapping;
   CounterSource counter;
+  /// The page's key for `counter`. It differs from the counter's own in a container with a private
+  /// boot identifier.
+  std::uint64_t counter_key = 0;
+  bool is_tsc = false;
   /// Stays mapped, because another thread may still be reading it.
   std::unique_ptr<const Attachment> predecessor;
+  /// The counter before the last check for deletion, with bit 0 set if the file was present.
+  mutable std::atomic<std::uint64_t> last_check = 0;
 
   [[nodiscard]] const ClockPage& get_page() const {
     return *static_cast<const ClockPage*>(mapping.address.get());
@@ -38,18 +46,31 @@ struct Attachment {
 
 bool is_usable(const Attachment* attachment) {
   return attachment != nullptr &&
-         SharedMemory::load(attachment->get_page().counter_key) == attachment->counter.get_key();
+         SharedMemory::load(attachment->get_page().counter_key) == attachment->counter_key;
 }
 
-/// Returns whether a reader that moves from `current` to the new file `page` keeps its time
+std::uint64_t get_check_interval_ticks(const ClockPage& page) {
+  return SharedMemory::load(page.ticks_per_second) / 1000 * kDeletionCheckInterval.count();
+}
+
+bool has_exited(const std::uint64_t& writer_state) {
+  return (SharedMemory::load(writer_state) & kWriterExitedFlag) != 0;
+}
+
+/// Returns whether a reader that moves from `current` to the new file `successor` keeps its time
 /// monotonic. The writer of a new file does not know what the deleted one served.
-bool is_safe_successor(const Attachment& current, const ClockPage& page,
-                       const CounterSource& counter) {
+bool is_safe_successor(const Attachment& current, const Attachment& successor) {
   const ClockPage& old_page = current.get_page();
   const Segment& last_segment = old_page.get_segment(SharedMemory::load(old_page.head) / 2);
-  const Reading reading = read_page(page, counter.get_key(), counter);
-  const SegmentStart end = find_successor_start(last_segment, current.counter.read_ticks());
-  return reading.has_time() && reading.time_ns >= end.min_time_ns;
+  const Reading reading = read_page(successor.get_page(), successor.counter_key, successor.counter);
+  std::uint64_t end_counter = current.counter.read_ticks();
+  if (has_exited(old_page.writer_state)) {
+    // The old file stopped answering at least this long before the new one started.
+    end_counter -=
+        std::min(get_check_interval_ticks(old_page), end_counter - last_segment.start_counter);
+  }
+  return reading.has_time() &&
+         reading.time_ns >= find_successor_start(last_segment, end_counter).min_time_ns;
 }
 
 }  // namespace
@@ -60,19 +81,38 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
   explicit Attachments(const std::filesystem::path& runtime_directory) {
     std::error_code error;
     runtime_directory_ = std::filesystem::current_path(error) / runtime_directory;
+    page_path_ = runtime_directory_ / kClockPageFileName;
   }
   ~Attachments() { delete get_current(); }
 
   [[nodiscard]] const Attachment* get_current() const { return current_.load(); }
 
-  /// Returns a blank page instead of one that is defined on another counter. Loads from it follow
-  /// the caller's counter reads.
+  /// Returns a page without answers instead of one that is orphaned or defined on another counter.
+  /// Loads from it follow the caller's counter reads.
   [[nodiscard]] const ClockPage& get_usable_page() const {
 #if defined(__x86_64__)
     __builtin_ia32_lfence();
 #endif
     const Attachment* current = get_current();
-    return is_usable(current) ? current->get_page() : kBlankPage;
+    if (!is_usable(current)) {
+      return kBlankPage;
+    }
+    const ClockPage& page = current->get_page();
+    return has_exited(page.writer_state) && is_orphaned(*current, current->counter.read_ticks())
+               ? kExpiredPage
+               : page;
+  }
+
+  [[nodiscard]] Reading read_current_page() const {
+    const Attachment* current = get_current();
+    if (current == nullptr) {
+      return {};
+    }
+    Reading reading = read_page(current->get_page(), current->counter_key, current->counter);
+    if (is_orphaned(*current, reading.counter)) [[unlikely]] {
+      reading = {.counter = reading.counter};
+    }
+    return reading;
   }
 
   /// Returns true to one caller in each retry interval.
@@ -84,7 +124,7 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
   }
 
   PageState attach_page() {
-    ReadOnlyMapping mapping = map_read_only(runtime_directory_ / kClockPageFileName);
+    ReadOnlyMapping mapping = map_read_only(page_path_);
     if (mapping.error_number != 0) {
       return mapping.error_number == ENOENT ? PageState::kMissing : PageState::kUnreadable;
     }
@@ -95,27 +135,50 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
       return PageState::kInvalid;
     }
     const Attachment* current = get_current();
-    if (is_usable(current) && current->mapping.is_same_file(mapping)) {
+    if (is_usable(current) && current->mapping.file == mapping.file) {
       return PageState::kAttached;
     }
-    auto counter =
-        CounterSource::open_counter(SharedMemory::load(page->counter_kind), runtime_directory_);
+    const std::uint64_t counter_key = SharedMemory::load(page->counter_key);
+    const CounterKind kind = SharedMemory::load(page->counter_kind);
+    auto counter = CounterSource::open_counter(kind, runtime_directory_);
     if (!counter) {
       return PageState::kUnreadable;
     }
-    if (SharedMemory::load(page->counter_key) != counter->get_key()) {
+    // A writer locks a page only after it has replaced the contents of an earlier boot.
+    const bool is_live =
+        mapping.has_local_writer && counter_key != 0 && kind != CounterKind::kExternal;
+    if (counter_key != counter->get_key() && !is_live) {
       return PageState::kOtherBoot;
     }
-    if (is_usable(current) && !is_safe_successor(*current, *page, *counter)) {
+    std::unique_ptr<Attachment> successor(new Attachment{std::move(mapping), std::move(*counter),
+                                                         counter_key, kind == CounterKind::kTsc});
+    if (is_usable(current) && !is_safe_successor(*current, *successor)) {
       return PageState::kAttached;
     }
-    auto* attachment = new Attachment{std::move(mapping), std::move(*counter)};
+    Attachment* const attachment = successor.release();
     attachment->predecessor.reset(current_.exchange(attachment));
     return PageState::kAttached;
   }
 
  private:
+  /// Returns whether, at the current counter value `ticks`, the page has neither a writer nor its
+  /// name. A later daemon cannot find such a page, so its answers are not ordered with new ones.
+  [[nodiscard]] bool is_orphaned(const Attachment& attachment, std::uint64_t ticks) const {
+    const ClockPage& page = attachment.get_page();
+    if (!has_exited(CounterSource::order_load(page.writer_state, ticks))) [[likely]] {
+      return false;
+    }
+    std::uint64_t check = attachment.last_check.load();
+    if ((ticks | 1) - check >= get_check_interval_ticks(page)) {
+      check = (ticks & ~std::uint64_t{1}) |
+              (is_file_at_path(attachment.mapping.file, page_path_) ? 1 : 0);
+      attachment.last_check = check;
+    }
+    return check % 2 == 0;
+  }
+
   std::filesystem::path runtime_directory_;
+  std::filesystem::path page_path_;
   std::atomic<const Attachment*> current_ = nullptr;
   std::atomic<std::int64_t> last_retry_ns_ = 0;
 };
@@ -124,9 +187,6 @@ Clock::Clock(const std::filesystem::path& runtime_directory)
     : page_(&kBlankPage),
       tsc_key_(kUnmatchableKey),
       attachments_(std::make_unique<Attachments>(runtime_directory)) {
-  if (const auto tsc = CounterSource::open_counter(CounterKind::kTsc, runtime_directory)) {
-    tsc_key_ = tsc->get_key();
-  }
   attach_page();
 }
 
@@ -136,7 +196,7 @@ Clock::Clock(Clock&& other) noexcept : page_(&kBlankPage), tsc_key_(kUnmatchable
 
 Clock& Clock::operator=(Clock&& other) noexcept {
   page_ = other.page_.exchange(page_);
-  std::swap(tsc_key_, other.tsc_key_);
+  tsc_key_ = other.tsc_key_.exchange(tsc_key_);
   std::swap(attachments_, other.attachments_);
   return *this;
 }
@@ -149,6 +209,7 @@ PageState Clock::attach_page() const {
   for (const Attachment* stored = nullptr; stored != attachments_->get_current();) {
     stored = attachments_->get_current();
     page_ = &stored->get_page();
+    tsc_key_ = stored->is_tsc ? stored->counter_key : kUnmatchableKey;
   }
   return state;
 }
@@ -162,15 +223,9 @@ bool Clock::retry_attachment() const noexcept {
 }
 
 Reading Clock::read() const noexcept {
-  const auto read_current_page = [this] {
-    const Attachment* current = attachments_->get_current();
-    return current != nullptr
-               ? read_page(current->get_page(), current->counter.get_key(), current->counter)
-               : Reading{};
-  };
-  Reading reading = read_current_page();
+  Reading reading = attachments_->read_current_page();
   if (!reading.has_time() && retry_attachment()) {
-    reading = read_current_page();
+    reading = attachments_->read_current_page();
   }
   return reading;
 }

@@ -15,6 +15,10 @@ struct CounterDescription {
   bool operator==(const CounterDescription&) const = default;
 };
 
+[[nodiscard]] constexpr bool is_monotonic_raw(CounterKind kind) {
+  return kind == CounterKind::kMonotonicRaw || kind == CounterKind::kNamespacedMonotonicRaw;
+}
+
 /// Returns the value of ClockPage::counter_key: FNV-1a with its lowest bit set, so never 0.
 [[nodiscard]] constexpr std::uint64_t compute_counter_key(CounterKind kind, const BootId& boot_id) {
   std::uint64_t hash = 0xcbf2'9ce4'8422'2325;

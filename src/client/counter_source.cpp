@@ -1,6 +1,7 @@
 #include "client/counter_source.h"
 
 #include <atomic>
+#include <cerrno>
 #include <charconv>
 #include <chrono>
 #include <cmath>
@@ -10,6 +11,7 @@
 #include <utility>
 
 #include "client/clock_sample.h"
+#include "client/time_namespace.h"
 #include "curlew/tsc.h"
 
 namespace curlew {
@@ -51,9 +53,13 @@ std::optional<BootId> read_kernel_boot_id() {
   return boot_id;
 }
 
-CounterKind detect_counter_kind() {
+std::optional<CounterKind> detect_counter_kind() {
+  errno = 0;
   const std::string name =
       read_first_word("/sys/devices/system/clocksource/clocksource0/current_clocksource");
+  if (name.empty()) {
+    return std::nullopt;
+  }
   return kHasTsc && name == "tsc" ? CounterKind::kTsc : CounterKind::kMonotonicRaw;
 }
 
@@ -72,15 +78,13 @@ void CounterSource::set_external_opener(ExternalOpener opener) noexcept {
 std::optional<CounterSource> CounterSource::open_counter(
     CounterKind kind, const std::filesystem::path& runtime_directory) {
   if (kind == CounterKind::kExternal) {
-    if (const ExternalOpener opener = external_opener) {
-      return opener(runtime_directory);
-    }
-  } else if (kind == CounterKind::kMonotonicRaw || (kHasTsc && kind == CounterKind::kTsc)) {
-    if (const auto boot_id = read_kernel_boot_id()) {
-      return CounterSource(kind, *boot_id);
-    }
+    const ExternalOpener opener = external_opener;
+    return opener != nullptr ? opener(runtime_directory) : std::nullopt;
   }
-  return std::nullopt;
+  const bool is_readable =
+      is_monotonic_raw(kind) ? cache_namespace_offset() : kHasTsc && kind == CounterKind::kTsc;
+  const std::optional<BootId> boot_id = read_kernel_boot_id();
+  return is_readable && boot_id ? std::optional{CounterSource(kind, *boot_id)} : std::nullopt;
 }
 
 std::uint64_t CounterSource::read_ticks() const noexcept {
@@ -93,7 +97,8 @@ std::uint64_t CounterSource::read_ticks() const noexcept {
 #endif
   return kind_ == CounterKind::kExternal
              ? read_external_ticks_()
-             : static_cast<std::uint64_t>(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+             : static_cast<std::uint64_t>(read_posix_clock_ns(CLOCK_MONOTONIC_RAW) -
+                                          get_cached_namespace_offset_ns());
 }
 
 const std::uint64_t& CounterSource::order_load(const std::uint64_t& word,

@@ -20,10 +20,12 @@ namespace curlew {
 /// Returns the kernel's identifier of this boot, or std::nullopt if /proc does not provide it.
 [[nodiscard]] std::optional<BootId> read_kernel_boot_id();
 
-/// Returns kTsc if the kernel's own clock source is the TSC, and kMonotonicRaw otherwise.
-[[nodiscard]] CounterKind detect_counter_kind();
+/// Returns kTsc if the kernel's own clock source is the TSC, and kMonotonicRaw for any other.
+/// Returns std::nullopt, with the cause in `errno`, if the name of the source cannot be read.
+[[nodiscard]] std::optional<CounterKind> detect_counter_kind();
 
-/// One of this machine's counters. Copyable and thread-safe.
+/// One of this machine's counters, with the same value in every time namespace. Copyable and
+/// thread-safe.
 class CounterSource {
  public:
   using TickReader = std::function<std::uint64_t()>;

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "curlew/clock_page.h"
 
 namespace curlew {
+
+/// While a page has no writer, a reader confirms this often that its file has not been deleted.
+inline constexpr std::chrono::milliseconds kDeletionCheckInterval{5};
+/// The writer of a new file starts this long after creating it. That leaves over 2 ms after the
+/// last answer from a deleted file, which orders answers that are each within 1 ms of true time.
+inline constexpr std::chrono::milliseconds kNewPageDelay = 2 * kDeletionCheckInterval;
 
 /// The segment that applies to a counter value.
 struct SegmentRange {

@@ -10,6 +10,7 @@
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
 #include "host/counter_identification.h"
+#include "platform/directory_lock.h"
 
 namespace curlew {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kStatusInterval = 1s;
 constexpr Duration kMaxPollTimeout = kMaxStatusInterval - kStatusInterval;
 // A counter that fails in between is still caught by the servers' vote.
 constexpr Duration kCounterCheckInterval = 10s;
+constexpr Duration kFallbackPollInterval = 5ms;
+constexpr Duration kFileCheckInterval = 2s;
 
 /// Indexes into the poll entries.
 enum PollIndex : std::size_t { kSignals, kResume, kCompletions, kFirstLink };
@@ -46,28 +49,26 @@ HostSettings make_host_settings(const DaemonConfig& config, const CounterDescrip
 
 }  // namespace
 
-Daemon::Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals,
-               DaemonPlatform& platform)
-    : config_(config),
-      signals_(signals),
-      platform_(platform),
-      log_(config.log_level),
-      suspend_monitor_([&platform] { return platform.get_suspended_duration(); }),
+Daemon::Daemon(DaemonContext& context, PublishedPage page)
+    : context_(context),
+      config_(context.config),
+      log_(config_.log_level),
+      suspend_monitor_([this] { return context_.platform.get_suspended_duration(); }),
       page_(std::move(page)),
       scale_(page_.description.ticks_per_second),
       clocks_{[this] { return page_.counter.read_ticks(); },
               static_cast<double>(scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
-      storage_(platform.open_state_directory(config.state_directory), completions_),
-      host_settings_(make_host_settings(config, page_.description, platform.get_machine_id())),
-      identities_(config.servers.size()),
+      storage_(context.platform.open_state_directory(config_.state_directory), completions_),
+      host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
+      identities_(config_.servers.size()),
       link_environment_(make_link_environment()),
       status_{.process_id = ::getpid(),
-              .start_time = steady_clock::now().time_since_epoch(),
+              .start_time = read_host_monotonic_clock(),
               .counter_name = host_settings_.counter_identity.source_name,
               .ticks_per_second = scale_.get_ticks_per_second(),
               .program_version = CURLEW_VERSION} {
-  for (const ServerConfig& server : config.servers) {
+  for (const ServerConfig& server : config_.servers) {
     links_.emplace_back(links_.size(), server, link_environment_);
   }
   start_host(storage_.load_calibrations(
@@ -76,6 +77,7 @@ Daemon::Daemon(const DaemonConfig& config, PublishedPage page, const SignalRecei
 }
 
 Result<Daemon::StopReason> Daemon::serve_time() {
+  CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   completions_.run_completions();
   collect_status(read_event_counter());
   CURLEW_RETURN_IF_ERROR(status_writer_.create_file(config_.runtime_directory, status_));
@@ -87,6 +89,7 @@ Result<Daemon::StopReason> Daemon::serve_time() {
   while (!stop_reason_) {
     wait_for_events();
     handle_events();
+    CURLEW_RETURN_IF_ERROR(check_runtime_files());
   }
   return *stop_reason_;
 }
@@ -173,7 +176,7 @@ void Daemon::restart_host(const LoadedCalibrations& calibrations) {
 
 LinkEnvironment Daemon::make_link_environment() {
   const auto open_transport = [this](const SocketAddress& address) {
-    return platform_.open_transport(address, clocks_, config_.dscp);
+    return context_.platform.open_transport(address, clocks_, config_.dscp);
   };
   const auto handle_addresses = [this](std::size_t index,
                                        const std::vector<SocketAddress>& addresses) {
@@ -210,7 +213,7 @@ CounterTicks Daemon::read_event_counter() {
 }
 
 void Daemon::wait_for_events() {
-  poll_entries_ = {{signals_.get_descriptor(), POLLIN},
+  poll_entries_ = {{context_.signals.get_descriptor(), POLLIN},
                    {suspend_monitor_.get_descriptor(), POLLIN},
                    {completions_.get_descriptor(), POLLIN}};
   for (const ServerLink& link : links_) {
@@ -223,8 +226,13 @@ void Daemon::wait_for_events() {
       kMaxPollTimeout);
   const timespec native_timeout{timeout / 1s, (timeout % 1s).count()};
   // epoll would bias the transmit timestamps; see journal/daemon-structure.md.
-  // After an error, no entry has events and the next iteration retries.
-  ::ppoll(poll_entries_.data(), poll_entries_.size(), &native_timeout, nullptr);
+  if (::ppoll(poll_entries_.data(), poll_entries_.size(), &native_timeout, nullptr) < 0) {
+    // It keeps failing while RLIMIT_NOFILE is below the entry count. No descriptor blocks.
+    std::this_thread::sleep_for(std::min(timeout, kFallbackPollInterval));
+    for (pollfd& entry : poll_entries_) {
+      entry.revents = POLLIN;
+    }
+  }
 }
 
 void Daemon::handle_events() {
@@ -252,7 +260,7 @@ void Daemon::handle_events() {
 }
 
 void Daemon::handle_signals() {
-  while (const std::optional<signalfd_siginfo> signal = signals_.take_signal()) {
+  while (const std::optional<signalfd_siginfo> signal = context_.signals.take_signal()) {
     if (static_cast<int>(signal->ssi_signo) != get_consent_signal()) {
       stop_reason_ = StopReason::kSignal;
       continue;
@@ -286,24 +294,56 @@ void Daemon::check_counter_kind() {
     return;
   }
   next_counter_check_time_ = steady_clock::now() + kCounterCheckInterval;
-  if (detect_counter_kind() != CounterKind::kTsc) {
+  // A failed read, as without a free descriptor, is no evidence about the TSC.
+  if (detect_counter_kind() == CounterKind::kMonotonicRaw) {
     log_.write_line(LogLevel::kWarn, "the kernel no longer uses the TSC; changing the counter");
     host_->handle_counter_discontinuity(Duration::zero(), page_.counter.read_ticks());
     stop_reason_ = stop_reason_.value_or(StopReason::kCounterChanged);
   }
 }
 
+Result<> Daemon::check_runtime_files() {
+  if (stop_reason_ || steady_clock::now() < next_file_check_time_) {
+    return {};
+  }
+  next_file_check_time_ = steady_clock::now() + kFileCheckInterval;
+  errno = 0;
+  const Result<> result = restore_runtime_files();
+  // ENOENT means that the directory was deleted again meanwhile.
+  if (!result && errno != ENOENT && !is_transient_error(errno)) {
+    // Another daemon has the directory, or only the service manager may create it.
+    return make_failure("cannot restore the deleted runtime files: {}", result.error().message);
+  }
+  runtime_error_.record_result(result);
+  return {};
+}
+
+Result<> Daemon::restore_runtime_files() {
+  const std::filesystem::path& directory = config_.runtime_directory;
+  CURLEW_RETURN_IF_ERROR(renew_runtime_lock(directory, context_.runtime_lock));
+  const int page_descriptor = page_.file.get();
+  CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
+  if (page_.file.get() != page_descriptor) {
+    log_.write_line(LogLevel::kWarn, "{} was deleted; restored it", page_.path.string());
+  }
+  return status_writer_.has_file(directory) ? Result<>{}
+                                            : status_writer_.create_file(directory, status_);
+}
+
 void Daemon::collect_status(CounterTicks now) {
   HostStatus host_status = host_->get_status(now);
   log_status_changes(status_.host, host_status, log_);
   status_.host = std::move(host_status);
-  status_.update_time = steady_clock::now().time_since_epoch();
+  status_.update_time = read_host_monotonic_clock();
   status_.has_synchronized = status_.has_synchronized || status_.host.estimate;
   status_.links.clear();
   for (const ServerLink& link : links_) {
     status_.links.push_back(link.get_status());
   }
   status_.output_errors.clear();
+  if (!runtime_error_.get_error().empty()) {
+    status_.output_errors.push_back(runtime_error_.get_error());
+  }
   for (const auto& output : outputs_) {
     if (!output->get_error().empty()) {
       status_.output_errors.push_back(output->get_error());

@@ -20,16 +20,24 @@
 
 namespace curlew {
 
+/// What a process keeps when it replaces its Daemon.
+struct DaemonContext {
+  DaemonConfig config;
+  DaemonPlatform& platform;
+  SignalReceiver signals;
+  std::string machine_id;
+  FileDescriptor runtime_lock;
+  FileDescriptor state_lock;
+};
+
 /// Drives one Host with real sockets, files and timers. Its thread blocks only in ppoll(2); all
 /// other blocking calls run on workers.
 class Daemon final : private HostActions {
  public:
   enum class StopReason { kSignal, kCounterChanged };
 
-  /// Loads the calibration. The caller holds both directory locks, and the references outlive the
-  /// daemon.
-  Daemon(const DaemonConfig& config, PublishedPage page, const SignalReceiver& signals,
-         DaemonPlatform& platform);
+  /// Loads the calibration. `context` holds both directory locks and outlives the daemon.
+  Daemon(DaemonContext& context, PublishedPage page);
 
   [[nodiscard]] Result<StopReason> serve_time();
 
@@ -56,13 +64,16 @@ class Daemon final : private HostActions {
   void handle_signals();
   void receive_reply(std::size_t server_index);
   void check_counter_kind();
+  /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.
+  [[nodiscard]] Result<> check_runtime_files();
+  [[nodiscard]] Result<> restore_runtime_files();
   void collect_status(CounterTicks now);
   void publish_status();
 
+  DaemonContext& context_;
   const DaemonConfig& config_;
-  const SignalReceiver& signals_;
-  DaemonPlatform& platform_;
   Log log_;
+  ErrorTracker runtime_error_{log_, "runtime_dir"};
   CompletionQueue completions_;
   SuspendMonitor suspend_monitor_;
   PublishedPage page_;
@@ -83,6 +94,7 @@ class Daemon final : private HostActions {
   /// The epoch requests an update at the end of the current event.
   SteadyTime next_status_time_;
   SteadyTime next_counter_check_time_;
+  SteadyTime next_file_check_time_;
   bool is_page_answering_ = false;
   std::optional<StopReason> stop_reason_;
 };

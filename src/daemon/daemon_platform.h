@@ -16,7 +16,7 @@ class DaemonPlatform {
  public:
   virtual ~DaemonPlatform() = default;
 
-  [[nodiscard]] virtual std::string get_machine_id() { return read_machine_id(); }
+  [[nodiscard]] virtual Result<std::string> get_machine_id() { return read_machine_id(); }
 
   /// Returns the total time that this boot has spent suspended.
   [[nodiscard]] virtual Duration get_suspended_duration() { return read_suspended_duration(); }

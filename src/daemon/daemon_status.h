@@ -22,7 +22,7 @@ struct LinkStatus {
 /// What one curlewd process reports about itself.
 struct DaemonStatus {
   std::int32_t process_id = 0;
-  /// CLOCK_MONOTONIC when the process started, and when it wrote this status.
+  /// read_host_monotonic_clock() when the process started, and when it wrote this status.
   Duration start_time{};
   Duration update_time{};
   std::string counter_name;

@@ -1,24 +1,123 @@
 #include "daemon/published_page.h"
 
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <stdexcept>
+#include <thread>
+
+#include "client/page_reader.h"
+#include "client/time_namespace.h"
 #include "host/counter_identification.h"
 #include "platform/directory_lock.h"
 
 namespace curlew {
+namespace {
+
+static_assert(kWriterExitedFlag == FUTEX_OWNER_DIED);
+
+/// Exceeds the time by which a segment's start follows its publication.
+constexpr auto kSegmentStartDelay = std::chrono::milliseconds{2};
+
+/// The thread's list of robust futexes. It replaces that of glibc, because a pthread_mutex_t would
+/// put pointers into the page; the daemon has no robust mutex.
+thread_local robust_list_head futex_list;
+thread_local robust_list futex_entry;
+
+/// Makes the kernel set kWriterExitedFlag when the calling thread exits, also by SIGKILL.
+void register_writer(ClockPage& page) {
+  futex_entry.next = &futex_list.list;
+  futex_list = {.list = {&futex_entry},
+                .futex_offset = reinterpret_cast<std::intptr_t>(&page.writer_state) -
+                                reinterpret_cast<std::intptr_t>(&futex_entry)};
+  const bool is_registered = ::syscall(SYS_set_robust_list, &futex_list, sizeof futex_list) == 0;
+  SharedMemory::store(page.writer_state,
+                      is_registered ? static_cast<std::uint64_t>(::gettid()) : kWriterExitedFlag);
+}
+
+/// Proves to readers with a private boot identifier that the page is from this boot. It fails only
+/// while another process holds a lock, and then the next claim repeats it.
+void lock_page_file(const FileDescriptor& file) {
+  const struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  ::fcntl(file.get(), F_OFD_SETLK, &lock);
+}
+
+/// Both files give the same answers until the old one gives none, so a kill at any step is safe.
+Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
+  const std::filesystem::path new_path = page.path.string() + ".new";
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, recreate_file(new_path));
+  ClockPage copy = page.get_page();
+  copy.writer_state = kWriterExitedFlag;
+  CURLEW_RETURN_IF_ERROR(
+      write_all(file, {reinterpret_cast<const std::uint8_t*>(&copy), sizeof copy}, new_path));
+  lock_page_file(file);
+  if (std::rename(new_path.c_str(), page.path.c_str()) != 0) {
+    return make_errno_failure("cannot create {}", page.path.string());
+  }
+  // A reader moves only once the new file's time has reached the old file's last segment.
+  std::this_thread::sleep_for(kSegmentStartDelay);
+  writer.publish_unsynchronized();
+  if (const Result<> result = page.mapping.replace_mapping(file, page.path); !result) {
+    // The page may now be unmapped, so no orderly shutdown is possible.
+    std::ignore = page.ownership.release();
+    throw std::runtime_error(result.error().message);
+  }
+  page.file = std::move(file);
+  return {};
+}
+
+Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
+  const std::optional<CounterKind> kind =
+      config.counter_kind ? config.counter_kind : detect_counter_kind();
+  if (!kind && is_transient_error(errno)) {
+    return make_errno_failure("cannot read the name of the kernel's clock source");
+  }
+  if (kind && *kind != CounterKind::kMonotonicRaw) {
+    return *kind;
+  }
+  return read_namespace_offset_ns() == 0 ? CounterKind::kMonotonicRaw
+                                         : CounterKind::kNamespacedMonotonicRaw;
+}
+
+}  // namespace
+
+void PageReleaser::operator()(ClockPage* page) const noexcept {
+  SharedMemory::store_and_fence(page->writer_state, kWriterExitedFlag);
+  futex_list.list.next = &futex_list.list;
+}
+
+Result<> PublishedPage::claim_file(PageWriter& writer) {
+  if (!is_descriptor_at_path(file, path)) {
+    CURLEW_RETURN_IF_ERROR(replace_page_file(*this, writer));
+    ownership.reset();
+  }
+  if (!ownership) {
+    register_writer(get_page());
+    ownership.reset(&get_page());
+  }
+  lock_page_file(file);
+  return {};
+}
 
 Result<PublishedPage> open_published_page(const DaemonConfig& config) {
-  const CounterKind kind = config.counter_kind.value_or(detect_counter_kind());
+  CURLEW_ASSIGN_OR_RETURN(const CounterKind kind, select_counter_kind(config));
   std::optional<CounterSource> counter =
       CounterSource::open_counter(kind, config.runtime_directory);
   if (!counter) {
     return make_failure("the {} counter or its boot identifier is unavailable", get_name(kind));
   }
-  const CounterDescription description = counter->measure_description();
-
   const std::filesystem::path path = config.runtime_directory / kClockPageFileName;
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_owned_file(path, kPublicFileMode));
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, open_owned_file(path, kPublicFileMode));
   CURLEW_ASSIGN_OR_RETURN(MappedFile mapping,
                           MappedFile::allocate_and_map(file, sizeof(ClockPage), path));
-  return PublishedPage{std::move(*counter), description, std::move(mapping)};
+  // The measurement of the TSC takes as long as this delay.
+  const auto start_time = std::chrono::steady_clock::now() + kNewPageDelay;
+  const CounterDescription description = counter->measure_description();
+  std::this_thread::sleep_until(start_time);
+  return PublishedPage{std::move(*counter), description, path, std::move(file), std::move(mapping)};
 }
 
 }  // namespace curlew

@@ -7,15 +7,28 @@
 
 namespace curlew {
 
+/// Marks a page as having no writer.
+struct PageReleaser {
+  void operator()(ClockPage* page) const noexcept;
+};
+
 /// The mapped clock page and the counter on which it is defined.
 struct PublishedPage {
   CounterSource counter;
   CounterDescription description;
+  std::filesystem::path path;
+  FileDescriptor file;
   MappedFile mapping;
+  std::unique_ptr<ClockPage, PageReleaser> ownership;
 
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());
   }
+
+  /// Shows readers that the calling thread writes the page, until it exits or destroys this object.
+  /// First replaces a deleted file with a copy at the same address, to which readers move.
+  /// `writer` is the page's writer. A thread owns one page at a time.
+  [[nodiscard]] Result<> claim_file(PageWriter& writer);
 };
 
 /// Keeps the inode and contents of an existing page, which readers may have mapped. The caller

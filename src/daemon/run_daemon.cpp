@@ -22,19 +22,20 @@ Result<> run_daemon(const DaemonConfig& config, DaemonPlatform& platform) {
   ::umask(S_IWGRP | S_IWOTH);
   // Workers allocate little, and each further arena would keep its own free pages.
   ::mallopt(M_ARENA_MAX, 1);
-  const SignalReceiver signals;
-  CURLEW_ASSIGN_OR_RETURN(auto runtime_lock, lock_runtime_directory(config.runtime_directory));
-  CURLEW_ASSIGN_OR_RETURN(auto state_lock, lock_state_directory(config.state_directory));
+  DaemonContext context{.config = config, .platform = platform};
+  CURLEW_ASSIGN_OR_RETURN(context.machine_id, platform.get_machine_id());
+  CURLEW_ASSIGN_OR_RETURN(context.runtime_lock, lock_runtime_directory(config.runtime_directory));
+  CURLEW_ASSIGN_OR_RETURN(context.state_lock, lock_state_directory(config.state_directory));
 
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(PublishedPage page, open_published_page(config));
-    Daemon daemon(config, std::move(page), signals, platform);
+    Daemon daemon(context, std::move(page));
     const Result<Daemon::StopReason> stop_reason = daemon.serve_time();
     const bool is_requested_stop = stop_reason == Daemon::StopReason::kSignal;
     if (!daemon.shut_down(std::chrono::steady_clock::now() + kShutdownTimeout)) {
       // A thread in an uninterruptible system call keeps the process's descriptors open.
-      runtime_lock.reset();
-      state_lock.reset();
+      context.runtime_lock.reset();
+      context.state_lock.reset();
       std::_Exit(is_requested_stop ? EXIT_SUCCESS : EXIT_FAILURE);
     }
     CURLEW_RETURN_IF_ERROR(stop_reason);

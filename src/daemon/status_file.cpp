@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "client/counter_source.h"
 #include "common/checksum.h"
+#include "platform/machine.h"
 
 namespace curlew {
 namespace {
@@ -88,7 +88,7 @@ Result<DaemonReport> read_daemon_status(const std::filesystem::path& runtime_dir
   if (::fcntl(file->get(), F_OFD_GETLK, &lock) != 0) {
     return make_errno_failure("cannot test the lock of {}", path.string());
   }
-  const Duration now{read_posix_clock_ns(CLOCK_MONOTONIC)};
+  const Duration now = read_host_monotonic_clock();
   Result<Slot> slot = read_newest_slot(*file);
   if (!slot) {
     return make_failure("{}: {}", path.string(), slot.error().message);
@@ -100,6 +100,10 @@ Result<DaemonReport> read_daemon_status(const std::filesystem::path& runtime_dir
     report.local_process_id = std::max(lock.l_pid, 0);
   }
   return report;
+}
+
+bool StatusWriter::has_file(const std::filesystem::path& runtime_directory) const {
+  return is_descriptor_at_path(file_, runtime_directory / kFileName);
 }
 
 Result<> StatusWriter::create_file(const std::filesystem::path& runtime_directory,

@@ -44,6 +44,9 @@ class StatusWriter {
   [[nodiscard]] Result<> create_file(const std::filesystem::path& runtime_directory,
                                      const DaemonStatus& initial_status);
 
+  /// Returns false if the file has been deleted or replaced.
+  [[nodiscard]] bool has_file(const std::filesystem::path& runtime_directory) const;
+
   /// Makes no system call. Until it completes, readers get the previous status.
   void write_status(const DaemonStatus& status);
 

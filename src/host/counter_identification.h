@@ -15,7 +15,7 @@ namespace curlew {
   if (kind == CounterKind::kTsc) {
     return "tsc";
   }
-  return kind == CounterKind::kMonotonicRaw ? "monotonic_raw" : "external";
+  return is_monotonic_raw(kind) ? "monotonic_raw" : "external";
 }
 
 /// Returns the identity under which a host saves the calibration of `counter`.

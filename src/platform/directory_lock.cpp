@@ -11,6 +11,7 @@
 namespace curlew {
 namespace {
 
+constexpr const char* kLockFileName = "lock";
 constexpr mode_t kRuntimeDirectoryMode = 0755;
 constexpr mode_t kStateDirectoryMode = 0750;
 
@@ -62,8 +63,15 @@ Result<FileDescriptor> lock_runtime_directory(const std::filesystem::path& direc
   CURLEW_RETURN_IF_ERROR(open_protected_directory(directory, kRuntimeDirectoryMode));
   // Every user can open the directory itself, and could therefore hold a lock on it.
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file,
-                          open_owned_file(directory / "lock", kPrivateFileMode));
+                          open_owned_file(directory / kLockFileName, kPrivateFileMode));
   return acquire_lock(std::move(file), directory);
+}
+
+Result<> renew_runtime_lock(const std::filesystem::path& directory, FileDescriptor& lock) {
+  if (!is_descriptor_at_path(lock, directory / kLockFileName)) {
+    CURLEW_ASSIGN_OR_RETURN(lock, lock_runtime_directory(directory));
+  }
+  return {};
 }
 
 Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "client/read_only_mapping.h"
+
 namespace curlew {
 
 FileDescriptor& FileDescriptor::operator=(FileDescriptor&& other) noexcept {
@@ -37,6 +39,17 @@ Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, m
     return make_errno_failure("cannot open {}", path.string());
   }
   return file;
+}
+
+bool is_descriptor_at_path(const FileDescriptor& file, const std::filesystem::path& path) {
+  struct stat attributes {};
+  return ::fstat(file.get(), &attributes) == 0 &&
+         is_file_at_path({attributes.st_dev, attributes.st_ino}, path);
+}
+
+bool is_transient_error(int error_number) {
+  constexpr std::array kErrorNumbers{EDQUOT, EINTR, EIO, EMFILE, ENFILE, ENOLCK, ENOMEM, ENOSPC};
+  return std::ranges::count(kErrorNumbers, error_number) != 0;
 }
 
 Result<FileDescriptor> recreate_file(const std::filesystem::path& path, mode_t mode) {

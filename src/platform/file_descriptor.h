@@ -42,6 +42,13 @@ class FileDescriptor {
 [[nodiscard]] Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags,
                                                mode_t mode = kPublicFileMode);
 
+/// Returns whether `file` is open and has the name `path`.
+[[nodiscard]] bool is_descriptor_at_path(const FileDescriptor& file,
+                                         const std::filesystem::path& path);
+
+/// Returns whether a call that failed with `error_number` may succeed when it is repeated.
+[[nodiscard]] bool is_transient_error(int error_number);
+
 /// Unlinks `path` if it exists and creates a new empty file, open for reading and writing.
 [[nodiscard]] Result<FileDescriptor> recreate_file(const std::filesystem::path& path,
                                                    mode_t mode = kPublicFileMode);

@@ -1,8 +1,12 @@
 #include "platform/machine.h"
 
+#include <atomic>
+
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
+#include "client/time_namespace.h"
 #include "common/text.h"
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {
@@ -12,17 +16,31 @@ constexpr std::size_t kMaxIdentifierSize = 4096;
 // Three clock reads take a few microseconds at most, unless the thread is preempted.
 constexpr Duration kMaxReadDuration = std::chrono::microseconds{50};
 
-std::string read_identifier(const char* path) {
-  return std::string(trim_whitespace(read_text_file(path, kMaxIdentifierSize).value_or("")));
+constexpr const char* kHostNamePath = "/proc/sys/kernel/hostname";
+
+/// A file that is missing or permanently unreadable gives an empty string.
+Result<std::string> read_identifier(const char* path) {
+  errno = 0;
+  const Result<std::string> text = read_text_file(path, kMaxIdentifierSize);
+  if (!text && is_transient_error(errno)) {
+    return make_failure("{}", text.error().message);
+  }
+  return std::string(trim_whitespace(text.value_or("")));
 }
 
 }  // namespace
 
-std::string read_host_name() { return read_identifier("/proc/sys/kernel/hostname"); }
+std::string read_host_name() { return read_identifier(kHostNamePath).value_or(""); }
 
-std::string read_machine_id() {
-  const std::string machine_id = read_identifier("/etc/machine-id");
-  return machine_id.empty() ? read_host_name() : machine_id;
+Result<std::string> read_machine_id() {
+  const Result<std::string> machine_id = read_identifier("/etc/machine-id");
+  return machine_id && machine_id->empty() ? read_identifier(kHostNamePath) : machine_id;
+}
+
+Duration read_host_monotonic_clock() {
+  static std::atomic<bool> has_offset = false;
+  has_offset = has_offset || cache_namespace_offset();
+  return Duration{read_posix_clock_ns(CLOCK_MONOTONIC) - get_cached_namespace_offset_ns()};
 }
 
 Duration read_suspended_duration() {

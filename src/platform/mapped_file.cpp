@@ -42,6 +42,15 @@ Result<MappedFile> MappedFile::allocate_and_map(const FileDescriptor& file, std:
   return map_file(file, Access::kReadWrite, path);
 }
 
+Result<> MappedFile::replace_mapping(const FileDescriptor& file,
+                                     const std::filesystem::path& path) {
+  if (::mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+             file.get(), 0) == MAP_FAILED) {
+    return make_errno_failure("cannot map {}", path.string());
+  }
+  return {};
+}
+
 MappedFile::~MappedFile() {
   if (!bytes_.empty()) {
     ::munmap(bytes_.data(), bytes_.size());

@@ -35,6 +35,10 @@ class MappedFile {
   }
   ~MappedFile();
 
+  /// Maps the start of `file` for writing at the current address, so that pointers stay valid.
+  [[nodiscard]] Result<> replace_mapping(const FileDescriptor& file,
+                                         const std::filesystem::path& path);
+
   [[nodiscard]] ByteView get_bytes() const { return bytes_; }
   /// Requires Access::kReadWrite.
   [[nodiscard]] std::span<std::uint8_t> get_writable_bytes() { return bytes_; }

@@ -38,8 +38,8 @@ TEST_F(ClockTest, ReaderStartsBeforeTheWriterAndFollowsEachCounterKind) {
   EXPECT_EQ(clock.attach_page(), PageState::kMissing);
   EXPECT_EQ(clock.now(), std::nullopt);
   write_table({1});
-  for (const CounterKind kind :
-       {detect_counter_kind(), CounterKind::kExternal, CounterKind::kMonotonicRaw}) {
+  for (const CounterKind kind : {detect_counter_kind().value_or(CounterKind::kMonotonicRaw),
+                                 CounterKind::kExternal, CounterKind::kMonotonicRaw}) {
     TestPage page(path, kind);
     page.publish_time();
     ASSERT_TRUE(wait_for_time(clock));

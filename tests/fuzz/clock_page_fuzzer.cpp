@@ -31,7 +31,7 @@ void check_readers(const ClockPage& page, std::uint64_t counter, std::uint64_t s
 }
 
 void check_page(ClockPage& page) {
-  const std::uint64_t counter = page.publish_counter + page.reserved;
+  const std::uint64_t counter = page.publish_counter + page.writer_state;
   const std::uint64_t stride = page.ticks_per_second;
   check_readers(page, counter, stride);
 

@@ -29,7 +29,7 @@ inline Publication make_test_publication(std::uint64_t counter, std::int64_t tru
 class TestPage {
  public:
   explicit TestPage(const std::filesystem::path& runtime_directory,
-                    CounterKind kind = detect_counter_kind())
+                    CounterKind kind = detect_counter_kind().value_or(CounterKind::kMonotonicRaw))
       : counter_(CounterSource::open_counter(kind, runtime_directory).value()),
         description_(counter_.measure_description()),
         mapping_(map_page_file(runtime_directory / kClockPageFileName)),

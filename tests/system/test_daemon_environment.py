@@ -1,6 +1,7 @@
 """curlewd with names, IPv6, other users, read-only mounts and a changing clock source."""
 
 import os
+import resource
 import shlex
 import shutil
 import socket
@@ -11,16 +12,12 @@ from pathlib import Path
 
 import pytest
 from curlew_daemon import Host, start_local_servers
+from namespaces import requires_mount_namespace, wrap_in_mounts
 from programs import BUILD_DIRECTORY, build_command, run_program, start_program, wait_until
 from scripted_server import ScriptedServer, get_addresses, start_scripted_servers
 
 CLOCK_SOURCE = Path("/sys/devices/system/clocksource/clocksource0/current_clocksource")
 OTHER_USER = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
-
-requires_mount_namespace = pytest.mark.skipif(
-    run_program("/usr/bin/unshare", "--mount", "true").returncode != 0,
-    reason="this user may not create a mount namespace",
-)
 
 
 def has_ipv6_loopback() -> bool:
@@ -29,21 +26,6 @@ def has_ipv6_loopback() -> bool:
     except OSError:
         return False
     return True
-
-
-def wrap_in_mounts(mounts: dict[Path, Path], command: list[str]) -> list[str]:
-    """Returns a command with a private read-only mount of each key of `mounts` on its value."""
-    steps = [
-        shlex.join(["mount", "--bind", "-o", "ro", str(source), str(target)])
-        for source, target in mounts.items()
-    ]
-    return [
-        "/usr/bin/unshare",
-        "--mount",
-        "sh",
-        "-ec",
-        "; ".join([*steps, f"exec {shlex.join(command)}"]),
-    ]
 
 
 @pytest.mark.skipif(not has_ipv6_loopback(), reason="the machine has no IPv6 loopback address")
@@ -131,6 +113,19 @@ def test_other_user_reads_from_a_read_only_mount() -> None:
                 command = [*OTHER_USER, control_program, subcommand, f"--runtime-dir={name}/run"]
                 result = run_program(*wrap_in_mounts(mounts, command))
                 assert result.returncode == 0, result.stderr
+
+
+def test_descriptor_exhaustion_changes_neither_the_counter_nor_the_time(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon() as daemon:
+            counter_source = host.wait_for_status(state="serving")["counter_source"]
+            resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, (3, 3))
+            # The daemon reads the kernel's clock source every 10 s.
+            wait_until(lambda: host.query_json("status")["uptime_ns"] > 12e9, "12 s of uptime")
+            host.wait_for_status(
+                state="serving", status="synchronized", counter_source=counter_source
+            )
 
 
 def test_only_the_owner_can_write_page_or_state(tmp_path: Path) -> None:

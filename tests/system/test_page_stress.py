@@ -3,7 +3,6 @@
 The test is the short form. For the full form, run this file as a script.
 """
 
-import json
 import random
 import signal
 import subprocess
@@ -11,46 +10,32 @@ import tempfile
 import time
 from pathlib import Path
 
+from checked_readers import start_checked_readers
 from curlew_daemon import Host, start_local_servers
-from programs import BUILD_DIRECTORY, start_program
 
 
 def run_stress(
     directory: Path, reader_count: int, restart_count: int, min_read_count: int
 ) -> dict[str, float]:
     generator = random.Random(1)
-    program = BUILD_DIRECTORY / "test-bin" / "stress_readers"
     with start_local_servers(6) as addresses:
         host = Host(directory, addresses)
         start_time = time.monotonic()
-        with start_program(
-            *(program, host.runtime_directory, reader_count),
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-        ) as readers:
-
-            def check_readers() -> dict[str, float]:
-                print(file=readers.stdin, flush=True)
-                line = readers.stdout.readline()
-                assert line, "a reader is blocked or has crashed"
-                totals = json.loads(line)
-                assert totals["backward"] == totals["torn"] == totals["uncovered"] == 0, totals
-                return totals
-
+        with start_checked_readers(host.runtime_directory, reader_count) as readers:
             with host.start_daemon():
                 host.wait_for_sync()
-                totals = initial_totals = check_readers()
+                totals = initial_totals = readers.check_totals()
             completed_count = 0
             while completed_count < restart_count or totals["reads"] < min_read_count:
                 with host.start_daemon(stderr=subprocess.DEVNULL) as daemon:
                     time.sleep(generator.expovariate(1 / 0.06))
                     daemon.send_signal(signal.SIGSTOP)
                     time.sleep(generator.expovariate(1 / 0.02))
-                    check_readers()
+                    readers.check_totals()
                     daemon.send_signal(signal.SIGCONT)
                     time.sleep(generator.expovariate(1 / 0.06))
                     assert daemon.poll() is None
-                totals = check_readers()
+                totals = readers.check_totals()
                 completed_count += 1
     totals["unanswered"] -= initial_totals["unanswered"]
     head = (host.runtime_directory / "clock").read_bytes()[32:40]

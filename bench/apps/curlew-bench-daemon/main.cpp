@@ -20,7 +20,7 @@ class EmulatedPlatform final : public DaemonPlatform {
   explicit EmulatedPlatform(const EmulationOptions& options)
       : options_(options), fault_file_(options.fault_file) {}
 
-  std::string get_machine_id() override {
+  Result<std::string> get_machine_id() override {
     return options_.machine_id ? *options_.machine_id : DaemonPlatform::get_machine_id();
   }
 

@@ -1,6 +1,7 @@
-// Usage: stress_readers RUNTIME_DIR READER_COUNT
+// Usage: stress_readers RUNTIME_DIR READER_COUNT REOPENING_COUNT
 // Reader processes take stamps without pause and pass them to each other. For each line of standard
 // input, this program waits until every reader has made progress and prints the totals as JSON.
+// The first REOPENING_COUNT readers keep opening a new Clock, as new processes would.
 
 #include <fmt/core.h>
 #include <sys/mman.h>
@@ -77,11 +78,14 @@ void check_block(const Clock& clock, ReaderState& self, const ReaderState& peer)
 }
 
 [[noreturn]] void run_reader(const char* runtime_directory, ReaderState& self,
-                             std::span<const ReaderState> readers) {
+                             std::span<const ReaderState> readers, bool is_reopening) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const Clock clock(runtime_directory);
+  Clock clock(runtime_directory);
   for (std::size_t block_index = 0;; ++block_index) {
     check_block(clock, self, readers[block_index % readers.size()]);
+    if (is_reopening) {
+      clock = Clock(runtime_directory);
+    }
   }
 }
 
@@ -110,7 +114,8 @@ void report_progress(std::span<const ReaderState> readers) {
             << std::endl;
 }
 
-int run_readers(const char* runtime_directory, std::size_t reader_count) {
+int run_readers(const char* runtime_directory, std::size_t reader_count,
+                std::ptrdiff_t reopening_count) {
   void* const memory = ::mmap(nullptr, reader_count * sizeof(ReaderState), PROT_READ | PROT_WRITE,
                               MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) {
@@ -125,7 +130,7 @@ int run_readers(const char* runtime_directory, std::size_t reader_count) {
       return 1;
     }
     if (process_id == 0) {
-      run_reader(runtime_directory, reader, readers);
+      run_reader(runtime_directory, reader, readers, &reader - readers.data() < reopening_count);
     }
   }
   for (std::string line; std::getline(std::cin, line);) {
@@ -141,9 +146,10 @@ int run_readers(const char* runtime_directory, std::size_t reader_count) {
 }  // namespace curlew
 
 int main(int argc, char** argv) {
-  if (argc != 3) {
-    std::cerr << "Usage: stress_readers RUNTIME_DIR READER_COUNT\n";
+  if (argc != 4) {
+    std::cerr << "Usage: stress_readers RUNTIME_DIR READER_COUNT REOPENING_COUNT\n";
     return 2;
   }
-  return curlew::run_readers(argv[1], std::strtoul(argv[2], nullptr, 10));
+  return curlew::run_readers(argv[1], std::strtoul(argv[2], nullptr, 10),
+                             std::strtol(argv[3], nullptr, 10));
 }

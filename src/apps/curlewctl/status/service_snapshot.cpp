@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/machine.h"
+
 namespace curlew {
 namespace {
 
@@ -92,7 +94,7 @@ Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runti
   snapshot.state = find_state(snapshot.report, snapshot.reading);
 
   DaemonStatus& status = snapshot.report.status;
-  const Duration now = std::chrono::steady_clock::now().time_since_epoch();
+  const Duration now = read_host_monotonic_clock();
   snapshot.status_age = now - std::clamp(status.update_time, Duration::zero(), now);
   advance_ages(snapshot.status_age, status.host);
   if (snapshot.reading.has_time() && status.host.estimate) {

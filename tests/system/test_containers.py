@@ -1,0 +1,95 @@
+"""Readers and daemons in time namespaces, and with a private boot identifier."""
+
+import json
+import sys
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from checked_readers import start_checked_readers
+from curlew_daemon import Host, start_local_servers
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import SOURCE_DIRECTORY, build_command, run_program, start_program
+
+READ_IN_CHILD_NAMESPACE = """
+import ctypes, os, pathlib, sys, time, curlew
+CLONE_NEWTIME = 0x80
+clock = curlew.Clock(sys.argv[1])
+assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0
+pathlib.Path("/proc/self/timens_offsets").write_text("monotonic 0 500000000")
+if os.fork() != 0:
+    sys.exit(os.wait()[1] != 0)
+assert clock.now().earliest_ns <= time.time_ns()
+"""
+
+requires_time_namespace = pytest.mark.skipif(
+    run_program("/usr/bin/unshare", "--time", "true").returncode != 0,
+    reason="this user may not create a time namespace",
+)
+
+
+def make_time_prefix(offset_s: int) -> list[str]:
+    return ["/usr/bin/unshare", "--time", "--fork", f"--monotonic={offset_s}", "--boottime=77"]
+
+
+def make_boot_prefix(directory: Path) -> list[str]:
+    path = directory / str(uuid.uuid4())
+    path.write_text(f"{path.name}\n")
+    return wrap_in_mounts({path: Path("/proc/sys/kernel/random/boot_id")}, [])
+
+
+def check_reader(host: Host, prefix: list[str]) -> None:
+    with start_checked_readers(host.runtime_directory, 1, prefix=prefix) as readers:
+        readers.wait_for_answers()
+
+
+@requires_time_namespace
+@pytest.mark.parametrize(
+    ("counter", "daemon_offset_s"), [("auto", 7), ("monotonic_raw", 0), ("monotonic_raw", -8)]
+)
+def test_time_namespaces_share_the_time_and_the_status(
+    tmp_path: Path, counter: str, daemon_offset_s: int
+) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, f'counter = "{counter}"')
+        command = build_command("curlewd", "--config", host.config_path)
+        query = build_command(
+            "curlewctl", "status", "--json", "--runtime-dir", host.runtime_directory
+        )
+        start_ns = time.monotonic_ns()
+        with start_program(*make_time_prefix(daemon_offset_s), *command):
+            for offset_s in (0, 10, -6):
+                check_reader(host, make_time_prefix(offset_s))
+                status = json.loads(run_program(*make_time_prefix(offset_s), *query).stdout)
+                assert status["state"] == "serving"
+                assert 0 < status["status_age_ns"] < time.monotonic_ns() - start_ns
+
+
+@requires_time_namespace
+def test_open_clock_stays_right_after_a_fork_into_a_time_namespace(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
+        with host.start_daemon():
+            assert host.run_control("wait-sync", "--max-bound=300us").returncode == 0
+            result = run_program(
+                *(sys.executable, "-c", READ_IN_CHILD_NAMESPACE, host.runtime_directory),
+                cwd=SOURCE_DIRECTORY / "python",
+            )
+    assert result.returncode == 0, result.stderr
+
+
+@requires_mount_namespace
+def test_reader_with_a_private_boot_id_gets_time_but_refuses_an_earlier_boot(
+    tmp_path: Path,
+) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        command = build_command("curlewd", "--config", host.config_path)
+        query = build_command("curlewctl", "now", "--runtime-dir", host.runtime_directory)
+        daemon_prefix = make_boot_prefix(tmp_path)
+        with start_program(*daemon_prefix, *command):
+            check_reader(host, [])
+            check_reader(host, make_boot_prefix(tmp_path))
+        assert run_program(*query).stdout == "unsynchronized\n"
+        assert run_program(*daemon_prefix, *query).returncode == 0

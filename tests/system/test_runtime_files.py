@@ -1,0 +1,95 @@
+"""The runtime directory or its files are deleted, while curlewd runs or between its runs."""
+
+import csv
+import os
+import resource
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import curlew
+import pytest
+from checked_readers import start_checked_readers
+from curlew_daemon import Host, start_local_servers
+from programs import run_program, wait_until
+
+
+@pytest.fixture
+def host(tmp_path: Path) -> Iterator[Host]:
+    with start_local_servers(3) as addresses:
+        yield Host(tmp_path, addresses)
+
+
+def test_running_daemon_restores_deleted_files(host: Host, tmp_path: Path) -> None:
+    directory = host.runtime_directory
+    with host.start_daemon() as daemon, start_checked_readers(directory, 2, 1) as readers:
+        readers.wait_for_answers()
+        first_reading = curlew.Clock(directory).read()
+        for delete_files in (
+            (directory / "clock").unlink,
+            lambda: shutil.rmtree(directory, ignore_errors=True),
+            lambda: directory.rename(tmp_path / "moved"),
+        ):
+            delete_files()
+            host.wait_for_status(state="serving", process_id=daemon.pid)
+            readers.wait_for_answers()
+        assert (
+            curlew.Clock(directory).convert_counters([first_reading.counter])[0]
+            == first_reading.stamp
+        )
+        result = run_program("curlewd", "--config", host.config_path, "--state-dir", tmp_path / "b")
+        assert f"{directory} is in use" in result.stderr
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
+def test_old_and_new_readers_agree_after_a_deletion_between_runs(
+    host: Host, stop_signal: signal.Signals
+) -> None:
+    clock = curlew.Clock(host.runtime_directory)
+    with start_checked_readers(host.runtime_directory, 2, reopening_count=1) as readers:
+        with host.start_daemon() as daemon:
+            assert host.run_control("wait-sync", "--max-bound=100us").returncode == 0
+            daemon.send_signal(stop_signal)
+            daemon.wait(60)
+        assert clock.now() is not None, "a page without a daemon gives holdover"
+        shutil.rmtree(host.runtime_directory)
+        with host.start_daemon() as daemon:
+            host.wait_for_quorum()
+            readers.wait_for_answers()
+            wait_until(clock.now, "an answer from the new page")
+            reading = clock.read()
+            daemon.terminate()
+            daemon.wait(60)
+
+    arguments = ["restamp", "--state-dir", host.state_directory, "-"]
+    result = run_program("curlewctl", *arguments, input=f"counter\n{reading.counter}\n")
+    (row,) = csv.DictReader(result.stdout.splitlines())
+    assert reading.stamp is not None
+    assert row["status"] == "unknown" or int(row["time_ns"]) == reading.stamp.time_ns
+
+
+def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None:
+    with host.start_daemon() as daemon:
+        host.wait_for_quorum()
+        limits = resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, (8, limits[1]))
+        (host.runtime_directory / "clock").unlink()
+        wait_until(lambda: "clock.new" in host.run_control("status").stdout, "an error")
+        resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, limits)
+        host.wait_for_status(state="serving", process_id=daemon.pid)
+
+
+def test_daemon_fails_if_it_cannot_recreate_the_directory(host: Host) -> None:
+    with host.start_daemon(stderr=subprocess.PIPE) as daemon:
+        host.wait_for_quorum()
+        clock = curlew.Clock(host.runtime_directory)
+        daemon.send_signal(signal.SIGSTOP)
+        os.waitpid(daemon.pid, os.WUNTRACED)
+        shutil.rmtree(host.runtime_directory)
+        host.runtime_directory.touch()
+        daemon.send_signal(signal.SIGCONT)
+        assert "cannot restore the deleted runtime files" in daemon.communicate(timeout=60)[1]
+        assert daemon.returncode == 1
+        assert clock.now() is None
