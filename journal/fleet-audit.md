@@ -32,3 +32,9 @@ the last fresh quorum's exchanges, which covers a freeze at any time in a holdov
 an error that grows while the servers still agree. Marking only the last segment would miss a
 segment published between a resume and the third reply. Marking the whole boot would turn one pause
 into a failed month.
+
+On 200 us round trips, after a step of the oscillator's rate:
+
+| Step, ppm | 5 or 10 | 17 | 20 | 30 | 50 | 200 |
+| --- | --- | --- | --- | --- | --- | --- |
+| From the first wrong answer to the alarm, s | Never wrong | 14.4 | 10.0 | 5.6 | 3.2 | 1.1 |

@@ -17,18 +17,21 @@ struct GeneratorOptions {
   Duration duration = std::chrono::hours{1};
 };
 
-/// Records one publication and one status a second, with six servers, on a 1 GHz counter that starts
-/// at 0. The bound grows from about 200 us to 202 us in each second.
+/// Records one publication and one status a second, with six servers, on a 1 GHz counter that
+/// starts at 0. The bound grows from about 200 us to 202 us in each second.
 Result<int> write_history(const GeneratorOptions& options) {
   ClockPage page;
   std::uint64_t counter = 0;
   PageWriter page_writer(page, {.ticks_per_second = kTicksPerSecond}, [&] { return counter; });
-  const HostSettings settings{.servers = std::vector<ServerSettings>(6),
-                              .counter_identity = {std::string(32, 'a'), std::string(36, 'b'), "tsc"}};
+  const HostSettings settings{
+      .servers = std::vector<ServerSettings>(6),
+      .counter_identity = {std::string(32, 'a'), std::string(36, 'b'), "tsc"}};
   HostStatus status{.limit = ServiceLimit::kDistantQuorum, .tolerated_liar_count = 2};
   std::vector<std::string> addresses;
   for (std::size_t index = 0; index < settings.servers.size(); ++index) {
-    status.servers.push_back({.name = fmt::format("time-{}", index), .stratum = 1, .reference_id = make_reference_id("GPS")});
+    status.servers.push_back({.name = fmt::format("time-{}", index),
+                              .stratum = 1,
+                              .reference_id = make_reference_id("GPS")});
     addresses.push_back(fmt::format("192.0.2.{}:123", 100 + index));
   }
   HistoryRecorder recorder(page, settings, "host");

@@ -6,12 +6,14 @@
 #include <cmath>
 #include <limits>
 
+#include "curlew/clock_page.h"
+
 namespace curlew {
 
 CounterRange locate_event(std::int64_t event_time_ns, const ClockSample& before,
                           const ClockSample& after, double ticks_per_ns, double margin_ticks) {
   const std::uint64_t origin = before.counter.earliest;
-  if (after.counter.latest < origin) {
+  if (is_counter_before(after.counter.latest, origin)) {
     // The counter was reset. The reversed range makes the association drop the exchange.
     return {origin, after.counter.latest};
   }

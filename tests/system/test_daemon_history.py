@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 import time
 from pathlib import Path
 
@@ -71,3 +72,25 @@ def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path
         "hosts"
     ]
     assert [server["address"] for server in report["servers"] if server["references"]] == addresses
+
+
+def test_restamp_does_not_guess_after_the_runtime_directory_was_deleted(tmp_path: Path) -> None:
+    counters = []
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        for _ in range(2):
+            with host.start_daemon() as daemon:
+                host.wait_for_sync()
+                # A segment with a measured rate outlasts the restart.
+                time.sleep(0 if counters else 3)
+                counters.append(host.query_json("now")["counter"])
+                daemon.terminate()
+                daemon.wait(timeout=60)
+            shutil.rmtree(host.runtime_directory)
+
+    text = "counter\n{}\n{}\n".format(*counters)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
+    rows = csv.DictReader(result.stdout.splitlines())
+    assert [row["status"] == "unknown" for row in rows] == [False, True]
