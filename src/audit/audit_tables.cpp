@@ -218,6 +218,7 @@ std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
                       "Declared reverse delay", "Declared error"}};
   for (const ServerSummary& server : host.servers) {
     std::vector<std::string> references;
+    references.reserve(server.references.size());
     for (const ServerReference& reference : server.references) {
       references.push_back(
           fmt::format("{} (stratum {})", format_reference(reference), reference.stratum));

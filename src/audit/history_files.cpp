@@ -154,9 +154,10 @@ Result<std::vector<std::string>> read_history(const std::filesystem::path& direc
 }
 
 std::string find_newest_machine_id(const std::filesystem::path& directory) {
-  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
-  for (auto file = files.rbegin(); file != files.rend(); ++file) {
-    if (const Result<MappedFile> mapping = MappedFile::map_for_reading(file->path)) {
+  auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  std::ranges::reverse(files);
+  for (const HistoryFile& file : files) {
+    if (const Result<MappedFile> mapping = MappedFile::map_for_reading(file.path)) {
       if (const auto block = decode_last_history_block(mapping->get_bytes())) {
         return block->counter_identity.machine_id;
       }

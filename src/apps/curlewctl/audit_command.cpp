@@ -21,8 +21,8 @@ struct AuditOptions {
   bool fails_on_violation = false;
 };
 
-Result<std::optional<UnixTime>> parse_time_option(std::string_view name,
-                                                  const std::optional<std::string>& text) {
+Result<std::optional<UnixTime>> parse_period_end(std::string_view name,
+                                                 const std::optional<std::string>& text) {
   if (!text) {
     return std::nullopt;
   }
@@ -62,8 +62,8 @@ Result<int> run_audit(const AuditOptions& options, bool use_json) {
   }
   CURLEW_RETURN_IF_ERROR(check_positive("--tolerance", options.tolerance));
   AuditSettings settings{.tolerance = options.tolerance, .machine_id = options.machine_id};
-  CURLEW_ASSIGN_OR_RETURN(settings.begin, parse_time_option("--from", options.begin_text));
-  CURLEW_ASSIGN_OR_RETURN(settings.end, parse_time_option("--to", options.end_text));
+  CURLEW_ASSIGN_OR_RETURN(settings.begin, parse_period_end("--from", options.begin_text));
+  CURLEW_ASSIGN_OR_RETURN(settings.end, parse_period_end("--to", options.end_text));
   CURLEW_ASSIGN_OR_RETURN(const bool is_compliant, print_audit(options, settings, use_json));
   return is_compliant || !options.fails_on_violation ? kExitSuccess : kExitViolation;
 }
