@@ -69,7 +69,8 @@ def main() -> None:
     ]
     label = f"part {arguments.machine_index + 1} of {arguments.machine_count}, npy"
     _, rate = measure_merge(label, paths, "--format", "npy", *limits)
-    print(format_target(rate, ">=", TARGET_MILLION_EVENTS_PER_SECOND))
+    is_whole = arguments.machine_count == 1
+    print(format_target(rate, ">=", TARGET_MILLION_EVENTS_PER_SECOND) if is_whole else "")
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ constexpr Duration kAssumedMaxDisorder = std::chrono::milliseconds{1};
 class BinaryStampReader final : public StampReader {
  public:
   BinaryStampReader(InputFile file, std::uint32_t version, std::size_t event_id_column)
-      : file_(std::move(file)), index_(file_, version), event_id_column_(event_id_column) {}
+      : file_(std::move(file)), version_(version), event_id_column_(event_id_column) {}
 
   void apply_metadata(const StampFileMetadata& metadata) {
     declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
@@ -44,10 +44,11 @@ class BinaryStampReader final : public StampReader {
         choose_limit(options.max_bound, Duration{kMaxBoundNs}, declared.max_distance_ns),
         choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
     slice_ = options.slice;
-    CURLEW_ASSIGN_OR_RETURN(record_index_, index_.find_begin_index(slice_, *seek_limits_));
-    CURLEW_ASSIGN_OR_RETURN(const auto end_index, index_.find_end_index(slice_, *seek_limits_));
+    StampFileIndex index(file_, version_);
+    CURLEW_ASSIGN_OR_RETURN(record_index_, index.find_begin_index(slice_, *seek_limits_));
+    CURLEW_ASSIGN_OR_RETURN(const auto end_index, index.find_end_index(slice_, *seek_limits_));
     end_index_ = end_index.value_or(end_index_);
-    file_.seek_offset(index_.get_record_offset(record_index_));
+    file_.seek_offset(get_record_offset(version_, record_index_));
     return {};
   }
 
@@ -119,8 +120,10 @@ class BinaryStampReader final : public StampReader {
     }
     if (!record.is_synchronized() && declared_limits_ &&
         (record.time_ns < slice_.first_ns || record.time_ns > slice_.last_ns)) {
-      CURLEW_ASSIGN_OR_RETURN(record_index_, index_.skip_unsynchronized_run(record_index_ - 1));
-      file_.seek_offset(index_.get_record_offset(record_index_));
+      CURLEW_ASSIGN_OR_RETURN(
+          record_index_,
+          StampFileIndex(file_, version_).skip_unsynchronized_run(record_index_ - 1));
+      file_.seek_offset(get_record_offset(version_, record_index_));
     }
     return true;
   }
@@ -149,11 +152,11 @@ class BinaryStampReader final : public StampReader {
 
   [[nodiscard]] tl::unexpected<Error> make_record_error(std::string_view cause) const {
     return make_input_error("{}: record {} at byte {}: {}", file_.get_path(), record_index_ + 1,
-                            index_.get_record_offset(record_index_), cause);
+                            get_record_offset(version_, record_index_), cause);
   }
 
   InputFile file_;
-  StampFileIndex index_;
+  std::uint32_t version_;
   std::size_t event_id_column_;
   std::uint64_t record_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

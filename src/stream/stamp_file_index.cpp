@@ -12,19 +12,23 @@ namespace curlew {
 StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version)
     : file_(file),
       version_(version),
-      record_count_((file.get_size() - std::min(file.get_size(), get_record_offset(0))) /
+      record_count_((file.get_size() - std::min(file.get_size(), get_record_offset(version, 0))) /
                     sizeof(StampRecord)) {}
 
-std::uint64_t StampFileIndex::get_record_offset(std::uint64_t record_index) const {
-  return sizeof(StampFileHeader) + (version_ > 1 ? sizeof(StampFileMetadata) : 0) +
+std::uint64_t get_record_offset(std::uint32_t version, std::uint64_t record_index) {
+  return sizeof(StampFileHeader) + (version > 1 ? sizeof(StampFileMetadata) : 0) +
          record_index * sizeof(StampRecord);
 }
 
 Result<StampRecord> StampFileIndex::read_record(std::uint64_t record_index) {
-  StampRecord record;
-  file_.seek_offset(get_record_offset(record_index));
-  CURLEW_ASSIGN_OR_RETURN(const std::size_t size, file_.read_objects(std::span(&record, 1)));
-  return size == sizeof record ? record : StampRecord{};
+  const auto [entry, is_new] = cached_blocks_.try_emplace(record_index / kBlockRecordCount);
+  auto& [block_index, records] = *entry;
+  if (is_new) {
+    file_.seek_offset(get_record_offset(version_, block_index * kBlockRecordCount));
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t size, file_.read_objects<StampRecord>(records));
+    std::ranges::fill(std::span(records).subspan(size / sizeof(StampRecord)), StampRecord{});
+  }
+  return records[record_index % kBlockRecordCount];
 }
 
 Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
@@ -40,7 +44,7 @@ Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
   while (record_index > min_index) {
     std::vector<StampRecord> records(std::min(record_index - min_index, kScanRecordCount));
     record_index -= records.size();
-    file_.seek_offset(get_record_offset(record_index));
+    file_.seek_offset(get_record_offset(version_, record_index));
     CURLEW_RETURN_IF_ERROR(file_.read_objects(std::span(records)));
     const auto found =
         std::ranges::find_if(records.rbegin(), records.rend(), &StampRecord::is_synchronized);

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
 
 #include "client/stamp_file_format.h"
 #include "stream/input_file.h"
 #include "stream/merge_options.h"
 
 namespace curlew {
+
+[[nodiscard]] std::uint64_t get_record_offset(std::uint32_t version, std::uint64_t record_index);
 
 /// Finds times in a seekable binary stamp file by bisection.
 class StampFileIndex {
@@ -17,10 +21,8 @@ class StampFileIndex {
     std::uint64_t max_disorder_ns;
   };
 
-  /// `file` must outlive the index.
+  /// `file` must outlive the index, which caches what it reads and so should be short-lived.
   StampFileIndex(InputFile& file, std::uint32_t version);
-
-  [[nodiscard]] std::uint64_t get_record_offset(std::uint64_t record_index) const;
 
   // The records between these two indices include every event of the slice, the highest
   // `latest_ns` before it and the lowest `earliest_ns` after it.
@@ -35,6 +37,8 @@ class StampFileIndex {
   [[nodiscard]] Result<std::uint64_t> skip_unsynchronized_run(std::uint64_t record_index);
 
  private:
+  static constexpr std::size_t kBlockRecordCount = 16;
+
   Result<StampRecord> read_record(std::uint64_t record_index);
   /// Returns the time by which the merge orders a record: TimeSlice::kMaxNs if it is no event, and
   /// TimeSlice::kMinNs if the time is that of a record before `min_index`.
@@ -44,6 +48,9 @@ class StampFileIndex {
   InputFile& file_;
   std::uint32_t version_;
   std::uint64_t record_count_;
+  /// By block index. A block serves the last steps of a bisection, and bisections share their
+  /// first.
+  std::map<std::uint64_t, std::array<StampRecord, kBlockRecordCount>> cached_blocks_;
 };
 
 }  // namespace curlew
