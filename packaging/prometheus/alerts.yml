@@ -20,7 +20,7 @@ groups:
         annotations: {summary: "The exporter does not answer."}
 
       - alert: CurlewConsentRequired
-        expr: curlew_alarm{kind=~"forward_jump|behind_served_time"} == 1
+        expr: curlew_alarm{kind=~"forward_jump|behind_served_time|implausible_time"} == 1
         labels: {severity: critical}
         annotations: {summary: "curlewd refuses a time jump. Check the servers before accept-jump."}
 
@@ -35,18 +35,37 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "There is no fresh quorum, and the bound is growing."}
 
+      # One bad server or file affects every host, so the next four rules count hosts. Two of them
+      # require 5 minutes on each host, because "for" would join brief episodes on different hosts.
+
       # Half of the bound at which answers stop. Lower it to your tolerance.
       - alert: CurlewBoundWide
-        expr: curlew_error_bound_seconds > 500e-6
-        for: 5m
+        expr: |
+          count(min_over_time(curlew_error_bound_seconds[5m]) > 500e-6
+                and curlew_error_bound_seconds offset 5m)
         labels: {severity: warning}
-        annotations: {summary: "The error bound is above its threshold."}
+        annotations: {summary: "The error bound is above its threshold on {{ $value }} hosts."}
 
       - alert: CurlewServerRejected
-        expr: sum without (verdict) (curlew_server_verdict{verdict!="accepted"}) > 0
-        for: 5m
+        expr: |
+          count by (server) (
+            curlew_server_verdict{verdict!="accepted"}
+            and ignoring (verdict) curlew_server_verdict offset 5m
+            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[5m]))
         labels: {severity: warning}
-        annotations: {summary: "Server {{ $labels.server }} is not used. See curlewctl sources."}
+        annotations:
+          summary: "{{ $value }} hosts do not use {{ $labels.server }}. See curlewctl sources."
+
+      - alert: CurlewDeclarationDisproved
+        expr: count by (server) (curlew_server_declaration_disproved == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts measured less than the min_delay of {{ $labels.server }}."
+
+      - alert: CurlewReloadFailed
+        expr: count(curlew_reload_failed == 1)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} hosts refused their new configuration."}
 
       - alert: CurlewSaveFailing
         expr: curlew_alarm{kind=~"save_failed|save_stalled"} == 1

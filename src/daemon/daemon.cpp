@@ -62,17 +62,15 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
       storage_(context.platform.open_state_directory(config_.state_directory), completions_),
       host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
       identities_(config_.servers.size()),
-      link_environment_(make_link_environment()),
+      links_(make_link_environment()),
       status_{.process_id = ::getpid(),
               .start_time = read_host_monotonic_clock(),
               .counter_name = host_settings_.counter_identity.source_name,
               .ticks_per_second = scale_.get_ticks_per_second(),
               .program_version = CURLEW_VERSION} {
-  for (const ServerConfig& server : config_.servers) {
-    links_.emplace_back(links_.size(), server, link_environment_);
-  }
   start_host(storage_.load_calibrations(
       [this](const LoadedCalibrations& calibrations) { restart_host(calibrations); }));
+  links_.assign_servers(config_);
   add_outputs();
 }
 
@@ -86,6 +84,7 @@ Result<Daemon::StopReason> Daemon::serve_time() {
                   status_.counter_name,
                   status_.host.progress.loaded_calibration ? "with" : "without", links_.size(),
                   status_.host.tolerated_liar_count);
+  log_config_warnings();
   while (!stop_reason_) {
     wait_for_events();
     handle_events();
@@ -112,8 +111,7 @@ bool Daemon::shut_down(SteadyTime deadline) {
   log_.write_line(is_idle ? LogLevel::kInfo : LogLevel::kWarn, "stopped{}",
                   is_idle ? "" : " without waiting for a stalled write");
   return log_.get_worker().wait_until_idle(std::max(deadline, steady_clock::now() + 100ms)) &&
-         is_idle &&
-         std::ranges::all_of(links_, [](ServerLink& link) { return link.get_worker().is_idle(); });
+         is_idle && links_.is_idle() && reload_worker_.is_idle();
 }
 
 void Daemon::send_packet(std::size_t server_index, ByteView packet) {
@@ -216,8 +214,8 @@ void Daemon::wait_for_events() {
   poll_entries_ = {{context_.signals.get_descriptor(), POLLIN},
                    {suspend_monitor_.get_descriptor(), POLLIN},
                    {completions_.get_descriptor(), POLLIN}};
-  for (const ServerLink& link : links_) {
-    poll_entries_.push_back({link.get_awaited_descriptor(), POLLIN});
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    poll_entries_.push_back({links_[index].get_awaited_descriptor(), POLLIN});
   }
   const CounterTicks now = page_.counter.read_ticks();
   const CounterTicks due = host_->get_next_timer();
@@ -261,6 +259,10 @@ void Daemon::handle_events() {
 
 void Daemon::handle_signals() {
   while (const std::optional<signalfd_siginfo> signal = context_.signals.take_signal()) {
+    if (signal->ssi_signo == SIGHUP) {
+      start_reload();
+      continue;
+    }
     if (static_cast<int>(signal->ssi_signo) != get_consent_signal()) {
       stop_reason_ = StopReason::kSignal;
       continue;
@@ -271,6 +273,45 @@ void Daemon::handle_signals() {
     log_.write_line(LogLevel::kWarn, "{} consented to a time jump{}", sender,
                     has_effect ? "" : ", but none is pending");
     next_status_time_ = {};
+  }
+}
+
+void Daemon::start_reload() {
+  const Result<> posted = reload_worker_.post_task([this, current = config_] {
+    completions_.post_completion(
+        [this, config = reload_config(context_.load_config, current)] { finish_reload(config); });
+  });
+  if (!posted) {
+    finish_reload(tl::unexpected(posted.error()));
+  }
+}
+
+void Daemon::finish_reload(const Result<DaemonConfig>& config) {
+  ++status_.reload_count;
+  status_.reload_error = config ? "" : config.error().message;
+  next_status_time_ = {};
+  if (!config) {
+    log_.write_line(LogLevel::kWarn, "reload failed; keeping the running configuration: {}",
+                    status_.reload_error);
+    return;
+  }
+  const CounterTicks now = read_event_counter();
+  context_.config = *config;
+  host_settings_ = make_host_settings(config_, page_.description, context_.machine_id);
+  host_->reconfigure(host_settings_, now);
+  identities_ = ServerIdentities(config_.servers.size());
+  links_.assign_servers(config_);
+  // The previous verdicts have the old indexes.
+  status_.host.servers.clear();
+  publish_status();
+  log_.write_line(LogLevel::kInfo, "reloaded the configuration; servers: {}, tolerated liars: {}",
+                  links_.size(), status_.host.tolerated_liar_count);
+  log_config_warnings();
+}
+
+void Daemon::log_config_warnings() {
+  for (const std::string& warning : config_.warnings) {
+    log_.write_line(LogLevel::kWarn, "{}", warning);
   }
 }
 
@@ -337,8 +378,8 @@ void Daemon::collect_status(CounterTicks now) {
   status_.update_time = read_host_monotonic_clock();
   status_.has_synchronized = status_.has_synchronized || status_.host.estimate;
   status_.links.clear();
-  for (const ServerLink& link : links_) {
-    status_.links.push_back(link.get_status());
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    status_.links.push_back(links_[index].get_status());
   }
   status_.output_errors.clear();
   if (!runtime_error_.get_error().empty()) {

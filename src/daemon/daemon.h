@@ -2,15 +2,15 @@
 
 #include <poll.h>
 
-#include <deque>
 #include <memory>
 #include <vector>
 
+#include "daemon/config_reload.h"
 #include "daemon/daemon_platform.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
 #include "daemon/server_identities.h"
-#include "daemon/server_link.h"
+#include "daemon/server_links.h"
 #include "daemon/signal_receiver.h"
 #include "daemon/state_storage.h"
 #include "daemon/status_file.h"
@@ -22,6 +22,7 @@ namespace curlew {
 
 /// What a process keeps when it replaces its Daemon.
 struct DaemonContext {
+  ConfigLoader load_config;
   DaemonConfig config;
   DaemonPlatform& platform;
   SignalReceiver signals;
@@ -62,6 +63,9 @@ class Daemon final : private HostActions {
   void wait_for_events();
   void handle_events();
   void handle_signals();
+  void start_reload();
+  void finish_reload(const Result<DaemonConfig>& config);
+  void log_config_warnings();
   void receive_reply(std::size_t server_index);
   void check_counter_kind();
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.
@@ -85,8 +89,7 @@ class Daemon final : private HostActions {
   HostSettings host_settings_;
   std::unique_ptr<Host> host_;
   ServerIdentities identities_;
-  LinkEnvironment link_environment_;
-  std::deque<ServerLink> links_;
+  ServerLinks links_;
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<pollfd> poll_entries_;
   DaemonStatus status_;
@@ -97,6 +100,7 @@ class Daemon final : private HostActions {
   SteadyTime next_file_check_time_;
   bool is_page_answering_ = false;
   std::optional<StopReason> stop_reason_;
+  Worker reload_worker_;
 };
 
 }  // namespace curlew

@@ -46,6 +46,9 @@ void visit_fields(MaybeConst<HostStatus> auto& host, auto& visitor) {
           host.pending_leap_direction, host.last_save_age, host.progress, host.active_alarms,
           host.servers);
 }
+void visit_fields(MaybeConst<BoundTerms> auto& terms, auto& visitor) {
+  visitor(terms.path, terms.root_distance, terms.rate_uncertainty);
+}
 void visit_fields(MaybeConst<LinkStatus> auto& link, auto& visitor) {
   visitor(link.address, link.error);
 }
@@ -57,7 +60,12 @@ void visit_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
 
 /// Visits the fields that version 2 appends to the payload of version 1.
 void visit_appended_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
-  visitor(status.program_version, status.reload_count, status.reload_error);
+  visitor(status.program_version, status.reload_count, status.reload_error, status.host.bound_terms,
+          status.host.advice);
+  for (auto& server : status.host.servers) {
+    visitor(server.reference_id, server.root_distance, server.min_delays.forward,
+            server.min_delays.reverse, server.diagnostics.is_declaration_disproved);
+  }
 }
 
 struct StatusFormat : FixedWidthFormat {
@@ -80,11 +88,16 @@ struct StatusFormat : FixedWidthFormat {
   }
 };
 
+struct AppendedFormat : StatusFormat {
+  /// The advice names several servers.
+  static constexpr std::size_t kMaxStringSize = 1024;
+};
+
 }  // namespace
 
 void encode_status(const DaemonStatus& status, ByteWriter& writer) {
-  FieldEncoder<StatusFormat> encoder(writer);
-  encoder(status);
+  FieldEncoder<StatusFormat>{writer}(status);
+  FieldEncoder<AppendedFormat> encoder(writer);
   visit_appended_fields(status, encoder);
 }
 

@@ -7,6 +7,7 @@
 
 #include "daemon/daemon.h"
 #include "platform/directory_lock.h"
+#include "platform/signal_mask.h"
 
 namespace curlew {
 namespace {
@@ -17,12 +18,15 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds{3};
 
 }  // namespace
 
-Result<> run_daemon(const DaemonConfig& config, DaemonPlatform& platform) {
+Result<> run_daemon(const ConfigLoader& load_config, DaemonPlatform& platform) {
   // Readers under other users must be able to traverse the directories that the daemon creates.
   ::umask(S_IWGRP | S_IWOTH);
   // Workers allocate little, and each further arena would keep its own free pages.
   ::mallopt(M_ARENA_MAX, 1);
-  DaemonContext context{.config = config, .platform = platform};
+  // A reload during start-up stays pending, but a termination signal still ends a blocked load.
+  std::ignore = block_signals({SIGHUP});
+  CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_config());
+  DaemonContext context{.load_config = load_config, .config = config, .platform = platform};
   CURLEW_ASSIGN_OR_RETURN(context.machine_id, platform.get_machine_id());
   CURLEW_ASSIGN_OR_RETURN(context.runtime_lock, lock_runtime_directory(config.runtime_directory));
   CURLEW_ASSIGN_OR_RETURN(context.state_lock, lock_state_directory(config.state_directory));

@@ -33,6 +33,14 @@ ServerLink::ServerLink(std::size_t server_index, const ServerConfig& config,
   start_lookup();
 }
 
+void ServerLink::reassign_index(std::optional<std::size_t> server_index) {
+  server_index_ = server_index;
+  if (server_index && !addresses_.empty()) {
+    report_addresses();
+    start_lookup();
+  }
+}
+
 void ServerLink::send_request(ByteView request, SteadyTime now) {
   first_request_time_ = first_request_time_.value_or(now);
   if (is_alias_lookup_pending_ && now - *first_request_time_ < kAliasTimeout) {
@@ -139,7 +147,9 @@ void ServerLink::report_addresses() {
   if (alias_) {
     addresses.push_back(*alias_);
   }
-  environment_.handle_addresses(server_index_, addresses);
+  if (server_index_) {
+    environment_.handle_addresses(*server_index_, addresses);
+  }
 }
 
 void ServerLink::select_address(std::size_t address_index) {

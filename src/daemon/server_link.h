@@ -33,6 +33,10 @@ class ServerLink {
   /// Starts the first lookup. `environment` must outlive the link.
   ServerLink(std::size_t server_index, const ServerConfig& config, LinkEnvironment& environment);
 
+  /// Reports the known addresses under a new index and resolves the name again. Without an index,
+  /// the server has been removed, and the link reports nothing more.
+  void reassign_index(std::optional<std::size_t> server_index);
+
   /// Drops the request until the name has resolved, and briefly while its aliases are unknown.
   void send_request(ByteView request, SteadyTime now);
   /// Reports a valid reply, which shows that the address works.
@@ -60,7 +64,7 @@ class ServerLink {
   void select_address(std::size_t address_index);
   [[nodiscard]] Result<> select_transport(const SocketAddress& address);
 
-  std::size_t server_index_;
+  std::optional<std::size_t> server_index_;
   HostAndPort name_;
   LinkEnvironment& environment_;
   std::vector<SocketAddress> addresses_;

@@ -30,7 +30,11 @@ Result<FileDescriptor> create_trace_file(const std::filesystem::path& path) {
 
 TraceOutput::TraceOutput(const DaemonConfig& config, CounterScale scale, Log& log,
                          CompletionQueue& completions)
-    : Output(log, "trace_file"), config_(config), scale_(scale), completions_(completions) {}
+    : Output(log, "trace_file"),
+      config_(config),
+      path_(config.trace_file),
+      scale_(scale),
+      completions_(completions) {}
 
 void TraceOutput::handle_exchange(const Exchange& exchange) {
   append_trace_exchange(rows_, config_.servers[exchange.server_index].name, exchange);
@@ -53,14 +57,14 @@ void TraceOutput::flush_rows() {
 
 Result<> TraceOutput::write_rows(std::string rows) {
   if (!file_.is_open()) {
-    CURLEW_ASSIGN_OR_RETURN(file_, create_trace_file(config_.trace_file));
+    CURLEW_ASSIGN_OR_RETURN(file_, create_trace_file(path_));
   }
   if (file_size_ == 0) {
     std::string header;
     append_trace_header(header);
     rows.insert(0, header);
   }
-  Result<> result = write_all(file_, view_as_bytes(rows), config_.trace_file);
+  Result<> result = write_all(file_, view_as_bytes(rows), path_);
   if (result) {
     file_size_ += rows.size();
   } else {

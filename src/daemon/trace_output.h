@@ -23,6 +23,8 @@ class TraceOutput final : public Output {
   [[nodiscard]] Result<> write_rows(std::string rows);
 
   const DaemonConfig& config_;
+  /// A copy for the worker, because a reload assigns `config_`.
+  std::filesystem::path path_;
   CounterScale scale_;
   CompletionQueue& completions_;
   std::string rows_;

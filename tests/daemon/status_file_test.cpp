@@ -31,16 +31,18 @@ TEST(StatusFileTest, LargestStatusFitsInASlot) {
                             .reason = text,
                             .diagnostics = {{}, UnixTime{}, UnixTime{}, Duration{}},
                             .offset = Duration{},
-                            .last_exchange_age = Duration{}};
+                            .last_exchange_age = Duration{},
+                            .root_distance = Duration{}};
   DaemonStatus status = make_status(1);
   status.host.servers.assign(kMaxServerCount, server);
   status.links.assign(kMaxServerCount, {text, text});
   status.host.active_alarms.assign(kAlarmKindCount, {.message = text});
-  status.output_errors.assign(3, text);
+  status.output_errors.assign(4, text);
+  status.reload_error = status.host.advice = text;
 
   const TemporaryDirectory directory;
   ASSERT_TRUE(StatusWriter().create_file(directory.get_path(), status));
-  EXPECT_EQ(read_daemon_status(directory.get_path()).value().status.output_errors.size(), 3U);
+  EXPECT_EQ(read_daemon_status(directory.get_path()).value().status.output_errors.size(), 4U);
 }
 
 TEST(StatusFileTest, WriteInterruptedAtAnyByteLeavesThePreviousStatus) {

@@ -50,12 +50,39 @@ def test_alert_rules() -> None:
     run_promtool("test", "rules", Path(__file__).parent / "fixtures/alerts_test.yml")
 
 
+def test_one_lying_server_gives_one_alert_for_the_fleet(tmp_path: Path) -> None:
+    series = []
+    # promtool limits a query to 10,000 samples; the default of Prometheus is 50 million.
+    for host_index in range(1000):
+        verdicts = [("liar", "accepted", "1 1 stale"), ("liar", "falseticker", "_ _ 1x8")]
+        if host_index < 10:
+            # At any time, some host briefly rejects the honest server.
+            verdicts += [
+                ("honest", "accepted", "1 " * host_index + "stale 1x10"),
+                ("honest", "outlier", "_ " * host_index + "1 stale"),
+            ]
+        for server, verdict, values in verdicts:
+            labels = f'instance="{host_index}",server="{server}",verdict="{verdict}"'
+            series.append({"series": f"curlew_server_verdict{{{labels}}}", "values": values})
+    expected_alert = {
+        "exp_labels": {"server": "liar", "severity": "warning"},
+        "exp_annotations": {"summary": "1000 hosts do not use liar. See curlewctl sources."},
+    }
+    check = {"eval_time": "9m", "alertname": "CurlewServerRejected", "exp_alerts": [expected_alert]}
+    test = {"interval": "1m", "input_series": series, "alert_rule_test": [check]}
+    path = tmp_path / "fleet.yml"
+    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
+    run_promtool("test", "rules", path)
+
+
 def test_unknown_bound_is_infinite_and_other_unknown_values_are_absent(tmp_path: Path) -> None:
     assert parse_metrics(Host(tmp_path, []).run_control("metrics").stdout) == {
         "curlew_daemon_up": 0,
         "curlew_synchronized": 0,
         "curlew_holdover": 0,
         "curlew_error_bound_seconds": math.inf,
+        'curlew_bound_within_target{basis="proved"}': 0,
+        'curlew_bound_within_target{basis="learned_floors"}': 0,
     }
 
 
@@ -81,6 +108,10 @@ def test_exporter_serves_every_metric_of_the_alert_rules(tmp_path: Path) -> None
             metrics = scrape_metrics()
         assert 0 < metrics["curlew_error_bound_seconds"] <= 1e-3
         assert metrics[r'curlew_server_requests_total{server="a \"b\" \\ é"}'] > 0
+        terms = [value for name, value in metrics.items() if name.startswith("curlew_bound_term")]
+        assert math.isclose(sum(terms), metrics["curlew_error_bound_seconds"])
+        version = run_program("curlewd", "--version").stdout.split()[-1]
+        assert metrics[f'curlew_build_info{{version="{version}"}}'] == 1
         exported_names = {name.partition("{")[0] for name in metrics}
         assert set(re.findall(r"curlew_\w+", ALERT_RULES.read_text())) <= exported_names
 

@@ -62,10 +62,10 @@ Result<DaemonConfig> load_emulated_config(const EmulationOptions& options) {
 }
 
 Result<int> run_emulated_daemon(const EmulationOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_emulated_config(options));
   enable_table_counter();
   EmulatedPlatform platform(options);
-  CURLEW_RETURN_IF_ERROR(run_daemon(config, platform));
+  CURLEW_RETURN_IF_ERROR(
+      run_daemon([&options] { return load_emulated_config(options); }, platform));
   return kExitSuccess;
 }
 

@@ -12,18 +12,22 @@ struct DaemonOptions {
   std::optional<std::filesystem::path> trace_file;
 };
 
-Result<int> run_with_options(const DaemonOptions& options) {
-  if (!options.config_file && options.server_addresses.empty()) {
-    return make_input_error("--config or --server is required\nRun with --help for usage.");
-  }
+Result<DaemonConfig> load_config(const DaemonOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(DaemonConfig config, options.config_file
                                                    ? load_daemon_config(*options.config_file)
                                                    : make_daemon_config(options.server_addresses));
   config.state_directory = options.state_directory.value_or(config.state_directory);
   config.runtime_directory = options.runtime_directory.value_or(config.runtime_directory);
   config.trace_file = options.trace_file.value_or(config.trace_file);
+  return config;
+}
+
+Result<int> run_with_options(const DaemonOptions& options) {
+  if (!options.config_file && options.server_addresses.empty()) {
+    return make_input_error("--config or --server is required\nRun with --help for usage.");
+  }
   DaemonPlatform platform;
-  CURLEW_RETURN_IF_ERROR(run_daemon(config, platform));
+  CURLEW_RETURN_IF_ERROR(run_daemon([&options] { return load_config(options); }, platform));
   return kExitSuccess;
 }
 

@@ -25,31 +25,31 @@ ServiceState find_state(const DaemonReport& report, const Reading& reading) {
                                         : ServiceState::kNeverSynchronized;
 }
 
-const ServerStatus* find_limiting_server(const HostStatus& host) {
-  std::vector<const ServerStatus*> voters;
+std::string find_limiting_server(const HostStatus& host) {
+  std::vector<std::pair<Duration, std::string>> voters;
   for (const ServerStatus& server : host.servers) {
-    if (server.diagnostics.earliest && server.diagnostics.min_round_trip) {
-      voters.push_back(&server);
+    const std::optional<Duration> half_width = get_half_width(server.diagnostics);
+    if (half_width && server.verdict != ServerVerdict::kFalseticker) {
+      voters.emplace_back(*half_width, server.name);
     }
   }
-  std::ranges::sort(voters, {},
-                    [](const ServerStatus* server) { return *server->diagnostics.min_round_trip; });
-  return host.tolerated_liar_count < voters.size() ? voters[host.tolerated_liar_count] : nullptr;
+  std::ranges::sort(voters);
+  return host.tolerated_liar_count < voters.size() ? voters[host.tolerated_liar_count].second : "";
 }
 
-BoundComposition decompose_bound(const Reading& reading, const Bound& vote,
+BoundComposition decompose_bound(const Reading& reading, const BoundTerms& terms,
                                  const HostStatus& host) {
   const Duration half_width{(reading.latest_ns - reading.earliest_ns) / 2};
-  // The page can be one vote ahead of the status.
-  const Duration voted_half_width = std::min((vote.latest - vote.earliest) / 2, half_width);
-  BoundComposition composition{.drift = half_width - voted_half_width,
-                               .midpoint_offset = Duration(reading.get_bound_ns()) - half_width};
-  if (const ServerStatus* server = find_limiting_server(host)) {
-    composition.limiting_server = server->name;
-    composition.path_delay = std::min(*server->diagnostics.min_round_trip / 2, voted_half_width);
-  }
-  composition.server_error = voted_half_width - composition.path_delay;
-  return composition;
+  // The page can be one vote ahead of the status, and learned floors remove part of the path's
+  // term.
+  const Duration server_error = std::min(terms.root_distance, half_width);
+  const Duration path_delay = std::max(
+      std::min(terms.path, half_width - server_error - terms.rate_uncertainty), Duration::zero());
+  return {.path_delay = path_delay,
+          .limiting_server = find_limiting_server(host),
+          .server_error = server_error,
+          .drift = half_width - server_error - path_delay,
+          .midpoint_offset = Duration(reading.get_bound_ns()) - half_width};
 }
 
 void advance_ages(Duration elapsed, HostStatus& host) {
@@ -84,6 +84,16 @@ std::optional<Duration> get_half_width(const SourceDiagnostics& source) {
   return (*source.latest - *source.earliest) / 2;
 }
 
+double compute_request_rate_hz(const HostStatus& host) {
+  double rate_hz = 0;
+  for (const ServerStatus& server : host.servers) {
+    if (server.verdict != ServerVerdict::kDuplicate && server.poll_interval > Duration::zero()) {
+      rate_hz += 1 / to_seconds(server.poll_interval);
+    }
+  }
+  return rate_hz;
+}
+
 Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runtime_directory) {
   ServiceSnapshot snapshot{.runtime_directory = runtime_directory};
   if (const auto measurement = measure_system_offset(Clock(runtime_directory))) {
@@ -97,9 +107,9 @@ Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runti
   const Duration now = read_host_monotonic_clock();
   snapshot.status_age = now - std::clamp(status.update_time, Duration::zero(), now);
   advance_ages(snapshot.status_age, status.host);
-  if (snapshot.reading.has_time() && status.host.estimate) {
+  if (snapshot.reading.has_time() && status.host.estimate && status.host.bound_terms) {
     snapshot.bound_composition =
-        decompose_bound(snapshot.reading, status.host.estimate->bound, status.host);
+        decompose_bound(snapshot.reading, *status.host.bound_terms, status.host);
   }
   return snapshot;
 }

@@ -37,12 +37,13 @@ inline constexpr auto kServiceStates = std::to_array<ServiceStateTraits>({
 
 /// Terms that add up to the current error bound.
 struct BoundComposition {
-  /// Half the round trip to `limiting_server`, the nearest one beyond the tolerated liars.
+  /// One-way delay beyond the declared minimum, queueing included.
   Duration path_delay{};
+  /// The server with the narrowest interval beyond the tolerated liars.
   std::string limiting_server;
-  /// The rest of the voted interval: advertised server error, queueing and the age of the samples.
+  /// The root distance of the deciding servers.
   Duration server_error{};
-  /// Growth of the interval since the vote.
+  /// Growth at the rate's bound since the deciding exchanges.
   Duration drift{};
   /// Distance from the served time to the midpoint of the interval.
   Duration midpoint_offset{};
@@ -72,6 +73,9 @@ struct ServiceSnapshot {
 
 /// Returns half the width of a server's interval, or std::nullopt if it has none.
 [[nodiscard]] std::optional<Duration> get_half_width(const SourceDiagnostics& source);
+
+/// Returns the requests per second to all servers, at their current poll intervals.
+[[nodiscard]] double compute_request_rate_hz(const HostStatus& host);
 
 /// The ages in the returned status are relative to the time of this call.
 [[nodiscard]] Result<ServiceSnapshot> take_service_snapshot(

@@ -52,6 +52,8 @@ Json make_json(const DaemonStatus& status) {
   }
   return {{"limit", get_name(host.limit)},
           {"limit_description", get_description(host.limit)},
+          {"advice", make_json_if(!host.advice.empty(), host.advice)},
+          {"request_rate_hz", compute_request_rate_hz(host)},
           {"server_count", host.servers.size()},
           {"tolerated_liar_count", host.tolerated_liar_count},
           {"request_count", host.progress.request_count},
@@ -69,6 +71,9 @@ Json make_json(const DaemonStatus& status) {
           {"ticks_per_second", status.ticks_per_second},
           {"process_id", status.process_id},
           {"uptime_ns", make_json(status.update_time - status.start_time)},
+          {"version", status.program_version},
+          {"reload_count", status.reload_count},
+          {"reload_error", make_json_if(!status.reload_error.empty(), status.reload_error)},
           {"alarms", std::move(alarms)},
           {"output_errors", status.output_errors}};
 }
@@ -88,6 +93,10 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
           {"half_width_ns", make_json(get_half_width(server.diagnostics))},
           {"round_trip_ns", make_json(server.diagnostics.min_round_trip)},
           {"route_compensated", server.diagnostics.route_compensated},
+          {"root_distance_ns", make_json(server.root_distance)},
+          {"min_forward_delay_ns", make_json(server.min_delays.forward)},
+          {"min_reverse_delay_ns", make_json(server.min_delays.reverse)},
+          {"declaration_disproved", server.diagnostics.is_declaration_disproved},
           {"poll_interval_ns", make_json(server.poll_interval)},
           {"last_exchange_age_ns", make_json(server.last_exchange_age)},
           {"request_count", server.request_count},

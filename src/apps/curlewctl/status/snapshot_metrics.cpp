@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "host/bound_advice.h"
+
 namespace curlew {
 namespace {
 
@@ -22,6 +24,22 @@ void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
     list.add_sample("route_compensated", "Whether the bound uses learned delay floors.",
                     reading.route_compensated);
   }
+  const bool is_within_target =
+      reading.has_time() && Duration(reading.get_bound_ns()) <= kTargetBound;
+  for (const bool uses_floors : {false, true}) {
+    list.add_sample("bound_within_target", "Whether the bound is at most 50 us on this basis.",
+                    is_within_target && reading.route_compensated == uses_floors,
+                    {{"basis", uses_floors ? "learned_floors" : "proved"}});
+  }
+  if (const std::optional<BoundComposition>& terms = snapshot.bound_composition) {
+    for (const auto& [name, term] : {std::pair{"path_delay", terms->path_delay},
+                                     {"server_error", terms->server_error},
+                                     {"drift", terms->drift},
+                                     {"midpoint_offset", terms->midpoint_offset}}) {
+      list.add_sample("bound_term_seconds", "Terms that add up to the error bound.", term,
+                      {{"term", name}});
+    }
+  }
 }
 
 void add_server_metrics(const ServerStatus& server, MetricList& list) {
@@ -34,6 +52,13 @@ void add_server_metrics(const ServerStatus& server, MetricList& list) {
                   server.diagnostics.min_round_trip, labels);
   list.add_sample("server_last_exchange_age_seconds", "Time since the last measurement.",
                   server.last_exchange_age, labels);
+  list.add_sample("server_root_distance_seconds", "The server's error, after max_error.",
+                  server.root_distance, labels);
+  list.add_sample("server_declaration_disproved",
+                  "Whether a round trip was below the declared minimum delays.",
+                  server.diagnostics.is_declaration_disproved, labels);
+  list.add_sample("server_poll_interval_seconds", "Current mean time between requests.",
+                  server.poll_interval, labels);
   list.add_sample("server_requests_total", "Requests made.", server.request_count, labels);
   for (std::size_t index = 0; index < server.reply_counts.size(); ++index) {
     list.add_sample("server_replies_total", "Packets received, by result.",
@@ -46,6 +71,8 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const HostStatus& host = status.host;
   list.add_sample("build_info", "1 for the version of the running curlewd.", 1,
                   {{"version", status.program_version}});
+  list.add_sample("reload_failed", "Whether the last reload of the configuration failed.",
+                  !status.reload_error.empty());
   list.add_sample("uptime_seconds", "Time since curlewd started.",
                   status.update_time - status.start_time);
   list.add_sample("limit", "1 for the condition that limits the answer.", 1,

@@ -48,8 +48,8 @@ void add_time_rows(const ServiceSnapshot& snapshot, Rows& rows) {
     add_term(
         "Bound", terms->path_delay,
         terms->limiting_server.empty() ? "path delay" : "path delay to " + terms->limiting_server);
-    add_term("", terms->server_error, "server error, queueing and sample age");
-    add_term("", terms->drift, "drift since the vote");
+    add_term("", terms->server_error, "server error");
+    add_term("", terms->drift, "drift since the exchanges");
     add_term("", terms->midpoint_offset, "offset from the interval's midpoint");
   }
   if (const std::optional<Duration>& offset = snapshot.system_offset) {
@@ -81,6 +81,9 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   if (snapshot.is_daemon_running()) {
     rows.push_back(
         {"Limit", fmt::format("{}: {}", get_name(host.limit), get_description(host.limit))});
+    if (!host.advice.empty()) {
+      rows.push_back({"For 50 us", host.advice});
+    }
   } else {
     rows.push_back({"Last report", format_rounded(snapshot.status_age) + " ago, as follows"});
   }
@@ -89,8 +92,9 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
                                                             &ServerStatus::verdict),
                                          host.servers.size(), host.tolerated_liar_count)});
   rows.push_back(
-      {"Packets", fmt::format("{} sent, {} measured, {} dropped", host.progress.request_count,
-                              host.progress.exchange_count, host.progress.dropped_packet_count)});
+      {"Packets", fmt::format("{} sent, {} measured, {} dropped; {:.3g} requests/s",
+                              host.progress.request_count, host.progress.exchange_count,
+                              host.progress.dropped_packet_count, compute_request_rate_hz(host))});
   add_calibration_rows(host, rows);
   if (host.pending_leap_time) {
     rows.push_back(
@@ -100,14 +104,26 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   }
   rows.push_back(
       {"Counter", fmt::format("{} at {} Hz", status.counter_name, status.ticks_per_second)});
-  rows.push_back({"Process", fmt::format("{}, uptime {}", status.process_id,
+  rows.push_back({"Process", fmt::format("{}, version {}, uptime {}", status.process_id,
+                                         status.program_version,
                                          format_rounded(status.update_time - status.start_time))});
+  if (!status.reload_error.empty()) {
+    rows.push_back({"Reload failed", status.reload_error});
+  }
   for (const Alarm& alarm : host.active_alarms) {
     rows.push_back({"Alarm", fmt::format("{}: {}", get_name(alarm.kind), alarm.message)});
   }
   for (const std::string& error : status.output_errors) {
     rows.push_back({"Output error", error});
   }
+}
+
+std::string format_declaration(const ServerStatus& server) {
+  if (server.min_delays == MinDelays{}) {
+    return kUnknown;
+  }
+  return format_rounded(server.min_delays.forward + server.min_delays.reverse) +
+         (server.diagnostics.is_declaration_disproved ? " (disproved)" : "");
 }
 
 std::string describe_problem(const ServerStatus& server, const LinkStatus& link) {
@@ -135,8 +151,8 @@ std::string format_status_text(const ServiceSnapshot& snapshot) {
 
 std::string format_sources_text(const ServiceSnapshot& snapshot) {
   const DaemonStatus& status = snapshot.report.status;
-  Rows rows{{"Name", "Address", "Verdict", "Stratum", "Offset", "+/-", "Round trip", "Poll", "Age",
-             "Measured", "Dropped", "Reason"}};
+  Rows rows{{"Name", "Address", "Verdict", "Stratum", "Offset", "+/-", "Round trip", "Declared",
+             "Poll", "Age", "Measured", "Dropped", "Reason"}};
   for (std::size_t index = 0; index < status.links.size(); ++index) {
     const ServerStatus& server = status.host.servers[index];
     const SourceDiagnostics& source = server.diagnostics;
@@ -145,8 +161,8 @@ std::string format_sources_text(const ServiceSnapshot& snapshot) {
                     std::string(get_name(server.verdict)),
                     server.stratum == 0 ? kUnknown : std::to_string(server.stratum),
                     format_rounded(server.offset), format_rounded(get_half_width(source)),
-                    format_rounded(source.min_round_trip), format_duration(server.poll_interval),
-                    format_rounded(server.last_exchange_age),
+                    format_rounded(source.min_round_trip), format_declaration(server),
+                    format_duration(server.poll_interval), format_rounded(server.last_exchange_age),
                     fmt::format("{}/{}", server.exchange_count, server.request_count),
                     std::to_string(server.dropped_packet_count), describe_problem(server, link)});
   }
