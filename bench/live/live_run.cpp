@@ -23,6 +23,11 @@ using namespace std::chrono_literals;
 /// The end of the warmup runs in real time, so that every daemon is up before the first probe.
 constexpr Duration kMinLeadTime = 4s;
 
+/// The hand-over is a restart, which widens the bound for about this long. A run waits for that to
+/// end, for at most a tenth of its scored duration.
+constexpr Duration kSettlingTime = 60s;
+constexpr int kSettlingDivisor = 10;
+
 /// One shard's hosts at the moment when real daemons take over from the warmup.
 struct HandOver {
   sim::ScenarioTime time{};
@@ -35,7 +40,9 @@ HandOver prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& lay
   for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
     max_host_count = std::max(max_host_count, layout.get_hosts(index).get_host_count());
   }
-  const Duration lead_time = kMinLeadTime + kDaemonStartInterval * max_host_count;
+  const Duration lead_time = std::clamp((scenario.duration - scenario.warmup) / kSettlingDivisor,
+                                        kMinLeadTime, kSettlingTime) +
+                             kDaemonStartInterval * max_host_count;
   const sim::HostRange hosts = layout.get_hosts(layout.get_own_index());
   HandOver hand_over{.time = std::max(scenario.warmup - lead_time, 0ns),
                      .machines = HostMachines(hosts.get_host_count())};

@@ -50,7 +50,8 @@ class HostNetwork {
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
   /// Calls come in time order.
-  void plan_request(std::size_t path_index, CounterTicks send_counter, sim::ScenarioTime send_time);
+  void plan_request(std::size_t path_index, CounterTicks send_counter, sim::ScenarioTime send_time,
+                    bool is_extra);
   void set_queue_wait(std::size_t request_index, Duration wait) {
     plan_[request_index].queue_wait = wait;
   }

@@ -129,7 +129,8 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
     const CounterTime due = std::max(scheduler.get_next_due(), CounterTime{Duration{now_counter_}});
     const CounterTicks send_counter = due.time_since_epoch().count();
     send_time = counter_.find_time(send_counter, send_time);
-    network_.plan_request(scheduler.take_due_poll(due), send_counter, send_time);
+    const bool is_extra = scheduler.is_next_poll_extra();
+    network_.plan_request(scheduler.take_due_poll(due), send_counter, send_time, is_extra);
   }
 }
 
