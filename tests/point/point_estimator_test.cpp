@@ -104,7 +104,7 @@ TEST_F(PointEstimatorTest, ForgetsAnErrorThatOppositeRampsCaused) {
   shift_near_servers(1ms);
   add_delay_to_all_paths(0us, -400us);
   run_for(1min);
-  EXPECT_LT(run_for(10min), 5);
+  EXPECT_LT(run_for(10min), 10) << "the remaining paths are asymmetric by up to 10 us";
 }
 
 TEST_F(PointEstimatorTest, FindsTheBaselineUnderMillisecondsOfJitterAndTwoDriftingLiars) {

@@ -14,6 +14,9 @@ constexpr double kOutlierDensityPerPpm = 1e-4;
 constexpr double kReliableSampleCount = 10;
 /// A server's error changes by its own size in no less than about this time.
 constexpr double kServerErrorTimeS = 100;
+/// A prior with a larger error is no calibration, and then one edge alone has this weight.
+constexpr double kMaxCalibratedErrorPpm = 10;
+constexpr double kSingleEdgeWeight = 0.1;
 /// Without levels, the earlier clock's offset is as unknown as this.
 constexpr double kUnalignedErrorUs = 1e6;
 
@@ -67,6 +70,18 @@ UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direc
               (samples.back().time_s - samples.front().time_s)};
 }
 
+/// Returns the largest slope that the typical queueing of `samples` can fake.
+double find_queueing_slope_ppm(std::span<const Sample> samples) {
+  std::vector<double> round_trips_us;
+  round_trips_us.reserve(samples.size());
+  for (const Sample& sample : samples) {
+    round_trips_us.push_back(sample.delays_us[kForward] + sample.delays_us[kReverse]);
+  }
+  std::ranges::sort(round_trips_us);
+  return (round_trips_us[samples.size() / 2] - round_trips_us[0]) /
+         (samples.back().time_s - samples.front().time_s);
+}
+
 }  // namespace
 
 UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
@@ -75,11 +90,25 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
   Consensus consensus(kOutlierDensityPerPpm);
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
   for (std::size_t index = 0; index < samples.size(); ++index) {
-    for (const std::size_t direction : kDirections) {
-      UncertainValue slope_ppm = fit_edge_slope(samples[index], direction, parameters);
-      slope_ppm.error += server_errors_us[index] / kServerErrorTimeS;
-      consensus.add_voter(slope_ppm);
+    const UncertainValue forward = fit_edge_slope(samples[index], kForward, parameters);
+    const UncertainValue reverse = fit_edge_slope(samples[index], kReverse, parameters);
+    if (!forward.is_known()) {
+      continue;
     }
+    // A changing queue makes the two edges differ, and either can be the one that it tilts.
+    const double server_error_ppm = server_errors_us[index] / kServerErrorTimeS;
+    const UncertainValue mean{
+        (forward.value + reverse.value) / 2,
+        find_queueing_slope_ppm(samples[index]) +
+            (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2 +
+            server_error_ppm};
+    // One sharp edge is better than nothing, but it must not overrule a calibration.
+    const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
+    consensus.add_voter(mean,
+                        prior_ppm.error > kMaxCalibratedErrorPpm
+                            ? UncertainValue{sharper.value, sharper.error + server_error_ppm}
+                            : UncertainValue{},
+                        kSingleEdgeWeight);
   }
   const UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
   return {slope_ppm.value, std::min(slope_ppm.error, max_ppm - min_ppm)};

@@ -58,6 +58,12 @@ class ExchangeStore {
   /// `block` is not empty, and later than the stored ones.
   void add_block(const Block& block);
 
+  /// Returns the lowest round trip of the exchanges since `start_s`.
+  [[nodiscard]] double find_min_round_trip_us(double start_s = -kInfinity) const;
+
+  /// Removes the blocks well below `round_trip_us`, if the path had that round trip before them.
+  void discard_shortcut(double round_trip_us);
+
   /// Returns the blocks, oldest first.
   [[nodiscard]] std::span<const Block> get_blocks() const { return blocks_; }
 
@@ -68,5 +74,10 @@ class ExchangeStore {
  private:
   std::vector<Block> blocks_;
 };
+
+/// A liar can fake a shorter route, which would overrule its honest exchanges for a day. This
+/// forgets a shorter route that has come and gone on no more paths than may lie.
+void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::size_t liar_count,
+                             double time_s);
 
 }  // namespace curlew::point

@@ -144,8 +144,9 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
   double midpoint_variance_us2 = 0;
   for (const std::size_t direction : kDirections) {
     const DelayLevel& level = path.levels[direction];
-    const double suspected_us = std::min(std::abs(path.get_round_trip_excess_us()),
-                                         parameters.max_suspicion_factor * level.get_noise_us());
+    const double suspected_us =
+        std::min(std::abs(path.get_round_trip_excess_us()),
+                 parameters.max_suspicion_factor * level.get_noise_us() + expected_us.error);
     const double variance_us2 = square(level.get_noise_us()) + square(parameters.min_noise_us) +
                                 square(parameters.suspicion_share * suspected_us);
     const WeightedResidual residual{1, kDirectionSigns[direction] * level.get_block_excess_us(),
@@ -203,22 +204,31 @@ std::array<double, 2> LocalClock::get_edge_limits_us(const PathLevels& path) con
 }
 
 void LocalClock::mark_outvoted_paths(double time_s, double block_duration_s) {
+  const auto is_voting = [&](const PathLevels& path) {
+    return path.has_levels() &&
+           time_s - path.last_sample_time_s < DelayLevel::kWindowBlockCount * block_duration_s;
+  };
   ErrorVote vote;
   for (const PathLevels& path : paths_) {
-    if (path.has_levels() &&
-        time_s - path.last_sample_time_s < DelayLevel::kWindowBlockCount * block_duration_s) {
+    if (is_voting(path)) {
       vote.add_interval(get_edge_limits_us(path));
     }
   }
   const double advance_us = vote.find_advance_us(liar_count_);
+  const auto is_agreeing = [&](const PathLevels& path) {
+    const std::array<double, 2> limits_us = get_edge_limits_us(path);
+    return advance_us <= limits_us[kForward] && -advance_us <= limits_us[kReverse];
+  };
+  // A recent error of the clock itself can leave every path's window in disagreement.
+  const bool has_quorum = std::ranges::count_if(paths_, [&](const PathLevels& path) {
+                            return is_voting(path) && is_agreeing(path);
+                          }) > static_cast<std::ptrdiff_t>(liar_count_);
   for (PathLevels& path : paths_) {
     if (!path.has_levels()) {
       continue;
     }
     auto& [forward, reverse] = path.levels;
-    const std::array<double, 2> limits_us = get_edge_limits_us(path);
-    const bool was_outvoted = std::exchange(
-        path.is_outvoted, advance_us > limits_us[kForward] || -advance_us > limits_us[kReverse]);
+    const bool was_outvoted = std::exchange(path.is_outvoted, has_quorum && !is_agreeing(path));
     if (was_outvoted && time_s - path.noted_time_s < parameters_->outvoted_timeout_s) {
       continue;
     }

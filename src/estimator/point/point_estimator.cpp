@@ -15,8 +15,11 @@ constexpr std::size_t kAcquisitionSampleCount = 4;
 constexpr double kAcquisitionDurationS = 16;
 /// Acquisition keeps this many exchanges for each server: its duration at 16 polls a second.
 constexpr std::size_t kMaxAcquisitionSampleCount = 256;
-/// After a longer gap in the exchanges, acquisition is faster than correcting the extrapolation.
-constexpr double kMaxGapS = 600;
+/// After a gap of this time and of three blocks, acquisition is safer than correcting the
+/// extrapolation.
+constexpr double kMaxGapS = 120;
+/// Acquisition uses no older exchanges, unless slow polls make it need them.
+constexpr double kMaxAcquisitionAgeS = 60;
 
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
@@ -35,7 +38,7 @@ constexpr double kMinRoundTripUs = -2;
 
 /// The baseline is fitted again after this share of the run, up to a limit.
 constexpr double kBaselineIntervalShare = 0.1;
-constexpr double kMaxBaselineIntervalS = 120;
+constexpr double kMaxBaselineIntervalS = 90;
 
 Rate to_rate(double slope_ppm) { return {-1e3 * slope_ppm / (1 + 1e-6 * slope_ppm)}; }
 double to_slope_ppm(Rate rate) { return -1e-3 * rate.ppb / (1 + 1e-9 * rate.ppb); }
@@ -99,7 +102,8 @@ OffsetRange PointEstimator::get_offset_range(const Bound& bound, const Origin& o
 void PointEstimator::add_exchange(const Exchange& exchange, const RouteChange& route_change) {
   server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
-  if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) > block_end_s_ + kMaxGapS) {
+  if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
+                          block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
   }
   const RoutedExchange routed{exchange,
@@ -109,9 +113,13 @@ void PointEstimator::add_exchange(const Exchange& exchange, const RouteChange& r
     return;
   }
   first_exchanges_.push_back(routed);
-  while (first_exchanges_.size() > kMaxAcquisitionSampleCount * stores_.size() ||
-         to_seconds(exchange.counter_receive - first_exchanges_.front().exchange.counter_receive) >
-             kMaxGapS) {
+  const auto get_max_count = [&] {
+    const Duration age =
+        exchange.counter_receive - first_exchanges_.front().exchange.counter_receive;
+    return stores_.size() * (to_seconds(age) > kMaxAcquisitionAgeS ? 2 * kAcquisitionSampleCount
+                                                                   : kMaxAcquisitionSampleCount);
+  };
+  while (first_exchanges_.size() > get_max_count()) {
     first_exchanges_.pop_front();
   }
 }
@@ -137,6 +145,7 @@ void PointEstimator::track_exchange(const RoutedExchange& routed) {
 void PointEstimator::close_block() {
   const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
   const double elapsed_s = block_end_s_ - clock_.get_trajectory().time_s;
+  block_interval_s_ = elapsed_s;
   const double advance_us =
       clock_.close_block(block_end_s_, get_baseline_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
@@ -162,6 +171,7 @@ void PointEstimator::close_block() {
   offset_us_ = find_offset(stores_, offsets_, range_, drift_variance_us2_, elapsed_s).value;
 
   if (block_end_s_ >= next_baseline_time_s_) {
+    discard_ended_shortcuts(stores_, liar_count_, block_end_s_);
     baseline_ = update_baseline(baseline_, stores_, server_errors_us, run_start_s_);
     next_baseline_time_s_ =
         block_end_s_ +
@@ -288,6 +298,7 @@ void PointEstimator::start_tracking(const Origin& origin, const Trajectory& traj
                       trajectory, slope_error_ppm);
   run_start_s_ = block_end_s_ = trajectory.time_s;
   next_baseline_time_s_ = origin.time_s;
+  block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
   for (const RoutedExchange& routed : std::exchange(first_exchanges_, {})) {
     track_exchange(routed);
   }

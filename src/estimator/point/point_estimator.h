@@ -99,6 +99,7 @@ class PointEstimator {
   std::vector<Block> open_blocks_;
   double block_start_s_ = kInfinity;
   double block_end_s_ = 0;
+  double block_interval_s_ = 0;
   std::vector<ExchangeStore> stores_;
 
   std::optional<Baseline> baseline_;
