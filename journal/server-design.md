@@ -58,3 +58,12 @@ The kernel's maximum error grows by 500 us a second, which would make client bou
 updates. `--max-error` replaces it, but only up to a kernel value of 10 ms. Without that limit, a
 server whose disciplining daemon had died would keep its claim for the nine hours that the kernel
 takes to mark the clock unsynchronized.
+
+## The extension field
+
+With the field 0xF323 and key reloads, one thread answered a median of 155 thousand requests a second
+(137 to 165), against 148 (106 to 165) for release 0.1.0 without the field, in six alternating runs.
+
+Without I/O, as in the simulator, the first version of an exchange with the field took 66 ns. It returned
+nested optional values from a function in another file. With an inline test for the two common packet
+layouts it takes 37 to 42 ns, against 33 to 34 ns for an exchange of release 0.1.0, on a busy machine.

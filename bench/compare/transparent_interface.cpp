@@ -66,8 +66,8 @@ class TransparentInterface final : public HostInterface {
         header->transmit, frame.get_true_time(clock_.read_time()) - (epoch + reply.arrival_time));
     NtpPacket packet;
     encode_header(*header, packet);
-    if (trailer->fine_root_distance) {
-      append_fine_root_distance(*trailer->fine_root_distance, packet);
+    if (!trailer->fine_root_field.empty()) {
+      append_fine_root_distance(decode_fine_root_distance(trailer->fine_root_field), packet);
     }
     const bool is_sent = socket.send_datagram(packet.get_bytes(), reply.host_address);
     static_cast<void>(receive_batch_.receive_datagrams(discard_socket_));

@@ -20,18 +20,23 @@ Duration decode_precision(int precision_log2) {
                   std::clamp(kMaxRootDistanceLog2 - precision_log2, 0, 63)};
 }
 
-Duration compute_root_distance(const NtpHeader& header,
-                               const std::optional<FineRootDistance>& fine) {
-  const Duration delay =
-      fine ? from_ntp_fine_short(fine->root_delay) : from_ntp_short(header.root_delay);
-  const Duration dispersion =
-      fine ? from_ntp_fine_short(fine->root_dispersion) : from_ntp_short(header.root_dispersion);
-  return (delay + Duration{1}) / 2 + dispersion + decode_precision(header.precision_log2);
-}
-
-/// A saturated value is no limit; the header then has the real one.
-bool is_saturated(FineRootDistance distance) {
-  return std::max(distance.root_delay, distance.root_dispersion) == UINT32_MAX;
+/// Sets the root distance of `measurement`.
+void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
+                        Measurement& measurement) {
+  const auto set_distance = [&](Duration delay, Duration dispersion) {
+    measurement.root_distance =
+        (delay + Duration{1}) / 2 + dispersion + decode_precision(header.precision_log2);
+  };
+  if (!fine_root_field.empty()) {
+    // A saturated value is no limit; the header then has the real one.
+    if (const auto [delay, dispersion] = decode_fine_root_distance(fine_root_field);
+        std::max(delay, dispersion) != UINT32_MAX) {
+      measurement.has_fine_root_distance = true;
+      set_distance(from_ntp_fine_short(delay), from_ntp_fine_short(dispersion));
+      return;
+    }
+  }
+  set_distance(from_ntp_short(header.root_delay), from_ntp_short(header.root_dispersion));
 }
 
 ReplyStatus classify_kiss_code(std::uint32_t reference_id) {
@@ -108,20 +113,6 @@ ClientAssociation::Request* ClientAssociation::find_request(NtpTimestamp origin)
   return nullptr;
 }
 
-std::optional<ReplyStatus> ClientAssociation::check_trailer(
-    ByteView bytes, std::optional<FineRootDistance>& fine_root_distance) {
-  const std::optional<NtpTrailer> trailer = decode_trailer(bytes);
-  if (!trailer) {
-    return ReplyStatus::kMalformed;
-  }
-  if (trailer->fine_root_distance && !is_saturated(*trailer->fine_root_distance)) {
-    fine_root_distance = trailer->fine_root_distance;
-  }
-  const bool is_authentic =
-      authenticator_ ? authenticator_->verify_packet(bytes) : trailer->mac.empty();
-  return is_authentic ? std::nullopt : std::optional(ReplyStatus::kAuthenticationFailed);
-}
-
 ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t counter_receive,
                                              std::optional<std::uint64_t> counter_send,
                                              Measurement& measurement) {
@@ -130,11 +121,12 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
       header->version > kNtpVersion) {
     return ReplyStatus::kMalformed;
   }
-  std::optional<FineRootDistance> fine_root_distance;
-  if (authenticator_ || bytes.size() != kNtpHeaderSize) {
-    if (const std::optional<ReplyStatus> drop_reason = check_trailer(bytes, fine_root_distance)) {
-      return *drop_reason;
-    }
+  std::optional<NtpTrailer> trailer = decode_trailer(bytes);
+  if (!trailer) {
+    return ReplyStatus::kMalformed;
+  }
+  if (authenticator_ ? !authenticator_->verify_packet(bytes) : !trailer->mac.empty()) {
+    return ReplyStatus::kAuthenticationFailed;
   }
   Request* const request = find_request(header->origin);
   if (request == nullptr) {
@@ -155,11 +147,10 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .server_receive = from_ntp_timestamp(header->receive),
                  .server_transmit = from_ntp_timestamp(header->transmit),
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
-                 .root_distance = compute_root_distance(*header, fine_root_distance),
                  .reference_id = header->reference_id,
                  .leap = header->leap,
-                 .stratum = header->stratum,
-                 .has_fine_root_distance = fine_root_distance.has_value()};
+                 .stratum = header->stratum};
+  read_root_distance(*header, trailer->fine_root_field, measurement);
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
     return ReplyStatus::kInvalidTimestamp;
   }

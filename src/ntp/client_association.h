@@ -102,8 +102,6 @@ class ClientAssociation {
   };
 
   [[nodiscard]] Request* find_request(NtpTimestamp origin);
-  [[nodiscard]] std::optional<ReplyStatus> check_trailer(
-      ByteView bytes, std::optional<FineRootDistance>& fine_root_distance);
   [[nodiscard]] ReplyStatus measure_reply(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send,
                                           Measurement& measurement);

@@ -65,7 +65,8 @@ struct FineRootDistance {
 
 /// What follows the header of a received packet.
 struct NtpTrailer {
-  std::optional<FineRootDistance> fine_root_distance;
+  /// Empty if the packet has no extension field 0xF323.
+  ByteView fine_root_field;
   /// Includes the key ID. Empty in an unauthenticated packet.
   ByteView mac;
 };
@@ -146,7 +147,26 @@ inline void append_fine_root_distance(FineRootDistance distance, NtpPacket& pack
                    .transmit = load_word(bytes, 5)};
 }
 
+namespace ntp_detail {
+[[nodiscard]] bool split_trailer(ByteView bytes, NtpTrailer& trailer);
+}  // namespace ntp_detail
+
 /// Skips unknown extension fields (RFC 7822). Returns std::nullopt if a length is invalid.
-[[nodiscard]] std::optional<NtpTrailer> decode_trailer(ByteView bytes);
+[[nodiscard]] inline std::optional<NtpTrailer> decode_trailer(ByteView bytes) {
+  using namespace ntp_detail;
+  // The two unauthenticated packets that Curlew sends are on the simulator's hot path.
+  if (bytes.size() == kNtpHeaderSize || (bytes.size() == kNtpHeaderSize + kFineRootFieldSize &&
+                                         load_word(bytes, 6) == kFineRootFieldPrefix)) {
+    return NtpTrailer{.fine_root_field = bytes.subspan(kNtpHeaderSize)};
+  }
+  NtpTrailer trailer;
+  return split_trailer(bytes, trailer) ? std::optional(trailer) : std::nullopt;
+}
+
+/// `field` is an NtpTrailer::fine_root_field that is not empty.
+[[nodiscard]] inline FineRootDistance decode_fine_root_distance(ByteView field) {
+  const std::uint64_t word = ntp_detail::load_word(field, 1);
+  return {static_cast<NtpFineShort>(word >> 32), static_cast<NtpFineShort>(word)};
+}
 
 }  // namespace curlew

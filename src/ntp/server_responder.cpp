@@ -46,7 +46,7 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
   Authenticator* authenticator = nullptr;
   bool has_fine_root_field = false;
   if (request.size() != kNtpHeaderSize) {
-    const std::optional<NtpTrailer> trailer = decode_trailer(request);
+    std::optional<NtpTrailer> trailer = decode_trailer(request);
     if (!trailer) {
       return RequestStatus::kMalformed;
     }
@@ -56,7 +56,7 @@ RequestStatus ServerResponder::answer_request(ByteView request, const ReferenceR
         return RequestStatus::kAuthenticationFailed;
       }
     }
-    has_fine_root_field = trailer->fine_root_distance && header->version == kNtpVersion;
+    has_fine_root_field = !trailer->fine_root_field.empty() && header->version == kNtpVersion;
   }
 
   NtpHeader reply_header = make_basic_reply(*header, reading);

@@ -50,7 +50,7 @@ void process_packets(ByteView input) {
     const ByteView payload = enveloped ? enveloped->payload : packet;
 
     NtpPacket reply;
-    if (is_answered(responder.answer_request(payload, {}, reply))) {
+    if (is_answered(responder.answer_request(payload, {.has_fine_root_distance = true}, reply))) {
       require_invariant(reply.size <= payload.size());
     }
     std::ignore = association.make_request(++counter, nonce_source);

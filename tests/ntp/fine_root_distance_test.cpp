@@ -6,7 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 bool has_field(const NtpPacket& packet) {
-  return decode_trailer(packet.get_bytes()).value().fine_root_distance.has_value();
+  return !decode_trailer(packet.get_bytes()).value().fine_root_field.empty();
 }
 
 class FineRootDistanceTest : public ExchangeFixture {

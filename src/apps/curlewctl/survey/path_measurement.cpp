@@ -28,7 +28,9 @@ class PathProbe {
     }
   }
 
-  [[nodiscard]] int get_descriptor() const { return transport_ ? transport_->get_descriptor() : -1; }
+  [[nodiscard]] int get_descriptor() const {
+    return transport_ ? transport_->get_descriptor() : -1;
+  }
 
   void send_request(std::uint64_t round_index) {
     if (addresses_.empty() || round_index % rounds_per_request_ != 0) {
@@ -41,11 +43,13 @@ class PathProbe {
       return;
     }
     transport_ = std::move(*transport);
-    transport_->send_request(association_.make_request(read_counter_ns(), nonce_source_).get_bytes());
+    transport_->send_request(
+        association_.make_request(read_counter_ns(), nonce_source_).get_bytes());
   }
 
   void receive_reply() {
-    const std::optional<ReceivedReply> reply = transport_ ? transport_->receive_reply() : std::nullopt;
+    const std::optional<ReceivedReply> reply =
+        transport_ ? transport_->receive_reply() : std::nullopt;
     if (!reply) {
       return;
     }
