@@ -44,6 +44,7 @@ class BinaryStampReader final : public StampReader {
         choose_limit(options.max_bound, Duration{kMaxBoundNs}, declared.max_distance_ns),
         choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
     slice_ = options.slice;
+    file_.disable_readahead();
     StampFileIndex index(file_, version_);
     CURLEW_ASSIGN_OR_RETURN(record_index_, index.find_begin_index(slice_, *seek_limits_));
     CURLEW_ASSIGN_OR_RETURN(const auto end_index, index.find_end_index(slice_, *seek_limits_));
@@ -80,11 +81,22 @@ class BinaryStampReader final : public StampReader {
             static_cast<std::int64_t>(time_ns + record.latest_distance_ns)};
   }
 
+  Result<> prefetch_slice() {
+    constexpr std::uint64_t kPrefetchRecordCount = 32'768;
+    if (!seek_limits_ || record_index_ < next_prefetch_index_) {
+      return {};
+    }
+    next_prefetch_index_ = record_index_ + kPrefetchRecordCount * 3 / 4;
+    return file_.prefetch_bytes(std::min(kPrefetchRecordCount, end_index_ - record_index_) *
+                                sizeof(StampRecord));
+  }
+
   Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
     constexpr std::uint64_t kBufferRecordCount = 2048;
     if (record_index_ >= end_index_) {
       return false;
     }
+    CURLEW_RETURN_IF_ERROR(prefetch_slice());
     std::array<char, kBufferRecordCount * sizeof(StampRecord)> buffer;
     const std::size_t request_size =
         std::min({kBufferRecordCount, max_record_count, end_index_ - record_index_}) *
@@ -159,6 +171,7 @@ class BinaryStampReader final : public StampReader {
   std::uint32_t version_;
   std::size_t event_id_column_;
   std::uint64_t record_index_ = 0;
+  std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();
   std::optional<StampFileIndex::Limits> declared_limits_;  ///< Empty in version 1.
   std::optional<StampFileIndex::Limits> seek_limits_;

@@ -34,6 +34,24 @@ Result<> InputFile::open_descriptor() {
   identity_ = identity;
   size_ = status.st_size;
   is_reopenable_ = S_ISREG(status.st_mode) && !is_standard_input;
+  if (!has_readahead_) {
+    disable_readahead();
+  }
+  return {};
+}
+
+void InputFile::disable_readahead() {
+  has_readahead_ = false;
+  if (descriptor_.is_open()) {
+    ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
+}
+
+Result<> InputFile::prefetch_bytes(std::uint64_t byte_count) {
+  if (!descriptor_.is_open()) {
+    CURLEW_RETURN_IF_ERROR(open_descriptor());
+  }
+  ::posix_fadvise(descriptor_.get(), offset_, static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
   return {};
 }
 

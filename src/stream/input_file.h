@@ -36,6 +36,11 @@ class InputFile {
     peeked_byte_.reset();
   }
 
+  /// Replaces the kernel's readahead, which can far exceed a slice, by prefetch_bytes().
+  void disable_readahead();
+  /// Starts to load `byte_count` bytes from the current offset into the page cache.
+  [[nodiscard]] Result<> prefetch_bytes(std::uint64_t byte_count);
+
   /// Returns the next byte without consuming it, or std::nullopt at the end.
   [[nodiscard]] Result<std::optional<char>> peek_byte();
 
@@ -55,6 +60,7 @@ class InputFile {
   std::optional<Identity> identity_;
   bool is_reopenable_ = false;
   bool closes_between_reads_ = false;
+  bool has_readahead_ = true;
   std::uint64_t size_ = 0;
   off_t offset_ = 0;
   std::optional<char> peeked_byte_;
