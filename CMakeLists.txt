@@ -11,10 +11,15 @@ include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
+# Each installation component is one Debian package.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME product)
 curlew_add_subdirectories(src)
 # Only the directories that follow can include "bench/...".
 include_directories(${PROJECT_SOURCE_DIR})
-curlew_add_subdirectories(bench)
+block()
+  set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME bench)
+  curlew_add_subdirectories(bench)
+endblock()
 include(cmake/link_time_optimization.cmake)
 if(CURLEW_BUILD_TESTS)
   enable_testing()

@@ -31,10 +31,11 @@ class CStampFileOptions(ctypes.Structure):
 
 
 def load_library() -> ctypes.CDLL:
-    """Loads the library built in this checkout, or else the one that the dynamic loader finds."""
+    """Loads the library of this package or this checkout, or else the dynamic loader's."""
     soname = "libcurlew.so.1"
-    built_path = Path(__file__).resolve().parent.parent.parent / "build" / "lib" / soname
-    return ctypes.CDLL(str(built_path) if built_path.exists() else soname)
+    package_directory = Path(__file__).resolve().parent
+    paths = [package_directory / soname, package_directory.parent.parent / "build/lib" / soname]
+    return ctypes.CDLL(next((str(path) for path in paths if path.exists()), soname))
 
 
 def declare_function(name: str, result_type: type | None, *argument_types: type) -> None:

@@ -3,7 +3,7 @@ if(CURLEW_SANITIZERS)
   return()
 endif()
 
-foreach(origin package clone)
+foreach(origin package clone git_url)
   add_test(NAME install.${origin}
            COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -k from_${origin}
                    ${CMAKE_CURRENT_SOURCE_DIR}/test_install.py)

@@ -1,5 +1,6 @@
-"""Curlew works outside the checkout, installed from the package and from a clone."""
+"""Curlew works outside the checkout, installed from the packages, from a clone and with pip."""
 
+import gzip
 import os
 import re
 import shlex
@@ -32,7 +33,7 @@ def run_tool(name: str | Path, *arguments: object, **options: Any) -> str:
 def build_examples(prefix: Path, directory: Path, environment: dict[str, str]) -> list[list[Any]]:
     """Returns the command of each example, built with CMake and with pkg-config."""
     examples = prefix / "share/doc/curlew/examples"
-    commands: list[list[Any]] = [["/usr/bin/python3", examples / "read_time.py"]]
+    commands: list[list[Any]] = []
     flags = shlex.split(run_tool("pkg-config", "--cflags", "--libs", "curlew", env=environment))
     for language, compiler, source in [
         ("C", ["cc"], examples / "read_time.c"),
@@ -45,19 +46,26 @@ def build_examples(prefix: Path, directory: Path, environment: dict[str, str]) -
         )
         run_tool("cmake", "-S", project, "-B", project, "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}")
         run_tool("cmake", "--build", project)
-        run_tool(*compiler, source, *flags, "-o", project / "read_time_pkg_config")
+        run_tool(
+            *compiler,
+            source,
+            *flags,
+            f"-Wl,-rpath,{prefix}/lib",
+            "-o",
+            project / "read_time_pkg_config",
+        )
         commands += [[project / "read_time"], [project / "read_time_pkg_config"]]
     return commands
 
 
-def check_installation(prefix: Path, directory: Path) -> None:
-    (library,) = prefix.rglob("libcurlew.so")
-    environment = os.environ | {
-        "LD_LIBRARY_PATH": str(library.parent),
-        "PKG_CONFIG_PATH": str(library.parent / "pkgconfig"),
-        "PYTHONPATH": str(prefix / "lib/python3/dist-packages"),
-    }
-    commands = build_examples(prefix, directory, environment)
+def create_virtual_environment(directory: Path) -> Path:
+    run_tool("/usr/bin/python3", "-m", "venv", "--without-pip", "--system-site-packages", directory)
+    return directory / "bin/python3"
+
+
+def check_examples(
+    commands: list[list[Any]], prefix: Path, directory: Path, environment: dict[str, str]
+) -> None:
     with start_local_servers(3) as addresses:
         host = Host(directory, addresses)
         with start_program(prefix / "bin/curlewd", "--config", host.config_path):
@@ -76,6 +84,13 @@ def check_installation(prefix: Path, directory: Path) -> None:
                 assert earliest_ns <= time_ns <= latest_ns
                 assert before_ns <= latest_ns and earliest_ns <= time.time_ns()
 
+
+def check_installation(prefix: Path, directory: Path, python_command: list[Any]) -> None:
+    environment = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
+    commands = build_examples(prefix, directory, environment)
+    commands.append([*python_command, "-B", prefix / "share/doc/curlew/examples/read_time.py"])
+    check_examples(commands, prefix, directory, environment)
+
     scenario = write_scenario(
         directory, 8, (2, 'kind = "server_error", step = "200ms", servers = ["a1", "b1"]')
     )
@@ -83,40 +98,79 @@ def check_installation(prefix: Path, directory: Path) -> None:
         assert read_score(bench, expected_exit_code=0)["promises"]["liars"] == "held"
 
 
+requires_checkout = pytest.mark.skipif(
+    not (SOURCE_DIRECTORY / ".git").exists(), reason="not a git checkout"
+)
+
+
 @pytest.fixture(scope="module")
 def package_root(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """The extracted package, with its control files in DEBIAN."""
+    """The files of both packages. The packages are in its parent directory."""
     directory = tmp_path_factory.mktemp("package")
     run_tool("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
-    (package,) = directory.glob("curlew_*.deb")
-    run_tool("dpkg-deb", "--raw-extract", package, directory / "root")
+    for package in directory.glob("*.deb"):
+        run_tool("dpkg-deb", "--extract", package, directory / "root")
     return directory / "root"
 
 
 def test_installation_from_package(package_root: Path, tmp_path: Path) -> None:
-    assert re.search(r"^Depends: .*libssl", (package_root / "DEBIAN/control").read_text(), re.M)
-    check_installation(package_root / "usr", tmp_path)
+    python_path = f"PYTHONPATH={package_root}/usr/lib/python3/dist-packages"
+    check_installation(package_root / "usr", tmp_path, ["env", python_path, "/usr/bin/python3"])
 
 
-@pytest.mark.skipif(not (SOURCE_DIRECTORY / ".git").exists(), reason="not a git checkout")
-def test_installation_from_clone(tmp_path: Path) -> None:
+def test_gateway_gets_no_bench_from_package(package_root: Path) -> None:
+    (package,) = package_root.parent.glob("curlew_*.deb")
+    dependencies = run_tool("dpkg-deb", "--field", package, "Depends")
+    assert "libssl" in dependencies and not re.search("libpq|sqlite|bench", dependencies)
+    programs = re.findall(r"/usr/bin/(\S+)", run_tool("dpkg-deb", "--contents", package))
+    assert sorted(programs) == ["curlew-server", "curlewctl", "curlewd"]
+
+
+@requires_checkout
+def test_installation_and_hardened_packages_from_clone(tmp_path: Path) -> None:
     clone, prefix = tmp_path / "clone", tmp_path / "prefix"
     run_tool("git", "clone", "--depth=1", SOURCE_DIRECTORY.as_uri(), clone)
     # These options cut the compile time and leave the set of installed files unchanged.
-    run_tool(clone / "scripts/build.sh", "-DCMAKE_UNITY_BUILD=ON", "-DCMAKE_CXX_FLAGS_RELEASE=-Og")
-    run_tool("cmake", "--install", clone / "build", "--prefix", prefix)
+    run_tool(
+        clone / "scripts/package.sh", "-DCMAKE_UNITY_BUILD=ON", "-DCMAKE_CXX_FLAGS_RELEASE=-Og"
+    )
+    report = run_program(
+        "/usr/bin/lintian", "--display-info", *clone.glob("build/package/*.deb")
+    ).stdout
+    # The project has no licence yet.
+    assert re.findall(r"^E: \S+ (\S+)", report, re.M) == ["no-copyright-file"] * 2, report
+    assert not re.search("hardening-no-(bindnow|pie|relro)", report), report
+
+    python = create_virtual_environment(prefix)
+    run_tool("cmake", "--install", clone / "build/debian", "--prefix", prefix)
     shutil.rmtree(clone)
-    check_installation(prefix, tmp_path)
+    assert "__stack_chk_fail" in run_tool("nm", "--dynamic", prefix / "bin/curlewd")
+    check_installation(prefix, tmp_path, [python])
+
+
+@requires_checkout
+def test_python_package_from_git_url(tmp_path: Path) -> None:
+    python = create_virtual_environment(tmp_path / "environment")
+    url = f"git+{SOURCE_DIRECTORY.as_uri()}#subdirectory=python"
+    run_tool(
+        python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--no-cache-dir", url
+    )
+    version = run_program("curlewd", "--version").stdout.split()[-1]
+    assert f"Version: {version}" in run_tool(python, "-m", "pip", "show", "curlew-clock")
+    check_examples(
+        [[python, SOURCE_DIRECTORY / "examples/read_time.py"]], BUILD_DIRECTORY, tmp_path, {}
+    )
 
 
 @pytest.mark.parametrize("program", ["curlewd", "curlewctl", "curlew-server", "curlew-bench"])
 def test_manual_from_package_covers_the_help_text(package_root: Path, program: str) -> None:
-    (page,) = package_root.glob(f"usr/share/man/man?/{program}.[18]")
-    assert run_tool("groff", "-man", "-ww", "-z", page) == ""
+    (page,) = package_root.glob(f"usr/share/man/man?/{program}.[18].gz")
+    page_text = gzip.decompress(page.read_bytes()).decode()
+    assert run_tool("groff", "-man", "-ww", "-z", input=page_text) == ""
     help_text = run_tool(package_root / "usr/bin" / program, "--help")
     names = set(re.findall(r"^  ([a-z-]+) ", help_text, re.M)) - {"--version"}
     assert names
-    assert names <= set(re.findall(r"[a-z-]+", re.sub(r"\\f.|\\", "", page.read_text())))
+    assert names <= set(re.findall(r"[a-z-]+", re.sub(r"\\f.|\\", "", page_text)))
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
@@ -126,7 +180,9 @@ def test_unit_from_package_is_valid_and_hardened(
 ) -> None:
     unit = tmp_path / f"{name}.service"
     text = (package_root / "usr/lib/systemd/system" / unit.name).read_text()
-    unit.write_text(text.replace("ExecStart=", f"ExecStart={package_root}/usr/bin/"))
+    unit.write_text(
+        re.sub(r"^(Exec\w+=)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
+    )
     assert unit.name not in run_tool("systemd-analyze", "verify", "--man=no", unit)
     # Fails above an exposure of 2.0 on systemd's scale of 0 to 10.
     run_tool("systemd-analyze", "security", "--offline=yes", "--threshold=20", unit)

@@ -1,0 +1,25 @@
+"""Compiles libcurlew into the package, so that pip needs only the repository and a compiler."""
+
+import os
+from pathlib import Path
+
+from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
+CLIENT_DIRECTORY = SOURCE_DIRECTORY / "src/client"
+
+
+class BuildSharedLibrary(build_ext):
+    def get_ext_filename(self, fullname: str) -> str:
+        return fullname.replace(".", os.sep) + ".so.1"
+
+
+library = Extension(
+    "curlew.libcurlew",
+    sources=sorted(map(str, CLIENT_DIRECTORY.glob("*.cpp"))),
+    include_dirs=[str(SOURCE_DIRECTORY / name) for name in ("include", "src")],
+    extra_compile_args=["-std=c++20", "-g0", "-ffp-contract=off", "-fvisibility=hidden"],
+    extra_link_args=[f"-Wl,-z,nodelete,--version-script={CLIENT_DIRECTORY}/exported_symbols.map"],
+)
+setup(ext_modules=[library], cmdclass={"build_ext": BuildSharedLibrary})
