@@ -57,8 +57,9 @@ function(curlew_install_compressed source destination component)
   cmake_path(GET output PARENT_PATH output_directory)
   cmake_path(GET destination PARENT_PATH destination_directory)
   file(MAKE_DIRECTORY ${output_directory})
-  install(CODE "execute_process(COMMAND gzip -9n INPUT_FILE [[${source}]] OUTPUT_FILE [[${output}]]
-                                COMMAND_ERROR_IS_FATAL ANY)" COMPONENT ${component})
+  execute_process(COMMAND gzip -9n INPUT_FILE ${source} OUTPUT_FILE ${output}
+                  COMMAND_ERROR_IS_FATAL ANY)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
   install(FILES ${output} DESTINATION ${destination_directory} COMPONENT ${component})
 endfunction()
 

@@ -73,7 +73,7 @@ template <typename Memory = SharedMemory, typename Counter>
   const Segment& segment = page.get_segment(head / 2);
   return evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp) &&
          Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&
-         (Memory::load(counter.order_load(page.writer_state, ticks)) & kWriterExitedFlag) == 0;
+         (Memory::load(page.writer_state) & kWriterExitedFlag) == 0;
 }
 
 }  // namespace curlew

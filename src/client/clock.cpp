@@ -53,8 +53,8 @@ std::uint64_t get_check_interval_ticks(const ClockPage& page) {
   return SharedMemory::load(page.ticks_per_second) / 1000 * kDeletionCheckInterval.count();
 }
 
-bool has_exited(const std::uint64_t& writer_state) {
-  return (SharedMemory::load(writer_state) & kWriterExitedFlag) != 0;
+bool has_writer_exited(const ClockPage& page) {
+  return (SharedMemory::load(page.writer_state) & kWriterExitedFlag) != 0;
 }
 
 /// Returns whether a reader that moves from `current` to the new file `successor` keeps its time
@@ -64,7 +64,7 @@ bool is_safe_successor(const Attachment& current, const Attachment& successor) {
   const Segment& last_segment = old_page.get_segment(SharedMemory::load(old_page.head) / 2);
   const Reading reading = read_page(successor.get_page(), successor.counter_key, successor.counter);
   std::uint64_t end_counter = current.counter.read_ticks();
-  if (has_exited(old_page.writer_state)) {
+  if (has_writer_exited(old_page)) {
     // The old file stopped answering at least this long before the new one started.
     end_counter -=
         std::min(get_check_interval_ticks(old_page), end_counter - last_segment.start_counter);
@@ -97,22 +97,13 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
     if (!is_usable(current)) {
       return kBlankPage;
     }
-    const ClockPage& page = current->get_page();
-    return has_exited(page.writer_state) && is_orphaned(*current, current->counter.read_ticks())
-               ? kExpiredPage
-               : page;
+    return is_orphaned(*current) ? kExpiredPage : current->get_page();
   }
 
-  [[nodiscard]] Reading read_current_page() const {
-    const Attachment* current = get_current();
-    if (current == nullptr) {
-      return {};
-    }
-    Reading reading = read_page(current->get_page(), current->counter_key, current->counter);
-    if (is_orphaned(*current, reading.counter)) [[unlikely]] {
-      reading = {.counter = reading.counter};
-    }
-    return reading;
+  /// Returns whether the page has neither a writer nor its name. A later daemon cannot find such a
+  /// page, so its answers are not ordered with new ones. Call it after an ordered counter read.
+  [[nodiscard]] bool is_orphaned(const Attachment& attachment) const {
+    return has_writer_exited(attachment.get_page()) && is_deleted(attachment);
   }
 
   /// Returns true to one caller in each retry interval.
@@ -161,13 +152,9 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
   }
 
  private:
-  /// Returns whether, at the current counter value `ticks`, the page has neither a writer nor its
-  /// name. A later daemon cannot find such a page, so its answers are not ordered with new ones.
-  [[nodiscard]] bool is_orphaned(const Attachment& attachment, std::uint64_t ticks) const {
+  [[nodiscard, gnu::noinline]] bool is_deleted(const Attachment& attachment) const {
     const ClockPage& page = attachment.get_page();
-    if (!has_exited(CounterSource::order_load(page.writer_state, ticks))) [[likely]] {
-      return false;
-    }
+    const std::uint64_t ticks = attachment.counter.read_ticks();
     std::uint64_t check = attachment.last_check.load();
     if ((ticks | 1) - check >= get_check_interval_ticks(page)) {
       check = (ticks & ~std::uint64_t{1}) |
@@ -223,9 +210,20 @@ bool Clock::retry_attachment() const noexcept {
 }
 
 Reading Clock::read() const noexcept {
-  Reading reading = attachments_->read_current_page();
-  if (!reading.has_time() && retry_attachment()) {
-    reading = attachments_->read_current_page();
+  const auto read_attachment = [](const Attachment* attachment) {
+    return attachment != nullptr
+               ? read_page(attachment->get_page(), attachment->counter_key, attachment->counter)
+               : Reading{};
+  };
+  const Attachment* current = attachments_->get_current();
+  Reading reading = read_attachment(current);
+  if (!reading.has_time() || attachments_->is_orphaned(*current)) [[unlikely]] {
+    retry_attachment();
+    current = attachments_->get_current();
+    reading = read_attachment(current);
+    if (reading.has_time() && attachments_->is_orphaned(*current)) {
+      reading = {.counter = reading.counter};
+    }
   }
   return reading;
 }

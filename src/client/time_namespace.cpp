@@ -73,9 +73,9 @@ std::optional<std::int64_t> read_namespace_offset_ns() noexcept {
 }
 
 bool cache_namespace_offset() noexcept {
-  static const bool kHasForkHandler =
+  static const bool has_fork_handler =
       ::pthread_atfork(nullptr, nullptr, [] { update_cached_offset(); }) == 0;
-  return kHasForkHandler && update_cached_offset();
+  return has_fork_handler && update_cached_offset();
 }
 
 std::int64_t get_cached_namespace_offset_ns() noexcept { return cached_offset_ns; }

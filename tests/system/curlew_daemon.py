@@ -87,6 +87,10 @@ class Host:
         result = self.run_control("wait-sync")
         assert result.returncode == 0, result.stderr
 
+    def wait_for_rate(self) -> None:
+        """Waits for a rate bound of 100 ppm, with which holdover lasts for several seconds."""
+        wait_until(lambda: (self.query_json("now")["rate_bound_ppb"] or 1e9) < 1e5, "a rate")
+
     def wait_for_quorum(self) -> None:
         """Waits until the current process has published time from its own exchanges."""
 

@@ -71,7 +71,7 @@ def test_open_clock_stays_right_after_a_fork_into_a_time_namespace(tmp_path: Pat
     with start_local_servers(3) as addresses:
         host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
         with host.start_daemon():
-            assert host.run_control("wait-sync", "--max-bound=300us").returncode == 0
+            host.wait_for_rate()
             result = run_program(
                 *(sys.executable, "-c", READ_IN_CHILD_NAMESPACE, host.runtime_directory),
                 cwd=SOURCE_DIRECTORY / "python",
@@ -89,6 +89,7 @@ def test_reader_with_a_private_boot_id_gets_time_but_refuses_an_earlier_boot(
         query = build_command("curlewctl", "now", "--runtime-dir", host.runtime_directory)
         daemon_prefix = make_boot_prefix(tmp_path)
         with start_program(*daemon_prefix, *command):
+            host.wait_for_rate()
             check_reader(host, [])
             check_reader(host, make_boot_prefix(tmp_path))
         assert run_program(*query).stdout == "unsynchronized\n"

@@ -36,7 +36,7 @@ def test_servers_are_replaced_reordered_and_removed_without_a_gap(tmp_path: Path
             host.start_daemon() as daemon,
             start_checked_readers(host.runtime_directory, 1) as readers,
         ):
-            wait_until(lambda: (host.query_json("now")["rate_bound_ppb"] or 1e9) < 1e5, "a rate")
+            host.wait_for_rate()
             unanswered_count = readers.wait_for_answers()["unanswered"]
             old_indexes = [0, 1, 2]
             for indexes in ([3, 1, 2], [2, 1, 3, 0, 4, 5], [0, 4, 5], [1, 2, 3]):

@@ -50,7 +50,7 @@ def test_old_and_new_readers_agree_after_a_deletion_between_runs(
     clock = curlew.Clock(host.runtime_directory)
     with start_checked_readers(host.runtime_directory, 2, reopening_count=1) as readers:
         with host.start_daemon() as daemon:
-            assert host.run_control("wait-sync", "--max-bound=100us").returncode == 0
+            host.wait_for_rate()
             daemon.send_signal(stop_signal)
             daemon.wait(60)
         assert clock.now() is not None, "a page without a daemon gives holdover"

@@ -1,0 +1,42 @@
+# A deleted clock page, and readers in containers
+
+## Problem
+
+A reader keeps its mapping when the page file is deleted. If that happens between two runs of the daemon, the
+reader stays in holdover on the old page for about two minutes, while new readers use the new page. Both are
+within their bounds, but a stamp passed between them can go backward, and the history knows only one of them.
+A running daemon did not notice a deletion at all, so new readers got no time.
+
+## Between runs
+
+Only the last option was built; the costs of the others are calculated.
+
+| Option | Cost |
+| --- | --- |
+| The new daemon waits until the old page has expired | Up to 141 s without time (1 ms at 0.1 ppm/s), also when no reader is left. It needs evidence of the old page, which is gone if the state directory was deleted too. It alone would cover readers of release 0.1.0. |
+| Continue the old page's line from a copy in the state directory | The copy must precede each commit, so a stalled disk would stop publication. |
+| A second hard link | `/run` and `/var/lib` are different file systems. |
+| A lease that the daemon renews; after its end, readers check the path | A new page must wait for the lease, about 2 s, at every cold start. |
+| A robust futex in the page; after the writer's death, readers check the path every 5 ms | One load for each stamp. The 10 ms wait overlaps the measurement of the TSC. |
+
+A missing path counts as a replacement. A container with a bind mount of the deleted directory sees no new file,
+so "no successor yet" cannot be concluded from it.
+
+The first version ordered the new load with its own dependency on the counter, and returned the reading through
+one more function. `Clock::now` took 1.28 to 1.30 ordered counter reads (1.27 to 1.28 before), and `Clock::read`
+51 to 56 ns (31 to 37 before). The load already follows the ordered reload of `head`, so it is now a plain one.
+
+## While the daemon runs
+
+Restarting the host on a blank page would lose the ring and split the history. The daemon instead copies the
+page into a new file and maps it at the same address, so the host and the history see no change. It then ends the
+old page's answers, which moves readers of both releases.
+
+## Containers
+
+A container's boot ID is indistinguishable from that of another boot. "The page is on tmpfs" would fail for a
+runtime directory on disk, and would accept a copied page. A lock that is held now proves a writer on this kernel.
+The cost is that a container's reader which starts while the daemon is down gets no holdover.
+
+The time namespace's offset is read when a clock attaches and after `fork`. Reading it for each stamp would be a
+system call, so `setns` with an open clock is not followed on hosts without a TSC.

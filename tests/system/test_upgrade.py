@@ -1,0 +1,77 @@
+"""Programs built against the previous release keep working while curlewd is upgraded.
+
+Set CURLEW_PREVIOUS_CHECKOUT to a built checkout of release 0.1.0 to run its real programs.
+"""
+
+import contextlib
+import os
+import struct
+import subprocess
+import uuid
+from pathlib import Path
+
+import pytest
+from checked_readers import CheckedReaders, start_checked_readers
+from curlew_daemon import Host, start_local_servers
+from programs import BUILD_DIRECTORY, start_program
+
+PREVIOUS_CHECKOUT = os.environ.get("CURLEW_PREVIOUS_CHECKOUT", "")
+
+
+def test_page_has_the_header_that_version_1_readers_require(tmp_path: Path) -> None:
+    with start_local_servers(1) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon():
+            host.wait_for_sync()
+    page = (host.runtime_directory / "clock").read_bytes()
+    magic, version, kind, _, key = struct.unpack_from("<8sIIQQ", page)
+    boot_id = uuid.UUID(Path("/proc/sys/kernel/random/boot_id").read_text().strip())
+    expected_key = 0xCBF29CE484222325
+    for byte in bytes([version, kind]) + boot_id.bytes:
+        expected_key = (expected_key ^ byte) * 0x100000001B3 % 2**64
+    assert (len(page), magic, version, key) == (8256, b"CURLEWPG", 1, expected_key | 1)
+    assert kind in (1, 2)
+
+
+def build_previous_reader(library_directory: Path, program: Path) -> Path:
+    """Links the previous release's inline reader to the libcurlew in `library_directory`."""
+    command = ["c++", "-std=c++20", "-O2", "-Iinclude", "-Isrc", "-o", str(program)]
+    command += ["tests/system/stress_readers/stress_readers.cpp", "-lcurlew", "-lfmt"]
+    command += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
+    subprocess.run(command, cwd=PREVIOUS_CHECKOUT, check=True)
+    return program
+
+
+@pytest.mark.skipif(not PREVIOUS_CHECKOUT, reason="CURLEW_PREVIOUS_CHECKOUT is not set")
+@pytest.mark.parametrize("counter", ["auto", "monotonic_raw"])
+def test_running_readers_stay_right_through_an_upgrade(tmp_path: Path, counter: str) -> None:
+    previous_build = Path(PREVIOUS_CHECKOUT, "build")
+    programs = [
+        build_previous_reader(previous_build / "lib", tmp_path / "previous_library"),
+        build_previous_reader(BUILD_DIRECTORY / "lib", tmp_path / "current_library"),
+    ]
+    with start_local_servers(3) as addresses, contextlib.ExitStack() as stack:
+        host = Host(tmp_path, addresses, f'counter = "{counter}"')
+        groups = [stack.enter_context(start_checked_readers(host.runtime_directory, 1))]
+        for program in programs:
+            process = start_program(
+                program, host.runtime_directory, 2, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+            groups.append(CheckedReaders(stack.enter_context(process)))
+
+        def count_unanswered() -> list[float]:
+            return [readers.wait_for_answers()["unanswered"] for readers in groups]
+
+        with start_program(previous_build / "bin/curlewd", "--config", host.config_path) as daemon:
+            host.wait_for_rate()
+            unanswered_counts = count_unanswered()
+            daemon.terminate()
+            daemon.wait(60)
+        with host.start_daemon() as daemon:
+            assert host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
+            host.wait_for_quorum()
+            assert count_unanswered() == unanswered_counts
+            (host.runtime_directory / "clock").unlink()
+            host.wait_for_sync()
+            count_unanswered()
+            print([readers.check_totals() for readers in groups])
