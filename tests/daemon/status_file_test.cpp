@@ -5,6 +5,7 @@
 
 #include "apps/curlewctl/status/snapshot_formats.h"
 #include "estimator/exchange.h"
+#include "platform/machine.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -23,6 +24,27 @@ TEST(StatusFileTest, OpensTheVersion1Fixture) {
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Last durable save +calibration [12],"));
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("4 of 6 accepted; 2 may lie"));
   EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("falseticker +1 +200ms"));
+}
+
+TEST(StatusFileTest, UnsynchronizedHostShowsItsAdviceRatesAndDeclarations) {
+  using namespace std::chrono_literals;
+  DaemonStatus status = make_status(1);
+  status.update_time = read_host_monotonic_clock();
+  status.host.advice = "declare min_delay for a";
+  status.host.baseline_rate = Rate{1234};
+  status.host.servers = {{.diagnostics = {.is_declaration_disproved = true},
+                          .poll_interval = 250ms,
+                          .min_delays = {1ms, 2ms}}};
+  status.links.resize(1);
+  const TemporaryDirectory directory;
+  StatusWriter writer;
+  ASSERT_TRUE(writer.create_file(directory.get_path(), status));
+
+  const auto snapshot = take_service_snapshot(directory.get_path()).value();
+  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("For 50 us +declare min_delay for a"));
+  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Baseline rate +.1234.0 ppb"));
+  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("; 4 requests/s"));
+  EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("3ms .disproved. +250ms"));
 }
 
 TEST(StatusFileTest, LargestStatusFitsInASlot) {

@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -55,6 +56,8 @@ def test_old_and_new_readers_agree_after_a_deletion_between_runs(
             daemon.wait(60)
         assert clock.now() is not None, "a page without a daemon gives holdover"
         shutil.rmtree(host.runtime_directory)
+        time.sleep(0.01)
+        assert clock.now() is None, "a new page may answer 10 ms after the deletion"
         with host.start_daemon() as daemon:
             host.wait_for_quorum()
             readers.wait_for_answers()
