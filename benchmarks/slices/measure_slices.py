@@ -1,4 +1,4 @@
-"""Times a 10 ms slice of stamp_file_generator's files, and one machine's part of the whole merge."""
+"""Times a 10 ms slice of stamp_file_generator's files, and one machine's part of a merge."""
 
 import argparse
 import json

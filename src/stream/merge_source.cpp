@@ -10,7 +10,7 @@ namespace curlew {
 namespace {
 
 /// Limits the memory that one implausible time can take, unless the user asks for more.
-constexpr std::size_t kMaxReorderByteCount = std::size_t{256} << 20;
+constexpr std::size_t kMaxReorderByteCount = std::size_t{128} << 20;
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
