@@ -37,3 +37,9 @@ The measured TSC frequency can differ by 100 kHz (40 ppm) between two starts, an
 state is in nominal nanoseconds. Discarding it would lose the baseline, and rescaling it would touch
 every field of every estimator. The estimator instead keeps the saved frequency as its unit, and
 only rates are converted at publication.
+
+## The first answer
+
+A new host followed any f + 1 servers, even to 1986, or 500 s ahead when one of two liars had two addresses.
+Requiring agreement with the system clock would stop every machine with a dead battery. The system clock instead
+counts as one more vote against a distant time, and alone refuses only dates that a GPS week rollover would give.
