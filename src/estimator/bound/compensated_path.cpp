@@ -50,6 +50,8 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
     settle_routes(forward, reverse, noise);
   }
 
+  // A rise beyond the noise counts at once, and any rise that lasts for two blocks.
+  raise_peaks(get_likely_round_trip_ns() - noise.step_ns);
   block_min_round_trip_ns_ = std::min(block_min_round_trip_ns_, get_likely_round_trip_ns());
   if (drift_.add_exchange(exchange, integrator)) {
     raise_peaks(std::min(previous_block_min_round_trip_ns_, block_min_round_trip_ns_));
@@ -71,11 +73,12 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
 void CompensatedPath::adopt_floors(const Interval<double>& max_floors_ns,
                                    const DriftIntegrator& integrator,
                                    const TimeInterval& normalized_bound) {
-  const EdgeChange forward =
-      forward_.adopt_floor(max_floors_ns.high, to_nanoseconds(normalized_bound.high - origin_));
-  const EdgeChange reverse =
-      reverse_.adopt_floor(max_floors_ns.low, to_nanoseconds(origin_ - normalized_bound.low));
-  settle_routes(forward, reverse, get_noise(integrator));
+  const EdgeNoise noise = get_noise(integrator);
+  const EdgeChange forward = forward_.adopt_floor(
+      max_floors_ns.high, to_nanoseconds(normalized_bound.high - origin_), noise);
+  const EdgeChange reverse = reverse_.adopt_floor(
+      max_floors_ns.low, to_nanoseconds(origin_ - normalized_bound.low), noise);
+  settle_routes(forward, reverse, noise);
 }
 
 NewRoute CompensatedPath::measure_route(const std::optional<RouteStep>& step,
@@ -161,6 +164,8 @@ EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   return {
       .step_ns = step_ns,
       .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),
+      .detour_ns = std::max(bound::kMinDetourNs,
+                            bound::kDetourPerSwing * std::min(swing_ns, bound::kMaxSwingNs)),
       .margin_ns = std::min(bound::kMarginPerOutlierDepth * depth_ns, bound::kMaxNoiseMarginNs)};
 }
 

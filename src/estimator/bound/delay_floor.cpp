@@ -11,10 +11,7 @@ namespace curlew {
 
 EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
                                   const EdgeNoise& noise) {
-  if (sample.get_causal_limit_ns() <= fastest_.get_causal_limit_ns() ||
-      sample.counter - fastest_.counter >= kLiarWindow) {
-    fastest_ = sample;
-  }
+  update_fastest_samples(sample);
   edge_widening_ns_ += widening_ns;
   const double drop_ns = edge_.timestamp_ns - sample.timestamp_ns;
   if (drop_ns < 0 && sample.counter - edge_.counter <= kLimitReplacementAge) {
@@ -43,7 +40,7 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
 
 EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const EdgeNoise& noise) {
   const double rise_ns = route.lowest.timestamp_ns - edge_.timestamp_ns;
-  const double step_ns = std::min(rise_ns + route.recovered_ns, route.size_ns);
+  const double step_ns = std::min(rise_ns, route.size_ns);
   if (step_ns <= std::min(noise.step_ns, bound::kMinDetourNs)) {
     return {};
   }
@@ -52,17 +49,19 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
   edge_ = route.lowest;
   EdgeChange change{.is_hit = true,
                     .rise_ns = offset_steps_down(rise_ns + std::exchange(edge_widening_ns_, 0))};
-  const double gain_ns = std::min(step_ns, get_limit_ns() + route.recovered_ns - bound_ns);
-  if (step_ns >= bound::kMinDetourNs && gain_ns > 0) {
+  const double recovered_ns = std::max(route.recovered_ns - noise.step_ns, 0.0);
+  const double gain_ns =
+      std::min(std::min(rise_ns, get_limit_ns() - bound_ns) + recovered_ns, route.size_ns);
+  if (step_ns >= noise.detour_ns && gain_ns > 0) {
     change.floor_gain_ns = gain_ns;
     raise_floor(gain_ns, server_step_ns);
   }
   return change;
 }
 
-EdgeChange DelayFloor::adopt_floor(double max_floor_ns, double bound_ns) {
+EdgeChange DelayFloor::adopt_floor(double max_floor_ns, double bound_ns, const EdgeNoise& noise) {
   const double gain_ns = std::min(max_floor_ns, get_limit_ns() - bound_ns);
-  if (floor_ns_ > 0 || gain_ns < bound::kMinDetourNs) {
+  if (floor_ns_ > 0 || gain_ns < noise.detour_ns) {
     return {};
   }
   raise_floor(gain_ns, 2 * edge_.root_distance_ns);
@@ -85,8 +84,9 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   if (opposite.is_hit) {
     exposure_ns_ = std::min(exposure_ns_, peak_ns_ - round_trip_ns);
   }
+  exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
 
-  if (exposure_ns_ > noise.swing_ns) {
+  if (exposure_ns_ > noise.swing_ns || (own.ended_detour_ns > 0 && exposure_ns_ > 0)) {
     charge_exposure(exposure_ns_);
     peak_ns_ = trough_ns_ = round_trip_ns;
   } else if (own.floor_gain_ns > 0) {
@@ -113,6 +113,21 @@ void DelayFloor::raise_peak(double round_trip_ns) {
 void DelayFloor::handle_gap(double round_trip_ns) {
   raise_peak(round_trip_ns + std::max(exposure_ns_, 0.0));
   trough_ns_ = round_trip_ns;
+}
+
+void DelayFloor::update_fastest_samples(const DelaySample& sample) {
+  const auto is_faster_than = [&](const DelaySample& other) {
+    return sample.get_causal_limit_ns() <= other.get_causal_limit_ns();
+  };
+  if (sample.counter - fastest_.counter >= kLiarWindow) {
+    fastest_ = next_fastest_;
+  }
+  if (is_faster_than(fastest_)) {
+    fastest_ = sample;
+  }
+  if (is_faster_than(next_fastest_) || next_fastest_.counter - fastest_.counter < kLiarWindow / 6) {
+    next_fastest_ = sample;
+  }
 }
 
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {

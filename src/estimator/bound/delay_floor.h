@@ -55,6 +55,8 @@ struct EdgeNoise {
   double step_ns = 0;
   /// For a slow swing of the round trip.
   double swing_ns = 0;
+  /// For a step up that gives a floor.
+  double detour_ns = 0;
   /// Least margin of a floor.
   double margin_ns = 0;
 };
@@ -68,7 +70,8 @@ struct EdgeNoise {
 class DelayFloor {
  public:
   DelayFloor() = default;
-  explicit DelayFloor(const DelaySample& first) : edge_(first), fastest_(first) {}
+  explicit DelayFloor(const DelaySample& first)
+      : edge_(first), fastest_(first), next_fastest_(first) {}
 
   /// `widening_ns` is the growth of the integrals' width since the previous sample.
   [[nodiscard]] EdgeChange add_sample(const DelaySample& sample, double widening_ns,
@@ -81,7 +84,8 @@ class DelayFloor {
 
   /// Gives a direction whose earlier route is unknown the floor that `bound_ns` proves, up to
   /// `max_floor_ns`.
-  [[nodiscard]] EdgeChange adopt_floor(double max_floor_ns, double bound_ns);
+  [[nodiscard]] EdgeChange adopt_floor(double max_floor_ns, double bound_ns,
+                                       const EdgeNoise& noise);
 
   /// Decides what becomes of the exposure. Call after both edges have taken a sample or a route.
   void settle_exposure(const EdgeChange& own, const EdgeChange& opposite, double round_trip_ns,
@@ -133,6 +137,7 @@ class DelayFloor {
  private:
   static constexpr double kNotCompared = std::numeric_limits<double>::infinity();
 
+  void update_fastest_samples(const DelaySample& sample);
   void raise_floor(double gain_ns, double server_step_ns);
   void lower_floor(double amount_ns);
   void charge_exposure(double amount_ns);
@@ -141,6 +146,8 @@ class DelayFloor {
   DelaySample edge_;
   /// The recent sample with the best causal limit, which a new route does not replace.
   DelaySample fastest_;
+  /// The best sample that will outlast `fastest_`.
+  DelaySample next_fastest_;
   /// Growth of the integrals' width since the last hit.
   double edge_widening_ns_ = 0;
   double jitter_ns_ = 0;

@@ -53,6 +53,9 @@ inline constexpr double kSwingHoldoverSeconds = 3;
 inline constexpr double kSwingPerOutlierDepth = 8;
 /// One larger swing ends the service anyway, so treating it as noise gains nothing.
 inline constexpr double kMaxSwingNs = 800e3;
+/// A detour exceeds this many swings. A smaller step is probably a queue, and noise could hide its
+/// end.
+inline constexpr double kDetourPerSwing = 2.5;
 /// The least margin covers the queueing in the samples that measured the floor.
 inline constexpr double kMarginPerOutlierDepth = 2;
 /// Deeper outliers are rare packets that pass a full queue. Each lowers the floor when it arrives.
@@ -70,6 +73,10 @@ inline constexpr double kMaxBlockSeconds = 14;
 /// best one for an error of 150 us.
 inline constexpr std::size_t kMinSlopeBlockCount = 3;
 inline constexpr std::size_t kMaxSlopeBlockCount = 7;
+/// The noise of a series of blocks is a mean over this many. A path has no drift limits before.
+inline constexpr std::size_t kNoiseBlockCount = 8;
+/// One block counts for at most this multiple of the noise, so that a route change adds little.
+inline constexpr double kMaxNoiseRatio = 4;
 /// Correlated queues move about this much delay between directions within one span, unseen.
 inline constexpr double kMinSlopeErrorNs = 12e3;
 /// Between two votes, the drift limits widen by a tenth or less at the default envelope.

@@ -107,7 +107,11 @@ PathDrift::Quantile PathDrift::get_quantile(std::size_t rank) const {
 
 DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
                                        const DriftIntegrator& integrator) const {
-  series[(block_count_ - 1) % series.size()] = latest;
+  series.blocks[(block_count_ - 1) % series.blocks.size()] = latest;
+  update_noise(series);
+  if (block_count_ < bound::kNoiseBlockCount) {
+    return kUnlimitedDrift;
+  }
   const double now_seconds = block_start_seconds_ + sample_seconds_[sample_count_ - 1];
   // Returns an upper limit on the drift, times `sign`.
   const auto get_limit = [&](const Point& start, const Point& end, double sign, double error_ns) {
@@ -120,27 +124,54 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
   Interval<double> forward_changes_ns{kUnlimitedDrift.high, kUnlimitedDrift.low};
   Interval<double> reverse_changes_ns = forward_changes_ns;
   Interval<double> round_trips_ns{latest.round_trip_ns, latest.round_trip_ns};
-  for (std::size_t age = 1; age < std::min(steady_block_count_, series.size()); ++age) {
+  for (std::size_t age = 1; age < std::min(steady_block_count_, series.blocks.size()); ++age) {
     const Quantile& block = get_block(series, age);
     round_trips_ns = round_trips_ns.extend_to(block.round_trip_ns);
-    const Quantile& next = get_block(series, age - 1);
-    const auto get_change_ns = [this](const Point& start, const Point& end) {
-      return end.offset_ns - start.offset_ns - block_drift_ * (end.seconds - start.seconds);
-    };
-    forward_changes_ns = forward_changes_ns.extend_to(get_change_ns(block.forward, next.forward));
-    reverse_changes_ns = reverse_changes_ns.extend_to(get_change_ns(block.reverse, next.reverse));
+    forward_changes_ns =
+        forward_changes_ns.extend_to(get_change_ns(series, &Quantile::forward, age - 1));
+    reverse_changes_ns =
+        reverse_changes_ns.extend_to(get_change_ns(series, &Quantile::reverse, age - 1));
     if (age < bound::kMinSlopeBlockCount) {
       continue;
     }
     // Delay that moves between directions at once bends both series, in at most two blocks.
-    const double error_ns =
+    const double change_ns =
         round_trips_ns.get_width() +
-        2 * std::min(forward_changes_ns.get_width(), reverse_changes_ns.get_width()) +
+        2 * std::min(forward_changes_ns.get_width(), reverse_changes_ns.get_width());
+    const double server_error_ns =
         std::max(bound::kMinSlopeErrorNs, block.root_distance_ns + latest.root_distance_ns);
-    drift = drift.intersect_with({-get_limit(block.reverse, latest.reverse, -1, error_ns),
-                                  get_limit(block.forward, latest.forward, 1, error_ns)});
+    const auto get_error_ns = [&](double noise_ns) {
+      return server_error_ns + std::max(change_ns, noise_ns);
+    };
+    drift = drift.intersect_with(
+        {-get_limit(block.reverse, latest.reverse, -1, get_error_ns(series.reverse_noise_ns)),
+         get_limit(block.forward, latest.forward, 1, get_error_ns(series.forward_noise_ns))});
   }
   return drift;
+}
+
+double PathDrift::get_change_ns(const Series& series, Point Quantile::*direction,
+                                std::size_t age) const {
+  const Point& start = get_block(series, age + 1).*direction;
+  const Point& end = get_block(series, age).*direction;
+  return end.offset_ns - start.offset_ns - block_drift_ * (end.seconds - start.seconds);
+}
+
+void PathDrift::update_noise(Series& series) const {
+  if (block_count_ < 3) {
+    return;
+  }
+  const auto add_block = [&](Point Quantile::*direction, double& noise_ns) {
+    double bend_ns =
+        std::abs(get_change_ns(series, direction, 0) - get_change_ns(series, direction, 1));
+    if (block_count_ > bound::kNoiseBlockCount) {
+      bend_ns = std::min(bend_ns, bound::kMaxNoiseRatio * noise_ns + bound::kMinStepNs);
+    }
+    noise_ns += (bend_ns - noise_ns) /
+                static_cast<double>(std::min(block_count_ - 2, bound::kNoiseBlockCount));
+  };
+  add_block(&Quantile::forward, series.forward_noise_ns);
+  add_block(&Quantile::reverse, series.reverse_noise_ns);
 }
 
 void PathDrift::update_outlier_depth() {

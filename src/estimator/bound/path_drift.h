@@ -46,16 +46,27 @@ class PathDrift {
     double root_distance_ns = 0;
   };
 
-  /// One quantile of the latest blocks: a ring buffer, indexed by block number.
-  using Series = std::array<Quantile, bound::kMaxSlopeBlockCount + 1>;
+  /// One quantile of the latest blocks.
+  struct Series {
+    /// A ring buffer, indexed by block number.
+    std::array<Quantile, bound::kMaxSlopeBlockCount + 1> blocks;
+    /// Mean absolute second difference of each direction's offsets.
+    double forward_noise_ns = 0;
+    double reverse_noise_ns = 0;
+  };
 
   [[nodiscard]] const Quantile& get_block(const Series& series, std::size_t age) const {
-    return series[(block_count_ - 1 - age) % series.size()];
+    return series.blocks[(block_count_ - 1 - age) % series.blocks.size()];
   }
 
   [[nodiscard]] Quantile get_quantile(std::size_t rank) const;
   [[nodiscard]] DriftInterval extend_series(Series& series, const Quantile& latest,
                                             const DriftIntegrator& integrator) const;
+  /// Returns the change of the offset from the block of `age` + 1 to the next, less the likely
+  /// drift.
+  [[nodiscard]] double get_change_ns(const Series& series, Point Quantile::*direction,
+                                     std::size_t age) const;
+  void update_noise(Series& series) const;
   void update_outlier_depth();
 
   CounterTime origin_counter_;
