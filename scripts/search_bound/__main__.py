@@ -1,0 +1,127 @@
+"""Searches random traces inside the fault model for wrong answers of `curlewctl replay`."""
+
+import argparse
+import os
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from .generator import draw_scenario
+from .replay import VIOLATIONS, WEAKNESSES, Outcome, check_scenario, minimize_scenario
+from .scenario import Scenario, decode_scenario, encode_scenario
+from .trace import build_trace
+
+VARIANTS = {"undeclared": False, "declared": True}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="search-bound.sh", description=__doc__)
+    default_build = Path(__file__).resolve().parents[2] / "build"
+    build_directory = Path(os.environ.get("CURLEW_BUILD_DIRECTORY", default_build))
+    parser.add_argument("--curlewctl", type=Path, default=build_directory / "bin/curlewctl")
+    commands = parser.add_subparsers(dest="command", required=True)
+    search = commands.add_parser("search", help="check each seed with and without declarations")
+    search.add_argument("--seed", type=int, default=0, help="the first seed")
+    search.add_argument("--count", type=int, default=1000, help="the number of seeds")
+    search.add_argument("--jobs", type=int, help="the number of processes; default: all cores")
+    search.add_argument("--output-dir", type=Path, help="receives each scenario with a finding")
+    check = commands.add_parser("check", help="check one scenario")
+    minimize = commands.add_parser("minimize", help="print a simpler scenario that breaks a rule")
+    trace = commands.add_parser("trace", help="print a scenario's input for curlewctl replay")
+    for command in (check, minimize, trace):
+        command.add_argument("scenario", type=Path, help="a JSON file that search wrote")
+    minimize.add_argument("rule", choices=VIOLATIONS + WEAKNESSES)
+    arguments = parser.parse_args()
+    if arguments.command == "search":
+        for name, minimum in (("seed", 0), ("count", 1), ("jobs", 1)):
+            if (value := getattr(arguments, name)) is not None and value < minimum:
+                parser.error(f"--{name} must be at least {minimum}, got {value}")
+    return arguments
+
+
+def read_scenario(path: Path) -> Scenario:
+    try:
+        scenario = decode_scenario(path.read_bytes())
+        build_trace(scenario)
+    except (ArithmeticError, LookupError, TypeError, ValueError) as error:
+        raise RuntimeError(f"{path} is not a valid scenario: {error!r}") from error
+    return scenario
+
+
+def check_seed(curlewctl: Path, seed: int) -> dict[str, Outcome]:
+    return {
+        variant: check_scenario(curlewctl, draw_scenario(seed, has_declarations))
+        for variant, has_declarations in VARIANTS.items()
+    }
+
+
+def print_findings(name: str, outcome: Outcome) -> None:
+    for rule, description in outcome.findings.items():
+        severity = "VIOLATION" if rule in VIOLATIONS else "weakness"
+        print(f"{name}: {severity} of {rule}: {description}", flush=True)
+
+
+def format_shares(query_counts: Counter[str]) -> str:
+    total = query_counts["all"]
+    shares = (
+        f"{name} {count / total:.3%}" for name, count in query_counts.items() if name != "all"
+    )
+    return f"{total:,} queries: " + ", ".join(shares)
+
+
+def search_seeds(arguments: argparse.Namespace) -> set[str]:
+    """Prints each finding and a summary, and returns the rules that any trace breaks."""
+    seeds = range(arguments.seed, arguments.seed + arguments.count)
+    query_counts = {variant: Counter[str]() for variant in VARIANTS}
+    trace_counts = {variant: Counter[str]() for variant in VARIANTS}
+    if arguments.output_dir:
+        arguments.output_dir.mkdir(parents=True, exist_ok=True)
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        results = executor.map(partial(check_seed, arguments.curlewctl), seeds)
+        for seed, outcomes in zip(seeds, results, strict=True):
+            for variant, outcome in outcomes.items():
+                print_findings(f"{seed}-{variant}", outcome)
+                query_counts[variant].update(outcome.query_counts)
+                trace_counts[variant].update(outcome.findings.keys())
+                if outcome.findings and arguments.output_dir:
+                    text = encode_scenario(draw_scenario(seed, VARIANTS[variant]))
+                    (arguments.output_dir / f"{seed}-{variant}.json").write_text(text)
+    for variant, counts in trace_counts.items():
+        print(f"{variant}: {format_shares(query_counts[variant])}")
+        rules = ", ".join(f"{rule} {counts[rule]}" for rule in VIOLATIONS + WEAKNESSES)
+        print(f"{variant}: findings in {len(seeds):,} traces: {rules}")
+    return {rule for counts in trace_counts.values() for rule in counts}
+
+
+def run_command(arguments: argparse.Namespace) -> set[str]:
+    """Returns the broken rules that the command has reported."""
+    if arguments.command == "search":
+        return search_seeds(arguments)
+    scenario = read_scenario(arguments.scenario)
+    if arguments.command == "trace":
+        sys.stdout.write(build_trace(scenario).text)
+        return set()
+    outcome = check_scenario(arguments.curlewctl, scenario)
+    if arguments.command == "check":
+        print_findings(arguments.scenario.stem, outcome)
+        print(format_shares(outcome.query_counts))
+        return set(outcome.findings)
+    if arguments.rule not in outcome.findings:
+        raise RuntimeError(f"{arguments.scenario} does not break the rule {arguments.rule}")
+    scenario = minimize_scenario(arguments.curlewctl, scenario, arguments.rule)
+    sys.stdout.write(encode_scenario(scenario))
+    return set()
+
+
+def main() -> int:
+    try:
+        return 0 if run_command(parse_arguments()).isdisjoint(VIOLATIONS) else 1
+    except (OSError, RuntimeError) as error:
+        print(f"search-bound.sh: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())

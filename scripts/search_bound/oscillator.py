@@ -1,0 +1,52 @@
+"""Counters whose rate stays inside the default oscillator envelope."""
+
+import numpy as np
+from numpy.random import Generator
+
+from .scenario import Floats, draw_element, draw_log_uniform
+
+OSCILLATORS = ("constant", "thermostat", "load_steps", "max_slew", "rare_max_slew")
+# The envelope does not say whether its seconds are true or counted; they differ by up to 0.05%.
+ENVELOPE_SHARE = 0.997
+MAX_RATE = 500e-6 * ENVELOPE_SHARE
+MAX_DEVIATION = 15e-6 * ENVELOPE_SHARE
+MAX_SLEW_PER_S = 0.1e-6 * ENVELOPE_SHARE
+
+
+def draw_deviations(random: Generator, kind: str, second_count: int) -> Floats:
+    """Returns the rate's deviation from its baseline at each whole second."""
+    # The rate approaches a target with a time constant. Targets change after a mean interval.
+    amplitude, time_constant_s, interval_s = {
+        "constant": (0.0, 1.0, 1e3),
+        "thermostat": (draw_log_uniform(random, 0.05e-6, 1e-6), 200.0, 300.0),
+        "load_steps": (draw_log_uniform(random, 0.5e-6, 6e-6), 60.0, 200.0),
+        "max_slew": (MAX_DEVIATION, 1.0, draw_log_uniform(random, 10, 400)),
+        "rare_max_slew": (MAX_DEVIATION, 1.0, 700.0),
+    }[kind]
+    target = deviation = amplitude * draw_element(random, (-1, 1))
+    deviations = []
+    for has_new_target in (random.random(second_count) < 1 / interval_s).tolist():
+        target = -target if has_new_target else target
+        slew = (target - deviation) / time_constant_s
+        deviation += max(-MAX_SLEW_PER_S, min(MAX_SLEW_PER_S, slew))
+        deviations.append(deviation)
+    return np.array(deviations)
+
+
+class Oscillator:
+    """A rate that is linear within each second, and its exact integral. Positive is fast."""
+
+    def __init__(self, random: Generator, kind: str, duration_s: float) -> None:
+        baseline_share = draw_element(random, (-1, 1, *random.uniform(-0.2, 0.2, 6)))
+        baseline = baseline_share * (MAX_RATE - MAX_DEVIATION)
+        self.rates = baseline + draw_deviations(random, kind, int(duration_s) + 2)
+        self.offsets_s = np.cumsum(np.append(0, (self.rates[:-1] + self.rates[1:]) / 2))
+
+    def compute_rates(self, times_s: Floats) -> Floats:
+        return np.interp(times_s, np.arange(len(self.rates)), self.rates)
+
+    def compute_offsets(self, times_s: Floats) -> Floats:
+        """Returns the seconds that the counter has gained at each of `times_s`."""
+        seconds = np.minimum(times_s.astype(np.int64), len(self.rates) - 1)
+        mean_rates = (self.rates[seconds] + self.compute_rates(times_s)) / 2
+        return np.asarray(self.offsets_s[seconds] + mean_rates * (times_s - seconds))

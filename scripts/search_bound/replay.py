@@ -1,0 +1,108 @@
+"""Replays a scenario, checks each answer against ground truth, and minimizes failing scenarios."""
+
+import io
+import subprocess
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from .scenario import Floats, Mask, Scenario
+from .trace import Trace, build_trace
+
+# A single answer that breaks one of these rules fails the search.
+VIOLATIONS = ("coverage", "rate", "order", "limit")
+# These break no promise. They are reported from MIN_WEAKNESS_QUERIES queries in a trace.
+WEAKNESSES = ("accuracy", "availability", "recovery")
+MIN_WEAKNESS_QUERIES = 60
+TARGET_NS = 50_000
+MAX_BOUND_NS = 1_000_000
+RECOVERY_CHECK_S = 60
+
+
+@dataclass(frozen=True)
+class Outcome:
+    # The description of each rule that the trace breaks.
+    findings: dict[str, str]
+    query_counts: Counter[str]
+
+
+def run_replay(curlewctl: Path, scenario: Scenario, trace: Trace) -> list[str]:
+    """Returns the output row of each query."""
+    command = [str(curlewctl), "replay", "--tolerated-liars", str(scenario.tolerated_liars), "-"]
+    result = subprocess.run(command, input=trace.text, capture_output=True, text=True, check=False)
+    rows = result.stdout.splitlines()[1:]
+    if result.returncode != 0 or len(rows) != len(trace.query_s):
+        raise RuntimeError(
+            f"seed {scenario.seed}: {curlewctl} answered {len(rows)} of {len(trace.query_s)} "
+            f"queries and exited with code {result.returncode}: {result.stderr}"
+        )
+    return rows
+
+
+def check_answers(trace: Trace, rows: list[str]) -> Outcome:
+    is_answered = np.array([",unsynchronized," not in row for row in rows])
+    text = "\n".join(rows).replace("unsynchronized,,,,,", "unsynchronized,0,0,0,0,0")
+    time_ns, earliest_ns, latest_ns, rate_ppb, rate_bound_ppb = np.loadtxt(
+        io.StringIO(text), dtype="i8,i8,i8,f8,f8", delimiter=",", usecols=range(2, 7), unpack=True
+    )
+    error_ns = np.abs(time_ns - trace.true_time_ns) * is_answered
+    bound_ns = np.maximum(latest_ns - time_ns, time_ns - earliest_ns)
+    is_accurate = is_answered & (error_ns <= TARGET_NS)
+    findings = {}
+
+    def record_finding(rule: str, is_failing: Mask, amounts: Floats, unit: str) -> None:
+        times_s = trace.query_s[is_failing]
+        if len(times_s) >= (1 if rule in VIOLATIONS else MIN_WEAKNESS_QUERIES):
+            findings[rule] = f"{len(times_s)} queries from {times_s[0]:.1f} to {times_s[-1]:.1f} s"
+            if max_amount := amounts[is_failing].max():
+                findings[rule] += f", by up to {max_amount:,.0f} {unit}"
+
+    outside_ns = np.maximum(earliest_ns - trace.true_time_ns, trace.true_time_ns - latest_ns)
+    limit_excesses_ns = (bound_ns - MAX_BOUND_NS, earliest_ns - time_ns, time_ns - latest_ns)
+    for rule, excess, unit in (
+        ("coverage", outside_ns, "ns"),
+        ("rate", np.abs(rate_ppb - trace.true_rate_ppb) - rate_bound_ppb, "ppb"),
+        ("order", np.maximum.accumulate(time_ns) - time_ns, "ns"),
+        ("limit", np.max(limit_excesses_ns, axis=0), "ns"),
+    ):
+        record_finding(rule, is_answered & ~(excess <= 0), excess, unit)
+    is_avoidable_miss = trace.has_clean_majority & ~is_accurate
+    is_final = trace.query_s > trace.query_s[-1] - RECOVERY_CHECK_S
+    record_finding("accuracy", is_avoidable_miss & is_answered, error_ns, "ns")
+    record_finding("availability", is_avoidable_miss & ~is_answered, error_ns, "ns")
+    record_finding("recovery", is_avoidable_miss & is_final, error_ns, "ns")
+    masks = {
+        "all": np.ones_like(is_answered),
+        "answered": is_answered,
+        "within 50 us": is_accurate,
+        "bound within 50 us": is_answered & (bound_ns <= TARGET_NS),
+        "clean majority": trace.has_clean_majority,
+        "missed with a clean majority": is_avoidable_miss,
+    }
+    return Outcome(findings, Counter({name: int(mask.sum()) for name, mask in masks.items()}))
+
+
+def check_scenario(curlewctl: Path, scenario: Scenario) -> Outcome:
+    trace = build_trace(scenario)
+    return check_answers(trace, run_replay(curlewctl, scenario, trace))
+
+
+def list_simplifications(scenario: Scenario) -> Iterator[Scenario]:
+    """Yields simpler scenarios, each of which is inside the fault model if `scenario` is."""
+    for index in reversed(range(len(scenario.faults))):
+        yield replace(scenario, faults=scenario.faults[:index] + scenario.faults[index + 1 :])
+    yield replace(scenario, oscillator="constant")
+    yield replace(scenario, poll_interval_s=1)
+    yield replace(scenario, has_declarations=False)
+    yield replace(scenario, servers=[replace(server, error_share=0) for server in scenario.servers])
+
+
+def minimize_scenario(curlewctl: Path, scenario: Scenario, rule: str) -> Scenario:
+    """Simplifies `scenario` for as long as it still breaks `rule`."""
+    for candidate in list_simplifications(scenario):
+        if candidate != scenario and rule in check_scenario(curlewctl, candidate).findings:
+            return minimize_scenario(curlewctl, candidate, rule)
+    return scenario

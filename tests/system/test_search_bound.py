@@ -1,0 +1,88 @@
+"""The independent search passes on the product, and catches planted violations."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+from programs import BUILD_DIRECTORY, PROGRAM_DIRECTORY, SOURCE_DIRECTORY, run_program
+
+SERVER = {
+    "min_delays_s": [100e-6, 100e-6],
+    "declared_delays_s": [94e-6, 94e-6],
+    "jitter_s": 1e-6,
+    "root_distance_s": 1e-6,
+    "error_share": 1,
+    "error_period_s": 100,
+}
+
+
+def run_search(*arguments: object) -> subprocess.CompletedProcess[str]:
+    environment = os.environ | {"CURLEW_BUILD_DIRECTORY": str(BUILD_DIRECTORY)}
+    return run_program(SOURCE_DIRECTORY / "scripts/search-bound.sh", *arguments, env=environment)
+
+
+def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
+    scenario = {
+        "seed": 1,
+        "duration_s": 120,
+        "tolerated_liars": 2,
+        "has_declarations": True,
+        "poll_interval_s": 1,
+        "oscillator": "max_slew",
+        "servers": [SERVER] * 6,
+        "faults": [{"start_s": 0, "end_s": 120, "seed": 1} | fault for fault in faults],
+    }
+    path = directory / "scenario.json"
+    path.write_text(json.dumps(scenario))
+    return path
+
+
+def test_random_traces_have_no_violation() -> None:
+    result = run_search("search", "--count", 30, "--jobs", 2)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
+
+
+def test_four_liars_are_caught_and_minimized(tmp_path: Path) -> None:
+    lies = [{"kind": "lie_offset", "servers": pair, "size_s": 40e-6} for pair in ([0, 1], [2, 3])]
+    assert run_search("check", write_scenario(tmp_path, lies[:1])).returncode == 0
+
+    path = write_scenario(tmp_path, [*lies, {"kind": "fast_polls", "servers": [5]}])
+    result = run_search("check", path)
+    assert result.returncode == 1
+    assert "VIOLATION of coverage" in result.stdout
+    faults = json.loads(run_search("minimize", path, "coverage").stdout)["faults"]
+    assert [fault["servers"] for fault in faults] == [[0, 1], [2, 3]]
+
+
+@pytest.mark.parametrize(
+    ("rule", "awk_statement"),
+    [
+        ("coverage", "$4 = $5"),
+        ("rate", "$6 += 3 * $7"),
+        ("order", "$3 = previous_earliest"),
+        ("limit", '$4 = "0"'),
+    ],
+)
+def test_one_wrong_answer_fails_the_search(tmp_path: Path, rule: str, awk_statement: str) -> None:
+    curlewctl = tmp_path / "curlewctl"
+    curlewctl.write_text(
+        f'#!/bin/sh\n"{PROGRAM_DIRECTORY}/curlewctl" "$@" | awk -F, -v OFS=, '
+        f"'$4 && ++count == 500 {{ {awk_statement} }} {{ previous_earliest = $4; print }}'\n"
+    )
+    curlewctl.chmod(0o755)
+    result = run_search(
+        "--curlewctl", curlewctl, "search", "--count", 1, "--jobs", 1, "--output-dir", tmp_path
+    )
+    assert result.returncode == 1, result.stdout + result.stderr
+    assert f"0-declared: VIOLATION of {rule}: 1 queries" in result.stdout
+    assert run_search("check", tmp_path / "0-declared.json").returncode == 0
+
+
+def test_unknown_fault_kind_is_named(tmp_path: Path) -> None:
+    result = run_search("check", write_scenario(tmp_path, [{"kind": "detuor", "servers": [0]}]))
+    assert result.returncode == 2
+    assert "unknown fault kind 'detuor'" in result.stderr
