@@ -16,12 +16,36 @@ test. It must also use all cores and give the same score on any number of them.
 | Use the previous epoch's arrivals as the load | Not built: 1,000 hosts that reboot together would not meet their own burst. |
 | Run a copy of each poll scheduler ahead | Chosen. |
 
-The poll schedule does not depend on replies. Before each epoch, every host lists its coming polls
+The regular poll schedule does not depend on replies. Before each epoch, every host lists its coming polls
 with their forward delays. The arrivals are sorted and served, and each wait is written back. The
 hosts then run the epoch independently. Epochs end at every host fault and then grow from 20 ms.
 Ties are broken by host and request index, so the order does not depend on threads.
 
 On storm with 32 hosts, none of 5.5 million requests was unplanned.
+
+## Poll rates that depend on replies
+
+Faster polling made the schedule only partly predictable. A 64 s epoch would let a fleet poll eight
+times as fast for a minute at no cost, or suffer for a minute from load that it had already withdrawn.
+The reference is the same code with every epoch at most 20 ms (`SimulationOptions::max_epoch_length`).
+Each cell is the share with a bound within 50 us / the queue swell, with 94% declared and one seed.
+
+| Rule | 3,370 hosts, 50 us service, congestion | 400 hosts, lockstep at twice the capacity |
+| --- | --- | --- |
+| Reference; 4 to 6 times the wall time | 78.9% / 154 | 54.7% / 196 |
+| Restart at 1 s after an event, or when the fleet's net misprediction matters | 73.4% / 881 | 48.6% / 183 |
+| Count each host's misprediction, and shrink down to 20 ms | 73.4% / 924 | 51.2% / 174 |
+| Also restart at 20 ms after an event if over 10% of requests wait (chosen) | 78.1% / 167 | 51.2% / 174 |
+
+Reacting to mispredictions was not enough, because the first overload is over within one epoch.
+Three lighter loads were within 0.2 points of the reference. In overloaded lockstep the chosen rule
+stays 3 to 4 points low on three seeds.
+
+An unplanned request used to meet only the backlog behind requests that had themselves waited, which
+misses nearly all waits at a low load, and all background load. It now takes the wait of the previous
+planned request. Background hosts follow the simulated hosts' poll rate, 4 s late. That lag gave 40 of
+the 3,370 hosts a swell of 3,410, and 148 once background hosts also stopped their extra requests behind
+a backlog.
 
 ## Epoch length
 

@@ -67,6 +67,10 @@ void ServerQueue::add_background_requests(ScenarioTime until) {
 void ServerQueue::start_second(ScenarioTime second) {
   next_second_ = second + kSecond;
   update_poll_rate(second);
+  if (to_seconds(idle_time_ - second) * poll_rate_ > 1) {
+    // A host sends no extra request while a reply is outstanding.
+    poll_rate_ = 1 / to_seconds(scenario_->poll_interval);
+  }
   // The requests that leave in this second's window were sent during the previous second.
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
     count_background_hosts();

@@ -42,7 +42,6 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
 
 void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter,
                                sim::ScenarioTime send_time, bool is_extra) {
-  ++prediction_.planned_count;
   if (is_extra) {
     const auto previous =
         std::ranges::find(plan_.rbegin(), plan_.rend(), path_index, &Request::path_index);
@@ -50,6 +49,7 @@ void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter
       return;  // A host sends no extra request while a reply is outstanding.
     }
   }
+  ++prediction_.planned_count;
   draw_forward_delay(plan_.emplace_back(path_index, send_counter, send_time));
   queue_last_planned_request();
 }

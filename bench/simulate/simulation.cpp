@@ -24,10 +24,12 @@ static_assert(kMaxEpochLength < FleetQueues::kMaxEpochLength);
 constexpr Duration kMinEpochLength = std::chrono::milliseconds{20};
 
 /// A host that changes its poll rate loads the queues at the new rate from the next epoch on. So
-/// epochs restart at this length when an event starts or ends, and when mispredicted load affected
-/// more than kMaxMispredictedShare of an epoch's waits.
+/// epochs restart at this length when an event starts or ends, and shrink below it while the share
+/// of mispredicted requests, weighted by the servers' load, exceeds kMaxMispredictedShare.
 constexpr Duration kFeedbackEpochLength = std::chrono::seconds{1};
 constexpr double kMaxMispredictedShare = 0.01;
+/// Above this load, faster polls can saturate a server within a second of an event.
+constexpr double kSaturableLoad = 0.1;
 
 /// With fewer, synchronization costs more than the thread gains.
 constexpr std::size_t kMinHostsPerThread = 8;
@@ -67,8 +69,9 @@ class SimulatedFleet {
     // Half of the request indexes are left for requests from earlier epochs.
     const std::size_t max_round_count =
         queues_.get_max_request_count() / 2 / std::min(scenario.servers.size(), kMaxServerCount);
-    max_epoch_length_ = std::min(kMaxEpochLength, sim::schema::kMinPollInterval *
-                                                      static_cast<std::int64_t>(max_round_count));
+    max_epoch_length_ =
+        std::min({kMaxEpochLength, options.max_epoch_length.value_or(kMaxEpochLength),
+                  sim::schema::kMinPollInterval * static_cast<std::int64_t>(max_round_count)});
   }
 
   /// Runs whole epochs until one ends at or after `time`.
@@ -111,10 +114,14 @@ class SimulatedFleet {
         pool_, [&](std::size_t host_index, std::size_t request_index, Duration wait) {
           hosts_[host_index - host_range_.first]->get_network().set_queue_wait(request_index, wait);
         });
-    const bool has_event = *event_times_.upper_bound(next_epoch.start) <= next_epoch.end;
-    epoch_length_ = has_event || is_load_mispredicted()
-                        ? kFeedbackEpochLength
-                        : std::min(2 * epoch_length_, max_epoch_length_);
+    epoch_length_ = is_load_mispredicted()
+                        ? std::clamp(epoch_length_ / 4, kMinEpochLength, kFeedbackEpochLength)
+                        : std::min(2 * epoch_length_, kMaxEpochLength);
+    if (*event_times_.upper_bound(next_epoch.start) <= next_epoch.end) {
+      epoch_length_ = std::min(epoch_length_, queues_.get_delayed_share() > kSaturableLoad
+                                                  ? kMinEpochLength
+                                                  : kFeedbackEpochLength);
+    }
     epoch_ = next_epoch;
   }
 
@@ -124,9 +131,9 @@ class SimulatedFleet {
     for (const auto& host : hosts_) {
       const LoadPrediction prediction = host->get_network().get_last_prediction();
       sent_count += prediction.sent_count;
-      mispredicted_count += prediction.sent_count - prediction.planned_count;
+      mispredicted_count += std::abs(prediction.sent_count - prediction.planned_count);
     }
-    return static_cast<double>(std::abs(mispredicted_count)) * queues_.get_delayed_share() >
+    return static_cast<double>(mispredicted_count) * queues_.get_delayed_share() >
            kMaxMispredictedShare * static_cast<double>(sent_count);
   }
 
@@ -136,7 +143,8 @@ class SimulatedFleet {
         std::clamp(start - *std::prev(next_fault), kMinEpochLength, epoch_length_);
     const sim::ScenarioTime event_time =
         std::max(*event_times_.upper_bound(start), start + kFeedbackEpochLength);
-    return std::min({start + length, *next_fault, event_time, end_time_});
+    return std::min(
+        {start + length, start + max_epoch_length_, *next_fault, event_time, end_time_});
   }
 
   const SimulationOptions& options_;

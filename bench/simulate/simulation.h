@@ -29,6 +29,10 @@ struct SimulationOptions {
   std::optional<sim::HostRange> hosts;
   /// By default, one for each core. Small fleets use fewer. No result depends on it.
   std::optional<std::size_t> thread_count;
+  /// Limits how far ahead the server queues are predicted. A few milliseconds make them almost
+  /// exact under changing poll rates, and the run many times slower: set it to check the default
+  /// against. See journal/server-queues.md.
+  std::optional<Duration> max_epoch_length;
   /// Adjusts a daemon's settings before each start; `boot_index` counts the host's power losses.
   /// Servers have their scenario names and order. Called concurrently.
   std::function<void(std::size_t host_index, std::size_t boot_index, HostSettings& settings)>

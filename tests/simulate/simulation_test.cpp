@@ -45,16 +45,34 @@ TEST(SimulationTest, GivesSameScoreAtAnyThreadCount) {
 }
 
 TEST(SimulationTest, LockstepSwellsQueuesAlikeWithRealAndBackgroundHosts) {
-  sim::Scenario fleet = sim::scale_scenario(
+  const sim::Scenario fleet = sim::scale_scenario(
       make_short_scenario("{at = '3m', kind = 'poll_lockstep', window = '1ms'}"), 400);
-  // Background hosts never poll faster.
-  fleet.min_poll_interval = fleet.poll_interval;
   const Score score = score_simulation(fleet);
   const double swell = score.server_queue_swell.value();
   EXPECT_GT(swell, 50);
   EXPECT_EQ(score.fleet.coverage, 1);
   EXPECT_NEAR(score_simulation(sim::scale_scenario(fleet, 40)).server_queue_swell.value(), swell,
               0.15 * swell);
+}
+
+TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {
+  sim::Scenario fleet = sim::scale_scenario(
+      make_test_scenario(
+          "{at = '150s', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
+          "duration = '3m'\nwarmup = '150s'"),
+      64);
+  for (sim::Server& server : fleet.servers) {
+    server.service_time = 500us;
+  }
+  const auto measure_wait_us = [](const sim::Scenario& scenario,
+                                  const SimulationOptions& options = {}) {
+    return score_simulation(scenario, options).server_queues[0].peak_mean_wait_us;
+  };
+  const double expected_us = measure_wait_us(fleet, {.thread_count = 1, .max_epoch_length = 20ms});
+  EXPECT_NEAR(measure_wait_us(fleet), expected_us, 0.15 * expected_us);
+  EXPECT_NEAR(measure_wait_us(sim::scale_scenario(fleet, 16)), expected_us, 0.3 * expected_us);
+  fleet.min_poll_interval = fleet.poll_interval;
+  EXPECT_LT(measure_wait_us(fleet), expected_us / 3);
 }
 
 TEST(SimulationTest, ProbesContinueThroughCrashAndPauseButNotReboot) {
