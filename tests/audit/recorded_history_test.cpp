@@ -98,7 +98,7 @@ class RecordedHistoryTest : public HostFixture {
   }
 
   void run_outage(Duration duration) {
-    servers.assign(6, {.is_down = true});
+    stop_servers(6);
     run_for(duration);
     servers.assign(6, {});
     run_for(1min);
@@ -186,7 +186,7 @@ TEST_F(RecordedHistoryTest, AnyPeriodInsideAQuietRecordIsFullyCompliant) {
 
 TEST_F(RecordedHistoryTest, ListsTheRejectedServerOnly) {
   const UnixTime begin = true_time;
-  servers[3].error = 200ms;
+  servers[3].server_error = 200ms;
   run_for(5min);
   Duration rejected_duration{};
   const AuditReport report = audit_history({.begin = begin});
@@ -202,7 +202,7 @@ TEST_F(RecordedHistoryTest, ListsTheRejectedServerOnly) {
 TEST_F(RecordedHistoryTest, RebootIsAGapAndABootWithoutServersIsUnsynchronized) {
   flush_history();
   reboot_machine(1h);
-  servers.assign(6, {.is_down = true});
+  stop_servers(6);
   start_host();
   run_for(1min);
   const AuditReport report = audit_history({});
@@ -222,7 +222,7 @@ TEST_F(RecordedHistoryTest, AnswersOfAFrozenMachineAreContradicted) {
 
 TEST_F(RecordedHistoryTest, FreezeDuringAnOutageContradictsTheWholeHoldover) {
   expected_error.reset();
-  servers.assign(6, {.is_down = true});
+  stop_servers(6);
   freeze_machine(50ms);
   run_outage(50s);
   EXPECT_GT(audit_wrong_answers(), 50s);

@@ -66,8 +66,7 @@ TEST(BoundAdviceTest, ProposesNoDeclarationForAPathWhoseSlackExceedsTheTarget) {
 using DeclarationTest = HostFixture;
 
 TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) {
-  servers.assign(
-      6, {.modify_reading = [](ReferenceReading& reading) { reading.root_dispersion = 1ms; }});
+  servers.assign(6, TestServer{[](ReferenceReading& reading) { reading.root_dispersion = 1ms; }});
   start_host();
   EXPECT_EQ(run_until_answer(10s), 10s);
   EXPECT_EQ(get_status().limit, ServiceLimit::kRootDistance);
@@ -95,7 +94,7 @@ TEST_F(DeclarationTest, DisprovedDeclarationRaisesAnAlarmUntilItIsCorrected) {
 
 TEST_F(DeclarationTest, FewerToleratedLiarsNeedFewerServers) {
   settings.tolerated_liars = 1;
-  std::fill_n(servers.begin(), 4, TestServer{.is_down = true});
+  stop_servers(4);
   synchronize_host();
   EXPECT_EQ(get_status().tolerated_liar_count, 1U);
 }

@@ -70,7 +70,7 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
 }
 
 TEST_F(FastPollingTest, MeasuresANewRouteAndSlowsDown) {
-  one_way_delay = 1600us;
+  set_one_way_delay(1600us);
   EXPECT_GT(measure_request_rate(6s), 4);
   run_for(15s);
   EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
@@ -78,7 +78,7 @@ TEST_F(FastPollingTest, MeasuresANewRouteAndSlowsDown) {
 
 TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
   reboot_machine(1min);
-  one_way_delay = 10ms;
+  set_one_way_delay(10ms);
   fill_queues();
   start_host();
   run_for(3min);
@@ -115,7 +115,7 @@ TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {
   fill_queues();
   servers[0].modify_reading = [this, request_time = UnixTime{}](ReferenceReading&) mutable {
-    servers[0].is_down = true_time - std::exchange(request_time, true_time) < 500ms;
+    servers[0].is_reachable = true_time - std::exchange(request_time, true_time) >= 500ms;
   };
   EXPECT_NEAR(measure_request_rate(30min), 1.02, 0.015);
 }

@@ -50,7 +50,7 @@ TEST_F(LeapSecondTest, MinorityCannotHideALeapSecond) {
   servers[0].modify_reading = servers[1].modify_reading = [](ReferenceReading& reading) {
     reading.leap = LeapIndicator::kNone;
   };
-  servers[2].is_down = true;
+  servers[2].is_reachable = false;
   start_before_midnight(1);
   expect_undisturbed_service(49, 51);
 }
@@ -61,12 +61,12 @@ class UndecidedLeapSecondTest : public LeapSecondTest, public testing::WithParam
   void SetUp() override {
     servers[0].modify_reading = servers[1].modify_reading = [this](ReferenceReading& reading) {
       reading.leap = LeapIndicator::kNone;
-      reading.receive = reading.transmit = true_time + one_way_delay;
+      reading.receive = reading.transmit = true_time + servers[0].forward_delay;
     };
     // The last replies of the silent servers precede the announcement.
     reboot_machine(kMidnight - 7min - true_time);
     synchronize_host();
-    servers[2].is_down = servers[3].is_down = true;
+    servers[2].is_reachable = servers[3].is_reachable = false;
     leap_second = {.leap_time = kMidnight, .direction = GetParam()};
     run_for(5min - 3s);
     ASSERT_EQ(unanswered_probe_count, 0);
@@ -75,7 +75,7 @@ class UndecidedLeapSecondTest : public LeapSecondTest, public testing::WithParam
   void expect_no_answer_until_a_majority_replies() {
     run_for(1min);
     EXPECT_FALSE(read_clock().has_time());
-    servers[2].is_down = false;
+    servers[2].is_reachable = true;
     EXPECT_LT(run_until_answer(), 3s);
   }
 };
@@ -95,7 +95,7 @@ INSTANTIATE_TEST_SUITE_P(Directions, UndecidedLeapSecondTest, testing::Values(1,
 
 TEST_F(LeapSecondTest, UndecidedFalseAnnouncementCostsSeconds) {
   servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
-  servers[2].is_down = servers[3].is_down = true;
+  servers[2].is_reachable = servers[3].is_reachable = false;
   start_before_midnight(0);
   expect_undisturbed_service(100, 300);
 }
@@ -113,7 +113,7 @@ TEST_F(LeapSecondTest, RestartAcrossAnOrdinaryMonthEndMissesNoProbe) {
 }
 
 TEST_F(LeapSecondTest, WithdrawnAnnouncementIsCancelled) {
-  servers.assign(6, {.modify_reading = announce_insertion});
+  servers.assign(6, TestServer{announce_insertion});
   start_before_midnight(0);
   EXPECT_EQ(get_status().pending_leap_time, kMidnight);
   servers.assign(6, {});
@@ -121,7 +121,7 @@ TEST_F(LeapSecondTest, WithdrawnAnnouncementIsCancelled) {
 }
 
 TEST_F(LeapSecondTest, FlagThatOutlastsTheLeapSecondAnnouncesNoOther) {
-  servers.assign(6, {.modify_reading = announce_insertion});
+  servers.assign(6, TestServer{announce_insertion});
   start_before_midnight(1);
   expect_undisturbed_service(49, 51);
 }

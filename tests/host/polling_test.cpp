@@ -58,7 +58,7 @@ TEST_F(PollingTest, AverageRateLimitIsRarelyExceeded) {
       const bool is_limited = scores[index] >= 1;
       limited_counts[index] += is_limited ? 1 : 0;
       if (index == 1) {
-        servers[index].is_down = is_limited;
+        servers[index].is_reachable = !is_limited;
       } else if (is_limited) {
         reading.stratum = 0;
         reading.reference_id = make_reference_id("RATE");
@@ -81,8 +81,8 @@ TEST_P(SilentLimitTest, HostFindsAnIntervalThatEveryServerAnswers) {
   int dropped_count = 0;
   for (TestServer& server : servers) {
     server.modify_reading = [&, request_time = UnixTime{}](ReferenceReading&) mutable {
-      server.is_down = true_time - std::exchange(request_time, true_time) < min_gap;
-      dropped_count += server.is_down ? 1 : 0;
+      server.is_reachable = true_time - std::exchange(request_time, true_time) >= min_gap;
+      dropped_count += server.is_reachable ? 0 : 1;
     };
   }
   start_host();
@@ -98,7 +98,7 @@ INSTANTIATE_TEST_SUITE_P(GapSeconds, SilentLimitTest, testing::Values(2, 4, 8));
 
 TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
   for (Duration outage = 5s; outage < 200s; outage += 7s) {
-    servers.assign(6, {.is_down = true});
+    stop_servers(6);
     run_for(outage);
     servers.assign(6, {});
     run_for(3s);
@@ -111,7 +111,7 @@ TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
 }
 
 TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
-  servers[0].error = 100us;
+  servers[0].server_error = 100us;
   run_for(10min);
   EXPECT_EQ(get_verdict(0), ServerVerdict::kOutlier);
 
@@ -166,7 +166,7 @@ TEST_F(PollingTest, InvalidPacketsAreCountedAndExplained) {
   servers[0].modify_reading = [](ReferenceReading& reading) {
     reading.leap = LeapIndicator::kUnsynchronized;
   };
-  servers[1].is_down = true;
+  servers[1].is_reachable = false;
   host->handle_packet(2, Bytes(7), read_counter(), read_counter());
   run_for(5min);
   EXPECT_EQ(get_verdict(0), ServerVerdict::kInvalidReplies);
@@ -178,7 +178,7 @@ TEST_F(PollingTest, InvalidPacketsAreCountedAndExplained) {
 
 TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
   EXPECT_EQ(get_status().limit, ServiceLimit::kDistantQuorum);
-  std::fill_n(servers.begin(), 4, TestServer{.is_down = true});
+  stop_servers(4);
   run_for(20s);
   EXPECT_EQ(get_status().limit, ServiceLimit::kHoldover);
   EXPECT_TRUE(is_alarm_active(AlarmKind::kQuorumLost));
@@ -194,7 +194,7 @@ TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
 
 TEST_F(PollingTest, BootBehindADetourReportsTheLimitAndTheRate) {
   reboot_machine(1min);
-  one_way_delay = 1500us;
+  set_one_way_delay(1500us);
   start_host();
   EXPECT_EQ(run_until_answer(10s), 10s);
   EXPECT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);

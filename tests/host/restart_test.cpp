@@ -69,7 +69,7 @@ TEST_F(RestartTest, CrashWithAnEmptyDiskKeepsThePagesRateUntilItIsRelearned) {
 
 TEST_F(RestartTest, CrashDuringAnOutageKeepsHoldover) {
   kill_host();
-  servers.assign(6, {.is_down = true});
+  stop_servers(6);
   start_host();
   run_for(30s);
   EXPECT_EQ(unanswered_probe_count, 0);
@@ -85,7 +85,7 @@ TEST_F(RestartTest, RebootAfterADayResumesFromTheSavedRate) {
 TEST_F(RestartTest, BootWithoutServersDoesNotOverwriteTheCalibration) {
   reboot_machine(1min);
   const sim::DiskImage expected_image = disk.get_image();
-  servers.assign(6, {.is_down = true});
+  stop_servers(6);
   start_host();
   run_for(1min);
   EXPECT_FALSE(host->request_save(read_counter()));

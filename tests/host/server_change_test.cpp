@@ -30,7 +30,7 @@ TEST(PathRegistryTest, NewAddressStartsWithoutStateWhileOthersAreUnresolved) {
 class ServerChangeTest : public HostFixture {
  protected:
   void SetUp() override {
-    one_way_delay = 450us;
+    set_one_way_delay(450us);
     set_server_errors(2, 400us);
     start_host();
     report_addresses();

@@ -179,16 +179,16 @@ class FirstAnswerTest : public HostFixture {
 
 TEST_F(FirstAnswerTest, SmallestQuorumDoesNotOverruleTheSystemClock) {
   settings.system_time = true_time - 500s;
-  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  stop_servers(3);
   expect_refusal();
-  servers[0].is_down = false;
+  servers[0].is_reachable = true;
   EXPECT_LT(run_until_answer(), 20s);
   EXPECT_FALSE(is_alarm_active(AlarmKind::kImplausibleTime));
 }
 
 TEST_F(FirstAnswerTest, SmallestQuorumSufficesNearTheSystemClock) {
   settings.system_time = true_time - 5s;
-  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  stop_servers(3);
   start_host();
   EXPECT_LT(run_until_answer(), 1s);
 }
@@ -203,7 +203,7 @@ TEST_F(FirstAnswerTest, WrongSystemClockAndTwoLiarsDoNotDelayTheAnswer) {
 TEST_F(FirstAnswerTest, MajorityOverrulesTheSystemClockAfterATimeout) {
   settings.servers.resize(3);
   settings.system_time = true_time + 1h;
-  servers[0].is_down = true;
+  servers[0].is_reachable = false;
   start_host();
   EXPECT_NEAR(to_seconds(run_until_answer()), 60, 1);
 }
@@ -222,7 +222,7 @@ TEST_F(FirstAnswerTest, GpsWeekRolloverOnAllServersIsRefusedInBothDirections) {
 
 TEST_F(FirstAnswerTest, ConsentOverrulesTheSystemClock) {
   settings.system_time = true_time - 500s;
-  std::fill_n(servers.begin(), 3, TestServer{.is_down = true});
+  stop_servers(3);
   expect_refusal();
   EXPECT_TRUE(host->accept_time_jump("uid 0", read_counter()));
   EXPECT_LT(run_until_answer(), 10ms);

@@ -19,7 +19,7 @@ class TimingLoopTest : public HostFixture, public testing::WithParamInterface<Se
   void set_source(ServerSource source, Duration error) {
     for (std::size_t index = 1; index < servers.size(); ++index) {
       host->set_fed_reference_id(index, kOwnAddress);
-      servers[index].error = error;
+      servers[index].server_error = error;
       servers[index].modify_reading = [source](ReferenceReading& reading) {
         reading.stratum = source.stratum;
         reading.reference_id = source.reference_id;
@@ -33,7 +33,7 @@ TEST_P(TimingLoopTest, FedServersAloneGiveNoFreshQuorum) {
   set_source(GetParam(), 0s);
   run_for(20s);
   EXPECT_EQ(read_clock().status, ClockStatus::kSynchronized);
-  servers[0].is_down = true;
+  servers[0].is_reachable = false;
   run_for(20s);
   EXPECT_EQ(read_clock().status, ClockStatus::kHoldover);
   EXPECT_NE(get_status().servers[1].reason.find("chrony feed"), std::string::npos);
@@ -55,7 +55,7 @@ INSTANTIATE_TEST_SUITE_P(Markers, TimingLoopTest,
 TEST_F(TimingLoopTest, OrdinarySecondaryServersAreIndependent) {
   synchronize_host();
   set_source({kFedStratum - 1, kOtherAddress}, 0s);
-  servers[0].is_down = true;
+  servers[0].is_reachable = false;
   run_for(10min);
   EXPECT_EQ(read_clock().status, ClockStatus::kSynchronized);
 }

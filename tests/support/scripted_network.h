@@ -21,6 +21,16 @@ struct ScriptedPath {
   Duration root_distance{15'259};
   MinDelays min_delays;
   bool is_reachable = true;
+
+  [[nodiscard]] Duration draw_forward_delay(std::mt19937& random) const {
+    return forward_delay + draw_wait(random);
+  }
+  [[nodiscard]] Duration draw_reverse_delay(std::mt19937& random) const {
+    return reverse_delay + draw_wait(random);
+  }
+  [[nodiscard]] Duration draw_wait(std::mt19937& random) const {
+    return round_to_duration(to_nanoseconds(queue_mean) * std::exponential_distribution{}(random));
+  }
 };
 
 /// Generates exchanges from a ground truth that the test sets through the public members.
@@ -41,9 +51,9 @@ class ScriptedNetwork {
                       .counter_send = counter,
                       .root_distance = path.root_distance,
                       .min_delays = path.min_delays};
-    advance_time(path.forward_delay + draw_wait(path.queue_mean));
+    advance_time(path.draw_forward_delay(random));
     exchange.server_receive = exchange.server_transmit = true_time + path.server_error;
-    advance_time(path.reverse_delay + draw_wait(path.queue_mean));
+    advance_time(path.draw_reverse_delay(random));
     exchange.counter_receive = counter;
     return path.is_reachable ? std::optional(exchange) : std::nullopt;
   }
@@ -91,11 +101,6 @@ class ScriptedNetwork {
   /// Number of completed calls of run_second().
   std::chrono::seconds elapsed{};
   std::mt19937 random{1};
-
- private:
-  [[nodiscard]] Duration draw_wait(Duration mean) {
-    return round_to_duration(to_nanoseconds(mean) * std::exponential_distribution{}(random));
-  }
 };
 
 }  // namespace curlew

@@ -82,7 +82,19 @@ void HostFixture::freeze_machine(Duration duration) {
 
 void HostFixture::set_server_errors(std::size_t server_count, Duration error) {
   for (std::size_t index = 0; index < server_count; ++index) {
-    servers[index].error = error;
+    servers[index].server_error = error;
+  }
+}
+
+void HostFixture::stop_servers(std::size_t server_count) {
+  TestServer server;
+  server.is_reachable = false;
+  std::fill_n(servers.begin(), server_count, server);
+}
+
+void HostFixture::set_one_way_delay(Duration delay) {
+  for (TestServer& server : servers) {
+    server.forward_delay = server.reverse_delay = delay;
   }
 }
 
@@ -115,20 +127,22 @@ bool HostFixture::was_alarm_raised(AlarmKind kind) const {
 void HostFixture::send_packet(std::size_t server_index, ByteView packet) {
   TestServer& server = servers[server_index];
   ++server.request_count;
-  const UnixTime server_time = to_utc(true_time + one_way_delay) + server.error;
-  ReferenceReading reading{.receive = server_time, .transmit = server_time, .root_dispersion = 1us};
-  if (leap_second.direction != 0 &&
-      to_utc(true_time + one_way_delay) == true_time + one_way_delay) {
+  const UnixTime service_time = true_time + server.draw_forward_delay(random_);
+  const UnixTime server_time = to_utc(service_time) + server.server_error;
+  ReferenceReading reading{
+      .receive = server_time, .transmit = server_time, .root_dispersion = server.root_distance};
+  if (leap_second.direction != 0 && to_utc(service_time) == service_time) {
     reading.leap =
         leap_second.direction > 0 ? LeapIndicator::kInsertSecond : LeapIndicator::kDeleteSecond;
   }
   if (server.modify_reading) {
     server.modify_reading(reading);
   }
-  const UnixTime arrival_time =
-      true_time + 2 * one_way_delay + (server.draw_queue_delay ? server.draw_queue_delay() : 0s);
+  const UnixTime arrival_time = service_time + server.draw_reverse_delay(random_) +
+                                (server.draw_queue_delay ? server.draw_queue_delay() : 0s);
   Reply reply{arrival_time, to_counter(arrival_time), server_index};
-  if (!server.is_down && is_answered(responder_.answer_request(packet, reading, reply.packet))) {
+  if (server.is_reachable &&
+      is_answered(responder_.answer_request(packet, reading, reply.packet))) {
     replies_.insert(std::ranges::upper_bound(replies_, arrival_time, {}, &Reply::arrival_time),
                     reply);
   }

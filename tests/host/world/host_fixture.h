@@ -5,19 +5,27 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "bench/sim/simulated_disk.h"
 #include "host/host.h"
 #include "ntp/server_responder.h"
+#include "support/scripted_network.h"
 
 namespace curlew {
 
 using namespace std::chrono_literals;
 
-struct TestServer {
-  Duration error{};
-  bool is_down = false;
+/// A scripted path that carries encoded packets.
+struct TestServer : ScriptedPath {
+  explicit TestServer(std::function<void(ReferenceReading&)> modify = {})
+      : ScriptedPath{.forward_delay = 100us,
+                     .reverse_delay = 100us,
+                     .queue_mean = 0us,
+                     .root_distance = 1us},
+        modify_reading(std::move(modify)) {}
+
   /// Applied last to each reply.
   std::function<void(ReferenceReading&)> modify_reading;
   /// Returns the queueing delay of a reply.
@@ -48,6 +56,9 @@ class HostFixture : public testing::Test, public HostActions {
   void freeze_machine(Duration duration);
   /// Sets the error of the first `server_count` servers.
   void set_server_errors(std::size_t server_count, Duration error);
+  /// Resets the first `server_count` servers, and makes them unreachable.
+  void stop_servers(std::size_t server_count);
+  void set_one_way_delay(Duration delay);
 
   Reading read_clock();
   [[nodiscard]] CounterTicks read_counter() const;
@@ -66,7 +77,6 @@ class HostFixture : public testing::Test, public HostActions {
   std::vector<TestServer> servers{6};
   /// May change only during a reboot.
   double counter_rate_ppb = kTrueRatePpb;
-  Duration one_way_delay = 100us;
   /// Without the leap second.
   UnixTime true_time{1'800'000'000s};
   /// A leap second that UTC has and the servers announce.
@@ -99,6 +109,7 @@ class HostFixture : public testing::Test, public HostActions {
   std::optional<PageWriter> page_writer_;
   std::optional<CalibrationStore> store_;
   SeededNonceSource nonce_source_{1};
+  std::mt19937 random_{1};
   ServerResponder responder_;
   std::deque<Reply> replies_;
   std::optional<ByteView> pending_save_;
