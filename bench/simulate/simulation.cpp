@@ -26,7 +26,7 @@ constexpr Duration kMinEpochLength = std::chrono::milliseconds{20};
 /// A host that changes its poll rate loads the queues at the new rate from the next epoch on. So
 /// epochs restart at this length when an event starts or ends, and shrink below it while the share
 /// of mispredicted requests, weighted by the servers' load, exceeds kMaxMispredictedShare.
-constexpr Duration kFeedbackEpochLength = std::chrono::seconds{1};
+constexpr Duration kFeedbackEpochLength = std::chrono::milliseconds{250};
 constexpr double kMaxMispredictedShare = 0.01;
 /// Above this load, faster polls can saturate a server within a second of an event.
 constexpr double kSaturableLoad = 0.1;

@@ -66,7 +66,11 @@ TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundH
   }
   const auto measure_wait_us = [](const sim::Scenario& scenario,
                                   const SimulationOptions& options = {}) {
-    return score_simulation(scenario, options).server_queues[0].peak_mean_wait_us;
+    double total_us = 0;
+    for (const QueueSummary& queue : score_simulation(scenario, options).server_queues) {
+      total_us += queue.peak_mean_wait_us;
+    }
+    return total_us;
   };
   const double expected_us = measure_wait_us(fleet, {.thread_count = 1, .max_epoch_length = 20ms});
   EXPECT_NEAR(measure_wait_us(fleet), expected_us, 0.15 * expected_us);
