@@ -35,11 +35,12 @@ Each cell is the share with a bound within 50 us / the queue swell, with 94% dec
 | Reference; 4 to 6 times the wall time | 78.9% / 154 | 54.7% / 196 |
 | Restart at 1 s after an event, or when the fleet's net misprediction matters | 73.4% / 881 | 48.6% / 183 |
 | Count each host's misprediction, and shrink down to 20 ms | 73.4% / 924 | 51.2% / 174 |
-| Also restart at 20 ms after an event if over 10% of requests wait (chosen) | 78.1% / 167 | 51.2% / 174 |
+| Also restart at 20 ms after an event if over 10% of requests wait | 78.1% / 167 | 51.2% / 174 |
+| Also 250 ms in place of 1 s (chosen) | 78.8% / 150 | 50.3% / 165 |
 
 Reacting to mispredictions was not enough, because the first overload is over within one epoch.
 Three lighter loads were within 0.2 points of the reference. In overloaded lockstep the chosen rule
-stays 3 to 4 points low on three seeds.
+stays about 4 points low on three seeds.
 
 An unplanned request used to meet only the backlog behind requests that had themselves waited, which
 misses nearly all waits at a low load, and all background load. It now takes the wait of the previous

@@ -24,8 +24,11 @@ class DelayRecordingTest : public testing::Test {
 };
 
 TEST_F(DelayRecordingTest, LinkReplaysItsServersRowsInALoopBeneathEvents) {
-  const Scenario scenario = load_with_recording("\xEF\xBB\xBFServer_Index,send_time_s,forward_us,reverse_us\r\n\r\n"
-      "4,1800000001,30,\r\n4,1800000000,10.5,20\r\n9,1800000000,70,80\r\n9,1800000001,71,81\r\n").value();
+  const Scenario scenario = load_with_recording(
+                                "\xEF\xBB\xBFServer_Index,send_time_s,forward_us,reverse_us\r\n\r\n"
+                                "4,1800000001,30,\r\n4,1800000000,10.5,20\r\n9,1800000000,70,"
+                                "80\r\n9,1800000001,71,81\r\n")
+                                .value();
   NetworkPath path(scenario, 0, 0);
   EXPECT_EQ(path.draw_arrival_time(kForward, 999ms), 999ms + 10'500ns);
   EXPECT_EQ(path.draw_arrival_time(kForward, 1s), 1s + 30us);
@@ -38,10 +41,11 @@ TEST_F(DelayRecordingTest, LinkReplaysItsServersRowsInALoopBeneathEvents) {
 
 TEST_F(DelayRecordingTest, NamesTheCauseOfABadFile) {
   const std::string header = "send_time_s,server_index,forward_us,reverse_us\n";
-  for (const auto& [text, expected] : {std::pair{header, "the file has no rows"},
-       {"send_time_s,server_index,forward_us\n", "reverse_us"},
-       {header + "1,0,-3,4\n", "delays.csv:2: forward_us: expected a number from 0"},
-       {header + "1,0,3,4\nnan,0,3,4\n", "delays.csv:3: send_time_s"}}) {
+  for (const auto& [text, expected] :
+       {std::pair{header, "the file has no rows"},
+        {"send_time_s,server_index,forward_us\n", "reverse_us"},
+        {header + "1,0,-3,4\n", "delays.csv:2: forward_us: expected a number from 0"},
+        {header + "1,0,3,4\nnan,0,3,4\n", "delays.csv:3: send_time_s"}}) {
     EXPECT_THAT(load_with_recording(text).error().message, testing::HasSubstr(expected));
   }
 }

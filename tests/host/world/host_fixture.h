@@ -19,7 +19,8 @@ using namespace std::chrono_literals;
 
 /// A scripted path that carries encoded packets.
 struct TestServer : ScriptedPath {
-  explicit TestServer(std::function<void(ReferenceReading&)> modify = {})
+  TestServer() : TestServer(nullptr) {}
+  explicit TestServer(std::function<void(ReferenceReading&)> modify)
       : ScriptedPath{.forward_delay = 100us,
                      .reverse_delay = 100us,
                      .queue_mean = 0us,
