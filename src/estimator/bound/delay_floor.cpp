@@ -11,7 +11,10 @@ namespace curlew {
 
 EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
                                   const EdgeNoise& noise) {
-  update_fastest_samples(sample);
+  if (sample.get_causal_limit_ns() <= fastest_.get_causal_limit_ns() ||
+      sample.counter - fastest_.counter >= kLiarWindow) {
+    fastest_ = sample;
+  }
   edge_widening_ns_ += widening_ns;
   const double drop_ns = edge_.timestamp_ns - sample.timestamp_ns;
   if (drop_ns < 0 && sample.counter - edge_.counter <= kLimitReplacementAge) {
@@ -113,21 +116,6 @@ void DelayFloor::raise_peak(double round_trip_ns) {
 void DelayFloor::handle_gap(double round_trip_ns) {
   raise_peak(round_trip_ns + std::max(exposure_ns_, 0.0));
   trough_ns_ = round_trip_ns;
-}
-
-void DelayFloor::update_fastest_samples(const DelaySample& sample) {
-  const auto is_faster_than = [&](const DelaySample& other) {
-    return sample.get_causal_limit_ns() <= other.get_causal_limit_ns();
-  };
-  if (sample.counter - fastest_.counter >= kLiarWindow) {
-    fastest_ = next_fastest_;
-  }
-  if (is_faster_than(fastest_)) {
-    fastest_ = sample;
-  }
-  if (is_faster_than(next_fastest_) || next_fastest_.counter - fastest_.counter < kLiarWindow / 6) {
-    next_fastest_ = sample;
-  }
 }
 
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {

@@ -70,8 +70,7 @@ struct EdgeNoise {
 class DelayFloor {
  public:
   DelayFloor() = default;
-  explicit DelayFloor(const DelaySample& first)
-      : edge_(first), fastest_(first), next_fastest_(first) {}
+  explicit DelayFloor(const DelaySample& first) : edge_(first), fastest_(first) {}
 
   /// `widening_ns` is the growth of the integrals' width since the previous sample.
   [[nodiscard]] EdgeChange add_sample(const DelaySample& sample, double widening_ns,
@@ -137,7 +136,6 @@ class DelayFloor {
  private:
   static constexpr double kNotCompared = std::numeric_limits<double>::infinity();
 
-  void update_fastest_samples(const DelaySample& sample);
   void raise_floor(double gain_ns, double server_step_ns);
   void lower_floor(double amount_ns);
   void charge_exposure(double amount_ns);
@@ -146,8 +144,6 @@ class DelayFloor {
   DelaySample edge_;
   /// The recent sample with the best causal limit, which a new route does not replace.
   DelaySample fastest_;
-  /// The best sample that will outlast `fastest_`.
-  DelaySample next_fastest_;
   /// Growth of the integrals' width since the last hit.
   double edge_widening_ns_ = 0;
   double jitter_ns_ = 0;

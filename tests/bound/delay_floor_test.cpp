@@ -1,0 +1,181 @@
+#include <gtest/gtest.h>
+
+#include "bound/bound_driver.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The declarations leave 5 us on each side, so a floor that is slightly wrong excludes true time,
+/// which the driver checks at every update.
+class DelayFloorTest : public testing::Test, public BoundDriver {
+ protected:
+  void SetUp() override {
+    set_on_all_paths(&ScriptedPath::min_delays, {.forward = 145us, .reverse = 145us});
+    set_on_all_paths(&ScriptedPath::root_distance, 1us);
+    run_for(5min);
+  }
+
+  void start_detour() {
+    add_delay_to_all_paths(3ms, 0ms);
+    EXPECT_EQ(run_for(2min), 0);
+  }
+
+  void run_ramp(Duration forward, Duration reverse, std::chrono::seconds duration) {
+    run_for(duration, [&] {
+      add_delay_to_all_paths(forward / duration.count(), reverse / duration.count());
+    });
+  }
+
+  [[nodiscard]] bool has_floor(std::size_t server_index) const {
+    return estimator.get_diagnostics(counter).sources[server_index].route_compensated;
+  }
+};
+
+TEST_F(DelayFloorTest, KeepsBoundWithinTargetAtEachPollRate) {
+  for (const Duration interval : {1000ms, 125ms}) {
+    poll_interval = interval;
+    start_detour();
+    Duration max_error{};
+    run_for(45min, [&] { max_error = std::max(max_error, get_max_error()); });
+    EXPECT_LT(max_error, 50us);
+    add_delay_to_all_paths(-3ms, 0ms);
+    run_for(2min);
+    EXPECT_FALSE(has_floor(0));
+  }
+}
+
+TEST_F(DelayFloorTest, EarlierQueueDoesNotHideDrain) {
+  start_detour();
+  run_ramp(0us, 400us, 300s);
+  run_for(200s);
+  run_ramp(-400us, 0us, 300s);
+  EXPECT_EQ(run_for(1min), 0);
+}
+
+TEST_F(DelayFloorTest, AlternatingRampsAddUp) {
+  start_detour();
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    run_ramp(0us, 70us, 100s);
+    run_for(30s);
+    run_ramp(-70us, 0us, 100s);
+    run_for(30s);
+  }
+  EXPECT_TRUE(has_floor(0));
+}
+
+TEST_F(DelayFloorTest, SmallStepsBetweenDirectionsAddUp) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 1us);
+  run_for(30min);
+  start_detour();
+  for (const Duration lag : {0s, 12s}) {
+    for (int cycle = 0; cycle < 15; ++cycle) {
+      add_delay_to_all_paths(0us, 22us);
+      run_for(lag);
+      add_delay_to_all_paths(-22us, 0us);
+      EXPECT_EQ(run_for(1min), 0);
+    }
+  }
+}
+
+TEST_F(DelayFloorTest, DelayThatMovesDuringGapsAddsUp) {
+  start_detour();
+  for (int cycle = 0; cycle < 40; ++cycle) {
+    advance_time(5s);
+    add_delay_to_all_paths(-5us, 5us);
+    EXPECT_EQ(run_for(20s), 0);
+  }
+}
+
+TEST_F(DelayFloorTest, FloorFromEndedLieDoesNotHelpLaterLiars) {
+  start_detour();
+  paths[0].server_error = 650us;
+  run_for(650s, [&] { paths[0].server_error -= 1us; });
+  paths[0].server_error = -650us;
+  run_for(650s, [&] { paths[0].server_error += 1us; });
+  run_for(3min);
+  add_delay_to_all_paths(0us, 100us);
+  paths[1].server_error = paths[2].server_error = 400us;
+  EXPECT_EQ(run_for(5min), 0);
+}
+
+TEST_F(DelayFloorTest, ServerThatStopsLyingGetsItsFloorBack) {
+  start_detour();
+  for (const std::size_t first_liar : {0, 2, 4}) {
+    paths[first_liar].server_error = paths[first_liar + 1].server_error = 200ms;
+    run_for(1min);
+    set_on_all_paths(&ScriptedPath::server_error, 0ms);
+    EXPECT_EQ(run_for(4min), 0);
+    EXPECT_TRUE(has_floor(first_liar));
+  }
+}
+
+TEST_F(DelayFloorTest, FloorOutlastsFlapsOfOppositeDirection) {
+  start_detour();
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    add_delay_to_all_paths(0ms, 2ms);
+    run_for(2min);
+    add_delay_to_all_paths(0ms, -2ms);
+    run_for(2min);
+  }
+  EXPECT_LT(get_max_error(), 150us);
+}
+
+TEST_F(DelayFloorTest, StepWithinNoiseOfPathGivesNoFloor) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 400us);
+  run_for(5min);
+  set_on_all_paths(&ScriptedPath::queue_mean, 5us);
+  run_for(2min);
+  add_delay_to_all_paths(600us, 0us);
+  EXPECT_EQ(run_for(1min), 0);
+  EXPECT_FALSE(has_floor(0));
+}
+
+TEST_F(DelayFloorTest, RareFastPacketsDoNotWearFloorDown) {
+  const auto draw_wakeup_latencies = [&] {
+    for (ScriptedPath& path : paths) {
+      path.forward_delay = path.forward_delay / 1ms * 1ms + (random() % 50 == 0 ? 150us : 250us);
+    }
+  };
+  run_for(5min, draw_wakeup_latencies);
+  add_delay_to_all_paths(3ms, 0ms);
+  EXPECT_EQ(run_for(45min, draw_wakeup_latencies), 0);
+}
+
+TEST_F(DelayFloorTest, FullQueueWithRareFastPacketsKeepsAnswer) {
+  const auto draw_queue_lengths = [&] {
+    for (ScriptedPath& path : paths) {
+      path.forward_delay = random() % 16 == 0 ? 1200us + random() % 900 * 1us : 2100us;
+      path.forward_delay = elapsed % 150s == 0s ? 150us : path.forward_delay;
+    }
+  };
+  filter_route_change = [](const RouteChange&) { return RouteChange{}; };
+  run_for(5min, draw_queue_lengths);
+  EXPECT_EQ(run_for(20min, draw_queue_lengths), 0);
+}
+
+TEST_F(DelayFloorTest, FalseRouteChangesCostOnlyWidth) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 200us);
+  start_detour();
+  filter_route_change = [&](RouteChange change) {
+    (random() % 2 == 0 ? change.forward : change.reverse) =
+        RouteStep{.start = counter - 1s, .exchange_count = 1 + random() % 8, .size = 5ms};
+    return change;
+  };
+  run_for(30min);
+  EXPECT_EQ(estimator.get_contradiction_count(), 0);
+}
+
+TEST_F(DelayFloorTest, UndeclaredHostServesCausalBoundThroughOppositeRamps) {
+  set_on_all_paths(&ScriptedPath::min_delays, {});
+  run_for(1min);
+  add_delay_to_all_paths(700us, 0us);
+  run_for(1min);
+  EXPECT_TRUE(has_floor(0));
+  EXPECT_FALSE(bound.value().route_compensated);
+  run_ramp(-700us, 700us, 700s);
+}
+
+}  // namespace
+}  // namespace curlew
