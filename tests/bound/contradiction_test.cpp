@@ -72,6 +72,23 @@ TEST_F(ContradictionTest, PairsThatAreOneLiarWindowApartAreTolerated) {
   EXPECT_EQ(run_for(30s), 0);
 }
 
+TEST_F(ContradictionTest, SmallLiesOfAlternatingPairsEndWithLies) {
+  for (const Duration pause : {1s, 0s}) {
+    paths[0].server_error = paths[1].server_error = 280us;
+    run_for(3s);
+    checks_coverage = pause > 0s;
+    paths[0].server_error = paths[1].server_error = 0us;
+    run_for(pause);
+    paths[2].server_error = paths[3].server_error = 280us;
+    poll_server(2);
+    update_bound();
+    run_for(3s);
+    set_liars({});
+    checks_coverage = true;
+    EXPECT_LE(run_for(5min), 3);
+  }
+}
+
 TEST_F(ContradictionTest, RecoversFromFrozenCounter) {
   true_time += 10s;
   expect_recovery();

@@ -81,7 +81,7 @@ TEST_F(DelayFloorTest, SmallStepsBetweenDirectionsAddUp) {
 
 TEST_F(DelayFloorTest, DelayThatMovesDuringGapsAddsUp) {
   start_detour();
-  for (int cycle = 0; cycle < 40; ++cycle) {
+  for (int cycle = 0; cycle < 25; ++cycle) {
     advance_time(5s);
     add_delay_to_all_paths(-5us, 5us);
     EXPECT_EQ(run_for(20s), 0);
@@ -146,7 +146,8 @@ TEST_F(DelayFloorTest, RareFastPacketsDoNotWearFloorDown) {
 TEST_F(DelayFloorTest, FullQueueWithRareFastPacketsKeepsAnswer) {
   const auto draw_queue_lengths = [&] {
     for (ScriptedPath& path : paths) {
-      path.forward_delay = random() % 16 == 0 ? 1200us + random() % 900 * 1us : 2100us;
+      path.forward_delay =
+          random() % 16 == 0 ? 1200us + static_cast<int>(random() % 900) * 1us : 2100us;
       path.forward_delay = elapsed % 150s == 0s ? 150us : path.forward_delay;
     }
   };

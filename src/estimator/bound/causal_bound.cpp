@@ -43,12 +43,20 @@ bool CausalBound::update_limits(CounterTime now) {
   integrator_.advance_to(now);
 
   IntervalVote<UnixTime> vote(liar_count_);
+  std::size_t retraction_count = 0;
   for (const CausalSource& source : sources_) {
+    retraction_count += source.has_retracted(now) ? 1 : 0;
     if (const auto interval = source.get_interval(now, integrator_.get_integral())) {
       vote.add_interval(*interval);
     }
   }
-  const std::optional<TimeInterval> hull = vote.find_hull(prior);
+  const bool is_prior_in_doubt =
+      retraction_count > liar_count_ && vote.count_max_agreement() >= sources_.size() - liar_count_;
+  if (is_prior_in_doubt) {
+    std::ranges::for_each(sources_, &CausalSource::clear_retraction);
+  }
+  const std::optional<TimeInterval> hull =
+      vote.find_hull(is_prior_in_doubt ? kUnboundedTime : prior);
   if (!hull) {
     return false;
   }

@@ -32,13 +32,24 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     // The lie may be the older exchange, so the mark expires together with that exchange.
     mark_expiry_ = std::max(mark_expiry_, measured.high < stored->low ? low_expiry_ : high_expiry_);
   }
-  if (!is_consistent || normalized.low >= normalized_limits_.low ||
+  // Limits that are closer together than any round trip cannot both be current. If the exchange is
+  // about as fast as the best, the older one is no better evidence, and may be a lie that has
+  // ended.
+  min_width_ = std::min(min_width_, measured.get_width());
+  const Duration tolerance = kMinRetractedShift + min_width_ / 8;
+  const bool is_retracted = is_consistent && measured.get_width() - min_width_ < 2 * tolerance &&
+                            stored->intersect_with(measured).get_width() < min_width_ - tolerance;
+  if (is_retracted) {
+    retraction_expiry_ = counter + kRetractionWindow;
+  }
+  const bool is_replaced = !is_consistent || is_retracted;
+  if (is_replaced || normalized.low >= normalized_limits_.low ||
       expiry - low_expiry_ > kLimitReplacementAge) {
     normalized_limits_.low = normalized.low;
     low_origin_ = origin;
     low_expiry_ = expiry;
   }
-  if (!is_consistent || normalized.high <= normalized_limits_.high ||
+  if (is_replaced || normalized.high <= normalized_limits_.high ||
       expiry - high_expiry_ > kLimitReplacementAge) {
     normalized_limits_.high = normalized.high;
     high_origin_ = origin;

@@ -39,6 +39,13 @@ class CausalSource {
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
 
+  /// Whether the server has recently withdrawn a limit, or contradicted one.
+  [[nodiscard]] bool has_retracted(CounterTime counter) const {
+    return counter < retraction_expiry_ || is_marked(counter);
+  }
+
+  void clear_retraction() { retraction_expiry_ = {}; }
+
   /// Returns the counter value at which the server will have missed several polls in a row.
   [[nodiscard]] CounterTime get_fresh_until() const {
     return last_counter_ + kFreshPollCount * poll_interval_;
@@ -54,6 +61,9 @@ class CausalSource {
   CounterTime low_expiry_;
   CounterTime high_expiry_;
   CounterTime mark_expiry_;
+  CounterTime retraction_expiry_;
+  /// Of any one exchange.
+  Duration min_width_ = Duration::max();
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };

@@ -13,6 +13,15 @@ inline constexpr Duration kLiarWindow = std::chrono::minutes{3};
 /// polls.
 inline constexpr Duration kLimitReplacementAge = std::chrono::seconds{110};
 
+/// A server whose timestamps shift by more than this, plus an eighth of the round trip, retracts
+/// its older limits. Smaller shifts are ordinary queueing.
+inline constexpr Duration kMinRetractedShift = std::chrono::microseconds{20};
+
+/// If more servers retract limits within this time than may lie, the previous bound may rest on
+/// those limits, and is not used. After this time, the bound has outgrown a lie of its own width
+/// anyway.
+inline constexpr Duration kRetractionWindow = std::chrono::seconds{30};
+
 /// Returns the largest error of the timestamps in `exchange` if its server is honest.
 [[nodiscard]] constexpr Duration get_max_honest_error(const Exchange& exchange) {
   // Covers the rounding of timestamps and of counter values.
