@@ -48,7 +48,11 @@ BoundSnapshot CompensatedBound::update_limits(const BoundSnapshot& causal) {
 
   const TimeInterval prior = get_time().intersect_with(causal.time);
   BoundSnapshot limits = causal;
-  if (const auto time = prior.is_empty() ? std::nullopt : vote_on_time(prior)) {
+  if (!prior.is_empty() && causal.time.get_width() <= bound::kMaxCausalError &&
+      !has_usable_floor()) {
+    // Only the causal limits can be served, so the vote is not worth its time.
+    limits.time = prior;
+  } else if (const auto time = prior.is_empty() ? std::nullopt : vote_on_time(prior)) {
     // The served drift limits follow from the time limits alone, so they hold whenever those do.
     limits.time = *time;
     limits.drift = history_.measure_drift(*time, causal.drift, integrator_);
