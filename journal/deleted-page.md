@@ -25,6 +25,7 @@ so "no successor yet" cannot be concluded from it.
 The first version ordered the new load with its own dependency on the counter, and returned the reading through
 one more function. `Clock::now` took 1.28 to 1.30 ordered counter reads (1.27 to 1.28 before), and `Clock::read`
 51 to 56 ns (31 to 37 before). The load already follows the ordered reload of `head`, so it is now a plain one.
+On a loaded machine, that gives 1.27 to 1.31 against 1.27 to 1.30, and 31 to 39 ns against 31 to 35.
 
 ## While the daemon runs
 

@@ -68,7 +68,12 @@ Result<FileDescriptor> lock_runtime_directory(const std::filesystem::path& direc
 }
 
 Result<> renew_runtime_lock(const std::filesystem::path& directory, FileDescriptor& lock) {
+  errno = 0;
   if (!is_descriptor_at_path(lock, directory / kLockFileName)) {
+    // If the file is still there, a second lock would conflict with the first.
+    if (is_transient_error(errno)) {
+      return make_errno_failure("cannot stat the lock file in {}", directory.string());
+    }
     CURLEW_ASSIGN_OR_RETURN(lock, lock_runtime_directory(directory));
   }
   return {};

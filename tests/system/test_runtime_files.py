@@ -14,7 +14,7 @@ import curlew
 import pytest
 from checked_readers import start_checked_readers
 from curlew_daemon import Host, start_local_servers
-from programs import run_program, wait_until
+from programs import build_command, run_program, start_program, wait_until
 
 
 @pytest.fixture
@@ -82,6 +82,19 @@ def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None
         wait_until(lambda: "clock.new" in host.run_control("status").stdout, "an error")
         resource.prlimit(daemon.pid, resource.RLIMIT_NOFILE, limits)
         host.wait_for_status(state="serving", process_id=daemon.pid)
+
+
+def test_transient_stat_failures_do_not_end_the_daemon(host: Host, tmp_path: Path) -> None:
+    trace = tmp_path / "calls"
+    trace.touch()
+    with start_program(
+        *("/usr/bin/strace", "-o", trace, "-P", host.runtime_directory / "lock"),
+        *("-e", "trace=%%stat", "-e", "inject=%%stat:error=ENOMEM:when=3"),
+        *build_command("curlewd", "--config", host.config_path),
+    ):
+        wait_until(lambda: "INJECTED" in trace.read_text(), "a failed call")
+        wait_until(lambda: host.query_json("status")["uptime_ns"] > 3e9, "3 s of uptime", 20)
+        host.wait_for_status(state="serving", output_errors=[])
 
 
 def test_daemon_fails_if_it_cannot_recreate_the_directory(host: Host) -> None:
