@@ -111,8 +111,10 @@ double NetworkPath::draw_further_wait_ns(Direction direction, ScenarioTime time)
   if (extension_->recording != nullptr) {
     const std::optional delay =
         extension_->recording->find_delay(extension_->series_index, direction, time);
-    total_ns += delay ? to_nanoseconds(*delay - base_directions_[index].min_delay)
-                      : std::numeric_limits<double>::infinity();
+    if (!delay) {
+      return std::numeric_limits<double>::infinity();
+    }
+    total_ns += to_nanoseconds(*delay - base_directions_[index].min_delay);
   }
   const LoadSelector other_load =
       extension_->load.is_busy(time) ? LoadSelector::kIdle : LoadSelector::kBusy;

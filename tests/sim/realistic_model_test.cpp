@@ -18,7 +18,7 @@ using enum Direction;
 using Series = std::vector<double>;
 
 /// Only `events` add to the minimum delays.
-Scenario make_noiseless_scenario(std::string_view events) {
+Scenario make_jitterless_scenario(std::string_view events) {
   Scenario scenario = make_test_scenario(events, "duration = '6h'");
   for (Link& link : scenario.links) {
     link.jitter = link.queue_mean = 0s;
@@ -78,7 +78,7 @@ TEST(ColoredNoiseTest, HasUnitVarianceAndTheRequestedSpectrumInAnyOrder) {
 }
 
 TEST(CorrelatedQueueTest, IsBusyForItsUtilizationAndSharedByOnePhysicalDirection) {
-  const Scenario scenario = make_noiseless_scenario(
+  const Scenario scenario = make_jitterless_scenario(
       "{at = '0s', kind = 'correlated_queue', scope = 'link', links = 'remote', scale = '100us',"
       " utilization = 0.8, correlation_time = '16s', spread = 0}");
   const Series waits_us = sample_waits_us(scenario, 0, 3);
@@ -90,7 +90,7 @@ TEST(CorrelatedQueueTest, IsBusyForItsUtilizationAndSharedByOnePhysicalDirection
 }
 
 TEST(TcpFlowTest, RisesLinearlyInOneDirectionOfEachHost) {
-  const Scenario scenario = make_noiseless_scenario(
+  const Scenario scenario = make_jitterless_scenario(
       "{at = '0s', kind = 'tcp_flow', direction = 'either', buffer = '1ms', period = '100s'}");
   std::set<Direction> directions;
   for (std::size_t host_index = 0; host_index < 8; ++host_index) {
@@ -106,7 +106,7 @@ TEST(TcpFlowTest, RisesLinearlyInOneDirectionOfEachHost) {
 
 TEST(MultipathTest, SelectsAMemberForEachPacketFlowOrSourcePort) {
   const auto sample_members = [](const std::string& keys) {
-    return sample_waits_us(make_noiseless_scenario(
+    return sample_waits_us(make_jitterless_scenario(
         "{at = '0s', kind = 'multipath', extra_delay = ['5us', '150us']" + keys + "}"));
   };
   const Series per_packet = sample_members(", balancing = 'packet'");
@@ -130,7 +130,7 @@ TEST(LatencyTest, HasTheMeanOfEachDistribution) {
                                           {"distribution = 'timer', spread = 0.2", 90},
                                           {"probability = 0.3", 30},
                                           {"decay_time = '2000s'", 10}}) {
-    EXPECT_NEAR(compute_mean(sample_waits_us(make_noiseless_scenario(
+    EXPECT_NEAR(compute_mean(sample_waits_us(make_jitterless_scenario(
                     fmt::format("{{at = '0s', kind = 'latency', delay = '100us', {}}}", keys)))),
                 expected_us, 2)
         << keys;
@@ -138,14 +138,14 @@ TEST(LatencyTest, HasTheMeanOfEachDistribution) {
 }
 
 TEST(LatencyTest, DropsPacketsThatOverflowTheBuffer) {
-  const Series waits_us = sample_waits_us(make_noiseless_scenario(
+  const Series waits_us = sample_waits_us(make_jitterless_scenario(
       "{at = '0s', kind = 'latency', delay = '100us', distribution = 'uniform', buffer = '75us'}"));
   EXPECT_NEAR(compute_share_above(waits_us, 1e9), 0.25, 0.01);
 }
 
 TEST(HostLoadTest, DrivesLatencyAndFrequencyTogether) {
   Scenario scenario =
-      make_noiseless_scenario("{at = '0s', kind = 'latency', delay = '100us', load = 'busy'}");
+      make_jitterless_scenario("{at = '0s', kind = 'latency', delay = '100us', load = 'busy'}");
   const Scenario unloaded_scenario = scenario;
   scenario.oscillator.load_step_ppm = {2, 2};
   scenario.oscillator.load_time_constant = 1s;
@@ -180,8 +180,8 @@ TEST(CrystalNoiseTest, EachTermHasItsSize) {
 
 TEST(CongestionTest, FillsAndDrainsAtSeparateRates) {
   const Series waits_us = sample_waits_us(
-      make_noiseless_scenario("{at = '100s', duration = '300s', kind = 'congestion', standing = "
-                              "'400us', fill = '10s', drain = '200s'}"));
+      make_jitterless_scenario("{at = '100s', duration = '300s', kind = 'congestion', standing = "
+                               "'400us', fill = '10s', drain = '200s'}"));
   EXPECT_THAT((Series{waits_us[100], waits_us[105], waits_us[200], waits_us[350], waits_us[400]}),
               testing::ElementsAre(0, 200, 400, 100, 0));
 }
