@@ -155,18 +155,22 @@ void CompensatedPath::raise_peaks(double round_trip_ns) {
 
 EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   const double depth_ns = drift_.get_outlier_depth_ns();
+  // Congestion that has ended adds nothing to the error of a new floor.
+  const double current_depth_ns =
+      std::min(depth_ns, 2 * drift_.get_minimum_noise_ns().value_or(depth_ns));
   const double jitter_ns = std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns());
   const double step_ns = bound::kMinStepNs + std::max(bound::kStepPerOutlierDepth * depth_ns,
                                                       bound::kStepPerJitter * jitter_ns);
   const double swing_ns =
       step_ns + bound::kSwingHoldoverSeconds * integrator.get_drift().get_width() +
       bound::kSwingPerOutlierDepth * std::max(depth_ns - bound::kSharpOutlierDepthNs, 0.0);
-  return {
-      .step_ns = step_ns,
-      .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),
-      .detour_ns = std::max(bound::kMinDetourNs,
-                            bound::kDetourPerSwing * std::min(swing_ns, bound::kMaxSwingNs)),
-      .margin_ns = std::min(bound::kMarginPerOutlierDepth * depth_ns, bound::kMaxNoiseMarginNs)};
+  return {.step_ns = step_ns,
+          .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),
+          .detour_ns = std::max(bound::kMinDetourNs,
+                                bound::kDetourPerSwing * std::min(swing_ns, bound::kMaxSwingNs)),
+          .margin_ns = std::max(
+              std::min(bound::kMarginPerOutlierDepth * current_depth_ns, bound::kMaxNoiseMarginNs),
+              drift_.get_two_way_noise_ns())};
 }
 
 void CompensatedPath::save_state(ByteWriter& writer, const DriftIntegrator& integrator) const {

@@ -89,7 +89,8 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   }
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
 
-  if (exposure_ns_ > noise.swing_ns || (own.ended_detour_ns > 0 && exposure_ns_ > 0)) {
+  const bool ends_gap = own.is_hit && std::exchange(is_in_gap_, false);
+  if (exposure_ns_ > (ends_gap || own.ended_detour_ns > 0 ? 0 : noise.swing_ns)) {
     charge_exposure(exposure_ns_);
     peak_ns_ = trough_ns_ = round_trip_ns;
   } else if (own.floor_gain_ns > 0) {
@@ -116,6 +117,7 @@ void DelayFloor::raise_peak(double round_trip_ns) {
 void DelayFloor::handle_gap(double round_trip_ns) {
   raise_peak(round_trip_ns + std::max(exposure_ns_, 0.0));
   trough_ns_ = round_trip_ns;
+  is_in_gap_ = floor_ns_ > 0;
 }
 
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {

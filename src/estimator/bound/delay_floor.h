@@ -159,6 +159,7 @@ class DelayFloor {
   /// Longest and shortest round trip since a swing or a detour.
   double peak_ns_ = 0;
   double trough_ns_ = 0;
+  bool is_in_gap_ = false;
   double min_unproved_ns_ = kNotCompared;
 };
 

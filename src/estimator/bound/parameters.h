@@ -59,7 +59,7 @@ inline constexpr double kDetourPerSwing = 2.5;
 /// The least margin covers the queueing in the samples that measured the floor.
 inline constexpr double kMarginPerOutlierDepth = 2;
 /// Deeper outliers are rare packets that pass a full queue. Each lowers the floor when it arrives.
-inline constexpr double kMaxNoiseMarginNs = 200e3;
+inline constexpr double kMaxNoiseMarginNs = 300e3;
 
 // Blocks and path drift limits.
 
@@ -77,6 +77,9 @@ inline constexpr std::size_t kMaxSlopeBlockCount = 7;
 inline constexpr std::size_t kNoiseBlockCount = 8;
 /// One block counts for at most this multiple of the noise, so that a route change adds little.
 inline constexpr double kMaxNoiseRatio = 4;
+/// If both directions have noisy minima, their changes can cancel. The best of many slopes picks
+/// the rare span in which they do so by this multiple of the noise.
+inline constexpr double kSlopeErrorPerTwoWayNoise = 5;
 /// Correlated queues move about this much delay between directions within one span, unseen.
 inline constexpr double kMinSlopeErrorNs = 12e3;
 /// Between two votes, the drift limits widen by a tenth or less at the default envelope.

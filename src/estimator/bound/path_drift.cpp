@@ -34,6 +34,14 @@ std::size_t find_index_of_rank(std::span<const float> values, std::size_t rank) 
   return 0;
 }
 
+/// Adds value number `count`, counted from 1, to the moving mean `noise_ns`.
+void add_to_noise(double value_ns, std::size_t count, double& noise_ns) {
+  if (count > bound::kNoiseBlockCount) {
+    value_ns = std::min(value_ns, bound::kMaxNoiseRatio * noise_ns + bound::kMinStepNs);
+  }
+  noise_ns += (value_ns - noise_ns) / static_cast<double>(std::min(count, bound::kNoiseBlockCount));
+}
+
 }  // namespace
 
 bool PathDrift::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
@@ -78,9 +86,10 @@ bool PathDrift::add_exchange(const Exchange& exchange, const DriftIntegrator& in
   previous_block_end_seconds_ = seconds;
   ++block_count_;
   steady_block_count_ = std::exchange(has_stepped_, false) ? 0 : steady_block_count_ + 1;
-  DriftInterval drift = extend_series(minima_, get_quantile(0), integrator);
-  drift =
-      drift.intersect_with(extend_series(medians_, get_quantile(sample_count_ / 2), integrator));
+  const Quantile minimum = get_quantile(0);
+  const Quantile median = get_quantile(sample_count_ / 2);
+  const DriftInterval drift = extend_series(minima_, minimum, integrator)
+                                  .intersect_with(extend_series(medians_, median, integrator));
   if (drift != kUnlimitedDrift && !drift.is_empty()) {
     drift_ = drift;
     drift_counter_ = exchange.counter_send;
@@ -140,12 +149,15 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
         2 * std::min(forward_changes_ns.get_width(), reverse_changes_ns.get_width());
     const double server_error_ns =
         std::max(bound::kMinSlopeErrorNs, block.root_distance_ns + latest.root_distance_ns);
-    const auto get_error_ns = [&](double noise_ns) {
-      return server_error_ns + std::max(change_ns, noise_ns);
+    const auto get_error_ns = [&](double noise_ns, const Interval<double>& changes_ns) {
+      return server_error_ns + bound::kSlopeErrorPerTwoWayNoise * get_two_way_noise_ns() +
+             std::max({change_ns, noise_ns, changes_ns.get_width()});
     };
     drift = drift.intersect_with(
-        {-get_limit(block.reverse, latest.reverse, -1, get_error_ns(series.reverse_noise_ns)),
-         get_limit(block.forward, latest.forward, 1, get_error_ns(series.forward_noise_ns))});
+        {-get_limit(block.reverse, latest.reverse, -1,
+                    get_error_ns(series.reverse_noise_ns, reverse_changes_ns)),
+         get_limit(block.forward, latest.forward, 1,
+                   get_error_ns(series.forward_noise_ns, forward_changes_ns))});
   }
   return drift;
 }
@@ -162,16 +174,17 @@ void PathDrift::update_noise(Series& series) const {
     return;
   }
   const auto add_block = [&](Point Quantile::*direction, double& noise_ns) {
-    double bend_ns =
-        std::abs(get_change_ns(series, direction, 0) - get_change_ns(series, direction, 1));
-    if (block_count_ > bound::kNoiseBlockCount) {
-      bend_ns = std::min(bend_ns, bound::kMaxNoiseRatio * noise_ns + bound::kMinStepNs);
-    }
-    noise_ns += (bend_ns - noise_ns) /
-                static_cast<double>(std::min(block_count_ - 2, bound::kNoiseBlockCount));
+    add_to_noise(
+        std::abs(get_change_ns(series, direction, 0) - get_change_ns(series, direction, 1)),
+        block_count_ - 2, noise_ns);
   };
   add_block(&Quantile::forward, series.forward_noise_ns);
   add_block(&Quantile::reverse, series.reverse_noise_ns);
+}
+
+double PathDrift::get_two_way_noise_ns() const {
+  const double noise_ns = std::min(minima_.forward_noise_ns, minima_.reverse_noise_ns);
+  return std::max(noise_ns - bound::kSharpOutlierDepthNs, 0.0);
 }
 
 void PathDrift::update_outlier_depth() {

@@ -31,6 +31,19 @@ class PathDrift {
   [[nodiscard]] double get_outlier_depth_ns() const { return outlier_depth_ns_; }
   void set_outlier_depth_ns(double depth_ns) { outlier_depth_ns_ = depth_ns; }
 
+  /// Returns the noise of the last minute's block minima, in the noisier direction, once it is
+  /// known.
+  [[nodiscard]] std::optional<double> get_minimum_noise_ns() const {
+    if (block_count_ < bound::kNoiseBlockCount) {
+      return std::nullopt;
+    }
+    return std::max(minima_.forward_noise_ns, minima_.reverse_noise_ns);
+  }
+
+  /// Returns how much delay the queues can move between directions at a constant round trip. That
+  /// takes a queue in each direction, so the quieter one limits it.
+  [[nodiscard]] double get_two_way_noise_ns() const;
+
  private:
   /// A server timestamp minus the counter, relative to those of the route's first exchange.
   struct Point {
