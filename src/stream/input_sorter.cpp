@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <span>
 
 namespace curlew {
@@ -21,11 +22,11 @@ void mark_inverted_overlaps(Events first, Events second) {
   }
   std::optional<std::int64_t> earliest_ns;
   auto higher = first.rbegin();
-  for (auto event = second.rbegin(); event != second.rend(); ++event) {
-    for (; higher != first.rend() && higher->stamp.time_ns > event->stamp.time_ns; ++higher) {
+  for (StampedEvent& event : std::ranges::reverse_view(second)) {
+    for (; higher != first.rend() && higher->stamp.time_ns > event.stamp.time_ns; ++higher) {
       higher->lower_earliest(earliest_ns);
     }
-    event->is_uncertain |= earliest_ns && *earliest_ns <= event->stamp.latest_ns;
+    event.is_uncertain |= earliest_ns && *earliest_ns <= event.stamp.latest_ns;
   }
 }
 
