@@ -116,6 +116,34 @@ TEST_F(PointEstimatorTest, FindsTheBaselineUnderMillisecondsOfJitterAndTwoDrifti
   EXPECT_GT(get_diagnostics().baseline_span, 115min);
 }
 
+TEST_F(PointEstimatorTest, DoesNotTakeTheRampOfASawtoothQueueForTheRate) {
+  const auto draw_delays_us = [&] {
+    return std::array{10 * to_seconds(elapsed % 50s), 17 * to_seconds(elapsed % 41s)};
+  };
+  run_with_queues(15min, draw_delays_us);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 3000);
+}
+
+TEST_F(PointEstimatorTest, ForgetsAShorterRouteThatTwoServersFaked) {
+  run_for(5min);
+  paths[0].forward_delay = paths[1].forward_delay = 0us;
+  EXPECT_GT(run_for(15min), 5);
+  paths[0].forward_delay = paths[1].forward_delay = 20us;
+  run_for(5min);
+  EXPECT_LT(run_for(10min), 2);
+}
+
+TEST_F(PointEstimatorTest, SettlesWhenARouteChangedDuringAnOutage) {
+  run_for(10min);
+  add_delay_to_all_paths(0us, 700us);
+  run_for(1min);
+  rate.ppb += 3000;
+  advance_time(100s);
+  add_delay_to_all_paths(0us, -700us);
+  run_for(1min);
+  EXPECT_LT(run_for(10min), 3);
+}
+
 TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {
   run_for(6h);
   const Rate usual_rate = rate;
@@ -226,8 +254,7 @@ TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenADetourSwapsDirectionAfterAReboo
   restart_host(false);
   run_for(7s);
   add_delay_to_all_paths(800us, -800us);
-  run_for(15s);
-  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 100);
+  run_for(16s, [&] { EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 100); });
 }
 
 TEST_F(PointEstimatorTest, RecoversAtOnceAfterAYearWithoutExchanges) {

@@ -70,6 +70,22 @@ UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direc
               (samples.back().time_s - samples.front().time_s)};
 }
 
+/// Returns the largest slope that one step of the midpoint, at a constant round trip, can fake.
+double find_step_slope_ppm(std::span<const Sample> samples, double slope_ppm) {
+  double step_us = 0;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    const Sample& previous = samples[index - 1];
+    const double drift_us = slope_ppm * (samples[index].time_s - previous.time_s);
+    const double forward_us =
+        samples[index].delays_us[kForward] - previous.delays_us[kForward] - drift_us;
+    const double reverse_us =
+        samples[index].delays_us[kReverse] - previous.delays_us[kReverse] + drift_us;
+    step_us =
+        std::max({step_us, std::min(forward_us, -reverse_us), std::min(-forward_us, reverse_us)});
+  }
+  return 2 * step_us / (samples.back().time_s - samples.front().time_s);
+}
+
 /// Returns the largest slope that the typical queueing of `samples` can fake.
 double find_queueing_slope_ppm(std::span<const Sample> samples) {
   std::vector<double> round_trips_us;
@@ -97,9 +113,10 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
     }
     // A changing queue makes the two edges differ, and either can be the one that it tilts.
     const double server_error_ppm = server_errors_us[index] / kServerErrorTimeS;
+    const double mean_ppm = (forward.value + reverse.value) / 2;
     const UncertainValue mean{
-        (forward.value + reverse.value) / 2,
-        find_queueing_slope_ppm(samples[index]) +
+        mean_ppm,
+        find_queueing_slope_ppm(samples[index]) + find_step_slope_ppm(samples[index], mean_ppm) +
             (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2 +
             server_error_ppm};
     // One sharp edge is better than nothing, but it must not overrule a calibration.

@@ -14,16 +14,29 @@ constexpr double kPairErrorUs = 50;
 constexpr double kLiarDensityPerPpm = 1e-3;
 /// Temperature moves the mean rate by less, so a larger difference is a new counter frequency.
 constexpr double kMaxThermalDifferencePpm = 3;
+/// The offset window absorbs a slower drift of the local clock.
+constexpr double kMaxClockDriftPpm = 1.5;
+
+/// Returns true time minus the counter, or minus the local clock, by the exchanges of a block.
+using OffsetGetter = double (*)(const Block&);
+
+double get_counter_offset_us(const Block& block) { return block.phase_us; }
+double get_clock_offset_us(const Block& block) {
+  return (block.delays_us[kForward] - block.delays_us[kReverse]) / 2;
+}
+
+std::span<const Block> get_blocks_since(const ExchangeStore& store, double start_s) {
+  const std::span<const Block> blocks = store.get_blocks();
+  return {std::ranges::lower_bound(blocks, start_s, {}, &Block::time_s), blocks.end()};
+}
 
 // A queue or a longer route moves an exchange's midpoint by at most half of its excess round trip,
 // so the best pair is on the shortest route.
-UncertainValue fit_path_slope(std::span<const Block> blocks, double server_error_us) {
+UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double server_error_us,
+                              OffsetGetter get_offset_us) {
   UncertainValue best;
-  if (blocks.empty()) {
-    return best;
-  }
-  const double min_round_trip_us =
-      std::ranges::min(blocks, {}, &Block::round_trip_us).round_trip_us;
+  const std::span<const Block> blocks = get_blocks_since(store, start_s);
+  const double min_round_trip_us = store.find_min_round_trip_us();
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const Block& older = blocks[index];
     for (const Block& newer : blocks.subspan(index + 1)) {
@@ -31,11 +44,21 @@ UncertainValue fit_path_slope(std::span<const Block> blocks, double server_error
       const double error_us = kPairErrorUs + server_error_us +
                               (older.round_trip_us + newer.round_trip_us) / 2 - min_round_trip_us;
       if (span_s > 0 && error_us < best.error * span_s) {
-        best = {(newer.phase_us - older.phase_us) / span_s, error_us / span_s};
+        best = {(get_offset_us(newer) - get_offset_us(older)) / span_s, error_us / span_s};
       }
     }
   }
   return best;
+}
+
+UncertainValue fit_slope(std::span<const ExchangeStore> stores,
+                         std::span<const double> server_errors_us, double start_s) {
+  Consensus consensus(kLiarDensityPerPpm);
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    consensus.add_voter(
+        fit_path_slope(stores[index], start_s, server_errors_us[index], get_counter_offset_us));
+  }
+  return consensus.find_value();
 }
 
 }  // namespace
@@ -44,24 +67,36 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                         std::span<const ExchangeStore> stores,
                                         std::span<const double> server_errors_us,
                                         double run_start_s) {
-  Consensus consensus(kLiarDensityPerPpm);
   double span_s = 0;
-  for (std::size_t index = 0; index < stores.size(); ++index) {
-    const std::span<const Block> stored = stores[index].get_blocks();
-    const std::span<const Block> blocks(
-        std::ranges::lower_bound(stored, run_start_s, {}, &Block::time_s), stored.end());
-    if (const UncertainValue slope = fit_path_slope(blocks, server_errors_us[index]);
-        slope.is_known()) {
-      consensus.add_voter(slope);
+  for (const ExchangeStore& store : stores) {
+    if (const std::span<const Block> blocks = get_blocks_since(store, run_start_s);
+        !blocks.empty()) {
       span_s =
           std::max(span_s, blocks.back().time_s - std::max(blocks.front().start_s, run_start_s));
     }
   }
-  const UncertainValue slope = consensus.find_value();
+  const UncertainValue slope = fit_slope(stores, server_errors_us, run_start_s);
   const bool keeps_previous =
       previous && span_s < previous->span_s / 2 &&
       std::abs(slope.value - previous->slope_ppm) < kMaxThermalDifferencePpm + slope.error;
   return !slope.is_known() || keeps_previous ? previous : Baseline{slope.value, span_s};
+}
+
+std::optional<double> find_overruling_slope_ppm(std::span<const ExchangeStore> stores,
+                                                std::span<const double> server_errors_us,
+                                                double start_s, std::size_t liar_count) {
+  std::size_t slow_count = 0;
+  std::size_t fast_count = 0;
+  for (std::size_t index = 0; index < stores.size(); ++index) {
+    const UncertainValue drift_ppm =
+        fit_path_slope(stores[index], start_s, server_errors_us[index], get_clock_offset_us);
+    slow_count += drift_ppm.value - drift_ppm.error > kMaxClockDriftPpm ? 1 : 0;
+    fast_count += drift_ppm.value + drift_ppm.error < -kMaxClockDriftPpm ? 1 : 0;
+  }
+  if (std::max(slow_count, fast_count) <= liar_count) {
+    return std::nullopt;
+  }
+  return fit_slope(stores, server_errors_us, start_s).value;
 }
 
 }  // namespace curlew::point

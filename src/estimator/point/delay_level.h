@@ -42,6 +42,7 @@ class DelayLevel {
   [[nodiscard]] bool is_settling() const { return is_settling_; }
   [[nodiscard]] bool has_edge() const { return block_count_ > 0 && !is_settling_; }
   [[nodiscard]] double get_level_us() const { return level_us_; }
+  [[nodiscard]] double get_level_variance_us2() const { return level_variance_us2_; }
   [[nodiscard]] double get_block_time_s() const { return block_time_s_; }
   [[nodiscard]] double get_block_excess_us() const { return block_min_us_ - level_us_; }
   [[nodiscard]] double get_edge_excess_us() const { return edge_us_ - level_us_; }

@@ -147,7 +147,8 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
     const double suspected_us =
         std::min(std::abs(path.get_round_trip_excess_us()),
                  parameters.max_suspicion_factor * level.get_noise_us() + expected_us.error);
-    const double variance_us2 = square(level.get_noise_us()) + square(parameters.min_noise_us) +
+    const double variance_us2 = square(level.get_noise_us()) + level.get_level_variance_us2() +
+                                square(parameters.min_noise_us) +
                                 square(parameters.suspicion_share * suspected_us);
     const WeightedResidual residual{1, kDirectionSigns[direction] * level.get_block_excess_us(),
                                     level.get_block_time_s()};

@@ -29,6 +29,9 @@ constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxSlopeErrorPpm = 3;
 /// A local clock whose rate is this far outside the bound has lost its levels.
 constexpr double kMaxRateExcessPpb = 2000;
+/// That rate is compared at this interval with the exchanges of this span.
+constexpr double kRateCheckIntervalS = 45;
+constexpr double kRateCheckSpanS = 400;
 
 /// An exchange is a lie if it misses the latest bound by more than this constant and rate permit.
 constexpr double kRangeToleranceUs = 20;
@@ -135,7 +138,6 @@ void PointEstimator::track_exchange(const RoutedExchange& routed) {
   if (is_plausible(sample, range_,
                    to_microseconds(routed.exchange.root_distance) + kRangeToleranceUs +
                        kRangeGrowthPpm * std::abs(time_s - range_time_s_))) {
-    block_start_s_ = std::min(block_start_s_, time_s);
     block_end_s_ = std::max(block_end_s_, time_s);
     clock_.add_sample(index, sample);
     open_blocks_[index].add_sample(sample);
@@ -146,6 +148,7 @@ void PointEstimator::close_block() {
   const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
   const double elapsed_s = block_end_s_ - clock_.get_trajectory().time_s;
   block_interval_s_ = elapsed_s;
+  block_start_s_ = block_end_s_;
   const double advance_us =
       clock_.close_block(block_end_s_, get_baseline_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
@@ -153,7 +156,6 @@ void PointEstimator::close_block() {
   drift_variance_us2_ += parameters_->drift_per_s * filter.get_phase_variance_us2() * elapsed_s;
   range_ = {range_.min_us - advance_us, range_.max_us - advance_us};
 
-  block_start_s_ = kInfinity;
   for (std::size_t index = 0; index < stores_.size(); ++index) {
     Block block = std::exchange(open_blocks_[index], {});
     if (block.is_empty()) {
@@ -202,11 +204,30 @@ Estimate PointEstimator::update_estimate(const Bound& bound) {
   range_ = get_offset_range(bound, *origin_, trajectory.get_phase_us(range_time_s_));
   const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_));
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
-  if (!(std::abs(rate_.ppb - clamp_number(rate_.ppb, bound.min_rate.ppb, bound.max_rate.ppb)) <
-        kMaxRateExcessPpb)) {
+  check_local_rate(bound);
+  return estimate;
+}
+
+void PointEstimator::check_local_rate(const Bound& bound) {
+  const double clamped_ppb = clamp_number(rate_.ppb, bound.min_rate.ppb, bound.max_rate.ppb);
+  if (!(std::abs(rate_.ppb - clamped_ppb) < kMaxRateExcessPpb)) {
     discard_offset();
   }
-  return estimate;
+  if (block_end_s_ < next_rate_check_s_) {
+    return;
+  }
+  next_rate_check_s_ = block_end_s_ + kRateCheckIntervalS;
+  if (const std::optional<double> slope_ppm = find_overruling_slope_ppm(
+          stores_, server_errors_.update_errors_us(),
+          std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), liar_count_)) {
+    const Trajectory& trajectory = clock_.get_trajectory();
+    clock_ = LocalClock(
+        *parameters_, liar_count_, clock_.get_paths(),
+        {trajectory.time_s, trajectory.phase_us,
+         clamp_number(*slope_ppm, to_slope_ppm(bound.max_rate), to_slope_ppm(bound.min_rate))},
+        0);
+    discard_offset();
+  }
 }
 
 Estimate PointEstimator::acquire_estimate(const Bound& bound) {
@@ -296,7 +317,7 @@ void PointEstimator::start_tracking(const Origin& origin, const Trajectory& traj
   origin_ = origin;
   clock_ = LocalClock(*parameters_, liar_count_, std::vector<PathLevels>(stores_.size()),
                       trajectory, slope_error_ppm);
-  run_start_s_ = block_end_s_ = trajectory.time_s;
+  run_start_s_ = block_start_s_ = block_end_s_ = trajectory.time_s;
   next_baseline_time_s_ = origin.time_s;
   block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
   for (const RoutedExchange& routed : std::exchange(first_exchanges_, {})) {
@@ -314,7 +335,6 @@ void PointEstimator::discard_offset() {
   is_tracking_ = false;
   first_exchanges_.clear();
   std::ranges::fill(open_blocks_, Block{});
-  block_start_s_ = kInfinity;
 }
 
 void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const {

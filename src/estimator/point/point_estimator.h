@@ -68,6 +68,7 @@ class PointEstimator {
                                                     double phase_us);
   void track_exchange(const RoutedExchange& routed);
   void close_block();
+  void check_local_rate(const Bound& bound);
   [[nodiscard]] UncertainValue find_offset(std::span<const ExchangeStore> stores,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
@@ -97,7 +98,7 @@ class PointEstimator {
   double drift_variance_us2_ = 0;
 
   std::vector<Block> open_blocks_;
-  double block_start_s_ = kInfinity;
+  double block_start_s_ = 0;
   double block_end_s_ = 0;
   double block_interval_s_ = 0;
   std::vector<ExchangeStore> stores_;
@@ -106,6 +107,7 @@ class PointEstimator {
   /// The counter has run without interruption since this time.
   double run_start_s_ = 0;
   double next_baseline_time_s_ = 0;
+  double next_rate_check_s_ = 0;
 
   std::vector<PathOffset> offsets_;
   /// True time minus the local clock.

@@ -87,6 +87,8 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
                       trajectory, kSavedSlopeErrorPpm);
   offsets_ = select_saved(offsets, context, server_count);
   stores_ = select_saved(stores, context, server_count);
+  // The first block has its full length, so the first answers have the saved rate.
+  block_start_s_ = origin.get_time_s(context.now);
   block_end_s_ = trajectory.time_s;
   is_tracking_ =
       was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
