@@ -158,6 +158,11 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
                     get_error_ns(series.reverse_noise_ns, reverse_changes_ns)),
          get_limit(block.forward, latest.forward, 1,
                    get_error_ns(series.forward_noise_ns, forward_changes_ns))});
+    // Causality alone: on a short path, one fast packet is worth more than the host's wider bound.
+    if (&series == &minima_) {
+      drift = drift.intersect_with({-get_limit(block.forward, latest.reverse, -1, server_error_ns),
+                                    get_limit(block.reverse, latest.forward, 1, server_error_ns)});
+    }
   }
   return drift;
 }
