@@ -156,6 +156,23 @@ TEST_F(DelayFloorTest, FullQueueWithRareFastPacketsKeepsAnswer) {
   EXPECT_EQ(run_for(20min, draw_queue_lengths), 0);
 }
 
+TEST_F(DelayFloorTest, FastPacketKeepsVotingAfterEdgeRises) {
+  filter_route_change = [](RouteChange change) {
+    if (change.forward) {
+      change.forward->size = 1ms;  // Too small for a floor on these paths.
+    }
+    return change;
+  };
+  add_delay_to_all_paths(2ms, 0ms);
+  const auto pass_one_packet_every_25s = [&] {
+    set_on_all_paths(&ScriptedPath::forward_delay, 2150us);
+    if (elapsed % 25s == 0s) {
+      paths[elapsed / 25s % 6].forward_delay = 150us;
+    }
+  };
+  EXPECT_EQ(run_for(30min, pass_one_packet_every_25s), 0);
+}
+
 TEST_F(DelayFloorTest, FalseRouteChangesCostOnlyWidth) {
   set_on_all_paths(&ScriptedPath::queue_mean, 200us);
   start_detour();
