@@ -26,6 +26,8 @@ The first version ordered the new load with its own dependency on the counter, a
 one more function. `Clock::now` took 1.28 to 1.30 ordered counter reads (1.27 to 1.28 before), and `Clock::read`
 51 to 56 ns (31 to 37 before). The load already follows the ordered reload of `head`, so it is now a plain one.
 On a loaded machine, that gives 1.27 to 1.31 against 1.27 to 1.30, and 31 to 39 ns against 31 to 35.
+On a quiet one, four alternating runs give 1.24 to 1.25 against 1.21 to 1.24. The load costs about 0.4 ns, which
+moves `Clock::now` from 0.99 to 1.01 times `clock_gettime`.
 
 ## While the daemon runs
 
