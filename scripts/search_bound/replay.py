@@ -92,8 +92,12 @@ def check_scenario(curlewctl: Path, scenario: Scenario) -> Outcome:
 
 def list_simplifications(scenario: Scenario) -> Iterator[Scenario]:
     """Yields simpler scenarios, each of which is inside the fault model if `scenario` is."""
-    for index in reversed(range(len(scenario.faults))):
-        yield replace(scenario, faults=scenario.faults[:index] + scenario.faults[index + 1 :])
+    faults = scenario.faults
+    removed_count = len(faults)
+    while removed_count > 0:
+        for index in reversed(range(0, len(faults), removed_count)):
+            yield replace(scenario, faults=faults[:index] + faults[index + removed_count :])
+        removed_count //= 2
     yield replace(scenario, oscillator="constant")
     yield replace(scenario, poll_interval_s=1)
     yield replace(scenario, has_declarations=False)

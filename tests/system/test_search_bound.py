@@ -6,8 +6,12 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from programs import BUILD_DIRECTORY, PROGRAM_DIRECTORY, SOURCE_DIRECTORY, run_program
+from search_bound.generator import draw_scenario
+from search_bound.oscillator import Oscillator
+from search_bound.trace import build_exchanges, compute_timestamps, has_recent_event
 
 SERVER = {
     "min_delays_s": [100e-6, 100e-6],
@@ -44,6 +48,28 @@ def test_random_traces_have_no_violation() -> None:
     result = run_search("search", "--count", 30, "--jobs", 2)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
+
+
+def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope() -> None:
+    for seed in range(150):
+        scenario = draw_scenario(seed, has_declarations=True)
+        duration_s = scenario.duration_s
+        oscillator = Oscillator(np.random.default_rng(seed), scenario.oscillator, duration_s)
+        times_s = np.arange(duration_s, dtype=float)
+        rates = np.diff(oscillator.compute_offsets(times_s))
+        assert np.abs(rates).max() < 500e-6
+        assert np.ptp(rates) < 30e-6
+        assert np.abs(np.diff(rates)).max() < 0.1e-6
+
+        liar_counts = np.zeros(len(times_s))
+        for index, server in enumerate(scenario.servers):
+            exchanges = build_exchanges(scenario, index, oscillator)
+            receive_s, transmit_s, arrival_s = compute_timestamps(server, exchanges)
+            forward_s = receive_s - exchanges.send_s - server.declared_delays_s[0]
+            reverse_s = arrival_s - transmit_s - server.declared_delays_s[1]
+            is_lie = np.minimum(forward_s, reverse_s) < -exchanges.root_distance_s
+            liar_counts += has_recent_event(arrival_s[is_lie], times_s, 181)
+        assert liar_counts.max() <= scenario.tolerated_liars, f"seed {seed}"
 
 
 def test_four_liars_are_caught_and_minimized(tmp_path: Path) -> None:
