@@ -47,14 +47,14 @@ constexpr std::size_t kMaxOutstandingCount = 1000 * kMaxBundledCount;
 /// A request behind this many for each host is seconds late, and of no use to its host.
 constexpr std::size_t kMaxQueuedCountPerHost = 4;
 
-RequestWindow make_request_window(const RunPlan& plan) {
+RequestWindow make_request_window(const RunPlan& plan, const HostInterface& hosts) {
   const std::size_t host_count = plan.hosts.get_host_count();
   const std::size_t fleet_size = plan.scenario.get_host_count();
   return RequestWindow(
       {.outstanding_count = std::max(kMaxOutstandingCount * host_count / fleet_size, 1UL),
        .queued_count = std::max(kMaxQueuedCountPerHost * host_count, kMaxOutstandingCount),
-       // A single shard may use kernel timestamps, which would include the wait for a full bundle.
-       .bundled_count = host_count == fleet_size ? 1 : kMaxBundledCount});
+       // Kernel timestamps would include the wait for a full bundle.
+       .bundled_count = hosts.can_delay_departure() ? kMaxBundledCount : 1});
 }
 
 struct Path {
@@ -95,7 +95,7 @@ class Relay {
         hosts_(hosts),
         server_socket_(std::move(server_socket)),
         queue_(plan_.scenario, server.server_index, plan_.hosts),
-        window_(make_request_window(plan_)),
+        window_(make_request_window(plan_, hosts)),
         traffic_time_(plan_.scenario.warmup) {
     const sim::Scenario& scenario = plan_.scenario;
     for (std::size_t index = plan_.hosts.first; index <= plan_.hosts.last; ++index) {
