@@ -1,0 +1,43 @@
+# The benchmark on a real kernel network
+
+## Problem
+
+The bench's queues are models. A TCP-filled queue almost never empties, and no model had shown what that
+does to the daemon. All namespaces share one clock, so a daemon that ignored every packet would be
+perfect; the hosts need drifting oscillators.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| A relay shifts the timestamps, as in `compare` | Not built. It adds user-space delay and rules out interleaved mode. |
+| Drifting servers | Not built. Each host would need six modified servers. |
+| A preloaded library maps each daemon's clocks and packet timestamps | Chosen. The programs are unmodified. Without load, the median error is under 1.2 us. |
+
+The shaper is on a router, because a sender's own queue precedes its transmit timestamp.
+
+## Results
+
+Percent of probes within 50 us, from one run of four hosts and ten minutes for each column, on a heavily
+loaded machine. chrony 4.3's range is over the same three runs.
+
+| Case | First release | Estimate from stored exchanges | The same with faster polls | chrony | Tuned chrony |
+| --- | --- | --- | --- | --- | --- |
+| `idle`, `upload-bbr` | 100 | 100 | 100 | 100 | 100 |
+| `upload` | 21.3 | 31.3 | 100 | 90.7 to 94.1 | 96.8 to 100 |
+| `download` | 26.6 | 33.9 | 100 | 90.4 to 100 | 97.0 to 100 |
+| `both` | 89.5 | 87.4 | 100 | 82.0 to 99.9 | 87.4 to 100 |
+| `start-in-upload` | 2.2 | 2.5 | 100 | 53.5 to 95.6 | 86.9 to 90.6 |
+
+Curlew's coverage was 100% throughout; chrony's fell to 84%. With faster polls, Curlew's p99.9 error
+was 1 to 6 us.
+
+Under CUBIC, 0.1 to 0.3% of round trips are under 100 us. At one poll a second the gaps between them
+reach five minutes, so the bound passes 1 ms while the error is still 4 us. At ten polls a second the
+longest gap in `upload` is one minute.
+
+Neither change suffices alone. The first release at a fixed ten polls a second reached 100% in `upload`
+and `both`, but 0.03% in `start-in-upload`, where its median error was 257 us (one host).
+
+Under one-way CUBIC load the median bound is still 250 to 300 us, so the host is accurate but cannot
+prove it.
