@@ -156,23 +156,6 @@ TEST_F(DelayFloorTest, FullQueueWithRareFastPacketsKeepsAnswer) {
   EXPECT_EQ(run_for(20min, draw_queue_lengths), 0);
 }
 
-TEST_F(DelayFloorTest, FastPacketKeepsVotingAfterEdgeRises) {
-  filter_route_change = [](RouteChange change) {
-    if (change.forward) {
-      change.forward->size = 1ms;  // Too small for a floor on these paths.
-    }
-    return change;
-  };
-  add_delay_to_all_paths(2ms, 0ms);
-  const auto pass_one_packet_every_25s = [&] {
-    set_on_all_paths(&ScriptedPath::forward_delay, 2150us);
-    if (elapsed % 25s == 0s) {
-      paths[elapsed / 25s % 6].forward_delay = 150us;
-    }
-  };
-  EXPECT_EQ(run_for(30min, pass_one_packet_every_25s), 0);
-}
-
 TEST_F(DelayFloorTest, FalseRouteChangesCostOnlyWidth) {
   set_on_all_paths(&ScriptedPath::queue_mean, 200us);
   start_detour();
@@ -193,6 +176,15 @@ TEST_F(DelayFloorTest, UndeclaredHostServesCausalBoundThroughOppositeRamps) {
   EXPECT_TRUE(has_floor(0));
   EXPECT_FALSE(bound.value().route_compensated);
   run_ramp(-700us, 700us, 700s);
+}
+
+TEST(DelayFloorEdgeTest, FastSampleOutlastsNewRouteForLiarWindow) {
+  DelayFloor floor({.timestamp_ns = 100e3});
+  const NewRoute route{.lowest = {.timestamp_ns = 2e6, .counter = CounterTime{5s}}, .size_ns = 2e6};
+  ASSERT_FALSE(floor.add_sample(route.lowest, 0, {}).is_hit);
+  ASSERT_TRUE(floor.start_route(route, 0, {.detour_ns = 3e6}).is_hit);
+  EXPECT_EQ(floor.get_best_limit_ns(CounterTime{kLiarWindow - 1s}), 100e3);
+  EXPECT_EQ(floor.get_best_limit_ns(CounterTime{kLiarWindow}), 2e6);
 }
 
 }  // namespace
