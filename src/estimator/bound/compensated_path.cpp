@@ -161,8 +161,9 @@ EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   const double jitter_ns = std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns());
   const double step_ns = bound::kMinStepNs + std::max(bound::kStepPerOutlierDepth * depth_ns,
                                                       bound::kStepPerJitter * jitter_ns);
+  const double holdover_ns = bound::kSwingHoldoverSeconds * integrator.get_drift().get_width();
   const double swing_ns =
-      step_ns + bound::kSwingHoldoverSeconds * integrator.get_drift().get_width() +
+      step_ns + holdover_ns +
       bound::kSwingPerOutlierDepth * std::max(depth_ns - bound::kSharpOutlierDepthNs, 0.0);
   return {.step_ns = step_ns,
           .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),

@@ -15,6 +15,7 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
       sample.counter - fastest_.counter >= kLiarWindow) {
     fastest_ = sample;
   }
+  last_counter_ = sample.counter;
   edge_widening_ns_ += widening_ns;
   const double drop_ns = edge_.timestamp_ns - sample.timestamp_ns;
   if (drop_ns < 0 && sample.counter - edge_.counter <= kLimitReplacementAge) {
@@ -36,7 +37,8 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
     stepped_exposure_ns_ += drop_ns;
   }
   if (-max_rise_ns >= bound::kMinDetourNs) {
-    change.ended_detour_ns = std::min(-likely_rise_ns, floor_ns_);
+    change.ended_detour_ns = std::min(-likely_rise_ns, std::max(detour_ns_, floor_ns_));
+    detour_ns_ = std::max(detour_ns_ - change.ended_detour_ns, 0.0);
   }
   return change;
 }
@@ -49,10 +51,11 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
   }
   // An honest server can step this far, which would pass for delay.
   const double server_step_ns = edge_.root_distance_ns + route.lowest.root_distance_ns;
+  const double recovered_ns =
+      std::max(std::min(route.recovered_ns - noise.step_ns, edge_widening_ns_ / 2), 0.0);
   edge_ = route.lowest;
   EdgeChange change{.is_hit = true,
                     .rise_ns = offset_steps_down(rise_ns + std::exchange(edge_widening_ns_, 0))};
-  const double recovered_ns = std::max(route.recovered_ns - noise.step_ns, 0.0);
   const double gain_ns =
       std::min(std::min(rise_ns, get_limit_ns() - bound_ns) + recovered_ns, route.size_ns);
   if (step_ns >= noise.detour_ns && gain_ns > 0) {
@@ -89,6 +92,9 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   }
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
 
+  if (own.ended_detour_ns > 0) {
+    exposure_ns_ = std::max(exposure_ns_, own.drop_ns - moved_ns);
+  }
   const bool ends_gap = own.is_hit && std::exchange(is_in_gap_, false);
   if (exposure_ns_ > (ends_gap || own.ended_detour_ns > 0 ? 0 : noise.swing_ns)) {
     charge_exposure(exposure_ns_);
@@ -101,6 +107,15 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     charge_exposure(fall_ns);
     peak_ns_ -= fall_ns;
     trough_ns_ = round_trip_ns;
+  }
+  if (own.ended_detour_ns > 0 && last_counter_ < confirmation_counter_) {
+    floor_ns_ = std::min(floor_ns_, confirmed_floor_ns_);
+  }
+  if (own.ended_detour_ns > 0 && floor_ns_ > 0 && --remaining_step_count_ < 0) {
+    floor_ns_ = 0;
+  }
+  if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns) {
+    floor_ns_ = 0;
   }
   stepped_exposure_ns_ = std::clamp(exposure_ns_, 0.0, stepped_exposure_ns_);
   margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns,
@@ -123,8 +138,15 @@ void DelayFloor::handle_gap(double round_trip_ns) {
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {
   if (floor_ns_ == 0) {
     margin_ns_ = exposure_ns_ = stepped_exposure_ns_ = opposite_rise_ns_ = peak_ns_ = 0;
+    remaining_step_count_ = 0;
   }
+  if (last_counter_ >= confirmation_counter_) {
+    confirmed_floor_ns_ = floor_ns_;
+  }
+  confirmation_counter_ = last_counter_ + bound::kConfirmationTime;
   floor_ns_ += gain_ns;
+  detour_ns_ += gain_ns;
+  remaining_step_count_ = std::max(remaining_step_count_ + 1, bound::kMaxEndingStepCount);
   peak_ns_ += gain_ns;
   margin_ns_ = std::max(margin_ns_, server_step_ns);
 }

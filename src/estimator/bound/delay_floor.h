@@ -42,7 +42,7 @@ struct EdgeChange {
   /// Part of the drop that may have moved to the other direction since the last sample, without a
   /// change of the round trip. It assumes a drift in the middle of its limits.
   double hidden_step_ns = 0;
-  /// Part of the floor that has certainly left the path.
+  /// Part of a detour that has certainly left the path.
   double ended_detour_ns = 0;
   /// Upper limit on a rise of the delay that exceeds the noise and undoes no step down.
   double rise_ns = 0;
@@ -148,6 +148,14 @@ class DelayFloor {
   double edge_widening_ns_ = 0;
   double jitter_ns_ = 0;
   double floor_ns_ = 0;
+  /// Steps up that gave a floor, less large steps down. Unlike the floor, it is never discarded.
+  double detour_ns_ = 0;
+  /// The floor without what it gained in the kConfirmationTime before `confirmation_counter_`.
+  double confirmed_floor_ns_ = 0;
+  CounterTime confirmation_counter_;
+  CounterTime last_counter_;
+  /// Number of large steps down that the floor can outlast.
+  int remaining_step_count_ = bound::kMaxEndingStepCount;
   /// Largest fall of the delay that was taken for noise.
   double margin_ns_ = 0;
   /// Negative while the edges are further apart than the peak.
