@@ -19,6 +19,8 @@ struct OscillatorEnvelope {
   Rate max_nominal_error{500'000};
   Rate max_baseline_deviation{15'000};
   double rate_change_limit_ppb_per_s = 100;
+
+  bool operator==(const OscillatorEnvelope&) const = default;
 };
 
 struct EstimatorSettings {

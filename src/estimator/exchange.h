@@ -31,6 +31,8 @@ struct Exchange {
   /// The server's maximum error, taken as given: the caller allows for the wire's resolution.
   Duration root_distance{};
   MinDelays min_delays;
+  /// Whether a round trip has disproved `min_delays`, possibly before this estimator existed.
+  bool is_declaration_disproved = false;
 };
 
 /// Returns how many of `server_count` configured servers may lie.

@@ -9,6 +9,18 @@
 #include "host/counter_scale.h"
 
 namespace curlew {
+
+void visit_fields(MaybeConst<OscillatorEnvelope> auto& envelope, auto& visitor) {
+  visitor(envelope.max_nominal_error, envelope.max_baseline_deviation,
+          envelope.rate_change_limit_ppb_per_s);
+}
+
+void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
+  visitor(server.path.name, server.path.address, server.healthy_root_distance,
+          server.min_delays.forward, server.min_delays.reverse, server.max_error,
+          server.is_declaration_disproved);
+}
+
 namespace {
 
 constexpr std::uint64_t kMagic = 0x4c43'5745'4c52'5543;  // "CURLEWCL"
@@ -48,16 +60,19 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   calibration.servers.resize(reader.read_number<std::uint8_t>());
   reader.require_valid(calibration.servers.size() <= kMaxServerCount);
   for (SavedServer& server : calibration.servers) {
-    server.path.name = reader.read_string();
-    if (version >= 2) {
-      FieldDecoder{reader}(server.path.address, server.healthy_root_distance);
+    if (version == 1) {
+      server.path.name = reader.read_string();
+    } else {
+      FieldDecoder{reader}(server);
       reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{});
     }
   }
-  calibration.tolerated_liar_count =
-      version >= 2
-          ? reader.read_number<std::uint8_t>()
-          : static_cast<std::uint8_t>(get_tolerated_liar_count(calibration.servers.size()));
+  if (version == 1) {
+    calibration.tolerated_liar_count =
+        static_cast<std::uint8_t>(get_tolerated_liar_count(calibration.servers.size()));
+  } else {
+    FieldDecoder{reader}(calibration.tolerated_liar_count, calibration.envelope);
+  }
   FieldDecoder{reader}(calibration.counter_identity);
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
@@ -85,11 +100,8 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
   writer.write_number(static_cast<std::int16_t>(calibration.leap_state.direction));
   writer.write_number(static_cast<std::uint8_t>((calibration.rate ? kHasRateFlag : 0) |
                                                 (calibration.anchor ? kHasAnchorFlag : 0)));
-  writer.write_number(static_cast<std::uint8_t>(calibration.servers.size()));
-  for (const SavedServer& server : calibration.servers) {
-    FieldEncoder{writer}(server.path.name, server.path.address, server.healthy_root_distance);
-  }
-  FieldEncoder{writer}(calibration.tolerated_liar_count, calibration.counter_identity);
+  FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
+                       calibration.counter_identity);
   writer.write_sized_bytes(calibration.estimator_state);
   writer.write_number(compute_crc32(output));
 }

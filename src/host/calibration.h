@@ -51,6 +51,9 @@ struct SavedServer {
   PathKey path;
   /// See ServerErrorLimit.
   std::optional<Duration> healthy_root_distance;
+  MinDelays min_delays;
+  std::optional<Duration> max_error;
+  bool is_declaration_disproved = false;
 
   bool operator==(const SavedServer&) const = default;
 };
@@ -65,6 +68,8 @@ struct Calibration {
   /// By the server index of `estimator_state`.
   std::vector<SavedServer> servers;
   std::uint8_t tolerated_liar_count = 0;
+  /// Unset in version 1.
+  std::optional<OscillatorEnvelope> envelope;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
   /// The reference for forward jumps; normally the last published estimate.

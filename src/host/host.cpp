@@ -8,6 +8,7 @@
 
 #include "common/duration_text.h"
 #include "host/bound_advice.h"
+#include "host/bound_assumptions.h"
 #include "host/save_scheduler.h"
 #include "host/server_set.h"
 #include "host/timekeeper.h"
@@ -112,17 +113,14 @@ struct Host::State {
                             .server_transmit = measurement.server_transmit,
                             .counter_receive = scale.to_counter_time(measurement.counter_receive),
                             .root_distance = *server.root_distance,
-                            .min_delays = server.settings.min_delays};
+                            .min_delays = server.settings.min_delays,
+                            .is_declaration_disproved = server.is_declaration_disproved};
     // A reply that waited in the socket during a long pause is too old to vote.
     if (now - exchange.counter_send > kLiarWindow) {
       return false;
     }
     if (!confirmed_paths[server_index]) [[unlikely]] {
-      if (const auto state_indexes = paths.confirm_path(servers.get_path_keys(), server_index)) {
-        timekeeper.reconfigure(settings, *state_indexes);
-        confirmed_paths.reset();
-      }
-      confirmed_paths.set(server_index);
+      confirm_path(server_index);
     }
     if (!timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
       return false;
@@ -132,13 +130,46 @@ struct Host::State {
     return true;
   }
 
+  void confirm_path(std::size_t server_index) {
+    if (const auto state_indexes = paths.confirm_path(servers.get_path_keys(), server_index)) {
+      record_disproofs(timekeeper.get_sources());
+      timekeeper.reconfigure(settings, *state_indexes);
+      confirmed_paths.reset();
+    }
+    confirmed_paths.set(server_index);
+    check_inherited_assumptions();
+  }
+
+  void check_inherited_assumptions() {
+    if (!inherited_assumptions) {
+      return;
+    }
+    if (inherited_assumptions->are_withdrawn(settings, servers.get_path_keys())) {
+      timekeeper.withdraw_bound();
+      inherited_assumptions.reset();
+    } else if (confirmed_paths.count() == servers.get_server_count()) {
+      inherited_assumptions.reset();
+    }
+  }
+
+  /// Call before the estimator is replaced, because its successor may see only slow round trips.
+  void record_disproofs(std::span<const SourceDiagnostics> sources) {
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      if (sources[index].is_declaration_disproved &&
+          !std::exchange(servers.get_server(index).is_declaration_disproved, true)) {
+        save_scheduler.request_early_save();
+      }
+    }
+  }
+
   void review_sources(CounterTime now) {
     next_review = now + kReviewInterval;
     const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
     servers.review_verdicts(sources, now);
+    record_disproofs(sources);
     std::vector<std::string_view> names;
-    for (std::size_t index = 0; index < sources.size(); ++index) {
-      if (sources[index].is_declaration_disproved) {
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      if (servers.get_server(index).is_declaration_disproved) {
         names.emplace_back(settings.servers[index].name);
       }
     }
@@ -161,6 +192,7 @@ struct Host::State {
     ++calibration.sequence;
     calibration.servers = servers.save_servers(paths.get_keys());
     calibration.tolerated_liar_count = static_cast<std::uint8_t>(settings.get_liar_count());
+    calibration.envelope = settings.envelope;
     timekeeper.save_state(calibration);
     encode_calibration(calibration, encoded_calibration);
     actions.start_save(encoded_calibration);
@@ -196,6 +228,8 @@ struct Host::State {
   AlarmSet alarms;
   Timekeeper timekeeper;
   std::optional<CounterTime> last_save_end;
+  /// Set from a reload or a restart until all addresses have been compared with them.
+  std::optional<BoundAssumptions> inherited_assumptions;
   /// The latest save. Its buffers are reused.
   Calibration calibration;
   Bytes encoded_calibration;
@@ -218,6 +252,11 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     state_->progress.loaded_calibration = {plan.calibration->sequence, plan.calibration->rate};
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
+  if (plan.is_same_counter_run) {
+    const Calibration& saved = *plan.calibration;
+    state_->inherited_assumptions = {saved.servers, saved.tolerated_liar_count, saved.envelope};
+    state_->check_inherited_assumptions();
+  }
 }
 
 Host::~Host() = default;
@@ -297,6 +336,7 @@ void Host::handle_save_result(const Result<>& result, CounterTicks now) {
 
 bool Host::request_save(CounterTicks now) {
   state_->advance_counter(now);
+  state_->record_disproofs(state_->timekeeper.get_sources());
   return state_->start_save();
 }
 
@@ -327,13 +367,17 @@ void Host::set_server_address(std::size_t server_index, const std::string& addre
 void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
+  state.record_disproofs(state.timekeeper.get_sources());
   const std::vector<SavedServer> saved_servers = state.servers.save_servers(state.paths.get_keys());
   state.paths = restore_paths(saved_servers, state.settings.get_liar_count(), settings);
+  state.inherited_assumptions = {saved_servers, state.settings.get_liar_count(),
+                                 state.settings.envelope};
   state.settings = settings;
   state.servers.reconfigure(settings, saved_servers);
   state.confirmed_paths.reset();
   state.next_review = counter_time + kFirstReviewDelay;
   state.timekeeper.reconfigure(settings, state.paths.assign_paths(state.servers.get_path_keys()));
+  state.check_inherited_assumptions();
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval,
                           settings.get_min_poll_interval(), settings.seed, counter_time};
 }

@@ -2,6 +2,9 @@
 
 namespace curlew {
 
+// libcurlew cannot include common/units.h, so it has its own limit.
+static_assert(kMaxTimeNs < kTimestampLimit.count());
+
 PagePublisher::PagePublisher(PageWriter& page_writer, HostObserver& observer, CounterScale scale,
                              std::uint64_t page_ticks_per_second)
     : page_writer_(page_writer),

@@ -45,6 +45,7 @@ ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> save
 
 void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
   std::vector<ServerState> old_servers = std::exchange(servers_, {});
+  saved_servers_ = std::move(saved_servers);
   servers_.reserve(settings.servers.size());
   for (const ServerSettings& server_settings : settings.servers) {
     ServerState& server = servers_.emplace_back(settings, servers_.size());
@@ -57,14 +58,14 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       old_servers.erase(old_server);
       server.settings = server_settings;
       server.association.discard_requests();
-      server.is_duplicate = false;
+      server.is_duplicate = server.is_declaration_disproved = false;
       server.fast_poll_policy = {};
       server.identity.clear();
       server.address.clear();
     }
+    restore_disproof(server);
   }
   poll_interval_ = settings.poll_interval;
-  saved_servers_ = std::move(saved_servers);
   vote_registry_ = {};
 }
 
@@ -124,6 +125,7 @@ bool ServerSet::set_address(std::size_t server_index, const std::string& address
   }
   server.error_limit = ServerErrorLimit(find_healthy_distance({.address = address}));
   server.address = address;
+  restore_disproof(server);
   return true;
 }
 
@@ -139,10 +141,25 @@ std::vector<PathKey> ServerSet::get_path_keys() const {
 std::vector<SavedServer> ServerSet::save_servers(std::span<const PathKey> paths) const {
   std::vector<SavedServer> saved_servers;
   saved_servers.reserve(paths.size());
-  for (const PathKey& path : paths) {
-    saved_servers.push_back({path, find_healthy_distance(path)});
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    const ServerState& server = servers_[index];
+    // A disproof needs a key even while the estimator has no state for the path.
+    const PathKey path = paths[index] == PathKey{} && server.is_declaration_disproved
+                             ? PathKey{server.settings.name}
+                             : paths[index];
+    saved_servers.push_back({path, find_healthy_distance(path), server.settings.min_delays,
+                             server.settings.max_error, server.is_declaration_disproved});
   }
   return saved_servers;
+}
+
+void ServerSet::restore_disproof(ServerState& server) const {
+  server.is_declaration_disproved |=
+      std::ranges::any_of(saved_servers_, [&server](const SavedServer& saved) {
+        return saved.is_declaration_disproved && saved.min_delays == server.settings.min_delays &&
+               (saved.path.name == server.settings.name ||
+                (!server.address.empty() && saved.path.address == server.address));
+      });
 }
 
 std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) const {

@@ -36,6 +36,8 @@ struct ServerState {
   bool is_duplicate = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
+  /// Lasts until `settings.min_delays` changes, also across restarts.
+  bool is_declaration_disproved = false;
   ClientAssociation association;
   ServerSettings settings;
   /// Of the last measurement, after `error_limit`.
@@ -98,7 +100,7 @@ class ServerSet {
   bool set_address(std::size_t server_index, const std::string& address);
 
   [[nodiscard]] std::vector<PathKey> get_path_keys() const;
-  /// Returns the saved form of the servers at the end of `paths`.
+  /// Returns the saved form of the servers. `paths` has one key for each.
   [[nodiscard]] std::vector<SavedServer> save_servers(std::span<const PathKey> paths) const;
 
   /// Call every few seconds with the estimator's `sources`.
@@ -113,6 +115,7 @@ class ServerSet {
  private:
   [[nodiscard]] std::optional<Duration> find_healthy_distance(const PathKey& path) const;
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
+  void restore_disproof(ServerState& server) const;
   void claim_vote(std::size_t server_index, CounterTime now);
 
   std::vector<ServerState> servers_;

@@ -63,6 +63,8 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
   }
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
+  } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {
+    discard_bound();
   }
 
   if (plan.calibration != nullptr) {
@@ -113,6 +115,36 @@ void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& s
   if (published_estimate_) {
     exchange_deadline_ = now_;
   }
+}
+
+void Timekeeper::withdraw_bound() {
+  discard_bound();
+  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  withdrawal_deadline_ = withdrawal_deadline_.value_or(now_ + kUpdateTimeout);
+  schedule_update(*withdrawal_deadline_ - now_);
+}
+
+void Timekeeper::discard_bound() {
+  estimator_->handle_counter_discontinuity();
+  leap_tracker_.forget_month_end();
+}
+
+/// The page is newer than any file. It shows a contradiction or a suspend that followed the save,
+/// by having no answer or another time.
+bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
+  if (const Segment& segment = publisher_.get_segment(); segment.span_ticks == 0) {
+    const bool has_served_time = segment.start_time_ns > 0;
+    return has_served_time && scale_.to_counter_time(segment.start_counter) > saved_counter;
+  }
+  const Reading reading = publisher_.predict_reading(now_ticks_);
+  const std::optional<Estimate> estimate = estimator_->update_estimate(now_);
+  // The reading is for a later counter value if the segment has not started yet.
+  const Duration lead = scale_.to_counter_time(reading.counter) - now_;
+  return estimate && reading.has_time() &&
+         (UnixTime{Duration{reading.latest_ns}} <
+              leap_tracker_.to_utc(estimate->bound.earliest) + lead ||
+          UnixTime{Duration{reading.earliest_ns}} >
+              leap_tracker_.to_utc(estimate->bound.latest) + lead);
 }
 
 bool Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
@@ -206,7 +238,8 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
-  if (has_inherited_segment_ && is_inherited_segment_better(estimate->bound)) {
+  if (has_inherited_segment_ && !withdrawal_deadline_ &&
+      is_inherited_segment_better(estimate->bound)) {
     schedule_update(kUpdateTimeout);
   } else {
     publish_estimate(*estimate);
@@ -218,8 +251,10 @@ void Timekeeper::handle_missing_estimate() {
   if (alarms_.is_active(AlarmKind::kContradiction)) {
     leap_tracker_.forget_month_end();
     withhold_time(ServiceLimit::kContradiction);
-  } else if (has_inherited_segment_) {
+  } else if (const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
+             has_inherited_segment_ && now_ < deadline) {
     withholding_limit_ = ServiceLimit::kNoQuorum;
+    timer_deadline_ = deadline;
   } else {
     if (published_estimate_) {
       alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
@@ -266,6 +301,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   }
   published_estimate_ = estimate;
   has_inherited_segment_ = false;
+  withdrawal_deadline_.reset();
   publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
 
   if (estimate.bound.fresh_until >= now_) {
@@ -308,6 +344,7 @@ void Timekeeper::withhold_time(ServiceLimit limit) {
   withholding_limit_ = limit;
   published_estimate_.reset();
   has_inherited_segment_ = false;
+  withdrawal_deadline_.reset();
   disagreeing_servers_.reset();
   publisher_.publish_unsynchronized();
 }

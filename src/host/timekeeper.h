@@ -52,6 +52,10 @@ class Timekeeper {
   /// `state_indexes`. The page keeps its segment until the new estimator has a better one.
   void reconfigure(const HostSettings& settings, const StateIndexes& state_indexes);
 
+  /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
+  /// after the update timeout.
+  void withdraw_bound();
+
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
   bool accept_time_jump(std::string_view operator_name);
@@ -87,11 +91,13 @@ class Timekeeper {
   void update_page();
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
+  void discard_bound();
   void withhold_time(ServiceLimit limit);
   void schedule_update(Duration delay);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
   [[nodiscard]] bool apply_guards(UnixTime time);
   [[nodiscard]] bool record_disagreement(const Exchange& exchange);
+  [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] bool is_inherited_segment_better(const Bound& bound) const;
   [[nodiscard]] ServiceLimit find_limit(CounterTicks now) const;
 
@@ -124,6 +130,8 @@ class Timekeeper {
   /// Whether the page still holds the last segment of an earlier process or estimator.
   bool has_inherited_segment_ = false;
   bool has_restored_estimator_ = false;
+  /// Set while the inherited segment is from a withdrawn bound.
+  std::optional<CounterTime> withdrawal_deadline_;
   /// The latest estimate, whether it was published or refused.
   TimeAnchor last_estimate_;
   CounterTime acquisition_end_;

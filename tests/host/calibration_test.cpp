@@ -12,17 +12,19 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 Calibration make_calibration(std::uint64_t sequence) {
-  return {.sequence = sequence,
-          .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
-          .saved_counter = CounterTime{600s},
-          .servers = {{{"a1", "192.0.2.1:123"}, 1ms}, {{"b1"}}, {{"c1"}}},
-          .tolerated_liar_count = 1,
-          .rate = Rate{-11'250.5},
-          .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
-          .ceiling = UnixTime{1'814'399'030s},
-          .inherited_ceiling = UnixTime{1'814'398'000s},
-          .leap_state = {-2s, UnixTime{1'814'400'000s}, 1},
-          .estimator_state = {1, 2, 3}};
+  return {
+      .sequence = sequence,
+      .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
+      .saved_counter = CounterTime{600s},
+      .servers = {{{"a1", "192.0.2.1:123"}, 1ms, {150us, 140us}, 5us, true}, {{"b1"}}, {{"c1"}}},
+      .tolerated_liar_count = 1,
+      .envelope = OscillatorEnvelope{{500'000}, {15'000}, 100},
+      .rate = Rate{-11'250.5},
+      .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
+      .ceiling = UnixTime{1'814'399'030s},
+      .inherited_ceiling = UnixTime{1'814'398'000s},
+      .leap_state = {-2s, UnixTime{1'814'400'000s}, 1},
+      .estimator_state = {1, 2, 3}};
 }
 
 Bytes encode_example(std::uint64_t sequence) {
@@ -48,6 +50,7 @@ TEST(CalibrationTest, ReadsTheVersion1Fixture) {
   Calibration expected = make_calibration(7);
   expected.format_version = 1;
   expected.servers[0] = {{"a1"}};
+  expected.envelope.reset();
   EXPECT_EQ(decode_calibration(bytes).value(), expected);
 }
 

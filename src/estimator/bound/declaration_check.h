@@ -23,6 +23,7 @@ class DeclarationCheck {
           max_elapsed_ns - to_nanoseconds(exchange.server_transmit - exchange.server_receive) <
           to_nanoseconds(declared_.forward + declared_.reverse);
     }
+    is_disproved_ |= exchange.is_declaration_disproved;
     const MinDelays usable = get_usable_delays();
     return usable.forward < previous.forward || usable.reverse < previous.reverse;
   }
