@@ -1,5 +1,6 @@
 """The record of a run: the workload writes it, and the checks read nothing else."""
 
+import bisect
 import json
 import os
 import threading
@@ -96,8 +97,23 @@ class Record:
         return {event["subject"]: event for event in self.find_events("host")}
 
     def get_answers(self, host: str) -> list[Answer]:
-        """Returns the recorded answers of `host` in the order in which their reads started."""
-        return sorted({answer for window in self.windows[host] for answer in window.extremes})
+        return sort_answers(self.windows[host])
+
+    def find_windows_in_fault_model(self, host: str) -> list[Window]:
+        """Omits the windows that overlap a period with a deliberately false configuration."""
+        events = self.find_events("fault_model", subject=host)
+        times_ns = [event["time_ns"] for event in events]
+        is_met = [True, *(event["is_met"] for event in events)]
+        return [
+            window
+            for window in self.windows[host]
+            if all(is_met[bisect.bisect(times_ns, answer.before_ns)] for answer in window.extremes)
+        ]
+
+
+def sort_answers(windows: list[Window]) -> list[Answer]:
+    """Returns the recorded answers in the order in which their reads started."""
+    return sorted({answer for window in windows for answer in window.extremes})
 
 
 def _parse_event(value: Any) -> Event:

@@ -5,7 +5,7 @@ import itertools
 
 from check_promises.checks.ground_truth import GroundTruth
 from check_promises.checks.verdict import Verdict
-from check_promises.record import Record
+from check_promises.record import Record, sort_answers
 
 MIN_COVERAGE = 0.999
 MAX_BOUND_NS = 1_000_000
@@ -26,6 +26,9 @@ def check_bound(record: Record, truth: GroundTruth) -> Verdict:
     period_count = sum(_check_rate(record, truth, host, verdict) for host in truth.hosts)
     verdict.require_count(period_count, "rate bounds compared with the true rate")
     verdict.require_faults(record, "server kill", "server pause", "host cut-off", "one-way detour")
+    verdict.require_faults(
+        record, "changed configuration", "corrected configuration", "disproved declarations"
+    )
     return verdict
 
 
@@ -33,7 +36,7 @@ def check_coverage(record: Record, truth: GroundTruth, host: str, verdict: Verdi
     """Returns the answer count. One uncovered answer counts against its whole window."""
     answer_count = uncovered_count = 0
     example = None
-    for window in record.windows[host]:
+    for window in record.find_windows_in_fault_model(host):
         answer_count += window.answer_count
         if misses := [answer for answer in window.extremes if not truth.is_covered(host, answer)]:
             uncovered_count += window.answer_count
@@ -75,8 +78,9 @@ def _check_rate(record: Record, truth: GroundTruth, host: str, verdict: Verdict)
         for status in statuses
     }
     period_count = 0
+    windows = record.find_windows_in_fault_model(host)
     for (boot_index, _), group in itertools.groupby(
-        (answer for answer in record.get_answers(host) if answer.counter),
+        (answer for answer in sort_answers(windows) if answer.counter),
         lambda answer: (
             bisect.bisect(boot_times, answer.after_ns),
             answer.before_ns // _RATE_PERIOD_NS,

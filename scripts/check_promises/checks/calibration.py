@@ -51,7 +51,7 @@ def _find_daemon_runs(record: Record, host: str) -> Iterator[DaemonRun]:
         elif event["kind"] == "status" and run:
             run.statuses.append(event)
             last_save = event if event["saved_calibration"] else last_save
-        elif event.get("fault", "").startswith("host disk"):
+        elif event.get("fault", "").startswith(("host disk", "changed counter")):
             last_save = None
     if run:
         yield run

@@ -6,6 +6,8 @@ from check_promises.record import Answer, Record
 _REQUIRED_FAULTS = (
     "daemon kill",
     "daemon pause",
+    "daemon reload",
+    "deleted runtime directory",
     "host reboot",
     "host disk empty",
     "host disk old",

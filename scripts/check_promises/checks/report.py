@@ -10,7 +10,7 @@ from check_promises.checks.liars import check_liars
 from check_promises.checks.monotonic import check_monotonic
 from check_promises.checks.results import check_results
 from check_promises.checks.verdict import Verdict
-from check_promises.record import Record
+from check_promises.record import Record, sort_answers
 
 _TARGET_ERROR_NS = 50_000
 
@@ -69,7 +69,8 @@ def _print_hosts(record: Record) -> None:
     truth = GroundTruth(record)
     print(f"\n{'Host':36}{'Reads':>14}  Answered  Within 50 us  Max error, us  Truth +-us")
     for host in sorted(truth.hosts):
-        windows, answers = record.windows[host], record.get_answers(host)
+        windows = record.find_windows_in_fault_model(host)
+        answers = sort_answers(windows)
         if not answers:
             continue
         errors_ns = {answer: truth.get_error_ns(host, answer) for answer in answers}

@@ -4,6 +4,7 @@ import ipaddress
 from collections.abc import Sequence
 from functools import partial
 
+from check_promises.workload import configuration_steps, private_network
 from check_promises.workload import host_steps as steps
 from check_promises.workload.host import Host, HostPlan
 from check_promises.workload.lies import LIES
@@ -12,6 +13,13 @@ from check_promises.workload.servers import ServerPorts
 from check_promises.workload.session import Session
 
 _BAD_DISKS = (steps.corrupt_disk, steps.empty_disk, steps.restore_disk)
+_APPLY_STEPS = (configuration_steps.reload_daemon, steps.terminate_daemon)
+_MISTAKES = {
+    "too-few-servers": configuration_steps.list_too_few_servers,
+    "three-liars": configuration_steps.list_three_liars,
+    "wrong-split": configuration_steps.declare_wrong_split,
+    "small-max-error": configuration_steps.understate_server_error,
+}
 
 HOST_PLANS = (
     *(HostPlan(f"liars-{lie}", lie) for lie in LIES),
@@ -58,6 +66,47 @@ HOST_PLANS = (
         [steps.wait_for_saved_rate, steps.change_route, steps.cut_off_host],
         has_relay=True,
     ),
+    HostPlan(
+        "deletions",
+        "edge",
+        [
+            steps.delete_runtime_directory,
+            partial(steps.kill_daemon, change_disk=steps.delete_runtime_directory),
+            steps.delete_page_and_kill_daemon,
+        ]
+        * 2,
+    ),
+    HostPlan(
+        "reloads",
+        private_network.LIE,
+        [
+            *[configuration_steps.change_configuration] * 4,
+            partial(configuration_steps.change_configuration, apply_file=steps.kill_daemon),
+            configuration_steps.reload_repeatedly,
+            configuration_steps.reload_invalid_file,
+            configuration_steps.change_counter,
+        ],
+    ),
+    HostPlan("queues", private_network.LIE, [configuration_steps.reconfigure_during_detour]),
+    HostPlan(
+        "disproved-declarations",
+        private_network.LIE,
+        [
+            partial(configuration_steps.hide_disproof, restart_estimator=step)
+            for step in _APPLY_STEPS
+        ],
+    ),
+    *(
+        HostPlan(
+            name,
+            private_network.LIE,
+            [
+                partial(configuration_steps.correct_mistake, make_mistake=mistake, apply_file=step)
+                for step in _APPLY_STEPS
+            ],
+        )
+        for name, mistake in _MISTAKES.items()
+    ),
 )
 
 
@@ -77,10 +126,12 @@ def _run_host(session: Session, ports: ServerPorts, plan: HostPlan, is_remote: b
         "host",
         host.name,
         machine=session.recorder.name,
-        is_remote=is_remote,
+        is_remote=is_remote and not plan.has_private_network,
         lie=plan.lie,
         has_faults=bool(plan.steps),
     )
+    # A power loss may have interrupted a step with a false configuration.
+    session.recorder.add_event("fault_model", host.name, is_met=True)
     try:
         host.power_on()
         steps.serve_time(host)

@@ -5,10 +5,13 @@ import signal
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import programs
 
+from check_promises.workload import private_network
+from check_promises.workload.configuration import Configuration, make_server_tables
 from check_promises.workload.relays import Link, start_udp_relay
 from check_promises.workload.runtime_files import write_counter_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
@@ -35,6 +38,10 @@ class HostPlan:
     has_relay: bool = False
     reads_per_second: int = 20_000  # For each probe.
 
+    @property
+    def has_private_network(self) -> bool:
+        return self.lie == private_network.LIE
+
 
 class Host:
     """All methods must be called from one thread, whose end kills the processes."""
@@ -52,7 +59,17 @@ class Host:
         self._probes: list[programs.Process] = []
         self._recorded_status: Status = {}
         self.directory.mkdir(exist_ok=True)
-        self._write_configuration(ports)
+        self.write_configuration(self._make_configuration(ports))
+
+    @cached_property
+    def network(self) -> private_network.PrivateNetwork:
+        return private_network.PrivateNetwork(self.session, self.name)
+
+    def write_configuration(self, configuration: Configuration) -> None:
+        """Replaces the file atomically, because an earlier reload may still be reading it."""
+        new_path = self.directory / "curlewd.toml.new"
+        new_path.write_text(configuration.format_toml())
+        new_path.replace(self.directory / "curlewd.toml")
 
     def add_fault(self, fault: str) -> None:
         self.session.recorder.add_fault(self.name, fault)
@@ -67,13 +84,14 @@ class Host:
         self.runtime_directory.mkdir(mode=0o755)
         if self.plan.rate_ppm is not None:
             write_counter_table(self.runtime_directory, self.plan.rate_ppm, self.generator)
-        floor_path = self.directory / "floor"
-        command = [*self._build_command("promise_probe"), self.runtime_directory]
-        command += [floor_path, self.plan.reads_per_second]
         for _ in range(2 if self.plan.steps else 1):
-            with self.session.recorder.make_reads_path(self.name).open("x") as output:
-                self._probes.append(programs.start_process(command, stdout=output))
+            self._start_probe()
         self.start_daemon(has_new_page=True)
+
+    def restart_probe(self) -> None:
+        """The new probe opens the current page, while the other keeps its mapping."""
+        programs.stop_process(self._probes.pop(), signal.SIGTERM)
+        self._start_probe()
 
     def power_off(self) -> None:
         self.stop_daemon()
@@ -91,6 +109,9 @@ class Host:
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
             self._daemon = programs.start_process(command, stderr=log)
         self._recorded_status = {}
+
+    def signal_daemon(self, signal_number: int) -> None:
+        programs.send_signal([self.get_daemon_id()], signal_number)
 
     def stop_daemon(self, signal_number: int = signal.SIGKILL) -> None:
         if self._daemon:
@@ -123,6 +144,12 @@ class Host:
         self.session.wait_until(poll_status, description)
         return status
 
+    def _start_probe(self) -> None:
+        command = [*self._build_command("promise_probe"), self.runtime_directory]
+        command += [self.directory / "floor", self.plan.reads_per_second]
+        with self.session.recorder.make_reads_path(self.name).open("x") as output:
+            self._probes.append(programs.start_process(command, stdout=output))
+
     def _build_command(self, program: str) -> list[object]:
         """Returns the command that runs `program` on this host's counter."""
         if self.plan.rate_ppm is None:
@@ -134,15 +161,13 @@ class Host:
             programs.PROGRAM_DIRECTORY / program,
         ]
 
-    def _write_configuration(self, ports: ServerPorts) -> None:
+    def _make_configuration(self, ports: ServerPorts) -> Configuration:
+        if self.plan.has_private_network:
+            addresses = self.network.get_addresses(self.plan.liar_count)
+            return Configuration(make_server_tables(addresses))
         addresses = ports.get_liar_addresses(self.plan.lie)[: self.plan.liar_count]
         addresses += ports.get_honest_addresses()[: SERVER_COUNT - self.plan.liar_count]
         if self.plan.has_relay:
             addresses = [start_udp_relay(self.session, server, self.link) for server in addresses]
-        tables = [
-            f'[[server]]\nname = "server{index}"\naddress = "{host}:{port}"\n'
-            for index, (host, port) in enumerate(addresses)
-        ]
-        if self.plan.rate_ppm is not None:
-            tables.insert(0, 'counter = "monotonic_raw"\n')
-        (self.directory / "curlewd.toml").write_text("\n".join(tables))
+        counter = "auto" if self.plan.rate_ppm is None else "monotonic_raw"
+        return Configuration(make_server_tables(addresses), {"counter": counter})

@@ -106,6 +106,22 @@ def reboot_host(host: Host, change_disk: Step = keep_disk, downtime_s: float = 0
     host.power_on()
 
 
+def delete_runtime_directory(host: Host) -> None:
+    """Also serves as a disk step. The host must be on the real counter."""
+    host.add_fault("deleted runtime directory")
+    # A running daemon can restore its files before the directory is empty.
+    shutil.rmtree(host.runtime_directory, ignore_errors=True)
+    host.restart_probe()
+
+
+def delete_page_and_kill_daemon(host: Host) -> None:
+    host.add_fault("deleted page")
+    (host.runtime_directory / "clock").unlink()
+    host.restart_probe()
+    host.session.sleep(host.generator.uniform(0, 2))
+    kill_daemon(host)
+
+
 def fail_syncs(host: Host, file_name: str, injection: str = sync_faults.FAIL_SYNC) -> None:
     """Runs the daemon through one save in which `file_name` of the state cannot be synced."""
     host.add_fault("daemon fsync failure")

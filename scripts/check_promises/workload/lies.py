@@ -3,10 +3,13 @@
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
 
 from ntp_packet import SERVER_FLAGS, Packet, encode_timestamp
+
+from check_promises.record import Recorder
 
 # What honest servers advertise. A smaller lie cannot be told from the truth.
 HONEST_ERROR_US = 30
@@ -28,6 +31,19 @@ class Request(NamedTuple):
         return Packet(
             SERVER_FLAGS, reference=receive, origin=self.nonce, receive=receive, transmit=transmit
         )
+
+
+class LieCounter:
+    """Records the reply counts that are powers of two, which prove that a lie was told."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        self._recorder = recorder
+        self._reply_counts: Counter[str] = Counter()
+
+    def count_reply(self, lie: str) -> None:
+        self._reply_counts[lie] += 1
+        if self._reply_counts[lie].bit_count() == 1:
+            self._recorder.add_event("lies", lie, reply_count=self._reply_counts[lie])
 
 
 def _violate_protocol(request: Request) -> Packet:

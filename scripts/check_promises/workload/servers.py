@@ -3,13 +3,12 @@
 import contextlib
 import selectors
 import subprocess
-from collections import Counter
 from typing import NamedTuple
 
 import programs
 from ntp_packet import decode_packet, open_server_socket, receive_datagram
 
-from check_promises.workload.lies import HONEST_ERROR_US, LIES, Request
+from check_promises.workload.lies import HONEST_ERROR_US, LIES, LieCounter, Request
 from check_promises.workload.session import POLL_INTERVAL_S, Session
 
 SERVER_COUNT = 6
@@ -74,7 +73,7 @@ def _run_honest_servers(session: Session, ports: ServerPorts) -> None:
 def _run_liars(session: Session, ports: ServerPorts) -> None:
     generator = session.make_random("liars")
     first_request_ns: dict[str, int] = {}
-    reply_counts: Counter[str] = Counter()
+    lie_counter = LieCounter(session.recorder)
     with selectors.DefaultSelector() as selector, contextlib.ExitStack() as stack:
         for lie in LIES:
             for index, address in enumerate(ports.get_liar_addresses(lie)):
@@ -91,7 +90,4 @@ def _run_liars(session: Session, ports: ServerPorts) -> None:
                 request = Request(packet.transmit, receive_ns, elapsed_s, index, generator)
                 if reply := LIES[lie](request):
                     listener.sendto(reply.encode(), client)
-                    reply_counts[lie] += 1
-                    # Powers of two prove that the lie was told, in few events.
-                    if reply_counts[lie].bit_count() == 1:
-                        session.recorder.add_event("lies", lie, reply_count=reply_counts[lie])
+                    lie_counter.count_reply(lie)

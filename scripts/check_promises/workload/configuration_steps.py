@@ -1,0 +1,163 @@
+"""Steps that change the configuration of a host on a private network."""
+
+import contextlib
+import signal
+from collections.abc import Callable, Iterator
+
+from check_promises.workload import host_steps as steps
+from check_promises.workload.configuration import Configuration, make_server_tables
+from check_promises.workload.host import Host, Step
+from check_promises.workload.private_network import HONEST_DELAY_US
+
+_LIAR_COUNT = 2
+# After this time, the rate limits are so narrow that a wrong bound would last for over 10 s.
+_LEARNING_DURATION_S = 7
+# Answers from a withdrawn configuration end within 1.5 s; see docs/reference/calibration.md.
+_CORRECTION_TIMEOUT_S = 2
+
+
+def reload_daemon(host: Host) -> None:
+    host.add_fault("daemon reload")
+    reload_count = host.wait_for_status(lambda _: True, "a status")["reload_count"]
+    host.signal_daemon(signal.SIGHUP)
+    host.wait_for_status(lambda status: status["reload_count"] > reload_count, "a reload")
+
+
+def reload_repeatedly(host: Host) -> None:
+    host.add_fault("burst of reloads")
+    for _ in range(20):
+        host.write_configuration(_draw_configuration(host))
+        host.signal_daemon(signal.SIGHUP)
+        host.session.sleep(host.generator.choice([0, 0.01, 0.2]))
+
+
+def reload_invalid_file(host: Host) -> None:
+    host.add_fault("invalid configuration")
+    host.write_configuration(Configuration([]))
+    reload_daemon(host)
+    host.write_configuration(_make_configuration(host))
+
+
+def change_configuration(host: Host, apply_file: Step = reload_daemon) -> None:
+    host.add_fault("changed configuration")
+    host.write_configuration(_draw_configuration(host))
+    apply_file(host)
+
+
+def change_counter(host: Host) -> None:
+    for counter in ("monotonic_raw", "auto"):
+        host.write_configuration(
+            Configuration(_make_configuration(host).servers, {"counter": counter})
+        )
+        host.stop_daemon(signal.SIGTERM)
+        host.add_fault("changed counter")
+        host.start_daemon()
+        steps.serve_time(host)
+
+
+def reconfigure_during_detour(host: Host) -> None:
+    host.add_fault("changed configuration during a detour")
+    network, generator = host.network, host.generator
+    network.queue_scale_us = generator.choice([0, 30, 200])
+    network.sawtooth_peak_us = generator.choice([0, 0, 1000])
+    host.session.sleep(_LEARNING_DURATION_S)
+    for _ in range(2):
+        network.forward_detour_us = generator.choice([0, 300, 3000])
+        network.reverse_detour_us = generator.choice([0, 0, 1000])
+        host.session.sleep(generator.uniform(3, 6))
+        change_configuration(host, generator.choice([reload_daemon, steps.kill_daemon]))
+        host.session.sleep(generator.uniform(1, 3))
+    network.forward_detour_us = network.reverse_detour_us = network.sawtooth_peak_us = 0
+
+
+def hide_disproof(host: Host, restart_estimator: Step) -> None:
+    """Round trips disprove every declaration, until a detour makes them long enough again."""
+    host.add_fault("disproved declarations")
+    configuration = _make_configuration(host, 0, min_delay=f"{2 * HONEST_DELAY_US}us")
+    # A slow first round trip leaves a false declaration in use.
+    with _leave_fault_model(host):
+        host.write_configuration(configuration)
+        reload_daemon(host)
+        host.session.sleep(_LEARNING_DURATION_S)
+    host.network.forward_detour_us = 3 * HONEST_DELAY_US
+    restart_estimator(host)
+    host.session.sleep(4)
+    host.network.forward_detour_us = 0
+    host.write_configuration(_make_configuration(host))
+    reload_daemon(host)
+
+
+def correct_mistake(
+    host: Host, make_mistake: Callable[[Host], Configuration], apply_file: Step
+) -> None:
+    """Answers may be wrong under the mistaken configuration, but not after its correction."""
+    host.add_fault("corrected configuration")
+    with _leave_fault_model(host):
+        host.write_configuration(make_mistake(host))
+        reload_daemon(host)
+        host.session.sleep(_LEARNING_DURATION_S)
+        host.write_configuration(_make_configuration(host))
+        apply_file(host)
+        host.wait_for_status(lambda _: True, "a status")
+        host.session.sleep(_CORRECTION_TIMEOUT_S)
+    for liar in host.network.liars:
+        liar.root_dispersion = 0
+
+
+def list_too_few_servers(host: Host) -> Configuration:
+    return Configuration(make_server_tables(host.network.get_addresses(_LIAR_COUNT, 3)))
+
+
+def list_three_liars(host: Host) -> Configuration:
+    """The corrected configuration has none of the three."""
+    configuration = _make_configuration(host, liar_count=3)
+    host.network.liars.reverse()
+    return configuration
+
+
+def declare_wrong_split(host: Host) -> Configuration:
+    return _make_configuration(host, 0, min_reverse_delay=f"{2 * HONEST_DELAY_US - 50}us")
+
+
+def understate_server_error(host: Host) -> Configuration:
+    """Three servers advertise their true error, and `max_error` overrides it."""
+    for liar in host.network.liars:
+        liar.root_dispersion = 40
+    return _make_configuration(host, liar_count=3, max_error="1us")
+
+
+@contextlib.contextmanager
+def _leave_fault_model(host: Host) -> Iterator[None]:
+    host.session.recorder.add_event("fault_model", host.name, is_met=False)
+    yield
+    host.session.recorder.add_event("fault_model", host.name, is_met=True)
+
+
+def _make_configuration(host: Host, liar_count: int = _LIAR_COUNT, **keys: object) -> Configuration:
+    return Configuration(make_server_tables(host.network.get_addresses(liar_count), **keys))
+
+
+def _draw_configuration(host: Host) -> Configuration:
+    """Replaces, renames and reorders servers. Only the two liars get false declarations."""
+    network, generator = host.network, host.generator
+    for servers in (network.liars, network.honest_servers):
+        replaced_count = generator.choice([0, 0, 1, 4])
+        servers[:] = servers[replaced_count:] + servers[:replaced_count]
+    addresses = network.get_addresses(_LIAR_COUNT, generator.choice([5, 6, 6, 6, 9]))
+    liar_addresses = addresses[:_LIAR_COUNT]
+    generator.shuffle(addresses)
+    tables = make_server_tables(addresses)
+    declared_us = generator.choice([0, 0, HONEST_DELAY_US - 20])
+    for address, table in zip(addresses, tables, strict=True):
+        if address in liar_addresses:
+            table["min_reverse_delay"] = generator.choice(["0us", "40us", "1ms"])
+        else:
+            table["min_delay"] = f"{declared_us}us"
+    choices: dict[str, object] = {
+        "poll_interval": "500ms",
+        "tolerated_liars": _LIAR_COUNT,
+        "route_floors": False,
+        "dscp": 46,
+        "oscillator.max_baseline_deviation_ppm": 30,
+    }
+    return Configuration(tables, dict(generator.sample(list(choices.items()), 1)))
