@@ -241,7 +241,7 @@ TEST_F(RecordedHistoryTest, FreezeIsFoundWithoutAnAlarm) {
 TEST_F(RecordedHistoryTest, AnswersOfAnOscillatorPastItsEnvelopeAreContradicted) {
   expected_error.reset();
   for (int step = 0; step < 3'000; ++step) {
-    freeze_machine(1us);
+    freeze_machine(2us);
     run_for(20ms);
   }
   run_for(2min);
