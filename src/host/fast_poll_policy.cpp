@@ -34,6 +34,8 @@ constexpr double kIdleCleanShare = 0.75;
 /// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kOverloadExcess = 50ms;
 constexpr int kOverloadRunLength = 2;
+/// Requests that wait longer in the host leave in bursts, which an extra request only lengthens.
+constexpr Duration kMaxHoldTime = 10ms;
 /// Rare under a random loss of 30%.
 constexpr int kMaxLostExtraCount = 8;
 constexpr int kMinBackoffLength = 64;
@@ -65,7 +67,8 @@ void FastPollPolicy::add_exchange(const Exchange& exchange, Duration bound) {
   const Duration max_bound{kMaxBoundNs};
   const bool is_short_enough = best_bound < std::min(bound, max_bound) ||
                                (bound > max_bound && exchange_count_ < kExplorationExchangeCount);
-  is_useful_ = is_queued_ && has_spare_capacity_ &&
+  const bool was_held = exchange.counter_send - kMaxHoldTime > last_send_time_;
+  is_useful_ = is_queued_ && !was_held && has_spare_capacity_ &&
                (remaining_step_count_ > 0 ? best_bound < max_bound || is_short_enough
                                           : is_short_enough && bound > kSufficientBound);
 }

@@ -14,6 +14,8 @@ class FastPollPolicy {
   void add_exchange(const Exchange& exchange, Duration bound);
 
   void record_regular_request();
+  /// Call for every request, with the time at which the host hands it to the transport.
+  void record_send_time(CounterTime now) { last_send_time_ = now; }
 
   /// Returns whether an extra request may be sent, and if so counts it as sent. It may not while a
   /// reply is outstanding, so the queue of an overloaded server stops the extra requests at once.
@@ -29,6 +31,7 @@ class FastPollPolicy {
   Duration block_min_ = Duration::max();
   Duration previous_block_min_ = Duration::max();
   Duration lowest_round_trip_ = Duration::max();
+  CounterTime last_send_time_ = CounterTime::max();
   std::uint64_t exchange_count_ = 0;
   /// Moving average of the share of round trips near the floor.
   double clean_share_ = 0.5;

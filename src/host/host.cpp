@@ -281,6 +281,7 @@ void Host::handle_timer(CounterTicks now) {
     if (state.servers.admit_request(server_index, is_extra, counter_time)) {
       const NtpPacket request = server.association.make_request(now, state.nonce_source);
       ++state.progress.request_count;
+      server.fast_poll_policy.record_send_time(counter_time);
       state.actions.send_packet(server_index, request.get_bytes());
     }
     state.poll_scheduler.set_fast_polling(server_index, server.is_polled_fast(), counter_time);

@@ -55,6 +55,14 @@ TEST(SimulationTest, LockstepSwellsQueuesAlikeWithRealAndBackgroundHosts) {
               0.15 * swell);
 }
 
+TEST(SimulationTest, FasterPollsDoNotLengthenLockstepBursts) {
+  sim::Scenario fleet = sim::scale_scenario(
+      make_short_scenario("{at = '3m', kind = 'poll_lockstep', window = '20ms'}"), 100);
+  const double swell = score_simulation(fleet).server_queue_swell.value();
+  fleet.min_poll_interval = fleet.poll_interval;
+  EXPECT_LT(swell, 2 * score_simulation(fleet).server_queue_swell.value());
+}
+
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {
   sim::Scenario fleet = sim::scale_scenario(
       make_test_scenario(
