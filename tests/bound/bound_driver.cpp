@@ -42,11 +42,18 @@ void BoundDriver::add_exchange(const Exchange& exchange) {
 
 void BoundDriver::update_bound() {
   bound = estimator.update_bound(counter);
+  if (checks_narrowest_bound) {
+    check_coverage();
+  }
   if (bound) {
     bound = estimator.select_served_bound(std::clamp(true_time, bound->earliest, bound->latest));
   }
   max_error_ =
       bound ? std::max(true_time - bound->earliest, bound->latest - true_time) : Duration::max();
+  check_coverage();
+}
+
+void BoundDriver::check_coverage() const {
   if (bound && checks_coverage && !testing::Test::HasFailure()) {
     SCOPED_TRACE(testing::Message() << "second " << elapsed.count());
     EXPECT_LE(to_microseconds(bound->earliest - true_time), 0);

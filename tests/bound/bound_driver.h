@@ -37,11 +37,14 @@ class BoundDriver : public ScriptedNetwork {
   std::optional<Bound> bound;
   /// False while a test is outside the fault model and the estimator cannot know it yet.
   bool checks_coverage = true;
+  /// The narrowest bound limits the estimate, even while a wider one is served.
+  bool checks_narrowest_bound = true;
   /// Replaces what the route tracker reports, if set.
   std::function<RouteChange(const RouteChange&)> filter_route_change;
 
  private:
   void add_exchange(const Exchange& exchange);
+  void check_coverage() const;
 
   std::vector<RouteTracker> route_trackers_;
   Duration max_error_ = Duration::max();

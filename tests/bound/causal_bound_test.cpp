@@ -130,7 +130,7 @@ TEST(CausalBoundTest, ExchangeThatCompletesAfterUpdateStillVotes) {
                           .server_transmit = UnixTime{100s},
                           .counter_receive = CounterTime{10s}});
   const Bound bound = estimator.update_bound(CounterTime{12s}).value();
-  // 2 s at 500 ppm, plus the smallest root distance.
+  // 2 s at 500 ppm.
   EXPECT_NEAR(to_microseconds(bound.latest - UnixTime{102s}), 1001, 1);
   EXPECT_NEAR(to_microseconds(bound.earliest - UnixTime{102s}), -1000, 1);
 }

@@ -73,6 +73,7 @@ TEST_F(ContradictionTest, PairsThatAreOneLiarWindowApartAreTolerated) {
 }
 
 TEST_F(ContradictionTest, SmallLiesOfAlternatingPairsEndWithLies) {
+  checks_narrowest_bound = false;
   for (const Duration pause : {1s, 0s}) {
     paths[0].server_error = paths[1].server_error = 280us;
     run_for(3s);

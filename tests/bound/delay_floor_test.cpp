@@ -187,6 +187,7 @@ TEST_F(DelayFloorTest, FalseRouteChangesCostOnlyWidth) {
 }
 
 TEST_F(DelayFloorTest, UndeclaredHostServesCausalBoundThroughOppositeRamps) {
+  checks_narrowest_bound = false;
   set_on_all_paths(&ScriptedPath::min_delays, {});
   run_for(1min);
   add_delay_to_all_paths(700us, 0us);

@@ -22,6 +22,7 @@ class SavedStateTest : public testing::Test, public BoundDriver {
 TEST_F(SavedStateTest, SameBootResumesWithoutGap) {
   advance_time(15s);
   ASSERT_TRUE(restart_from(save_state()));
+  update_bound();
   const Bound narrowest = estimator.update_bound(counter).value();
   EXPECT_LT(std::max(true_time - narrowest.earliest, narrowest.latest - true_time), 500us);
   EXPECT_EQ(run_for(10min), 0);

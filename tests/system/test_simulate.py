@@ -24,14 +24,20 @@ def run_bench(directory: Path, *arguments: object) -> subprocess.CompletedProces
     return run_program("curlew-bench", *arguments, cwd=directory)
 
 
-def test_scaled_storm_keeps_every_promise(tmp_path: Path) -> None:
-    result = run_bench(tmp_path, "simulate", STORM_PATH, "--hosts", 8, "--json")
+@pytest.mark.parametrize(
+    ("settings", "max_request_rate"), [("", 1.1), ('min_poll_interval = "1s"\n', 1.02)]
+)
+def test_scaled_storm_keeps_every_promise(
+    tmp_path: Path, settings: str, max_request_rate: float
+) -> None:
+    (tmp_path / "storm.toml").write_text(settings + STORM_PATH.read_text())
+    result = run_bench(tmp_path, "simulate", "storm.toml", "--hosts", 8, "--json")
     assert result.returncode == 0, result.stderr
     score = json.loads(result.stdout)
     assert list(score["promises"].values()) == ["held"] * 5
     assert score["probe_count"] == 8 * 7200 - 2 * 60
     assert score["within_target"] >= 0.999
-    assert score["requests_per_path_second"] <= 1.1  # Faster polls during the congestion.
+    assert score["requests_per_path_second"] <= max_request_rate
     assert score["server_queue_swell"] >= 20
 
 
