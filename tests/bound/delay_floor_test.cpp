@@ -141,15 +141,6 @@ TEST_F(DelayFloorTest, StepThatSoonFallsPartlyWasQueue) {
   EXPECT_FALSE(has_floor(0));
 }
 
-TEST_F(DelayFloorTest, DelayThatLeavesInManyStepsWasQueue) {
-  start_detour();
-  for (int step = 1; step <= 3; ++step) {
-    add_delay_to_all_paths(-500us, 0ms);
-    run_for(5s);
-    EXPECT_EQ(has_floor(0), step < 3);
-  }
-}
-
 TEST_F(DelayFloorTest, RareFastPacketsDoNotWearFloorDown) {
   const auto draw_wakeup_latencies = [&] {
     for (ScriptedPath& path : paths) {

@@ -84,9 +84,11 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   stepped_exposure_ns_ -= moved_ns;
   charge_exposure(moved_ns);
 
-  // Only a hit shows that the opposite delay has not grown unseen and hidden a fall of this one.
-  peak_ns_ -= opposite.ended_detour_ns;
+  // The end of an opposite detour explains its part of the fall, but clears no earlier exposure.
+  peak_ns_ =
+      std::clamp(round_trip_ns + exposure_ns_, peak_ns_ - opposite.ended_detour_ns, peak_ns_);
   trough_ns_ -= opposite.ended_detour_ns;
+  // Only a hit shows that the opposite delay has not grown unseen and hidden a fall of this one.
   if (opposite.is_hit) {
     exposure_ns_ = std::min(exposure_ns_, peak_ns_ - round_trip_ns);
   }
@@ -110,9 +112,6 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   }
   if (own.ended_detour_ns > 0 && last_counter_ < confirmation_counter_) {
     floor_ns_ = std::min(floor_ns_, confirmed_floor_ns_);
-  }
-  if (own.ended_detour_ns > 0 && floor_ns_ > 0 && --remaining_step_count_ < 0) {
-    floor_ns_ = 0;
   }
   if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns) {
     floor_ns_ = 0;
@@ -138,7 +137,6 @@ void DelayFloor::handle_gap(double round_trip_ns) {
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {
   if (floor_ns_ == 0) {
     margin_ns_ = exposure_ns_ = stepped_exposure_ns_ = opposite_rise_ns_ = peak_ns_ = 0;
-    remaining_step_count_ = 0;
   }
   if (last_counter_ >= confirmation_counter_) {
     confirmed_floor_ns_ = floor_ns_;
@@ -146,7 +144,6 @@ void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {
   confirmation_counter_ = last_counter_ + bound::kConfirmationTime;
   floor_ns_ += gain_ns;
   detour_ns_ += gain_ns;
-  remaining_step_count_ = std::max(remaining_step_count_ + 1, bound::kMaxEndingStepCount);
   peak_ns_ += gain_ns;
   margin_ns_ = std::max(margin_ns_, server_step_ns);
 }

@@ -154,8 +154,6 @@ class DelayFloor {
   double confirmed_floor_ns_ = 0;
   CounterTime confirmation_counter_;
   CounterTime last_counter_;
-  /// Number of large steps down that the floor can outlast.
-  int remaining_step_count_ = bound::kMaxEndingStepCount;
   /// Largest fall of the delay that was taken for noise.
   double margin_ns_ = 0;
   /// Negative while the edges are further apart than the peak.

@@ -24,9 +24,6 @@ inline constexpr double kMinFloorNs = 300e3;
 /// If a new route becomes shorter by kMinDetourNs within this time, it was a queue, and all of its
 /// floor is discarded. The time spans the samples in which a queue's minimum usually falls.
 inline constexpr Duration kConfirmationTime = std::chrono::seconds{30};
-/// A detour ends in one step, which a queued packet can split in two. Delay that leaves in more
-/// steps of kMinDetourNs is a draining queue, and its floor is discarded.
-inline constexpr int kMaxEndingStepCount = 2;
 /// The host's bound must prove each floor once in every such interval. Two of them and the age of
 /// an edge fit in kLiarWindow, so a floor that a lie created ends within that window.
 inline constexpr Duration kProofInterval = std::chrono::seconds{30};
