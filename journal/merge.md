@@ -56,3 +56,21 @@ unsynchronized run does not advance time at all, so waiting events spill to a te
 
 - The shared CSV reader skipped `,,` as a blank row, which dropped unsynchronized events.
 - The stamp writer used stdio, whose buffer a forked child would write again at exit.
+
+## Doubling the rate
+
+Binary output had to reach 114 million events a second. These are 10^8 events in 4,000 files on 32 idle
+Zen 3 cores, medians of three runs. The first design took 1.63 to 1.74 s, to CSV.
+
+| Change | Wall time, s |
+| --- | --- |
+| Events laid out as output records, one bucket pass instead of a radix sort, marking while the range is in cache, and descriptors kept open (not measured apart; system time fell from 6.6 to 2.4 s) | 1.18 |
+| Rounds of 64 MiB in 64 ranges | 0.93 |
+| 32 threads instead of 16 | 0.80 |
+| Rounds of 96 MiB in 128 ranges: 100 MiB more memory; not kept | 0.76 |
+| From 0.80: gather each run once, prefetch, and allow four malloc arenas | 0.84 |
+
+Gathering saved 10% of the user time on four Zen 5 cores, and prefetching was within the noise there.
+The arena limit is for memory: on a loaded machine, 32 arenas retained 615 MiB. The rest of the time is
+cache and TLB misses on 4,000 buffers. Files that follow each other in time became slower, 0.85 s
+against 0.67 s for 3 x 10^7 events. Version 1 files take 0.97 s; a quarter of their buffers is held back.

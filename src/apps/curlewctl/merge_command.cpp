@@ -34,7 +34,7 @@ struct MergeArguments {
   }
 };
 
-Result<std::int64_t> parse_time_option(std::string_view name, std::string_view text) {
+Result<std::int64_t> parse_slice_limit(std::string_view name, std::string_view text) {
   if (const auto time_ns = parse_integer<std::int64_t>(trim_whitespace(text))) {
     return *time_ns;
   }
@@ -48,10 +48,10 @@ Result<std::int64_t> parse_time_option(std::string_view name, std::string_view t
 Result<TimeSlice> parse_slice(const MergeArguments& arguments) {
   TimeSlice slice;
   if (arguments.from_time) {
-    CURLEW_ASSIGN_OR_RETURN(slice.first_ns, parse_time_option("--from", *arguments.from_time));
+    CURLEW_ASSIGN_OR_RETURN(slice.first_ns, parse_slice_limit("--from", *arguments.from_time));
   }
   if (arguments.to_time) {
-    CURLEW_ASSIGN_OR_RETURN(const auto end_ns, parse_time_option("--to", *arguments.to_time));
+    CURLEW_ASSIGN_OR_RETURN(const auto end_ns, parse_slice_limit("--to", *arguments.to_time));
     if (end_ns < slice.first_ns || end_ns == TimeSlice::kMinNs) {
       return make_input_error("--to must not be before --from, got {} and {}", end_ns,
                               slice.first_ns);
