@@ -319,6 +319,7 @@ void PointEstimator::start_tracking(const Origin& origin, const Trajectory& traj
                       trajectory, slope_error_ppm);
   run_start_s_ = block_start_s_ = block_end_s_ = trajectory.time_s;
   next_baseline_time_s_ = origin.time_s;
+  next_rate_check_s_ = origin.time_s + 2 * kRateCheckIntervalS;
   block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
   for (const RoutedExchange& routed : std::exchange(first_exchanges_, {})) {
     track_exchange(routed);
