@@ -133,6 +133,15 @@ TEST_F(PointEstimatorTest, ForgetsAShorterRouteThatTwoServersFaked) {
   EXPECT_LT(run_for(10min), 2);
 }
 
+TEST_F(PointEstimatorTest, ForgetsAShorterRouteThatWasFakedFromTheStart) {
+  add_delay_to_all_paths(40us, 40us);
+  paths[0].forward_delay = paths[1].forward_delay = 0us;
+  EXPECT_GT(run_for(15min), 20);
+  paths[0].forward_delay = paths[1].forward_delay = 60us;
+  run_for(5min);
+  EXPECT_LT(run_for(10min), 2);
+}
+
 TEST_F(PointEstimatorTest, SettlesWhenARouteChangedDuringAnOutage) {
   run_for(10min);
   add_delay_to_all_paths(0us, 700us);
@@ -142,6 +151,16 @@ TEST_F(PointEstimatorTest, SettlesWhenARouteChangedDuringAnOutage) {
   add_delay_to_all_paths(0us, -700us);
   run_for(1min);
   EXPECT_LT(run_for(10min), 3);
+}
+
+TEST_F(PointEstimatorTest, KeepsTimeAndRateWhenADetourSwapsDirectionDuringACrash) {
+  run_for(10min);
+  add_delay_to_all_paths(0us, 1500us);
+  run_for(5min);
+  add_delay_to_all_paths(1500us, -1500us);
+  restart_host(true);
+  run_for(1s);
+  EXPECT_LT(run_for(5min, [&] { EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 200); }), 10);
 }
 
 TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {

@@ -21,9 +21,7 @@ constexpr double kMaxClockDriftPpm = 1.5;
 using OffsetGetter = double (*)(const Block&);
 
 double get_counter_offset_us(const Block& block) { return block.phase_us; }
-double get_clock_offset_us(const Block& block) {
-  return (block.delays_us[kForward] - block.delays_us[kReverse]) / 2;
-}
+double get_clock_offset_us(const Block& block) { return block.get_offset_us(); }
 
 std::span<const Block> get_blocks_since(const ExchangeStore& store, double start_s) {
   const std::span<const Block> blocks = store.get_blocks();

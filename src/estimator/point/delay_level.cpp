@@ -16,8 +16,7 @@ constexpr double kMaxSpreadRatio = 5;
 }  // namespace
 
 void DelayLevel::start_route() {
-  is_settling_ = true;
-  block_count_ = 0;
+  start_settling();
   block_min_us_ = kInfinity;
   jitter_group_ = {};
   jitter_group_size_ = 0;

@@ -33,6 +33,12 @@ class DelayLevel {
   /// it, so only it or a route step can move the level far.
   void close_block(double round_trip_excess_us, bool is_outvoted, const Parameters& parameters);
 
+  /// Learns the level again, from the open block on.
+  void start_settling() {
+    is_settling_ = true;
+    block_count_ = 0;
+  }
+
   /// Moves the level to the edge of the window.
   void adopt_edge(const Parameters& parameters) { move_level(get_edge_excess_us(), parameters); }
 

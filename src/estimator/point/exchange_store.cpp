@@ -1,7 +1,6 @@
 #include "estimator/point/exchange_store.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace curlew::point {
 namespace {
@@ -11,10 +10,6 @@ constexpr double kMaxAgeS = 24 * 3600;
 /// A period is at most this share of its age, and at most kMaxPeriodS long.
 constexpr double kMaxPeriodShare = 0.75;
 constexpr double kMaxPeriodS = 4 * 3600;
-/// The lowest round trips of one route agree within this.
-constexpr double kRouteToleranceUs = 8;
-/// A route that has not been seen for this long has ended.
-constexpr double kRouteTimeoutS = 150;
 
 }  // namespace
 
@@ -46,32 +41,18 @@ double ExchangeStore::find_min_round_trip_us(double start_s) const {
   return min_us;
 }
 
-void ExchangeStore::discard_shortcut(double round_trip_us) {
+void ExchangeStore::discard_shortcut(double round_trip_us, bool is_refuted) {
+  const double tolerance_us =
+      std::max(kRouteToleranceUs, (round_trip_us - find_min_round_trip_us()) / 4);
   const auto is_shorter = [&](const Block& block) {
-    return block.round_trip_us < round_trip_us - kRouteToleranceUs;
+    return block.round_trip_us < round_trip_us - tolerance_us;
   };
-  if (std::any_of(blocks_.begin(), std::ranges::find_if(blocks_, is_shorter),
-                  [&](const Block& block) {
-                    return block.round_trip_us < round_trip_us + kRouteToleranceUs;
-                  })) {
+  const auto is_as_short = [&](const Block& block) {
+    return block.round_trip_us < round_trip_us + tolerance_us;
+  };
+  if (is_refuted ||
+      std::any_of(blocks_.begin(), std::ranges::find_if(blocks_, is_shorter), is_as_short)) {
     std::erase_if(blocks_, is_shorter);
-  }
-}
-
-void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::size_t liar_count,
-                             double time_s) {
-  std::vector<ExchangeStore*> lengthened;
-  for (ExchangeStore& store : stores) {
-    const double recent_us = store.find_min_round_trip_us(time_s - kRouteTimeoutS);
-    if (std::isfinite(recent_us) &&
-        recent_us > store.find_min_round_trip_us() + kRouteToleranceUs) {
-      lengthened.push_back(&store);
-    }
-  }
-  if (lengthened.size() <= liar_count) {
-    for (ExchangeStore* store : lengthened) {
-      store->discard_shortcut(store->find_min_round_trip_us(time_s - kRouteTimeoutS));
-    }
   }
 }
 

@@ -25,6 +25,11 @@ struct Block {
 
   [[nodiscard]] bool is_empty() const { return round_trip_us == kInfinity; }
 
+  /// Returns true time minus the local clock, if the two delays are equal.
+  [[nodiscard]] double get_offset_us() const {
+    return (delays_us[kForward] - delays_us[kReverse]) / 2;
+  }
+
   void add_sample(const Sample& sample) {
     const auto [forward_us, reverse_us] = sample.delays_us;
     start_s = is_empty() ? sample.time_s : start_s;
@@ -54,6 +59,8 @@ void visit_fields(MaybeConst<Block> auto& block, auto& visitor) {
 class ExchangeStore {
  public:
   static constexpr std::size_t kMaxBlockCount = 64;
+  /// The lowest round trips of one route agree within this.
+  static constexpr double kRouteToleranceUs = 8;
 
   /// `block` is not empty, and later than the stored ones.
   void add_block(const Block& block);
@@ -61,8 +68,9 @@ class ExchangeStore {
   /// Returns the lowest round trip of the exchanges since `start_s`.
   [[nodiscard]] double find_min_round_trip_us(double start_s = -kInfinity) const;
 
-  /// Removes the blocks well below `round_trip_us`, if the path had that round trip before them.
-  void discard_shortcut(double round_trip_us);
+  /// Removes the blocks well below `round_trip_us`, if `is_refuted` or if the path had that round
+  /// trip before them.
+  void discard_shortcut(double round_trip_us, bool is_refuted);
 
   /// Returns the blocks, oldest first.
   [[nodiscard]] std::span<const Block> get_blocks() const { return blocks_; }
@@ -74,10 +82,5 @@ class ExchangeStore {
  private:
   std::vector<Block> blocks_;
 };
-
-/// A liar can fake a shorter route, which would overrule its honest exchanges for a day. This
-/// forgets a shorter route that has come and gone on no more paths than may lie.
-void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::size_t liar_count,
-                             double time_s);
 
 }  // namespace curlew::point

@@ -10,6 +10,10 @@
 namespace curlew::point {
 namespace {
 
+/// The fastest change of rate in the default envelope, and how long it can go unnoticed.
+constexpr double kMaxCurvaturePpmPerS = 0.1;
+constexpr double kUnnoticedDriftS = 60;
+
 /// An interval-intersection vote on the clock's error.
 class ErrorVote {
  public:
@@ -75,6 +79,7 @@ double LocalClock::close_block(double time_s, double baseline_slope_ppm,
   const double predicted_phase_us = get_trajectory().get_phase_us(middle_s);
   shift_blocks(predicted_phase_us - old_phase_us);
 
+  discard_impossible_levels(elapsed_s);
   const double correction_us = vote_on_correction();
   filter_.admit_error(parameters_->correction_error_share * correction_us,
                       std::max(elapsed_s, parameters_->error_build_up_s));
@@ -107,6 +112,21 @@ double LocalClock::get_tolerance_us(const PathLevels& path, std::size_t directio
   return parameters_->vote_tolerance_us +
          parameters_->vote_noise_factor * path.levels[direction].get_noise_us() +
          parameters_->server_error_factor * path.server_error_us;
+}
+
+// The route tracker can miss a step, as during a downtime. No oscillator explains a large one.
+void LocalClock::discard_impossible_levels(double elapsed_s) {
+  const double max_error_us = kMaxCurvaturePpmPerS / 2 * square(elapsed_s + kUnnoticedDriftS) +
+                              3 * std::sqrt(filter_.get_phase_variance_us2());
+  for (PathLevels& path : paths_) {
+    if (std::ranges::any_of(path.levels, [&](const DelayLevel& level) {
+          return level.has_level() && !level.is_settling() &&
+                 level.get_block_excess_us() - std::min(0.0, path.get_round_trip_excess_us()) <
+                     -max_error_us - path.server_error_us;
+        })) {
+      std::ranges::for_each(path.levels, &DelayLevel::start_settling);
+    }
+  }
 }
 
 // Queues only add delay. A delay below its level therefore shows an error of the clock, except for

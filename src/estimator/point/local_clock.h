@@ -66,6 +66,7 @@ class LocalClock {
   [[nodiscard]] double get_tolerance_us(const PathLevels& path, std::size_t direction) const;
   [[nodiscard]] std::array<double, 2> get_edge_limits_us(const PathLevels& path) const;
   void shift_blocks(double advance_us);
+  void discard_impossible_levels(double elapsed_s);
   [[nodiscard]] double vote_on_correction() const;
   [[nodiscard]] WeightedResidual measure_path(const PathLevels& path,
                                               UncertainValue expected_us) const;

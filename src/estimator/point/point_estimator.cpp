@@ -6,6 +6,7 @@
 
 #include "estimator/point/acquisition.h"
 #include "estimator/point/offset_window.h"
+#include "estimator/point/shortcuts.h"
 
 namespace curlew::point {
 namespace {
@@ -173,7 +174,7 @@ void PointEstimator::close_block() {
   offset_us_ = find_offset(stores_, offsets_, range_, drift_variance_us2_, elapsed_s).value;
 
   if (block_end_s_ >= next_baseline_time_s_) {
-    discard_ended_shortcuts(stores_, liar_count_, block_end_s_);
+    discard_ended_shortcuts(stores_, offsets_, liar_count_, block_end_s_);
     baseline_ = update_baseline(baseline_, stores_, server_errors_us, run_start_s_);
     next_baseline_time_s_ =
         block_end_s_ +
