@@ -52,7 +52,6 @@ class PollingHost {
   ScriptedNetwork network_;
   EstimatorFactory make_estimator_;
   std::unique_ptr<Estimator> estimator_;
-  Duration elapsed_{};
   Estimate estimate_;
 };
 
