@@ -50,3 +50,16 @@ Both layers take 103 ns for each exchange, updates included, and 120 ns during a
 servers, one update a second, best of 20 or more runs of 48,000 exchanges, without link-time
 optimization). A branch-free update of the causal limits, a reciprocal in place of two divisions and
 inline hints together also measured 103 ns, and were dropped. Six servers take 13 KB.
+
+The second design of the floors takes 181 ns and 221 ns in `benchmarks/bound`, on a machine with more
+runnable threads than cores. The profile is flat: no function has more than 13%.
+
+## The liar window
+
+Two pairs of liars that took turns for 3 s each left answers wrong for 29 s: each server's lying
+limit was its tightest, and stayed until the rate limits overtook it. A shorter window would not
+help unless it were under 3 s, and the rare fast packets of a full TCP queue need minutes (96.5%
+against 60.6% without them). So the window stays at 3 minutes, and a limit is dropped earlier when
+an exchange that is about as fast shows that the server has moved. If more than f servers do that
+within 30 s, the vote ignores the previous bound. Clearing the rate history too was tried: it hid an
+oscillator that had left its envelope.

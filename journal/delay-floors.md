@@ -2,11 +2,90 @@
 
 ## Problem
 
-Causal limits alone answer 87.3% of probes in random scenarios and 63.5% on `reroute.toml`. The
-prototype recognized a route by a sharp edge of round-trip time. That fails under congestion (92.3%
-within target), and it still lost coverage.
+Causal limits alone answer 63.5% of probes on `reroute.toml`. The first floors (last section) summed
+the steps of each direction. They lost coverage in three ways: a floor from a lie outlived it, an
+earlier queue hid a later drain, and delay moved between directions during gaps. Their margins also
+ruled out a 50 us bound, and they gave up on soft edges.
 
-## Method
+## What cannot be had
+
+A forward sawtooth has the timestamps of a reverse delay that ramps up for ever, forward steps down,
+and a small change of the oscillator. A bound that covers every such reading passes 1 ms within
+minutes on any real queue. So some fluctuation must count as noise, and the bound is a proof only
+above it. The design keeps that statistical part in one function, `CompensatedPath::get_noise`.
+
+## Choice
+
+Account for every fall of an edge, and release it only as far as the round trip allows
+([the rules](../docs/reference/bound.md#floors)). No detector decides whether delay has left.
+
+## Each part by itself
+
+Availability is in percent: 15 hosts under a 45-minute 3 ms detour with two liars, behind a TCP
+sawtooth or on a site with default host settings; and two recordings of real TCP queues. Failures
+are traces with an uncovered answer, of 50 with declarations, in which 10 to 600 us move repeatedly
+between directions: by alternating ramps, at once, or during gaps.
+
+| Part removed | Sawtooth | Default site | Full queue | Detour and reverse queue | Ramps | At once | Gaps |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 91.5 | 88.8 | 96.5 | 100 | 0 | 1 | 0 |
+| Peak of the round trip | 94.5 | 92.0 | 98.7 | 100 | 50 | 50 | 20 |
+| Sum of swings (only the largest counts) | 96.3 | 89.8 | 96.5 | 100 | 50 | 6 | 0 |
+| Charging new lowest round trips | 92.6 | 93.8 | 96.5 | 100 | 8 | 0 | 0 |
+| Matching opposite steps | 91.5 | 88.9 | 96.5 | 100 | 0 | 4 | 0 |
+| Gaps | 91.5 | 91.2 | 96.5 | 100 | 0 | 1 | 12 |
+| Proof every 30 s | 91.9 | 88.9 | 96.5 | 100 | 0 | 1 | 0 |
+| Floor for a returning server | 87.6 | 85.4 | 96.5 | 100 | 0 | 1 | 0 |
+| End of an opposite detour | 91.5 | 88.8 | 96.5 | 75.8 | 0 | 1 | 0 |
+| A detour must exceed the noise | 91.5 | 88.8 | 99.1 | 100 | 0 | 1 | 0 |
+| Outlier depth in the noise | 69.8 | 73.6 | 89.9 | 50.8 | 0 | 1 | 0 |
+| Fastest sample kept for 3 minutes | 91.4 | 88.8 | 60.6 | 100 | 0 | 1 | 0 |
+| Path rate limits | 81.3 | 85.9 | 50.3 | 100 | 9 | 11 | 0 |
+| Their medians | 92.1 | 88.8 | 66.0 | 100 | 0 | 1 | 0 |
+| All: the first floors (30 hosts) | 79.3 | 64.9 | 48.6 | 79.3 | | | |
+
+The proof every 30 s is what `FloorFromEndedLieDoesNotHelpLaterLiars` needs. The rule that a detour
+must exceed the noise, with two smaller fixes, removed 13 of 16 failures of the swarm. The causal
+slope of each path raises `lockstep.toml` from 99.983% to 99.994%. The table predates the rule that
+discards a floor which falls in its first 30 s.
+
+## Failures, and what removed them
+
+The first version passed every family above and failed 4% of a swarm with realistic delays.
+
+| Failure | Fix |
+| --- | --- |
+| A step between directions, split over two blocks, passed for a slope | Slopes need three blocks, count their bends as error, and end at a step |
+| The first noisy blocks after a start agreed by chance on a wrong rate | Eight blocks first, and the mean noise as a least error |
+| A step was reported after the edge had followed it, and gave a floor above the round trip | Only the rise of the lowest sample qualifies a detour |
+| Two-way sawtooth queues became floors | A detour must exceed 2.5 swings of the noise; a floor that falls by 400 us in its first 30 s is discarded |
+| The rest of a floor outlived its detour | Floors under 300 us are discarded |
+| With five times the jitter, noise counted as steps, which widened the rate limits, which added noise (96% on `storm-jitter.toml`) | Steps are relative to the measured jitter |
+| After two liars returned without floors, too few paths had one | A returning server adopts a floor |
+
+## Tried and dropped
+
+| Option | Result |
+| --- | --- |
+| Floors from small steps up, to offset later steps down | At most 1 point of availability, and three swarm failures in 1,500 |
+| Raising the peak at each step up | No failure in the three families, but 83% against 99% on a tuned site |
+| Lowering both floors whenever the round trip is below its first value | Counts falls twice: 86% against 99% behind the sawtooth |
+| A margin of five times the quieter direction's noise | Removes one more swarm failure in 2,500; 50% on the reverse queue |
+| Worst-case instead of likely drift for a step between two polls | 63% against 100% at 16 s polls, measured together with shorter blocks |
+| A second fastest sample; discarding a floor at its third large step down | No measured effect |
+
+## What is left
+
+A few scenarios in a thousand still lose coverage. Most have queues of a millisecond or more in both
+directions, so that one fills while the other drains, or a fill that ends as a drain begins.
+
+With declarations, `storm.toml` proves 50 us for 93.7% of probes. Server queues under lockstep cost
+about 3 points. A crash costs about 2.5: the 5 to 15 s since the last save can hide a move of 15 to
+35 us between directions, which the floor loses for the rest of the detour.
+
+## The first floors
+
+### Method
 
 A scratch simulator drove the bound directly, with true time as the point estimate, so the figures
 are availability in percent. The sets were:
@@ -19,7 +98,7 @@ are availability in percent. The sets were:
 
 The last two found far more failures than `curlew-bench swarm`.
 
-## Choice
+### Choice
 
 Measure steps of each one-way delay against the counter, and keep their sum. This needs no sharp
 round-trip time, and a slow queue never becomes a floor.
@@ -41,7 +120,7 @@ once and drain slowly (`StepThatDrainsGraduallyLosesItsFloor`). Without settling
 fails. Over a 48-hour detour at 1 s polls, the wide end stays near 420 us; at 16 s polls the floors
 erode, and availability is 85%.
 
-## Failures, and what removed them
+### Failures, and what removed them
 
 | Failure | Fix |
 | --- | --- |
@@ -57,7 +136,7 @@ erode, and availability is 85%.
 After the first six fixes, the dense and directed sets had no uncovered answer, at 1 s or 16 s polls.
 Those fixes cost 0.09 on the random set, from 98.47.
 
-## Tried and dropped
+### Tried and dropped
 
 | Option | Result |
 | --- | --- |
@@ -67,7 +146,7 @@ Those fixes cost 0.09 on the random set, from 98.47.
 | Assume the middle of the rate limits while settling | 2.8 more at 16 s polls, one more dense failure |
 | Cap the slope that counts as drift at 22 ppm | Removed no failure |
 
-## What is left
+### What is left
 
 Nearly all of the remaining loss on the random set is in a tenth of its scenarios, and it stays
 without any margin. The likely cause is a standing queue that builds over minutes: a forward queue
