@@ -65,7 +65,8 @@ def reconfigure_during_detour(host: Host) -> None:
         network.forward_detour_us = generator.choice([0, 300, 3000])
         network.reverse_detour_us = generator.choice([0, 0, 1000])
         host.session.sleep(generator.uniform(3, 6))
-        change_configuration(host, generator.choice([reload_daemon, steps.kill_daemon]))
+        apply_steps: list[Step] = [reload_daemon, steps.kill_daemon]
+        change_configuration(host, generator.choice(apply_steps))
         host.session.sleep(generator.uniform(1, 3))
     network.forward_detour_us = network.reverse_detour_us = network.sawtooth_peak_us = 0
 
