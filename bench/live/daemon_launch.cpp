@@ -13,8 +13,8 @@ namespace curlew {
 namespace {
 
 /// Without it, a relay thread on a busy machine gets no more CPU time than each of the thousands of
-/// daemons that it wakes. With the envelope, a daemon's scheduling delay changes no timestamp.
-constexpr int kEnvelopeNiceIncrement = 10;
+/// daemons that it wakes. In the tunnel, a daemon's scheduling delay changes no timestamp.
+constexpr int kTunnelNiceIncrement = 10;
 
 std::string format_configuration(const sim::Scenario& scenario, const HostEnvironment& environment,
                                  bool is_emulated) {
@@ -33,7 +33,7 @@ std::string format_configuration(const sim::Scenario& scenario, const HostEnviro
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
   for (const ServerAddress& server : environment.servers) {
-    // An envelope carries exact wire times, so interleaved mode would only add latency.
+    // A tunnel header carries exact wire times, so interleaved mode would only add latency.
     text << "[[server]]\nname = " << std::quoted(server.name)
          << "\naddress = " << std::quoted(server.address.to_string())
          << "\ninterleaved = " << !is_emulated << '\n';
@@ -50,7 +50,7 @@ Result<std::vector<std::string>> make_arguments(const std::optional<DaemonEmulat
   if (emulation) {
     arguments.insert(
         arguments.end(),
-        {"--counter-table", "--envelope-host-index", std::to_string(emulation->host_index),
+        {"--counter-table", "--tunnel-host-index", std::to_string(emulation->host_index),
          "--machine-id", emulation->machine_id, "--fault-file", emulation->fault_file});
   }
   return arguments;
@@ -71,7 +71,7 @@ Result<FileDescriptor> load_daemon(ChildProcess& process, const sim::Scenario& s
   CURLEW_RETURN_IF_ERROR(
       process.start_process({.arguments = arguments,
                              .log_path = environment.directory / "log",
-                             .nice_increment = emulation ? kEnvelopeNiceIncrement : 0,
+                             .nice_increment = emulation ? kTunnelNiceIncrement : 0,
                              .input_descriptor = read_end.get()}));
   const std::string text = format_configuration(scenario, environment, emulation.has_value());
   CURLEW_RETURN_IF_ERROR(write_all(write_end, view_as_bytes(text), "the pipe to curlewd"));

@@ -9,7 +9,7 @@
 
 namespace curlew {
 
-/// The machine that curlew-bench-daemon emulates, with a table counter and enveloped packets.
+/// The machine that curlew-bench-daemon emulates, with a table counter and tunneled packets.
 struct DaemonEmulation {
   std::size_t host_index = 0;
   std::string machine_id;

@@ -4,13 +4,13 @@
 
 #include "bench/console/progress_display.h"
 #include "bench/live/beacon_exchange.h"
-#include "bench/live/envelope_interface.h"
 #include "bench/live/live_host.h"
 #include "bench/live/machine_limits.h"
 #include "bench/live/merge_check.h"
 #include "bench/live/run_supervisor.h"
 #include "bench/live/scored_host.h"
 #include "bench/live/stamping_task.h"
+#include "bench/live/tunnel_interface.h"
 #include "bench/simulate/scenario_description.h"
 #include "bench/simulate/worker_pool.h"
 #include "common/checksum.h"
@@ -93,9 +93,8 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
   const RunSupervisor supervisor;
   CURLEW_ASSIGN_OR_RETURN(const auto fleet, Fleet::create_fleet(plan, recorder_options));
   RunContext& context = fleet->get_context();
-  CURLEW_RETURN_IF_ERROR(fleet->start_network(layout, [&](std::size_t /*server_index*/) {
-    return open_envelope_interface(plan, machines);
-  }));
+  CURLEW_RETURN_IF_ERROR(fleet->start_network(
+      layout, [&](std::size_t /*server_index*/) { return open_tunnel_interface(plan, machines); }));
   fleet->start_hosts([&](std::size_t host_index, HostEnvironment environment) {
     const std::size_t offset = host_index - plan.hosts.first;
     return make_live_host(context, host_index, std::move(environment), *machines[offset],

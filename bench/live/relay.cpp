@@ -7,7 +7,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 #include "bench/live/request_window.h"
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_queue.h"
@@ -37,9 +37,9 @@ constexpr std::size_t kRequestBatchSize = kDueBatchSize / 4;
 /// Requests that leave this close to the end may find their server's shard stopped.
 constexpr Duration kShutdownMargin = 1s;
 
-/// This many enveloped requests with the extension field fit an Ethernet frame.
+/// This many tunneled requests with the extension field fit an Ethernet frame.
 constexpr std::size_t kMaxBundledCount = 12;
-static_assert(kMaxBundledCount * (kWireEnvelopeSize + kNtpHeaderSize + kFineRootFieldSize) < 1400);
+static_assert(kMaxBundledCount * (kTunnelHeaderSize + kNtpHeaderSize + kFineRootFieldSize) < 1400);
 
 /// Outstanding requests to one server from all shards. A network interface queues 1,000 datagrams.
 constexpr std::size_t kMaxOutstandingCount = 1000 * kMaxBundledCount;
@@ -215,11 +215,11 @@ class Relay {
     const sim::BoundOffsets bound = model.is_adaptive(dequeue_time)
                                         ? hosts_.read_host_bound(packet.host_index)
                                         : sim::BoundOffsets{};
-    encode_envelope({.host_index = static_cast<std::uint32_t>(packet.host_index),
-                     .request_time = packet.departure_time.count(),
-                     .wire_time = dequeue_time.count(),
-                     .context = {bound.earliest.count(), bound.latest.count()}},
-                    packet.payload, datagram_);
+    encode_tunnel_packet({.host_index = static_cast<std::uint32_t>(packet.host_index),
+                          .request_time = packet.departure_time.count(),
+                          .wire_time = dequeue_time.count(),
+                          .context = {bound.earliest.count(), bound.latest.count()}},
+                         packet.payload, datagram_);
     std::optional<RequestWindow::RequestId> id;
     if (!model.draw_response({dequeue_time, dequeue_time}).is_down) {
       id = {packet.host_index, packet.departure_time};
@@ -236,17 +236,17 @@ class Relay {
   }
 
   void receive_reply(ByteView bytes) {
-    const std::optional<EnvelopedPacket> reply = decode_envelope(bytes);
-    if (!reply || !paths_.contains(reply->envelope.host_index)) {
+    const std::optional<TunnelPacket> reply = decode_tunnel_packet(bytes);
+    if (!reply || !paths_.contains(reply->header.host_index)) {
       return;
     }
-    const ScenarioTime transmit_time{reply->envelope.wire_time};
+    const ScenarioTime transmit_time{reply->header.wire_time};
     if (transmit_time < 0ns || transmit_time >= plan_.scenario.duration) {
       return;
     }
     Packet packet{.stage = Stage::kReply,
-                  .host_index = reply->envelope.host_index,
-                  .departure_time = ScenarioTime{reply->envelope.request_time}};
+                  .host_index = reply->header.host_index,
+                  .departure_time = ScenarioTime{reply->header.request_time}};
     reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
     window_.record_reply({packet.host_index, packet.departure_time});
 

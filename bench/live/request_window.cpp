@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 
 namespace curlew {
 

@@ -72,7 +72,7 @@ void RadclockPath::process_sample(const Sample& sample) {
   if (!solution_) {
     start_counter_ = sample.counter;
     min_round_trip_ns_ = sample.round_trip_ns;
-    anchor_ = sample;
+    start_sample_ = sample;
     solution_ = {{sample.counter, sample.time}, -min_round_trip_ns_ / 2, min_round_trip_ns_ / 2};
     return;
   }
@@ -106,12 +106,12 @@ void RadclockPath::update_min_round_trip() {
 
 void RadclockPath::update_warm_up_drift() {
   const Duration run_time = get_run_time();
-  anchor_ = find_fastest_sample(get_window(run_time - run_time / 4, run_time));
-  baseline_ = estimate_drift(anchor_, find_fastest_sample(get_window(0s, run_time / 4)));
+  start_sample_ = find_fastest_sample(get_window(run_time - run_time / 4, run_time));
+  baseline_ = estimate_drift(start_sample_, find_fastest_sample(get_window(0s, run_time / 4)));
 }
 
 void RadclockPath::update_baseline_drift() {
-  const DriftEstimate estimate = estimate_drift(anchor_, history_.back());
+  const DriftEstimate estimate = estimate_drift(start_sample_, history_.back());
   if (get_point_error_ns(history_.back()) < kMaxBaselinePointErrorNs &&
       estimate.error < std::max(baseline_.error, kGoodBaselineError) &&
       std::abs(estimate.drift - baseline_.drift) < kMaxDriftChange + baseline_.error) {

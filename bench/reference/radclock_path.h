@@ -51,8 +51,8 @@ class RadclockPath {
   double min_round_trip_ns_ = 0;
   double last_shift_ns_ = 0;
   CounterTime last_shift_counter_;
-  /// The old end of the baseline.
-  Sample anchor_;
+  /// The older of the two samples that give the baseline rate.
+  Sample start_sample_;
   /// RADclock's phat and plocal.
   DriftEstimate baseline_;
   std::optional<double> local_drift_;

@@ -54,8 +54,8 @@ def print_results(results: dict[str, list[Measurement]]) -> None:
         )
     for name in ("merge, binary", "merge, CSV"):
         ratio, one_pass_ratio = (
-            medians[baseline].wall_seconds / medians[name].wall_seconds
-            for baseline in ("sort -m", "sort -m, one pass")
+            medians[sort_name].wall_seconds / medians[name].wall_seconds
+            for sort_name in ("sort -m", "sort -m, one pass")
         )
         memory_mib = max(run.memory_mib for run in results[name])
         print(

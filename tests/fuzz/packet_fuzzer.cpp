@@ -1,4 +1,4 @@
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 #include "fuzz/require_invariant.h"
 #include "ntp/client_association.h"
 #include "ntp/interleaved_table.h"
@@ -44,10 +44,10 @@ void process_packets(ByteView input) {
     const ByteView packet_view = reader.read_bytes(reader.read_number<std::uint8_t>());
     const Bytes packet(packet_view.begin(), packet_view.end());
     for (const ByteView part : split_bundle(packet)) {
-      std::ignore = decode_envelope(part);
+      std::ignore = decode_tunnel_packet(part);
     }
-    const auto enveloped = decode_envelope(packet);
-    const ByteView payload = enveloped ? enveloped->payload : packet;
+    const auto tunneled = decode_tunnel_packet(packet);
+    const ByteView payload = tunneled ? tunneled->payload : packet;
 
     NtpPacket reply;
     if (is_answered(responder.answer_request(payload, {.has_fine_root_distance = true}, reply))) {

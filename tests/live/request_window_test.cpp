@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 
 namespace curlew {
 namespace {

@@ -1,6 +1,6 @@
 #include "bench/emulation/counter_table.h"
-#include "bench/emulation/envelope_transport.h"
 #include "bench/emulation/fault_injection.h"
+#include "bench/emulation/tunnel_transport.h"
 #include "cli/command.h"
 #include "daemon/run_daemon.h"
 
@@ -10,7 +10,7 @@ namespace {
 struct EmulationOptions {
   std::filesystem::path config_file;
   bool use_counter_table = false;
-  std::optional<std::size_t> envelope_host_index;
+  std::optional<std::size_t> tunnel_host_index;
   std::optional<std::string> machine_id;
   std::optional<std::filesystem::path> fault_file;
 };
@@ -41,11 +41,11 @@ class EmulatedPlatform final : public DaemonPlatform {
   Result<std::unique_ptr<ClientTransport>> open_transport(const SocketAddress& server_address,
                                                           const TransportClocks& clocks,
                                                           std::uint8_t dscp) override {
-    if (!options_.envelope_host_index) {
+    if (!options_.tunnel_host_index) {
       return DaemonPlatform::open_transport(server_address, clocks, dscp);
     }
-    return open_envelope_transport(server_address, clocks,
-                                   static_cast<std::uint32_t>(*options_.envelope_host_index));
+    return open_tunnel_transport(server_address, clocks,
+                                 static_cast<std::uint32_t>(*options_.tunnel_host_index));
   }
 
  private:
@@ -77,8 +77,8 @@ void define_program(Command& program) {
   program.add_flag("--counter-table", options.use_counter_table,
                    "Read the counter and the boot ID from the table in the runtime directory");
   program
-      .add_option("--envelope-host-index", options.envelope_host_index,
-                  "Exchange enveloped packets with the relay of curlew-bench, as this host")
+      .add_option("--tunnel-host-index", options.tunnel_host_index,
+                  "Exchange tunneled packets with the relay of curlew-bench, as this host")
       .set_range(0, UINT32_MAX);
   program.add_option("--machine-id", options.machine_id, "Replaces /etc/machine-id");
   program.add_option("--fault-file", options.fault_file, "Injects disk faults and suspensions")

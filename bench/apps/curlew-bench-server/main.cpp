@@ -1,7 +1,7 @@
 #include <csignal>
 #include <cstdio>
 
-#include "bench/emulation/envelope_handler.h"
+#include "bench/emulation/tunnel_handler.h"
 #include "bench/sim/scenario_file.h"
 #include "bench/sim/server_model.h"
 #include "cli/command.h"
@@ -11,7 +11,7 @@
 namespace curlew {
 namespace {
 
-/// Evaluates a server's errors and faults at each envelope's wire time, for that envelope's host.
+/// Evaluates a server's errors and faults at each header's wire time, for that header's host.
 class SimulatedReference {
  public:
   SimulatedReference(const sim::Scenario& scenario, std::size_t server_index)
@@ -21,15 +21,15 @@ class SimulatedReference {
     }
   }
 
-  std::optional<ReferenceReading> operator()(const WireEnvelope& envelope) {
-    const sim::ScenarioTime dequeue_time{envelope.wire_time};
-    if (envelope.host_index >= models_.size() ||
+  std::optional<ReferenceReading> operator()(const TunnelHeader& header) {
+    const sim::ScenarioTime dequeue_time{header.wire_time};
+    if (header.host_index >= models_.size() ||
         !sim::TimeSpan{{}, scenario_.duration}.contains_time(dequeue_time)) {
       return std::nullopt;
     }
-    const sim::ServerResponse response = models_[envelope.host_index].draw_response(
+    const sim::ServerResponse response = models_[header.host_index].draw_response(
         {dequeue_time, dequeue_time + service_time_},
-        {Duration{envelope.context[0]}, Duration{envelope.context[1]}});
+        {Duration{header.context[0]}, Duration{header.context[1]}});
     return response.is_down ? std::nullopt : std::optional(sim::to_reference_reading(response));
   }
 
@@ -55,8 +55,8 @@ Result<int> run_simulated_server(const SimulatedServerOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const auto address, parse_socket_address(options.listen_address, 0));
   const NtpServerSettings settings{.listen_addresses = {address}};
   const auto make_handler = [&] {
-    return make_envelope_handler(settings, SimulatedReference(scenario, options.server_index),
-                                 scenario.servers[options.server_index].service_time);
+    return make_tunnel_handler(settings, SimulatedReference(scenario, options.server_index),
+                               scenario.servers[options.server_index].service_time);
   };
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
   CURLEW_ASSIGN_OR_RETURN(const auto server,

@@ -62,22 +62,22 @@ function createFigureTables(run) {
 }
 
 /** Shares differ by percentage points, and other figures by a ratio where there is one. */
-function formatChange(figure, baseline) {
+function formatChange(figure, firstFigure) {
   const formatNumber = (value, signDisplay) =>
     value.toLocaleString("en-US", { maximumSignificantDigits: 3, signDisplay });
-  const difference = figure.number - baseline.number;
+  const difference = figure.number - firstFigure.number;
   if (difference === 0) {
     return "equal";
   }
   if (figure.is_share) {
     return `${formatNumber(100 * difference, "always")} pp`;
   }
-  return baseline.number > 0
-    ? `×${formatNumber(figure.number / baseline.number)}`
+  return firstFigure.number > 0
+    ? `×${formatNumber(figure.number / firstFigure.number)}`
     : formatNumber(difference, "always");
 }
 
-/** Returns table rows for `labels`, or else for every figure. The first run is the baseline. */
+/** Returns table rows for `labels`, or else for every figure. Changes refer to the first run. */
 function compareFigures(runs, labels) {
   const columns = runs.map(indexFigures);
   labels ??= [...new Set(columns.flatMap((column) => [...column.keys()]))];

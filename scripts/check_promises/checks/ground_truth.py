@@ -6,7 +6,7 @@ from collections import defaultdict
 from check_promises.record import Answer, Event, Record
 
 # Assumed limit on how far the rate between two machines' clocks strays from its mean in a run.
-_MAX_WANDER = 5e-6
+_MAX_RATE_DEVIATION = 5e-6
 
 
 class RemoteClock:
@@ -16,8 +16,8 @@ class RemoteClock:
         first, last = offsets[0], offsets[-1]
         span_ns = last["local_ns"] - first["local_ns"]
         self._rates = (
-            (last["min_ns"] - first["max_ns"]) / span_ns - _MAX_WANDER,
-            (last["max_ns"] - first["min_ns"]) / span_ns + _MAX_WANDER,
+            (last["min_ns"] - first["max_ns"]) / span_ns - _MAX_RATE_DEVIATION,
+            (last["max_ns"] - first["min_ns"]) / span_ns + _MAX_RATE_DEVIATION,
         )
         self._times: list[int] = [offset["local_ns"] for offset in offsets]
         self._limits = [(offset["min_ns"], offset["max_ns"]) for offset in offsets]

@@ -62,11 +62,11 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   std::vector<ExchangeStore> stores;
   if (context.format_version == 1) {
     // Version 1 has learned floors instead of exchanges, so only its rates carry over.
-    constexpr std::size_t kAnchorSize = 12;
+    constexpr std::size_t kUnusedFieldsSize = 12;
     constexpr std::size_t kPathSize = 116;
     Baseline baseline;
     decoder(was_tracking, has_origin, origin.counter, origin.time, trajectory.slope_ppm, baseline);
-    std::ignore = reader.read_bytes(kAnchorSize);
+    std::ignore = reader.read_bytes(kUnusedFieldsSize);
     std::ignore = reader.read_bytes(kPathSize * reader.read_number<std::uint8_t>());
     baseline_ = baseline.span_s > 0 ? std::optional(baseline) : std::nullopt;
     was_tracking = false;

@@ -1,17 +1,17 @@
-#include "bench/emulation/envelope_transport.h"
+#include "bench/emulation/tunnel_transport.h"
 
 #include <utility>
 
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
 namespace {
 
-class EnvelopeTransport final : public ClientTransport {
+class TunnelTransport final : public ClientTransport {
  public:
-  EnvelopeTransport(UdpSocket socket, const SocketAddress& relay_address, TransportClocks clocks,
-                    std::uint32_t host_index)
+  TunnelTransport(UdpSocket socket, const SocketAddress& relay_address, TransportClocks clocks,
+                  std::uint32_t host_index)
       : socket_(std::move(socket)),
         relay_address_(relay_address),
         clocks_(std::move(clocks)),
@@ -21,8 +21,8 @@ class EnvelopeTransport final : public ClientTransport {
 
   bool send_request(ByteView bytes) override {
     const auto counter = static_cast<std::int64_t>(clocks_.read_counter());
-    encode_envelope({.host_index = host_index_, .request_time = counter, .wire_time = counter},
-                    bytes, datagram_);
+    encode_tunnel_packet({.host_index = host_index_, .request_time = counter, .wire_time = counter},
+                         bytes, datagram_);
     send_batch_.add_datagram(datagram_, relay_address_);
     return send_batch_.send_datagrams(socket_) == 0;
   }
@@ -33,15 +33,15 @@ class EnvelopeTransport final : public ClientTransport {
       return std::nullopt;
     }
     const std::uint64_t now = clocks_.read_counter();
-    const std::optional<EnvelopedPacket> packet = decode_envelope(datagrams.front().bytes);
+    const std::optional<TunnelPacket> packet = decode_tunnel_packet(datagrams.front().bytes);
     // A wire time in the future belongs to an earlier boot. Empty bytes count as malformed.
-    if (!packet || packet->envelope.host_index != host_index_ ||
-        static_cast<std::uint64_t>(packet->envelope.wire_time) > now) {
+    if (!packet || packet->header.host_index != host_index_ ||
+        static_cast<std::uint64_t>(packet->header.wire_time) > now) {
       return ReceivedReply{.counter_receive = now};
     }
     return ReceivedReply{.bytes = packet->payload,
-                         .counter_receive = static_cast<std::uint64_t>(packet->envelope.wire_time),
-                         .counter_send = packet->envelope.request_time};
+                         .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
+                         .counter_send = packet->header.request_time};
   }
 
  private:
@@ -56,12 +56,12 @@ class EnvelopeTransport final : public ClientTransport {
 
 }  // namespace
 
-Result<std::unique_ptr<ClientTransport>> open_envelope_transport(const SocketAddress& relay_address,
-                                                                 TransportClocks clocks,
-                                                                 std::uint32_t host_index) {
+Result<std::unique_ptr<ClientTransport>> open_tunnel_transport(const SocketAddress& relay_address,
+                                                               TransportClocks clocks,
+                                                               std::uint32_t host_index) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, UdpSocket::open_connected_socket(relay_address));
-  return std::make_unique<EnvelopeTransport>(std::move(socket), relay_address, std::move(clocks),
-                                             host_index);
+  return std::make_unique<TunnelTransport>(std::move(socket), relay_address, std::move(clocks),
+                                           host_index);
 }
 
 }  // namespace curlew

@@ -1,9 +1,9 @@
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 
 namespace curlew {
 namespace {
 
-// The bytes 00 'C' 'W' '1'. The first is NTP version 0, so an NTP peer drops an enveloped packet.
+// The bytes 00 'C' 'W' '1'. The first is NTP version 0, so an NTP peer drops a tunneled packet.
 constexpr std::uint32_t kMagic = 0x3157'4300;
 
 // The bytes 00 'C' 'M' '1'.
@@ -11,23 +11,23 @@ constexpr std::uint32_t kBundleMagic = 0x314D'4300;
 
 }  // namespace
 
-void encode_envelope(const WireEnvelope& envelope, ByteView payload, Bytes& datagram) {
+void encode_tunnel_packet(const TunnelHeader& header, ByteView payload, Bytes& datagram) {
   datagram.clear();
   ByteWriter writer(datagram);
   writer.write_number(kMagic);
-  writer.write_number(envelope.host_index);
-  writer.write_number(envelope.request_time);
-  writer.write_number(envelope.wire_time);
-  for (const std::int64_t value : envelope.context) {
+  writer.write_number(header.host_index);
+  writer.write_number(header.request_time);
+  writer.write_number(header.wire_time);
+  for (const std::int64_t value : header.context) {
     writer.write_number(value);
   }
   writer.write_bytes(payload);
 }
 
-std::optional<EnvelopedPacket> decode_envelope(ByteView datagram) {
+std::optional<TunnelPacket> decode_tunnel_packet(ByteView datagram) {
   ByteReader reader(datagram);
   reader.require_valid(reader.read_number<std::uint32_t>() == kMagic);
-  const WireEnvelope envelope{
+  const TunnelHeader header{
       .host_index = reader.read_number<std::uint32_t>(),
       .request_time = reader.read_number<std::int64_t>(),
       .wire_time = reader.read_number<std::int64_t>(),
@@ -35,7 +35,7 @@ std::optional<EnvelopedPacket> decode_envelope(ByteView datagram) {
   if (reader.has_failed()) {
     return std::nullopt;
   }
-  return EnvelopedPacket{envelope, datagram.subspan(kWireEnvelopeSize)};
+  return TunnelPacket{header, datagram.subspan(kTunnelHeaderSize)};
 }
 
 void append_to_bundle(ByteView packet, Bytes& bundle) {

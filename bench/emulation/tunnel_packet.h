@@ -14,7 +14,7 @@ namespace curlew {
 /// timestamps. Between a daemon and its relay both times are the daemon's counter ticks. Between a
 /// relay and a server `wire_time` is scenario nanoseconds; the server adds its service time to
 /// it and echoes the other fields.
-struct WireEnvelope {
+struct TunnelHeader {
   std::uint32_t host_index = 0;
   /// In a reply: when the request that it answers left the host.
   std::int64_t request_time = 0;
@@ -23,23 +23,23 @@ struct WireEnvelope {
   /// The relay's own state.
   std::array<std::int64_t, 2> context{};
 
-  bool operator==(const WireEnvelope&) const = default;
+  bool operator==(const TunnelHeader&) const = default;
 };
 
-inline constexpr std::size_t kWireEnvelopeSize = 40;
+inline constexpr std::size_t kTunnelHeaderSize = 40;
 
-struct EnvelopedPacket {
-  WireEnvelope envelope;
+struct TunnelPacket {
+  TunnelHeader header;
   ByteView payload;
 };
 
 /// Replaces the contents of `datagram`, which must not overlap `payload`.
-void encode_envelope(const WireEnvelope& envelope, ByteView payload, Bytes& datagram);
+void encode_tunnel_packet(const TunnelHeader& header, ByteView payload, Bytes& datagram);
 
-/// Returns std::nullopt unless `datagram` starts with an envelope. The payload refers to it.
-[[nodiscard]] std::optional<EnvelopedPacket> decode_envelope(ByteView datagram);
+/// Returns std::nullopt unless `datagram` starts with a tunnel header. The payload refers to it.
+[[nodiscard]] std::optional<TunnelPacket> decode_tunnel_packet(ByteView datagram);
 
-/// Appends `packet` to `bundle`, which starts empty. A bundle carries several enveloped packets in
+/// Appends `packet` to `bundle`, which starts empty. A bundle carries several tunneled packets in
 /// one datagram between a relay and a server.
 void append_to_bundle(ByteView packet, Bytes& bundle);
 

@@ -1,15 +1,15 @@
-#include "bench/live/envelope_interface.h"
+#include "bench/live/tunnel_interface.h"
 
-#include "bench/emulation/wire_envelope.h"
+#include "bench/emulation/tunnel_packet.h"
 #include "bench/live/relay.h"
 #include "bench/simulate/ground_truth.h"
 
 namespace curlew {
 namespace {
 
-class EnvelopeInterface final : public HostInterface {
+class TunnelInterface final : public HostInterface {
  public:
-  EnvelopeInterface(const RunPlan& plan, const HostMachines& machines, UdpSocket socket)
+  TunnelInterface(const RunPlan& plan, const HostMachines& machines, UdpSocket socket)
       : plan_(plan), true_clock_(plan.scenario), machines_(machines), socket_(std::move(socket)) {}
 
   [[nodiscard]] std::span<const UdpSocket> get_sockets() const override { return {&socket_, 1}; }
@@ -28,14 +28,14 @@ class EnvelopeInterface final : public HostInterface {
 
   std::optional<HostRequest> decode_request(std::size_t /*socket_index*/,
                                             const ReceivedDatagram& datagram) override {
-    const std::optional<EnvelopedPacket> packet = decode_envelope(datagram.bytes);
-    if (!packet || !plan_.hosts.contains_host(packet->envelope.host_index)) {
+    const std::optional<TunnelPacket> packet = decode_tunnel_packet(datagram.bytes);
+    if (!packet || !plan_.hosts.contains_host(packet->header.host_index)) {
       return std::nullopt;
     }
-    const std::size_t host_index = packet->envelope.host_index;
+    const std::size_t host_index = packet->header.host_index;
     const sim::ScenarioTime now = plan_.clock.read_time();
     const std::optional<sim::ScenarioTime> send_time =
-        get_machine(host_index).get_counter(now).find_time(packet->envelope.wire_time, now);
+        get_machine(host_index).get_counter(now).find_time(packet->header.wire_time, now);
     return send_time ? std::optional(HostRequest{host_index, *send_time, packet->payload})
                      : std::nullopt;
   }
@@ -45,7 +45,7 @@ class EnvelopeInterface final : public HostInterface {
     if (reply.departure_time < counter.get_start_time()) {
       return true;  // The host lost power during the exchange.
     }
-    encode_envelope(
+    encode_tunnel_packet(
         {.host_index = static_cast<std::uint32_t>(reply.host_index),
          .request_time = static_cast<std::int64_t>(counter.get_ticks(reply.departure_time)),
          .wire_time = static_cast<std::int64_t>(counter.get_ticks(reply.arrival_time))},
@@ -67,12 +67,12 @@ class EnvelopeInterface final : public HostInterface {
 
 }  // namespace
 
-Result<std::unique_ptr<HostInterface>> open_envelope_interface(const RunPlan& plan,
-                                                               const HostMachines& machines) {
+Result<std::unique_ptr<HostInterface>> open_tunnel_interface(const RunPlan& plan,
+                                                             const HostMachines& machines) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
                           UdpSocket::open_bound_socket(make_loopback_address(),
                                                        {.receive_buffer_size = kRelayBufferSize}));
-  return std::make_unique<EnvelopeInterface>(plan, machines, std::move(socket));
+  return std::make_unique<TunnelInterface>(plan, machines, std::move(socket));
 }
 
 }  // namespace curlew

@@ -8,9 +8,9 @@
 
 namespace curlew {
 
-/// Returns an interface whose packets carry each host's timestamps in a WireEnvelope. All hosts
+/// Returns an interface whose packets carry each host's timestamps in a TunnelHeader. All hosts
 /// share one loopback socket. The references must outlive it.
-[[nodiscard]] Result<std::unique_ptr<HostInterface>> open_envelope_interface(
+[[nodiscard]] Result<std::unique_ptr<HostInterface>> open_tunnel_interface(
     const RunPlan& plan, const HostMachines& machines);
 
 }  // namespace curlew

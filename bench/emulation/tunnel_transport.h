@@ -4,8 +4,8 @@
 
 namespace curlew {
 
-/// The live bench's transport: each packet travels in a WireEnvelope, which supplies its times.
-[[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_envelope_transport(
+/// The live bench's transport: each packet starts with a TunnelHeader, which supplies its times.
+[[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_tunnel_transport(
     const SocketAddress& relay_address, TransportClocks clocks, std::uint32_t host_index);
 
 }  // namespace curlew
