@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 #include "bench/sim/network_path.h"
 
 namespace curlew {
@@ -67,7 +67,7 @@ ChronyHost::ChronyHost(RunContext& run_context, std::size_t index, HostEnvironme
 
 Result<> ChronyHost::start_daemon() {
   const std::filesystem::path configuration_path = environment.directory / "chrony.conf";
-  CURLEW_RETURN_IF_ERROR(replace_file(configuration_path, format_configuration()));
+  CURLEW_RETURN_IF_ERROR(write_scratch_file(configuration_path, format_configuration()));
   return daemon.start_process({.arguments = {programs_.chronyd, "-x", "-d", "-U", "-u",
                                              get_user_name(), "-f", configuration_path},
                                .log_path = environment.directory / "log"});

@@ -1,7 +1,7 @@
 #include "bench/compare/compared_host.h"
 
 #include "bench/live/daemon_launch.h"
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 
 namespace curlew {
 

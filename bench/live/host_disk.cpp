@@ -1,6 +1,6 @@
 #include "bench/live/host_disk.h"
 
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 #include "platform/mapped_file.h"
 
 namespace curlew {
@@ -19,7 +19,7 @@ sim::DiskImage read_disk_image(const std::filesystem::path& directory) {
 Result<> write_disk_image(const std::filesystem::path& directory, const sim::DiskImage& image) {
   CURLEW_RETURN_IF_ERROR(recreate_directory(directory));
   for (const auto& [name, contents] : image) {
-    CURLEW_RETURN_IF_ERROR(replace_file(directory / name, view_as_text(contents)));
+    CURLEW_RETURN_IF_ERROR(write_scratch_file(directory / name, view_as_text(contents)));
   }
   return {};
 }

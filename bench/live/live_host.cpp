@@ -8,7 +8,7 @@
 #include "bench/live/daemon_launch.h"
 #include "bench/live/host_disk.h"
 #include "bench/live/scored_host.h"
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 #include "daemon/status_file.h"
 #include "host/counter_identification.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/live/merge_order.h"
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 #include "bench/sim/random.h"
 #include "curlew/stamp_writer.h"
 #include "stream/stamp_merger.h"

@@ -1,7 +1,7 @@
 #include "bench/live/server_task.h"
 
 #include "bench/process/child_process.h"
-#include "bench/process/scratch_files.h"
+#include "bench/process/scratch_directory.h"
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/scenario_file.h"
 
@@ -44,7 +44,7 @@ class ServerTask final : public ScheduledTask {
   Result<> start_server() {
     const std::filesystem::path scenario_path = directory_ / "scenario.toml";
     CURLEW_RETURN_IF_ERROR(recreate_directory(directory_));
-    CURLEW_RETURN_IF_ERROR(replace_file(scenario_path, sim::format_scenario(scenario_)));
+    CURLEW_RETURN_IF_ERROR(write_scratch_file(scenario_path, sim::format_scenario(scenario_)));
     CURLEW_ASSIGN_OR_RETURN(const auto program, find_sibling_program("curlew-bench-server"));
     CURLEW_RETURN_IF_ERROR(process_.start_process(
         {.arguments = {program, "--listen", endpoint_.listen_address.to_string(), "--scenario",

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <string>
 
 namespace curlew {
@@ -60,6 +61,28 @@ ScratchDirectory::~ScratchDirectory() {
     std::error_code ignored_error;
     std::filesystem::remove_all(path_, ignored_error);
   }
+}
+
+Result<> recreate_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (!error && std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_failure("cannot create {}: {}", path.string(), error.message());
+  }
+  return {};
+}
+
+Result<> write_scratch_file(const std::filesystem::path& path, std::string_view contents) {
+  std::ofstream file(path, std::ios::binary);
+  file << contents;
+  file.close();
+  if (!file) {
+    return make_errno_failure("cannot write {}", path.string());
+  }
+  return {};
 }
 
 }  // namespace curlew

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string_view>
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
@@ -27,5 +28,13 @@ class ScratchDirectory {
   std::filesystem::path path_;
   FileDescriptor lock_;
 };
+
+/// Creates `path` and its parents. If it exists, its contents are removed.
+[[nodiscard]] Result<> recreate_directory(const std::filesystem::path& path);
+
+/// Writes a file that no process reads yet. Unlike write_file_atomically() it does not sync, which
+/// would delay the starts and faults of thousands of hosts.
+[[nodiscard]] Result<> write_scratch_file(const std::filesystem::path& path,
+                                          std::string_view contents);
 
 }  // namespace curlew
