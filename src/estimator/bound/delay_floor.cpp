@@ -110,7 +110,8 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     peak_ns_ -= fall_ns;
     trough_ns_ = round_trip_ns;
   }
-  if (own.ended_detour_ns > 0 && last_counter_ < confirmation_counter_) {
+  // What outlasts the latest detour is queueing, which would otherwise add up over many flaps.
+  if (own.ended_detour_ns > 0 && (last_counter_ < confirmation_counter_ || floor_ns_ < confirmed_floor_ns_ + noise.detour_ns)) {
     floor_ns_ = std::min(floor_ns_, confirmed_floor_ns_);
   }
   if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns) {
