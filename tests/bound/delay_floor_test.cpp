@@ -54,6 +54,16 @@ TEST_F(DelayFloorTest, EarlierQueueDoesNotHideDrain) {
   EXPECT_EQ(run_for(1min), 0);
 }
 
+TEST_F(DelayFloorTest, DrainThatStartsAsOppositeFillEndsIsSeen) {
+  for (const Duration size : {200us, 2000us}) {
+    BoundDriver copy = static_cast<const BoundDriver&>(*this);
+    copy.add_delay_to_all_paths(3ms, 0ms);
+    EXPECT_EQ(copy.run_for(2min), 0);
+    copy.run_for(100s, [&] { copy.add_delay_to_all_paths(0us, size / 100); });
+    copy.run_for(100s, [&] { copy.add_delay_to_all_paths(-size / 100, 0us); });
+  }
+}
+
 TEST_F(DelayFloorTest, AlternatingRampsAddUp) {
   start_detour();
   for (int cycle = 0; cycle < 12; ++cycle) {

@@ -54,7 +54,13 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
   raise_peaks(get_likely_round_trip_ns() - noise.step_ns);
   block_min_round_trip_ns_ = std::min(block_min_round_trip_ns_, get_likely_round_trip_ns());
   if (drift_.add_exchange(exchange, integrator)) {
-    raise_peaks(std::min(previous_block_min_round_trip_ns_, block_min_round_trip_ns_));
+    // During a ramp, the previous block's minimum is up to three blocks old.
+    const double rise_ns = block_min_round_trip_ns_ - previous_block_min_round_trip_ns_;
+    const double ramp_ns =
+        std::max(std::min({rise_ns, block_rises_ns_[0], block_rises_ns_[1]}), 0.0);
+    block_rises_ns_ = {rise_ns, block_rises_ns_[0]};
+    raise_peaks(std::min(previous_block_min_round_trip_ns_, block_min_round_trip_ns_) +
+                3 * ramp_ns);
     forward_.decay_steps();
     reverse_.decay_steps();
     previous_block_min_round_trip_ns_ = std::exchange(block_min_round_trip_ns_, kNoRoundTrip);

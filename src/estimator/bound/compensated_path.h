@@ -111,6 +111,8 @@ class CompensatedPath {
   double poll_interval_seconds_ = 1;
   double block_min_round_trip_ns_ = kNoRoundTrip;
   double previous_block_min_round_trip_ns_ = kNoRoundTrip;
+  /// Changes of the block minimum, newest first.
+  std::array<double, 2> block_rises_ns_{};
   DelayFloor forward_;
   DelayFloor reverse_;
   PathDrift drift_;

@@ -55,6 +55,8 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
       std::max(std::min(route.recovered_ns - noise.step_ns, edge_widening_ns_ / 2), 0.0);
   edge_ = route.lowest;
   EdgeChange change{.is_hit = true,
+                    .may_be_ramp = step_ns > noise.step_ns && step_ns < 2 * noise.detour_ns &&
+                                   noise.swing_ns < bound::kMaxSwingNs,
                     .rise_ns = offset_steps_down(rise_ns + std::exchange(edge_widening_ns_, 0))};
   const double gain_ns =
       std::min(std::min(rise_ns, get_limit_ns() - bound_ns) + recovered_ns, route.size_ns);
@@ -88,6 +90,10 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   peak_ns_ =
       std::clamp(round_trip_ns + exposure_ns_, peak_ns_ - opposite.ended_detour_ns, peak_ns_);
   trough_ns_ -= opposite.ended_detour_ns;
+  if (opposite.may_be_ramp) {
+    // The opposite delay rose some samples ago, before this one may have fallen.
+    peak_ns_ = std::max(peak_ns_, round_trip_ns + exposure_ns_);
+  }
   // Only a hit shows that the opposite delay has not grown unseen and hidden a fall of this one.
   if (opposite.is_hit) {
     exposure_ns_ = std::min(exposure_ns_, peak_ns_ - round_trip_ns);
@@ -102,7 +108,8 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     charge_exposure(exposure_ns_);
     peak_ns_ = trough_ns_ = round_trip_ns;
   } else if (own.floor_gain_ns > 0) {
-    trough_ns_ = std::min(peak_ns_, round_trip_ns);
+    // The margin already covers the queueing in the samples that measured the floor.
+    trough_ns_ = std::min(peak_ns_, round_trip_ns) - noise.margin_ns;
   } else if (round_trip_ns < trough_ns_) {
     // The swing goes on.
     const double fall_ns = std::clamp(exposure_ns_, 0.0, trough_ns_ - round_trip_ns);
@@ -111,7 +118,8 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     trough_ns_ = round_trip_ns;
   }
   // What outlasts the latest detour is queueing, which would otherwise add up over many flaps.
-  if (own.ended_detour_ns > 0 && (last_counter_ < confirmation_counter_ || floor_ns_ < confirmed_floor_ns_ + noise.detour_ns)) {
+  if (own.ended_detour_ns > 0 && (last_counter_ < confirmation_counter_ ||
+                                  floor_ns_ < confirmed_floor_ns_ + noise.detour_ns)) {
     floor_ns_ = std::min(floor_ns_, confirmed_floor_ns_);
   }
   if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns) {
@@ -166,8 +174,9 @@ double DelayFloor::offset_steps_down(double rise_ns) {
 }
 
 void DelayFloor::discard_unproved_floor() {
-  lower_floor(
-      std::max(std::exchange(min_unproved_ns_, kNotCompared) - bound::kProofToleranceNs, 0.0));
+  const double unproved_ns = std::exchange(min_unproved_ns_, kNotCompared) -
+                             std::exchange(min_root_distance_ns_, kNotCompared);
+  lower_floor(std::max(unproved_ns - bound::kProofToleranceNs, 0.0));
 }
 
 void DelayFloor::save_state(ByteWriter& writer, double shift_ns) const {

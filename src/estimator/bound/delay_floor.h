@@ -36,6 +36,9 @@ struct NewRoute {
 /// What one sample or one route change did to an edge.
 struct EdgeChange {
   bool is_hit = false;
+  /// The edge moved up by more than the noise and less than two detours, as it does along a fast
+  /// ramp.
+  bool may_be_ramp = false;
   bool is_step_down = false;
   /// The delay has fallen by at most this much since the previous hit.
   double drop_ns = 0;
@@ -103,7 +106,9 @@ class DelayFloor {
   /// Records how far get_limit_ns() is inside `bound_ns`, this side of the host's bound.
   void compare_with_bound(double bound_ns) {
     min_unproved_ns_ =
-        std::min(min_unproved_ns_, bound_ns - get_limit_ns() + edge_widening_ns_ / 2);
+        std::min(min_unproved_ns_,
+                 bound_ns - get_limit_ns() + edge_widening_ns_ / 2 + edge_.root_distance_ns);
+    min_root_distance_ns_ = std::min(min_root_distance_ns_, edge_.root_distance_ns);
   }
 
   /// Removes the part of the floor that no comparison since the previous call has proved.
@@ -167,6 +172,8 @@ class DelayFloor {
   double trough_ns_ = 0;
   bool is_in_gap_ = false;
   double min_unproved_ns_ = kNotCompared;
+  /// The limit is tightest at this root distance, so the proof must hold there.
+  double min_root_distance_ns_ = kNotCompared;
 };
 
 }  // namespace curlew

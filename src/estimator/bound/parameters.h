@@ -37,9 +37,9 @@ inline constexpr double kGapPollCount = 3;
 
 /// Weight of one sample in the jitter and in the poll interval.
 inline constexpr double kAveragingGain = 1.0 / 32;
-/// Share of the outlier depth that is kept for each block. Its 25 minutes span a host's idle
+/// Share of the outlier depth that is kept for each block. Its 40 minutes span a host's idle
 /// period.
-inline constexpr double kOutlierDecay = 0.995;
+inline constexpr double kOutlierDecay = 0.997;
 /// The outlier depth of a path whose edge is hit by every second packet.
 inline constexpr double kSharpOutlierDepthNs = 8e3;
 /// A step of an edge exceeds this, plus the larger of the two multiples below.
