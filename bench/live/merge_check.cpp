@@ -64,8 +64,7 @@ class StampSampler final : public ScheduledTask {
 
 Result<> write_stamp_file(const std::string& path, const std::vector<SampledStamp>& samples) {
   StampWriter writer;
-  std::error_code error =
-      writer.create_file(path, {.waits_when_full = true, .has_external_stamps = true});
+  std::error_code error = writer.create_file(path);
   if (!error) {
     for (const SampledStamp& sample : samples) {
       writer.append_stamp(sample.stamp, sample.true_time.count());

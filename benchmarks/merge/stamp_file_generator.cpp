@@ -36,9 +36,7 @@ void write_source(const GeneratorOptions& options, std::uint64_t file_index) {
 
   const std::string stem = options.output_directory / fmt::format("{:05}", file_index);
   StampWriter binary;
-  std::error_code error = binary.create_file(
-      stem + ".bin",
-      {.buffer_event_count = 16'384, .waits_when_full = true, .has_external_stamps = true});
+  std::error_code error = binary.create_file(stem + ".bin", {.buffer_event_count = 16'384});
   auto text = fmt::output_file(options.omits_csv ? "/dev/null" : stem + ".csv");
   text.print("time_ns,earliest_ns,latest_ns,event_id\n");
   double elapsed_ns = options.is_consecutive ? duration_ns * static_cast<double>(file_index) : 0;

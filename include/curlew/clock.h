@@ -24,6 +24,15 @@ enum class PageState {
   kOtherBoot,   ///< The page describes the counter of another boot.
 };
 
+/// Internal. A StampWriter compares its argument with this to recognize a monotonic read, because
+/// the layout of Stamp has no space for a flag.
+struct LastRead {
+  Stamp stamp;
+  std::uint32_t page_id;  ///< Distinguishes the page files of one boot.
+};
+/// The initial-exec model needs no function call or allocation, also in a shared library.
+[[gnu::tls_model("initial-exec")]] extern CURLEW_EXPORT __thread LastRead thread_last_read;
+
 /// Reads the time that curlewd publishes. Any number of threads may use one Clock, and it stays
 /// valid across fork(). It holds no file descriptor.
 ///
@@ -80,24 +89,35 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
       [[maybe_unused]] Stamp& stamp) const noexcept {
 #if defined(__x86_64__)
-    return try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp);
-#else
-    return false;
+    if (try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp))
+        [[likely]] {
+      record_read(stamp);
+      return true;
+    }
 #endif
+    return false;
   }
 
  private:
+  /// The part of Attachments that the inline read needs.
+  struct PageIdentity {
+    std::atomic<std::uint32_t> page_id = 0;
+  };
   class Attachments;
   friend class SystemTimeConverter;
 
   [[nodiscard]] const ClockPage& get_page() const noexcept {
     return *page_.load(std::memory_order_acquire);
   }
+  [[gnu::always_inline]] void record_read(const Stamp& stamp) const noexcept {
+    thread_last_read = {stamp, attachments_->page_id.load(std::memory_order_relaxed)};
+  }
+  [[nodiscard, gnu::visibility("hidden")]] Attachments& get_attachments() const noexcept;
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
 
   mutable std::atomic<const ClockPage*> page_;
   mutable std::atomic<std::uint64_t> tsc_key_;
-  std::unique_ptr<Attachments> attachments_;
+  PageIdentity* attachments_ = nullptr;  ///< Owned.
 };
 
 }  // namespace curlew

@@ -97,11 +97,8 @@ typedef struct curlew_stamp_file_options {
   uint64_t max_file_age_ns;
   /* Events take 24 bytes each. The default is 4,194,304, and the maximum 2^32. */
   uint64_t buffer_event_count;
-  /* Nonzero: if the buffer is full, curlew_append_stamp() waits for the disk. */
-  uint32_t waits_when_full;
-  /* Nonzero: the stamps are not reads of this host's clock, so the merge must not assume that they
-   * are in true order with the host's other files. */
-  uint32_t has_external_stamps;
+  /* Nonzero: if the buffer is full, curlew_append_stamp() fails instead of waiting for the disk. */
+  uint32_t refuses_when_full;
 } curlew_stamp_file_options;
 
 /* `options` may be NULL. Fails with EEXIST if `path` exists and rotation is off, and with EINVAL if
@@ -110,13 +107,16 @@ CURLEW_EXPORT int curlew_create_stamp_writer(const char* path,
                                              const curlew_stamp_file_options* options,
                                              curlew_stamp_file** file);
 
-/* As curlew_create_stamp_writer() with only `waits_when_full` set. */
+/* As curlew_create_stamp_writer() with the default options. */
 CURLEW_EXPORT int curlew_create_stamp_file(const char* path, curlew_stamp_file** file);
 
-/* Buffers one event, without a system call or a lock. A NULL or zeroed `stamp` records it as
- * unsynchronized. Fails with EINVAL if the time is outside the interval, or over 4 s from one of
- * its ends. Fails with ENOBUFS if the buffer is full: unless the next call repeats the event, the
- * file counts it as refused. */
+/* Buffers one event, without a system call or a lock unless the buffer is full. A NULL or zeroed
+ * `stamp` records it as unsynchronized. Fails with EINVAL if the time is outside the interval, or
+ * over 4 s from one of its ends. With `refuses_when_full`, fails with ENOBUFS if the buffer is
+ * full: unless the next call repeats the event, the file counts it as refused.
+ *
+ * The merge treats files of one daemon as certainly ordered only if each `stamp` was the result of
+ * the calling thread's latest curlew_now() or curlew_read(). */
 CURLEW_EXPORT int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp,
                                       uint64_t event_id);
 

@@ -25,8 +25,7 @@ class CStampFileOptions(ctypes.Structure):
         ("max_file_size", c_uint64),
         ("max_file_age_ns", c_uint64),
         ("buffer_event_count", c_uint64),
-        ("waits_when_full", ctypes.c_uint32),
-        ("has_external_stamps", ctypes.c_uint32),
+        ("refuses_when_full", ctypes.c_uint32),
     ]
 
 

@@ -21,14 +21,13 @@ class StampWriter:
         max_file_size: int = 0,
         max_file_age_ns: int = 0,
         buffer_event_count: int = 0,
-        waits_when_full: bool = False,
-        has_external_stamps: bool = False,
+        refuses_when_full: bool = False,
     ) -> None:
         check_unsigned("max_file_size", max_file_size)
         check_unsigned("max_file_age_ns", max_file_age_ns)
         check_unsigned("buffer_event_count", buffer_event_count)
         options = CStampFileOptions(
-            max_file_size, max_file_age_ns, buffer_event_count, waits_when_full, has_external_stamps
+            max_file_size, max_file_age_ns, buffer_event_count, refuses_when_full
         )
         self._path = os.fspath(path)
         self._lock = threading.Lock()
@@ -43,7 +42,8 @@ class StampWriter:
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
         """Buffers one event. A `stamp` of None records it as unsynchronized.
 
-        A full buffer raises OSError with errno.ENOBUFS, and the writer stays usable.
+        With `refuses_when_full`, a full buffer raises OSError with errno.ENOBUFS, and the writer
+        stays usable.
         """
         check_unsigned("event_id", event_id)
         c_stamp = None if stamp is None else CStamp(*stamp)

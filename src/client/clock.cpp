@@ -44,6 +44,12 @@ struct Attachment {
   }
 };
 
+std::uint32_t compute_page_id(const ReadOnlyMapping& mapping) {
+  constexpr std::uint64_t kHashMultiplier = 0x9e37'79b9'7f4a'7c15;
+  const auto& [device, inode] = mapping.file;
+  return static_cast<std::uint32_t>((device * kHashMultiplier + inode) * kHashMultiplier >> 32);
+}
+
 bool is_usable(const Attachment* attachment) {
   return attachment != nullptr &&
          SharedMemory::load(attachment->get_page().counter_key) == attachment->counter_key;
@@ -75,8 +81,10 @@ bool is_safe_successor(const Attachment& current, const Attachment& successor) {
 
 }  // namespace
 
+[[gnu::tls_model("initial-exec")]] __thread LastRead thread_last_read;
+
 /// A lock-free list of attachments, the current one first.
-class __attribute__((visibility("hidden"))) Clock::Attachments {
+class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIdentity {
  public:
   explicit Attachments(const std::filesystem::path& runtime_directory) {
     std::error_code error;
@@ -171,10 +179,11 @@ class __attribute__((visibility("hidden"))) Clock::Attachments {
 };
 
 Clock::Clock(const std::filesystem::path& runtime_directory)
-    : page_(&kBlankPage),
-      tsc_key_(kUnmatchableKey),
-      attachments_(std::make_unique<Attachments>(runtime_directory)) {
+    : page_(&kBlankPage), tsc_key_(kUnmatchableKey) {
+  auto attachments = std::make_unique<Attachments>(runtime_directory);
+  attachments_ = attachments.get();
   attach_page();
+  std::ignore = attachments.release();
 }
 
 Clock::Clock(Clock&& other) noexcept : page_(&kBlankPage), tsc_key_(kUnmatchableKey) {
@@ -188,13 +197,18 @@ Clock& Clock::operator=(Clock&& other) noexcept {
   return *this;
 }
 
-Clock::~Clock() = default;
+Clock::~Clock() { delete static_cast<Attachments*>(attachments_); }
+
+Clock::Attachments& Clock::get_attachments() const noexcept {
+  return static_cast<Attachments&>(*attachments_);
+}
 
 PageState Clock::attach_page() const {
-  const PageState state = attachments_->attach_page();
+  const PageState state = get_attachments().attach_page();
   // Repeats if another thread attached meanwhile, so that the last store is the current page.
-  for (const Attachment* stored = nullptr; stored != attachments_->get_current();) {
-    stored = attachments_->get_current();
+  for (const Attachment* stored = nullptr; stored != get_attachments().get_current();) {
+    stored = get_attachments().get_current();
+    get_attachments().page_id = compute_page_id(stored->mapping);
     page_ = &stored->get_page();
     tsc_key_ = stored->is_tsc ? stored->counter_key : kUnmatchableKey;
   }
@@ -203,7 +217,7 @@ PageState Clock::attach_page() const {
 
 bool Clock::retry_attachment() const noexcept {
   try {
-    return attachments_->claim_retry() && attach_page() == PageState::kAttached;
+    return get_attachments().claim_retry() && attach_page() == PageState::kAttached;
   } catch (const std::bad_alloc&) {
     return false;
   }
@@ -215,28 +229,29 @@ Reading Clock::read() const noexcept {
                ? read_page(attachment->get_page(), attachment->counter_key, attachment->counter)
                : Reading{};
   };
-  const Attachment* current = attachments_->get_current();
+  const Attachment* current = get_attachments().get_current();
   Reading reading = read_attachment(current);
-  if (!reading.has_time() || attachments_->is_orphaned(*current)) [[unlikely]] {
+  if (!reading.has_time() || get_attachments().is_orphaned(*current)) [[unlikely]] {
     retry_attachment();
-    current = attachments_->get_current();
+    current = get_attachments().get_current();
     reading = read_attachment(current);
-    if (reading.has_time() && attachments_->is_orphaned(*current)) {
+    if (reading.has_time() && get_attachments().is_orphaned(*current)) {
       reading = {.counter = reading.counter};
     }
   }
+  record_read({reading.time_ns, reading.earliest_ns, reading.latest_ns});
   return reading;
 }
 
 std::uint64_t Clock::read_counter() const noexcept {
-  return is_usable(attachments_->get_current()) || retry_attachment()
-             ? attachments_->get_current()->counter.read_ticks()
+  return is_usable(get_attachments().get_current()) || retry_attachment()
+             ? get_attachments().get_current()->counter.read_ticks()
              : 0;
 }
 
 Reading Clock::convert_counter(std::uint64_t counter) const noexcept {
   const auto convert = [&] {
-    return convert_past_counter(attachments_->get_usable_page(), counter);
+    return convert_past_counter(get_attachments().get_usable_page(), counter);
   };
   const Reading reading = convert();
   return reading.has_time() || !retry_attachment() ? reading : convert();
@@ -246,7 +261,7 @@ std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,
                                     std::span<Stamp> stamps,
                                     std::span<ClockStatus> statuses) const noexcept {
   const auto convert = [&] {
-    return convert_past_counters(attachments_->get_usable_page(), counters, stamps.data(),
+    return convert_past_counters(get_attachments().get_usable_page(), counters, stamps.data(),
                                  statuses.data());
   };
   const std::size_t unanswered_count = convert();

@@ -15,6 +15,7 @@
 
 #include "client/counter_source.h"
 #include "client/stamp_file_sequence.h"
+#include "curlew/clock.h"
 #include "curlew/curlew.h"
 #include "curlew/reading.h"
 
@@ -65,7 +66,7 @@ void isolate_from_caller(pthread_t thread) {
 struct curlew_stamp_file {
  public:
   curlew_stamp_file(const char* path, const curlew_stamp_file_options& options)
-      : waits_when_full_(options.waits_when_full != 0), files_(path, options) {
+      : waits_when_full_(options.refuses_when_full == 0), files_(path, options) {
     const std::size_t capacity =
         options.buffer_event_count != 0 ? options.buffer_event_count : kDefaultBufferEventCount;
     void* const address = ::mmap(nullptr, capacity * sizeof(StampRecord), PROT_READ | PROT_WRITE,
@@ -105,6 +106,7 @@ struct curlew_stamp_file {
     if (std::max(below_ns, above_ns) > StampRecord::kMaxDistanceNs) [[unlikely]] {
       return record_error(EINVAL);
     }
+    update_page_id(*stamp);
     const int error_number = push_record({stamp->time_ns, static_cast<std::uint32_t>(below_ns),
                                           static_cast<std::uint32_t>(above_ns), event_id});
     if (error_number == 0) {
@@ -153,6 +155,14 @@ struct curlew_stamp_file {
   }
 
  private:
+  void update_page_id(const curlew_stamp& stamp) {
+    const curlew::LastRead& last_read = curlew::thread_last_read;
+    const bool is_first_stamp = !std::exchange(has_stamp_, true);
+    const bool is_same_page = last_read.page_id == page_id_.load(std::memory_order_relaxed);
+    const bool is_ordered = stamp == last_read.stamp && (is_first_stamp || is_same_page);
+    page_id_.store(is_ordered ? last_read.page_id : 0, std::memory_order_relaxed);
+  }
+
   /// Keeps the first nonzero `error_number`, and returns it.
   int record_error(int error_number) {
     int previous = 0;
@@ -208,7 +218,7 @@ struct curlew_stamp_file {
       for (const std::uint64_t end_count = appended_count_; written_count_ < end_count;) {
         const auto rest = ring_.subspan(written_count_ % ring_.size());
         const auto count = std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount});
-        files_.write_records(rest.first(count));
+        files_.write_records(rest.first(count), page_id_);
         written_count_ += count;
       }
     });
@@ -278,6 +288,8 @@ struct curlew_stamp_file {
   std::size_t write_index_ = 0;
   std::int64_t last_time_ns_ = std::numeric_limits<std::int64_t>::min();
   std::uint32_t synchronized_count_ = 0;
+  std::atomic<std::uint32_t> page_id_ = 0;  ///< Published by the store to `appended_count_`.
+  bool has_stamp_ = false;
   std::optional<StampRecord> refused_record_;  ///< Not yet counted: the caller may retry it.
   std::atomic<std::uint64_t> refused_count_ = 0;
   std::optional<pthread_t> thread_;  ///< Not std::thread, which a forked child cannot discard.
@@ -367,8 +379,7 @@ int curlew_create_stamp_writer(const char* path, const curlew_stamp_file_options
 }
 
 int curlew_create_stamp_file(const char* path, curlew_stamp_file** file) {
-  const curlew_stamp_file_options options{.waits_when_full = 1};
-  return curlew_create_stamp_writer(path, &options, file);
+  return curlew_create_stamp_writer(path, nullptr, file);
 }
 
 int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp, uint64_t event_id) {

@@ -18,6 +18,7 @@ struct StampRecord {
   std::int64_t time_ns = 0;
   std::uint32_t earliest_distance_ns = 0;
   /// If unsynchronized, from version 2: the number of synchronized events so far, modulo 2^32.
+  /// In the end record, the final StampFileMetadata::page_id.
   std::uint32_t latest_distance_ns = 0;
   std::uint64_t event_id = 0;  ///< In the end record, the number of events.
 
@@ -34,10 +35,11 @@ struct StampFileHeader {
 };
 static_assert(sizeof(StampFileHeader) == 16);
 
-/// The writer updates the maxima before it writes the records that they cover.
+/// The writer updates this before it writes the records that it covers.
 struct StampFileMetadata {
   std::uint32_t max_distance_ns = 0;
-  std::uint32_t has_external_stamps = 0;
+  /// LastRead::page_id if every stamp is a monotonic read of that page, or else 0.
+  std::uint32_t page_id = 0;
   /// The largest amount by which a record's time is below that of an earlier record.
   std::uint64_t max_disorder_ns = 0;
   std::uint64_t refused_event_count = 0;

@@ -30,9 +30,8 @@ std::filesystem::path insert_file_number(std::filesystem::path path, std::uint64
   return path.replace_extension(digits + path.extension().string());
 }
 
-StampFileMetadata describe_host(bool has_external_stamps) {
-  StampFileMetadata metadata{.has_external_stamps = has_external_stamps,
-                             .boot_id = read_kernel_boot_id().value_or(BootId{})};
+StampFileMetadata describe_host() {
+  StampFileMetadata metadata{.boot_id = read_kernel_boot_id().value_or(BootId{})};
   utsname names{};
   ::uname(&names);
   std::memcpy(metadata.host_name.data(), names.nodename,
@@ -70,7 +69,7 @@ void StampFileSequence::open_file() {
   if (descriptor_ >= 0) {
     return;
   }
-  metadata_ = describe_host(options_.has_external_stamps != 0);
+  metadata_ = describe_host();
   std::filesystem::path path;
   do {
     path = is_rotating() ? insert_file_number(path_, next_file_number_++) : path_;
@@ -92,7 +91,7 @@ void StampFileSequence::open_file() {
   }
 }
 
-void StampFileSequence::write_records(std::span<const StampRecord> records) {
+void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id) {
   const std::uint64_t max_event_count =
       options_.max_file_size == 0
           ? std::numeric_limits<std::uint64_t>::max()
@@ -101,6 +100,7 @@ void StampFileSequence::write_records(std::span<const StampRecord> records) {
     open_file();
     const auto part = records.first(std::min(records.size(), max_event_count - event_count_));
     StampFileMetadata metadata = metadata_;
+    metadata.page_id = page_id;
     for (const StampRecord& record : part) {
       max_time_ns_ = std::max(max_time_ns_, record.time_ns);
       metadata.max_disorder_ns =
@@ -141,7 +141,9 @@ void StampFileSequence::finish_file() {
   if (descriptor_ < 0) {
     return;
   }
-  const StampRecord end{.earliest_distance_ns = StampRecord::kEnd, .event_id = event_count_};
+  const StampRecord end{.earliest_distance_ns = StampRecord::kEnd,
+                        .latest_distance_ns = metadata_.page_id,
+                        .event_id = event_count_};
   write_bytes(std::as_bytes(std::span(&end, 1)));
   wait_for_sync();
   // fsync(2) can take seconds, during which new events must still reach the next file.

@@ -26,7 +26,8 @@ class StampFileSequence {
   /// Creates the next file unless one is open. A failure leaves no file behind.
   void open_file();
 
-  void write_records(std::span<const StampRecord> records);
+  /// `page_id` describes `records` and all earlier ones.
+  void write_records(std::span<const StampRecord> records, std::uint32_t page_id);
 
   void record_refused_events(std::uint64_t event_count);
 

@@ -25,7 +25,7 @@ class BinaryStampReader final : public StampReader {
     summary.host_name = {metadata.host_name.begin(), std::ranges::find(metadata.host_name, '\0')};
     if (metadata.boot_id != StampFileMetadata{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
-      summary.uses_host_clock = metadata.has_external_stamps == 0;
+      summary.page_id = metadata.page_id;
     }
     summary.refused_event_count = metadata.refused_event_count;
   }
@@ -112,7 +112,7 @@ class BinaryStampReader final : public StampReader {
       std::memcpy(&record, &buffer[offset], sizeof record);
       offset += sizeof record;
       if (record.earliest_distance_ns == StampRecord::kEnd) [[unlikely]] {
-        return check_end(record.event_id, offset < size);
+        return check_end(record, offset < size);
       }
       if (record == StampRecord{}) [[unlikely]] {
         return make_record_error("the record is all zeros, as in a file truncated by a power loss");
@@ -140,10 +140,14 @@ class BinaryStampReader final : public StampReader {
     return true;
   }
 
-  Result<bool> check_end(std::uint64_t event_count, bool has_buffered_bytes) {
-    if (event_count != record_index_) {
+  Result<bool> check_end(const StampRecord& end, bool has_buffered_bytes) {
+    if (end.event_id != record_index_) {
       return make_record_error(fmt::format("the end record counts {} events, but the file has {}",
-                                           event_count, record_index_));
+                                           end.event_id, record_index_));
+    }
+    if (get_summary().page_id != 0 && get_summary().page_id != end.latest_distance_ns) {
+      return make_record_error(
+          "the header changed during the merge, so uncertain may be wrong; merge again");
     }
     CURLEW_ASSIGN_OR_RETURN(const std::optional<char> next_byte, file_.peek_byte());
     if (has_buffered_bytes || next_byte) {

@@ -19,7 +19,7 @@ struct SourceSummary {
   std::string name;
   std::string host_name;  ///< Empty if the file does not record it, like `boot_id`.
   std::string boot_id;
-  bool uses_host_clock = false;  ///< The stamps are reads of the clock of that host and boot.
+  std::uint32_t page_id = 0;  ///< Nonzero if the stamps are monotonic reads of one clock page.
   std::uint64_t refused_event_count = 0;
 
   /// The defect, with its position, at which the merge stopped reading the file. Empty if none.

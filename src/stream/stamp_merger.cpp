@@ -11,15 +11,14 @@ namespace {
 
 /// Returns, for each source, the index of the first source with the same clock.
 std::vector<std::uint32_t> identify_clocks(std::span<const MergeSource> sources) {
-  std::map<std::string, std::uint32_t> host_clocks;
+  std::map<std::pair<std::string, std::uint32_t>, std::uint32_t> host_clocks;
   std::vector<std::uint32_t> clock_indices(sources.size());
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     const SourceSummary& source = sources[index].get_summary();
     // Clones of a running virtual machine share a boot identifier.
+    const std::pair clock_key{source.boot_id + source.host_name, source.page_id};
     clock_indices[index] =
-        source.uses_host_clock
-            ? host_clocks.emplace(source.boot_id + source.host_name, index).first->second
-            : index;
+        source.page_id != 0 ? host_clocks.emplace(clock_key, index).first->second : index;
   }
   return clock_indices;
 }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "client/stamp_file_format.h"
+#include "curlew/clock.h"
 #include "curlew/stamp_writer.h"
 #include "stream/merge_fixture.h"
 
@@ -102,9 +103,9 @@ class MergeDefinitionTest : public MergeFixture {
     if (kind >= InputKind::kExternal) {
       std::filesystem::remove(paths.back());
       StampWriter writer;
-      ASSERT_FALSE(
-          writer.create_file(paths.back(), {.has_external_stamps = kind == InputKind::kExternal}));
+      ASSERT_FALSE(writer.create_file(paths.back()));
       for (const TestEvent& event : source_events) {
+        thread_last_read = {event.stamp.value_or(Stamp{}), kind == InputKind::kThisHost};
         writer.append_stamp(event.stamp, event.event_id);
       }
       ASSERT_FALSE(writer.close_file());

@@ -76,7 +76,7 @@ TEST_F(StampWriterTest, KeepsAnExistingFileAndRemembersAFailure) {
 }
 
 TEST_F(StampWriterTest, ReportsEachRefusedEventToTheCallerAndTheMerge) {
-  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3}));
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3, .refuses_when_full = true}));
   std::uint64_t accepted_count = 0;
   std::uint64_t refused_count = 0;
   for (std::int64_t time_ns = 10; accepted_count < 10 || refused_count == 0; ++time_ns) {
@@ -90,7 +90,7 @@ TEST_F(StampWriterTest, ReportsEachRefusedEventToTheCallerAndTheMerge) {
 }
 
 TEST_F(StampWriterTest, DoesNotCountARetriedEventAsRefused) {
-  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3}));
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3, .refuses_when_full = true}));
   for (std::int64_t time_ns = 10; time_ns < 20; ++time_ns) {
     while (append_event(time_ns) == std::errc::no_buffer_space) {
       std::this_thread::yield();
@@ -101,8 +101,8 @@ TEST_F(StampWriterTest, DoesNotCountARetriedEventAsRefused) {
   EXPECT_EQ(summary.event_count, 10U);
 }
 
-TEST_F(StampWriterTest, WaitsForTheDiskOnRequest) {
-  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 7, .waits_when_full = true}));
+TEST_F(StampWriterTest, WaitsForTheDiskByDefault) {
+  ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 7}));
   for (std::int64_t time_ns = 10; time_ns < 10'010; ++time_ns) {
     ASSERT_FALSE(append_event(time_ns));
   }
@@ -122,10 +122,10 @@ TEST_F(StampWriterTest, RotatesBySizeAndContinuesAfterARestart) {
   append_event(13);
   ASSERT_FALSE(writer.close_file());
   EXPECT_EQ(merge_directory(),
-            "10,5,15,10,a.00000000.stamps,0\n"
-            "11,6,16,11,a.00000000.stamps,0\n"
+            "10,5,15,10,a.00000000.stamps,1\n"
+            "11,6,16,11,a.00000000.stamps,1\n"
             ",,,12,a.00000001.stamps,1\n"
-            "13,8,18,13,a.00000002.stamps,0\n");
+            "13,8,18,13,a.00000002.stamps,1\n");
   EXPECT_EQ(std::filesystem::file_size(paths[0]), 192U);
   EXPECT_THAT(summary.sources, testing::Each(testing::Field(&SourceSummary::defect, "")));
 }

@@ -103,6 +103,21 @@ def test_python_converts_the_kernel_timestamp_of_a_queued_packet(
         converter.convert_system_time(arrival_ns + 2**64)
 
 
+def test_python_writer_records_the_page_of_reads_only(
+    curlew: ModuleType, runtime_directory: Path, tmp_path: Path
+) -> None:
+    clock = curlew.Clock(runtime_directory)
+    converter = curlew.SystemTimeConverter(clock)
+    with curlew.StampWriter(tmp_path / "read") as writer:
+        writer.append_stamp(clock.now(), 0)
+        writer.append_stamp(clock.read().stamp, 1)
+    with curlew.StampWriter(tmp_path / "converted") as writer:
+        writer.append_stamp(converter.convert_system_time(time.time_ns()), 0)
+    page_id_offset = 20
+    assert struct.unpack_from("<I", (tmp_path / "read").read_bytes(), page_id_offset) != (0,)
+    assert struct.unpack_from("<I", (tmp_path / "converted").read_bytes(), page_id_offset) == (0,)
+
+
 def test_python_writer_reports_errors(curlew: ModuleType, tmp_path: Path) -> None:
     path = tmp_path / "stamps"
     with curlew.StampWriter(path) as writer:

@@ -74,7 +74,7 @@ sys.exit("close() succeeded")
 
 def test_python_options_reach_the_writer(tmp_path: Path) -> None:
     script = """
-options = {"max_file_size": 192, "buffer_event_count": 1, "waits_when_full": True}
+options = {"max_file_size": 192, "buffer_event_count": 1}
 with curlew.StampWriter("part.bin", **options) as writer:
     os.chdir("/")
     for event_id in range(1, 6):
@@ -84,3 +84,16 @@ with curlew.StampWriter("part.bin", **options) as writer:
     paths = list(tmp_path.glob("part.*.bin"))
     assert len(paths) == 3
     assert merge_event_ids(*paths) == ([1, 2, 3, 4, 5], True)
+
+
+def test_python_writer_refuses_events_on_request(tmp_path: Path) -> None:
+    script = """
+writer = curlew.StampWriter("small", buffer_event_count=1, refuses_when_full=True)
+try:
+    for event_id in range(1000):
+        append_event(event_id)
+except OSError as error:
+    sys.exit(error.errno != errno.ENOBUFS)
+sys.exit("no event was refused")
+"""
+    run_script(tmp_path, script)
