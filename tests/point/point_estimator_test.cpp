@@ -47,6 +47,23 @@ TEST_F(PointEstimatorTest, IgnoresAStandingQueueThatGrowsInOneDirection) {
   EXPECT_LT(run_with_queues(10min, draw_delays_us), 5);
 }
 
+TEST_F(PointEstimatorTest, KeepsTimeThroughEqualQueuesThatGrowDuringADetour) {
+  run_for(10min);
+  add_delay_to_all_paths(1ms, 0us);
+  run_for(2min);
+  EXPECT_LT(run_for(10min, [&] { add_delay_to_all_paths(300ns, 300ns); }), 25);
+}
+
+TEST_F(PointEstimatorTest, FollowsServersWithASmallConstantErrorOnceTheOthersAreSilent) {
+  run_for(10min);
+  run_for(1min, [&] { shift_near_servers(200ns); });
+  run_for(40min);
+  for (const std::size_t index : {2, 3, 4}) {
+    paths[index].is_reachable = false;
+  }
+  EXPECT_LT(run_for(10min, [&] { paths[5].server_error += 500ns; }), 20);
+}
+
 TEST_F(PointEstimatorTest, DividesUnequalStandingQueuesByTheirJitter) {
   run_for(10min);
   const auto draw_delays_us = [&] {
