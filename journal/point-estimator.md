@@ -1,5 +1,7 @@
 # The point estimate
 
+This design was replaced; see [window-estimator.md](window-estimator.md).
+
 ## Problem
 
 The midpoint of the bound is wrong by half of any one-way delay, so a 3 ms detour or a one-way

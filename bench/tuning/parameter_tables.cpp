@@ -54,7 +54,6 @@ std::span<const NamedParameter> list_parameters() {
       {"min_offset_error_us", &Parameters::min_offset_error_us},
       {"asymmetry_share", &Parameters::asymmetry_share},
       {"age_error_share", &Parameters::age_error_share},
-      {"stale_error_factor", &Parameters::stale_error_factor},
       {"outlier_density_per_us", &Parameters::outlier_density_per_us},
       {"agreement_factor", &Parameters::agreement_factor},
       {"history_time_s", &Parameters::history_time_s},

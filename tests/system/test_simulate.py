@@ -122,3 +122,22 @@ def test_replay_format_ends_before_reboot(example_path: Path, tmp_path: Path) ->
     result = run_bench(tmp_path, "trace", example_path, "--host", 0, "--format", "replay")
     assert result.stdout.count("\nquery,") == 120
     assert "the trace ends at 12m" in result.stderr
+
+
+def test_ablation_shows_that_a_detour_needs_older_exchanges(
+    example_path: Path, tmp_path: Path
+) -> None:
+    output = run_bench(tmp_path, "ablate", example_path, "--hosts", 1).stdout
+    rows = [re.split(r"  +", line) for line in output.splitlines()[1:]]
+    shares = {row[0]: float(row[1]) for row in rows}
+    assert shares["nothing"] > 99
+    assert shares["older exchanges"] < 80
+
+
+def test_tuner_moves_the_constants_reproducibly(example_path: Path, tmp_path: Path) -> None:
+    defaults, first, second = (
+        run_bench(tmp_path, "tune", example_path, "--trials", 4, "--steps", step_count).stdout
+        for step_count in (0, 1, 1)
+    )
+    assert re.search(r"^block_duration_s = [\d.]+$", defaults, re.MULTILINE)
+    assert defaults != first == second

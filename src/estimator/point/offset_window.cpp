@@ -6,9 +6,6 @@
 namespace curlew::point {
 namespace {
 
-/// With this much unexplained queueing in the latest block, older ones decide half of the offset.
-constexpr double kHalfStaleQueueingUs = 20;
-
 struct RoundTripFloor {
   double lowest_us = 0;
   /// The part of `lowest_us` that is likely to be queueing, because no other block comes near it.
@@ -133,17 +130,13 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
   const double inconsistency_us =
       std::max(0.0, floor.lowest_us - floor.unconfirmed_us - latest.get_round_trip_us());
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
-  // Old exchanges may be those of a past liar, so a path whose latest ones are clean weighs more.
-  const double error_factor =
-      1 + parameters.stale_error_factor * unexplained_us / (unexplained_us + kHalfStaleQueueingUs);
   const double drift_us2 = square(std::min(forward_drift_us, reverse_drift_us)) +
                            std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2);
-  return {
-      offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
-      error_factor * std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
-                               square(server_error_us) + square(inconsistency_us) +
-                               square(parameters.doubtful_error_share * floor.doubtful_us) +
-                               square(parameters.age_error_share) * drift_us2)};
+  return {offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
+          std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
+                    square(server_error_us) + square(inconsistency_us) +
+                    square(parameters.doubtful_error_share * floor.doubtful_us) +
+                    square(parameters.age_error_share) * drift_us2)};
 }
 
 }  // namespace curlew::point

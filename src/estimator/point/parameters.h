@@ -110,8 +110,6 @@ struct Parameters {
   double min_offset_error_us = 2.2;
   double asymmetry_share = 0.056;
   double age_error_share = 0.2;
-  /// That error grows by up to this many times itself while the offset rests on older exchanges.
-  double stale_error_factor = 0.59;
   /// Prior density of a liar's offset: low enough for four distant servers to outvote two near
   /// ones.
   double outlier_density_per_us = 9.9e-6;

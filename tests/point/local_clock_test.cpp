@@ -1,0 +1,60 @@
+#include "estimator/point/local_clock.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace curlew::point {
+namespace {
+
+/// One path and a perfect counter.
+class LocalClockTest : public testing::Test {
+ protected:
+  /// Forward delays also have a fixed pattern of up to `forward_noise_us`.
+  void add_blocks(int count, double forward_us, double reverse_us, double forward_noise_us = 0) {
+    for (int index = 0; index < count; ++index) {
+      time_s += 6;
+      const double phase_us = clock.get_trajectory().get_phase_us(time_s);
+      const double noise_us = forward_noise_us * (index * 3 % 8) / 7;
+      clock.add_sample(0, {time_s, {forward_us + noise_us - phase_us, reverse_us + phase_us}});
+      clock.close_block(time_s, 0, std::array{0.0});
+    }
+  }
+
+  [[nodiscard]] const DelayLevel& get_forward_level() const {
+    return clock.get_paths()[0].levels[kForward];
+  }
+
+  LocalClock clock{kDefaultParameters, 0, std::vector<PathLevels>(1), {}, 0};
+  double time_s = 0;
+};
+
+TEST_F(LocalClockTest, LevelFollowsAnUnreportedStepOnlyIfItLasts) {
+  add_blocks(50, 20, 20);
+  add_blocks(15, 120, 20);
+  EXPECT_NEAR(get_forward_level().get_level_us(), 20, 2);
+  add_blocks(30, 120, 20);
+  EXPECT_NEAR(get_forward_level().get_level_us(), 120, 2);
+}
+
+TEST_F(LocalClockTest, NoiseEndsWithTheCongestion) {
+  add_blocks(200, 20, 20, 1000);
+  EXPECT_GT(get_forward_level().get_noise_us(), 100);
+  add_blocks(4, 20, 20);
+  EXPECT_LT(get_forward_level().get_noise_us(), 3);
+}
+
+TEST_F(LocalClockTest, NoisyDirectionCountsLessWhileTheRoundTripIsRaised) {
+  const auto get_phase_variance_us2 = [this](const Parameters& parameters) {
+    clock = LocalClock(parameters, 0, std::vector<PathLevels>(1), {time_s}, 0);
+    add_blocks(96, 20, 20, 20);
+    add_blocks(16, 20, 3000, 20);
+    return clock.get_filter().get_phase_variance_us2();
+  };
+  static constexpr Parameters kWithoutSuspicion{.suspicion_share = 0};
+  EXPECT_GT(get_phase_variance_us2(kDefaultParameters),
+            1.3 * get_phase_variance_us2(kWithoutSuspicion));
+}
+
+}  // namespace
+}  // namespace curlew::point
