@@ -67,7 +67,10 @@ void FastPollPolicy::add_exchange(const Exchange& exchange, Duration bound) {
   const Duration max_bound{kMaxBoundNs};
   const bool is_short_enough = best_bound < std::min(bound, max_bound) ||
                                (bound > max_bound && exchange_count_ < kExplorationExchangeCount);
-  const bool was_held = exchange.counter_send - kMaxHoldTime > last_send_time_;
+  // A late or interleaved reply completes the exchange of the previous request.
+  const CounterTime send_time =
+      exchange.counter_send < last_send_time_ ? previous_send_time_ : last_send_time_;
+  const bool was_held = exchange.counter_send - kMaxHoldTime > send_time;
   is_useful_ = is_queued_ && !was_held && has_spare_capacity_ &&
                (remaining_step_count_ > 0 ? best_bound < max_bound || is_short_enough
                                           : is_short_enough && bound > kSufficientBound);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "estimator/exchange.h"
 
@@ -15,7 +16,9 @@ class FastPollPolicy {
 
   void record_regular_request();
   /// Call for every request, with the time at which the host hands it to the transport.
-  void record_send_time(CounterTime now) { last_send_time_ = now; }
+  void record_send_time(CounterTime now) {
+    previous_send_time_ = std::exchange(last_send_time_, now);
+  }
 
   /// Returns whether an extra request may be sent, and if so counts it as sent. It may not while a
   /// reply is outstanding, so the queue of an overloaded server stops the extra requests at once.
@@ -31,6 +34,7 @@ class FastPollPolicy {
   Duration block_min_ = Duration::max();
   Duration previous_block_min_ = Duration::max();
   Duration lowest_round_trip_ = Duration::max();
+  CounterTime previous_send_time_ = CounterTime::max();
   CounterTime last_send_time_ = CounterTime::max();
   std::uint64_t exchange_count_ = 0;
   /// Moving average of the share of round trips near the floor.
