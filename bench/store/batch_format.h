@@ -26,6 +26,7 @@ constexpr std::int64_t decode_zigzag(std::uint64_t code) {
 /// Stores every integer in as few bytes as it needs.
 struct VarintFormat : FixedWidthFormat {
   using ElementCount = std::size_t;
+  static constexpr bool kHasFixedWidth = false;
 
   static void write_number(ByteWriter& writer, std::unsigned_integral auto value) {
     for (; value >= 0x80; value >>= 7) {

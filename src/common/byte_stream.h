@@ -38,9 +38,15 @@ class ByteWriter {
 
   template <StoredNumber Value>
   void write_number(Value value) {
+    write_numbers(value);
+  }
+
+  /// Grows the buffer once, which costs more than copying all of `values`.
+  void write_numbers(StoredNumber auto... values) {
     const std::size_t offset = output_.size();
-    output_.resize(offset + sizeof value);
-    std::memcpy(output_.data() + offset, &value, sizeof value);
+    output_.resize(offset + (sizeof values + ...));
+    std::uint8_t* destination = output_.data() + offset;
+    ((std::memcpy(destination, &values, sizeof values), destination += sizeof values), ...);
   }
 
   void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }

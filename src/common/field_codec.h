@@ -37,6 +37,8 @@ struct FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = std::numeric_limits<std::size_t>::max();
   /// The encoder truncates a longer string.
   static constexpr std::size_t kMaxStringSize = std::numeric_limits<std::uint32_t>::max();
+  /// Must be false in a format that hides write_number().
+  static constexpr bool kHasFixedWidth = true;
 
   static void write_number(ByteWriter& writer, StoredNumber auto value) {
     writer.write_number(value);
@@ -55,7 +57,14 @@ class FieldEncoder {
  public:
   explicit FieldEncoder(ByteWriter& writer) : writer_(writer) {}
 
-  void operator()(const auto&... values) { (encode_value(values), ...); }
+  template <typename... Values>
+  void operator()(const Values&... values) {
+    if constexpr (Format::kHasFixedWidth && (StoredNumber<Values> && ...)) {
+      writer_.write_numbers(values...);
+    } else {
+      (encode_value(values), ...);
+    }
+  }
 
  private:
   void encode_value(Duration duration) { encode_value(duration.count()); }
