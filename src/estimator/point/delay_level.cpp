@@ -5,6 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "common/min_max.h"
+
 namespace curlew::point {
 namespace {
 
@@ -27,13 +29,13 @@ void DelayLevel::update_jitter(const Parameters& parameters) {
   jitter_group_size_ = 0;
   const double max_spread_us =
       has_level_ ? kMaxSpreadRatio * (jitter_us_ + parameters.min_noise_us) : kInfinity;
-  jitter_us_ += std::max(parameters.jitter_gain, 1 / ++jitter_group_count_) *
-                (std::min(group.second - group.first, max_spread_us) - jitter_us_);
+  jitter_us_ += select_max(parameters.jitter_gain, 1 / ++jitter_group_count_) *
+                (select_min(group.second - group.first, max_spread_us) - jitter_us_);
 }
 
 void DelayLevel::update_edge(const Parameters& parameters) {
   window_us_[block_count_++ % kWindowBlockCount] = std::exchange(block_min_us_, kInfinity);
-  const std::size_t size = std::min(block_count_, kWindowBlockCount);
+  const std::size_t size = select_min(block_count_, kWindowBlockCount);
   LowestValues lowest;
   for (const double delay_us : std::span(window_us_).first(size)) {
     lowest.add_value(delay_us);
@@ -46,12 +48,12 @@ void DelayLevel::update_edge(const Parameters& parameters) {
   } else if (size >= kSettlingBlockCount) {
     const double max_spread_us = kMaxSpreadRatio * (noise_us_ + parameters.min_noise_us);
     noise_us_ += (spread_us > noise_us_ ? parameters.noise_rise_gain : parameters.noise_fall_gain) *
-                 (std::min(spread_us, max_spread_us) - noise_us_);
+                 (select_min(spread_us, max_spread_us) - noise_us_);
   }
   if (size == kWindowBlockCount) {
     const double max_noise_us = parameters.max_noise_ratio * (spread_us + parameters.min_noise_us);
-    noise_us_ = std::min(noise_us_, max_noise_us);
-    jitter_us_ = std::min(jitter_us_, kMaxSpreadRatio * max_noise_us);
+    noise_us_ = select_min(noise_us_, max_noise_us);
+    jitter_us_ = select_min(jitter_us_, kMaxSpreadRatio * max_noise_us);
   }
   edge_us_ = lowest.first + parameters.edge_depth_factor * noise_us_ * filled_share;
 }
@@ -77,8 +79,8 @@ void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
     }
     return;
   }
-  const double fall_us = std::max(block_excess_us, round_trip_excess_us);
-  const double rise_us = std::min(get_edge_excess_us(), round_trip_excess_us);
+  const double fall_us = select_max(block_excess_us, round_trip_excess_us);
+  const double rise_us = select_min(get_edge_excess_us(), round_trip_excess_us);
   raised_block_count_ = rise_us > parameters.rise_factor * noise_us ? raised_block_count_ + 1 : 0;
   if (fall_us < -parameters.fall_factor * noise_us) {
     move_level(fall_us, parameters);

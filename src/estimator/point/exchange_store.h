@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "common/min_max.h"
 #include "estimator/point/sample.h"
 
 namespace curlew::point {
@@ -33,8 +34,8 @@ struct Block {
   void add_sample(const Sample& sample) {
     const auto [forward_us, reverse_us] = sample.delays_us;
     start_s = is_empty() ? sample.time_s : start_s;
-    delays_us = {std::min(delays_us[kForward], forward_us),
-                 std::min(delays_us[kReverse], reverse_us)};
+    delays_us = {select_min(delays_us[kForward], forward_us),
+                 select_min(delays_us[kReverse], reverse_us)};
     if (forward_us + reverse_us < round_trip_us) {
       round_trip_us = static_cast<float>(forward_us + reverse_us);
       time_s = sample.time_s;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <utility>
 
+#include "common/min_max.h"
 #include "estimator/exchange.h"
 
 namespace curlew::point {
@@ -73,7 +74,7 @@ double LocalClock::close_block(double time_s, double baseline_slope_ppm,
     paths_[index].server_error_us = server_errors_us[index];
   }
   const double elapsed_s = time_s - get_trajectory().time_s;
-  const double middle_s = time_s - std::min(elapsed_s, parameters_->block_duration_s) / 2;
+  const double middle_s = time_s - select_min(elapsed_s, parameters_->block_duration_s) / 2;
   const double old_phase_us = get_trajectory().get_phase_us(middle_s);
   filter_.advance_time(time_s, baseline_slope_ppm);
   const double predicted_phase_us = get_trajectory().get_phase_us(middle_s);
@@ -82,7 +83,7 @@ double LocalClock::close_block(double time_s, double baseline_slope_ppm,
   discard_impossible_levels(elapsed_s);
   const double correction_us = vote_on_correction();
   filter_.admit_error(parameters_->correction_error_share * correction_us,
-                      std::max(elapsed_s, parameters_->error_build_up_s));
+                      select_max(elapsed_s, parameters_->error_build_up_s));
   add_measurement(
       {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
@@ -141,7 +142,7 @@ double LocalClock::vote_on_correction() const {
       const DelayLevel& level = path.levels[direction];
       return level.is_settling()
                  ? kInfinity
-                 : level.get_block_excess_us() - std::min(0.0, path.get_round_trip_excess_us()) +
+                 : level.get_block_excess_us() - select_min(0.0, path.get_round_trip_excess_us()) +
                        parameters_->correction_tolerance_share * get_tolerance_us(path, direction);
     };
     vote.add_interval({get_limit_us(kForward), get_limit_us(kReverse)});
@@ -165,8 +166,8 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
   for (const std::size_t direction : kDirections) {
     const DelayLevel& level = path.levels[direction];
     const double suspected_us =
-        std::min(std::abs(path.get_round_trip_excess_us()),
-                 parameters.max_suspicion_factor * level.get_noise_us() + expected_us.error);
+        select_min(std::abs(path.get_round_trip_excess_us()),
+                   parameters.max_suspicion_factor * level.get_noise_us() + expected_us.error);
     const double variance_us2 = square(level.get_noise_us()) + level.get_level_variance_us2() +
                                 square(parameters.min_noise_us) +
                                 square(parameters.suspicion_share * suspected_us);
@@ -189,8 +190,8 @@ void LocalClock::add_measurement(UncertainValue expected_us) {
   for (const PathLevels& path : paths_) {
     if (path.has_block() && path.has_levels() && !path.is_outvoted) {
       const double variance_us2 = square(parameters_->min_noise_us) +
-                                  square(std::min(path.levels[kForward].get_noise_us(),
-                                                  path.levels[kReverse].get_noise_us()));
+                                  square(select_min(path.levels[kForward].get_noise_us(),
+                                                    path.levels[kReverse].get_noise_us()));
       const double server_variance_us2 = square(path.server_error_us);
       residuals[count] = measure_path(path, expected_us);
       server_weights[count] = variance_us2 / (variance_us2 + server_variance_us2);
@@ -206,7 +207,7 @@ void LocalClock::add_measurement(UncertainValue expected_us) {
   WeightedResidual sum;
   for (std::size_t index = 0; index < count; ++index) {
     sum.add_scaled(residuals[index],
-                   server_weights[index] * std::min(1.0, max_weight / residuals[index].weight));
+                   server_weights[index] * select_min(1.0, max_weight / residuals[index].weight));
   }
   if (sum.weight > 0) {
     filter_.add_residual(

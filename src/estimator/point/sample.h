@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "common/field_codec.h"
+#include "common/min_max.h"
 
 namespace curlew::point {
 
@@ -32,9 +33,9 @@ struct LowestValues {
   double third = kInfinity;
 
   void add_value(double value) {
-    third = std::min(third, std::max(second, value));
-    second = std::min(second, std::max(first, value));
-    first = std::min(first, value);
+    third = select_min(third, select_max(second, value));
+    second = select_min(second, select_max(first, value));
+    first = select_min(first, value);
   }
 };
 
