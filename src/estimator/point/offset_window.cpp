@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
+
+#include "common/min_max.h"
 
 namespace curlew::point {
 namespace {
@@ -59,26 +62,40 @@ RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& param
   return {round_trips.first, std::min(spread_us, max_us), std::min(spread_us + hidden_us, max_us)};
 }
 
-WindowDelays extend_window(WindowDelays window, std::span<const Block> blocks,
-                           double min_round_trip_us, double drift_variance_us2) {
-  for (auto block = blocks.rbegin();
-       block != blocks.rend() && window.get_round_trip_us() > min_round_trip_us; ++block) {
-    const std::array<double, 2> newer_delays_us = window.delays_us;
-    for (const std::size_t direction : kDirections) {
-      // Newer exchanges overrule older ones, so a past error of the local clock has no lasting
-      // effect.
-      const double delay_us =
-          std::max(block->delays_us[direction], min_round_trip_us - newer_delays_us[1 - direction]);
-      const double gain_us = window.delays_us[direction] + window.drifts_us[direction] - delay_us;
-      const double drift_us2 = std::max(0.0, drift_variance_us2 - block->drift_variance_us2);
-      if (gain_us > 0 && square(gain_us) > drift_us2) {
-        window.delays_us[direction] = delay_us;
-        window.jitters_us[direction] = block->jitters_us[direction];
-        window.drifts_us[direction] = std::sqrt(drift_us2);
-      }
+/// Extends the window from the latest of `blocks` backward. An older delay replaces a newer one if
+/// it is lower by more than its additional drift.
+WindowDelays extend_window(std::span<const Block> blocks, double min_round_trip_us) {
+  // A vector with one lane for each direction makes the unpredictable choices without branches.
+  using Lanes [[gnu::vector_size(2 * sizeof(double))]] = double;
+  const auto to_lanes = [](const auto& values) {
+    return Lanes{values[kForward], values[kReverse]};
+  };
+  const Block& latest = blocks.back();
+  Lanes delays_us = to_lanes(latest.delays_us);
+  Lanes jitters_us = to_lanes(latest.jitters_us);
+  Lanes drifts_us{};
+  for (auto block = std::next(blocks.rbegin()); block != blocks.rend(); ++block) {
+    const double queueing_us = delays_us[kForward] + delays_us[kReverse] - min_round_trip_us;
+    const double drift_us =
+        std::sqrt(std::max(0.0, latest.drift_variance_us2 - block->drift_variance_us2));
+    // No delay can fall by more than the queueing, and the drift grows with the age.
+    if (queueing_us <= 0 ||
+        drift_us > queueing_us + select_max(drifts_us[kForward], drifts_us[kReverse])) {
+      break;
     }
+    // Newer exchanges overrule older ones, so a past error of the local clock has no lasting
+    // effect.
+    const Lanes min_delays_us = min_round_trip_us - Lanes{delays_us[kReverse], delays_us[kForward]};
+    const Lanes stored_us = to_lanes(block->delays_us);
+    const Lanes older_us = stored_us < min_delays_us ? min_delays_us : stored_us;
+    const auto is_lower = older_us + drift_us < delays_us + drifts_us;
+    delays_us = is_lower ? older_us : delays_us;
+    jitters_us = is_lower ? to_lanes(block->jitters_us) : jitters_us;
+    drifts_us = is_lower ? Lanes{drift_us, drift_us} : drifts_us;
   }
-  return window;
+  return {{delays_us[kForward], delays_us[kReverse]},
+          {static_cast<float>(jitters_us[kForward]), static_cast<float>(jitters_us[kReverse])},
+          {drifts_us[kForward], drifts_us[kReverse]}};
 }
 
 /// Returns the asymmetry nearest to zero that lies `margin_us` inside what `min_delays` permit.
@@ -115,8 +132,7 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
                                      square(unexplained_us) + square(parameters.min_noise_us);
 
   // The window has little queueing, but the clock has drifted since its exchanges.
-  const WindowDelays window = extend_window(latest, blocks.first(blocks.size() - 1),
-                                            floor.lowest_us, blocks.back().drift_variance_us2);
+  const WindowDelays window = extend_window(blocks, floor.lowest_us);
   const double window_share = window.get_forward_share(parameters);
   const auto [forward_drift_us, reverse_drift_us] = window.drifts_us;
   const double window_variance_us2 = square(
