@@ -42,7 +42,7 @@ struct Rate {
 
 /// Rounds half away from zero. `nanoseconds` must be finite and fit in 64 bits.
 [[nodiscard]] constexpr Duration round_to_duration(double nanoseconds) {
-  return Duration{static_cast<std::int64_t>(nanoseconds + (nanoseconds < 0 ? -0.5 : 0.5))};
+  return Duration{static_cast<std::int64_t>(nanoseconds + __builtin_copysign(0.5, nanoseconds))};
 }
 
 }  // namespace curlew
