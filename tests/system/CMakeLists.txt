@@ -7,3 +7,7 @@ foreach(test_file IN LISTS test_files)
   set_tests_properties(system.${test_name} PROPERTIES LABELS system TIMEOUT 1200 PROCESSORS 2
                        ENVIRONMENT CURLEW_BUILD_DIRECTORY=${PROJECT_BINARY_DIR})
 endforeach()
+
+# CTest knows no durations in a new build directory, and the longest tests must start first.
+set_tests_properties(system.test_postgres_store system.test_check_promises system.test_search_bound
+                     PROPERTIES COST 200)
