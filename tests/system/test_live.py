@@ -1,5 +1,6 @@
 """curlew-bench live on one machine."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -17,7 +18,7 @@ from live_bench import (
     wait_for_children,
     write_scenario,
 )
-from programs import BUILD_DIRECTORY, run_program, wait_until
+from programs import BUILD_DIRECTORY, Process, run_program, wait_until
 
 FAULTS = [
     (0, 'kind = "restart", mode = "reboot", duration = "30s", hosts = [0, 0]'),
@@ -48,12 +49,15 @@ def install_programs(directory: Path, *names: str) -> Path:
     return directory / "curlew-bench"
 
 
-def find_scratch_directories(daemon_id: int) -> list[Path]:
-    command_line = wait_until(Path(f"/proc/{daemon_id}/cmdline").read_text, "the arguments")
-    arguments = command_line.split("\0")
-    runtime_directory = Path(arguments[arguments.index("--fault-file") + 1]).parent
-    log_path = Path(f"/proc/{daemon_id}/fd/2").readlink()
-    return [runtime_directory.parent, log_path.parents[1]]
+def find_scratch_directories(bench: Process) -> list[Path]:
+    """Finds them by the bench's lock descriptors, because a fault may kill any daemon."""
+    targets = set()
+    for descriptor in Path(f"/proc/{bench.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(descriptor.readlink())
+    directories = [target for target in targets if target.match("curlew-bench-??????")]
+    assert len(directories) == 2, targets
+    return directories
 
 
 def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) -> None:
@@ -61,7 +65,7 @@ def test_installed_bench_keeps_all_promises_through_real_faults(tmp_path: Path) 
     with start_live_bench(write_scenario(tmp_path, 38, *FAULTS), program=program) as bench:
         daemons = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
         identities = identify_processes(daemons)
-        directories = find_scratch_directories(daemons[0])
+        directories = find_scratch_directories(bench)
         wait_for_children(bench, "curlew-bench-server", SERVER_COUNT - 1)
         wait_until(
             lambda: any("stopped" in read_process_status(pid).get("State", "") for pid in daemons),
@@ -105,7 +109,7 @@ def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_pat
         with start_live_bench(write_scenario(tmp_path, 600)) as bench:
             children = wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
             children += wait_for_children(bench, "curlew-bench-server", SERVER_COUNT)
-            directories += find_scratch_directories(children[0])
+            directories += find_scratch_directories(bench)
             bench.send_signal(signal_number)
             assert bench.wait(timeout=60) == -signal_number
             wait_until(

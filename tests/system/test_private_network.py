@@ -55,6 +55,8 @@ def check_dscp_bypasses_a_full_queue(directory: Path) -> None:
         (directory / str(port)).mkdir()
         settings = f'dscp = {request_dscp}\npoll_interval = "250ms"'
         host = Host(directory / str(port), [f"{address}:{port}"], settings)
+        # An interleaved reply's transmit timestamp is taken after this queue, and so excludes it.
+        host.config_path.write_text(host.config_path.read_text() + "interleaved = false\n")
 
         def get_round_trip_ns(host: Host = host) -> int | None:
             sources = host.query_json("sources").get("sources")
