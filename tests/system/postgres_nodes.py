@@ -13,7 +13,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
 
 SCRIPT = SOURCE_DIRECTORY / "scripts" / "postgres-cluster.sh"
 PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
@@ -52,25 +52,10 @@ def pause_process_trees(root_ids: set[int]) -> set[int]:
     process_ids: set[int] = set()
     new_ids = root_ids
     while new_ids:
-        send_signals(new_ids, signal.SIGSTOP)
+        send_signal(new_ids, signal.SIGSTOP)
         process_ids |= new_ids
         new_ids = find_child_ids(process_ids) - process_ids
     return process_ids
-
-
-def send_signals(process_ids: set[int], signal_number: int) -> None:
-    for process_id in process_ids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(process_id, signal_number)
-
-
-@contextlib.contextmanager
-def pause_processes(process_ids: set[int]) -> Iterator[None]:
-    send_signals(process_ids, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        send_signals(process_ids, signal.SIGCONT)
 
 
 def remove_shared_memory(creator_ids: set[int]) -> None:
@@ -119,13 +104,13 @@ class Cluster:
         # Paused processes cannot react to the end of the others, as in a power loss.
         process_ids = self.pause_node(index)
         remove_shared_memory(process_ids)
-        send_signals(process_ids, signal.SIGKILL)
+        send_signal(process_ids, signal.SIGKILL)
         self.processes.pop(index).wait()
 
     def copy_node_directory(self, index: int, target: Path) -> None:
         process_ids = self.pause_node(index)
         subprocess.run(["cp", "--archive", self.get_node_directory(index), target], check=True)
-        send_signals(process_ids, signal.SIGCONT)
+        send_signal(process_ids, signal.SIGCONT)
 
     def find_receiver_ids(self, standby_indexes: list[int]) -> set[int]:
         statement = "SELECT pid FROM pg_stat_wal_receiver"
@@ -144,12 +129,12 @@ class Cluster:
         with (self.get_node_directory(leader_index) / "patroni.log").open() as log:
             log.seek(0, os.SEEK_END)
             wait_until(lambda: "the leader with the lock" in log.read(), "the end of a cycle")
-        send_signals(patroni_ids, signal.SIGSTOP)
+        send_signal(patroni_ids, signal.SIGSTOP)
 
     def pause_patroni_before_renewal(self, index: int) -> None:
         """Pauses the backend that Patroni queries between reading and renewing the leader key."""
         statement = "SELECT pid FROM pg_stat_activity WHERE application_name = 'Patroni'"
-        send_signals({int(row[0]) for row in self.query_node(index, statement)}, signal.SIGSTOP)
+        send_signal({int(row[0]) for row in self.query_node(index, statement)}, signal.SIGSTOP)
         time.sleep(1.5 * PATRONI_CYCLE_SECONDS)
 
     def run_etcdctl(self, index: int, *arguments: str) -> subprocess.CompletedProcess[str]:

@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -83,7 +83,7 @@ def send_signal(process_ids: Iterable[int], signal_number: int) -> None:
 
 
 @contextlib.contextmanager
-def pause_processes(process_ids: list[int]) -> Iterator[None]:
+def pause_processes(process_ids: Collection[int]) -> Iterator[None]:
     send_signal(process_ids, signal.SIGSTOP)
     try:
         yield

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from postgres_nodes import NODE_INDEXES, Cluster, list_other_indexes, pause_processes, start_cluster
-from programs import run_program, wait_until
+from postgres_nodes import NODE_INDEXES, Cluster, list_other_indexes, start_cluster
+from programs import pause_processes, run_program, wait_until
 from recorded_runs import (
     PROBES_PER_BATCH,
     SELECT_BATCHES,
