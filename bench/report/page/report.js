@@ -4,7 +4,7 @@ const report = JSON.parse(document.getElementById("report-data").textContent);
 
 const PROMISE_TITLES = [
   "1. The bound holds true time",
-  "2. Two liars cannot break the bound",
+  "2. Two liars in any 3 minutes cannot break the bound",
   "3. Time never goes backward",
   "4. A restart resumes from the saved rate",
   "5. No acknowledged result is lost",

@@ -1,4 +1,4 @@
-"""Promise 2: with two liars, estimates stay within the honest bound.
+"""Promise 2: with two liars in any 3 minutes, estimates stay within the honest bound.
 
 The honest bound is that of a control host on the same machine, whose two liars are silent. It polls
 at other instants, so the comparison is by period and not by answer.
