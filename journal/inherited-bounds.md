@@ -23,8 +23,17 @@ saved one. Three sequences made that wrong. The first two were found with real d
 The rejected options were reasoned about, not built. Each of the three changes has tests in
 `tests/host/withdrawn_bound_test.cpp` that failed before it. With them, the check's hosts have 100% coverage.
 
+## Failures on the way
+
+- The daemon reported its addresses only with a reply. After a correction, a kill and a deleted page, it published
+  the saved bound until then: 2 of 32 hosts in 4 minutes of mixed faults. It now reports them before any timer.
+- A version 1 calibration has no addresses, so every server looked replaced. An upgrade then widened a 25 us
+  bound to 297 us. Without that mistake, a restored rate still counted as a restored bound, which replaced a
+  narrower page.
+
 ## What remains
 
+- A server that is replaced under its old `name` counts as replaced only once its new address resolves.
 - A correction of at most f servers keeps the bound, so a third liar's effect can outlast its removal. The
   3-minute liar window covers that.
 - A new bound starts with rate limits of 500 ppm. At a half-width of 520 us, that cost 0.18 s of answers.

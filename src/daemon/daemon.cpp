@@ -247,6 +247,7 @@ void Daemon::handle_events() {
   if (is_ready(kCompletions)) {
     completions_.run_completions();
   }
+  report_addresses();
   host_->handle_timer(read_event_counter());
   if (is_ready(kSignals)) {
     handle_signals();
@@ -315,12 +316,16 @@ void Daemon::log_config_warnings() {
   }
 }
 
+void Daemon::report_addresses() {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    host_->set_server_address(index, links_[index].get_address_text());
+  }
+}
+
 void Daemon::receive_reply(std::size_t server_index) {
   // One packet for each event keeps a flood from one server from starving the others and the timer.
   if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply()) {
-    for (std::size_t index = 0; index < links_.size(); ++index) {
-      host_->set_server_address(index, links_[index].get_address_text());
-    }
+    report_addresses();
     if (!config_.chrony_socket.empty()) {
       host_->set_fed_reference_id(server_index, links_[server_index].get_own_reference_id());
     }

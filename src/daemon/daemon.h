@@ -66,6 +66,7 @@ class Daemon final : private HostActions {
   void start_reload();
   void finish_reload(const Result<DaemonConfig>& config);
   void log_config_warnings();
+  void report_addresses();
   void receive_reply(std::size_t server_index);
   void check_counter_kind();
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.

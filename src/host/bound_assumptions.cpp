@@ -23,8 +23,7 @@ bool implies_declarations(const ServerSettings& current, const SavedServer& prev
 
 bool BoundAssumptions::are_withdrawn(const HostSettings& settings,
                                      std::span<const PathKey> paths) const {
-  if (settings.get_liar_count() > tolerated_liar_count ||
-      (envelope && is_wider(settings.envelope, *envelope))) {
+  if (settings.get_liar_count() > tolerated_liar_count || is_wider(settings.envelope, envelope)) {
     return true;
   }
   std::vector<PathKey> keys;

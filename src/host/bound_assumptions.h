@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,7 +14,7 @@ namespace curlew {
 struct BoundAssumptions {
   std::vector<SavedServer> servers;
   std::size_t tolerated_liar_count = 0;
-  std::optional<OscillatorEnvelope> envelope;
+  OscillatorEnvelope envelope;
 
   /// Returns whether `settings` tolerate more liars, have a wider envelope, or remove or declare
   /// less of more servers than could lie. `paths` has the key of each server of `settings`.

@@ -146,6 +146,7 @@ struct Host::State {
     }
     if (inherited_assumptions->are_withdrawn(settings, servers.get_path_keys())) {
       timekeeper.withdraw_bound();
+      save_scheduler.request_early_save();
       inherited_assumptions.reset();
     } else if (confirmed_paths.count() == servers.get_server_count()) {
       inherited_assumptions.reset();
@@ -222,6 +223,7 @@ struct Host::State {
   SaveScheduler save_scheduler;
   CounterTime next_review;
   bool was_route_compensated = false;
+  bool has_new_address = false;
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   HostProgress progress;
@@ -252,9 +254,10 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     state_->progress.loaded_calibration = {plan.calibration->sequence, plan.calibration->rate};
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
-  if (plan.is_same_counter_run) {
+  // Version 1 has no envelope, and no addresses to compare.
+  if (plan.is_same_counter_run && plan.calibration->envelope) {
     const Calibration& saved = *plan.calibration;
-    state_->inherited_assumptions = {saved.servers, saved.tolerated_liar_count, saved.envelope};
+    state_->inherited_assumptions = {saved.servers, saved.tolerated_liar_count, *saved.envelope};
     state_->check_inherited_assumptions();
   }
 }
@@ -289,6 +292,9 @@ void Host::handle_timer(CounterTicks now) {
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
                              std::exchange(state.pending_rejection_message, {}));
+  }
+  if (std::exchange(state.has_new_address, false)) [[unlikely]] {
+    state.check_inherited_assumptions();
   }
   state.timekeeper.handle_timer();
   state.observe_timekeeper();
@@ -362,6 +368,7 @@ void Host::set_server_identity(std::size_t server_index, const std::string& iden
 void Host::set_server_address(std::size_t server_index, const std::string& address) {
   if (state_->servers.set_address(server_index, address)) {
     state_->confirmed_paths.reset();
+    state_->has_new_address = true;
   }
 }
 

@@ -65,6 +65,8 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
     leap_tracker_.forget_month_end();
   } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {
     discard_bound();
+  } else {
+    has_restored_bound_ = has_bound();
   }
 
   if (plan.calibration != nullptr) {
@@ -106,6 +108,7 @@ void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& s
   ByteReader reader(state);
   has_restored_estimator_ = estimator_->restore_state(
       reader, {.is_same_boot = true, .now = now_, .saved_server_indexes = state_indexes});
+  has_restored_bound_ = has_bound();
 
   tolerated_liar_count_ = settings.get_liar_count();
   leap_tracker_.reset_votes(tolerated_liar_count_);
@@ -124,7 +127,12 @@ void Timekeeper::withdraw_bound() {
   schedule_update(*withdrawal_deadline_ - now_);
 }
 
+bool Timekeeper::has_bound() const {
+  return estimator_->get_diagnostics(now_).acquisition_state == AcquisitionState::kAcquired;
+}
+
 void Timekeeper::discard_bound() {
+  has_restored_bound_ = false;
   estimator_->handle_counter_discontinuity();
   leap_tracker_.forget_month_end();
 }
@@ -376,7 +384,7 @@ bool Timekeeper::record_disagreement(const Exchange& exchange) {
   return disagrees && disagreeing_servers_.count() > tolerated_liar_count_;
 }
 
-/// After a restart without a calibration, the old segment knows the rate better than the first
+/// After a restart without a saved bound, the old segment knows the rate better than the first
 /// estimates do. It stays while it agrees with `bound` and would be the narrower of the two, or has
 /// the only fresh quorum.
 bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
@@ -386,7 +394,7 @@ bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
   const double future_width_ns =
       to_nanoseconds(bound.latest - bound.earliest) + rate_width_ppb * to_seconds(kUpdateTimeout);
   const bool is_calibrated_and_fresh =
-      has_restored_estimator_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
+      has_restored_bound_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
   return !is_calibrated_and_fresh && current.has_time() && future.has_time() &&
          UnixTime{Duration{current.time_ns}} >= leap_tracker_.to_utc(bound.earliest) &&
          UnixTime{Duration{current.time_ns}} <= leap_tracker_.to_utc(bound.latest) &&

@@ -97,6 +97,7 @@ class Timekeeper {
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
   [[nodiscard]] bool apply_guards(UnixTime time);
   [[nodiscard]] bool record_disagreement(const Exchange& exchange);
+  [[nodiscard]] bool has_bound() const;
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] bool is_inherited_segment_better(const Bound& bound) const;
   [[nodiscard]] ServiceLimit find_limit(CounterTicks now) const;
@@ -130,6 +131,8 @@ class Timekeeper {
   /// Whether the page still holds the last segment of an earlier process or estimator.
   bool has_inherited_segment_ = false;
   bool has_restored_estimator_ = false;
+  /// A restored estimator may have only a rate.
+  bool has_restored_bound_ = false;
   /// Set while the inherited segment is from a withdrawn bound.
   std::optional<CounterTime> withdrawal_deadline_;
   /// The latest estimate, whether it was published or refused.

@@ -216,6 +216,27 @@ TEST_F(HostFixture, Version1CalibrationKeepsItsRateAndCeiling) {
   EXPECT_TRUE(alarms.empty());
 }
 
+TEST_F(HostFixture, UpgradeKeepsThePageWhileItIsNarrowerThanTheNewBound) {
+  const Bytes bytes = read_fixture("host/fixtures/calibration-v1-six-servers");
+  const Calibration saved = decode_calibration(bytes).value();
+  reboot_machine(saved.anchor.value().time - true_time);
+  settings.counter_identity = saved.counter_identity;
+  ASSERT_EQ(saved.counter_identity.nominal_ticks_per_second, 1'000'000'000U);
+  counter_origin = saved.anchor.value().counter.time_since_epoch().count();
+  synchronize_host();
+  kill_host();
+  disk.restore_image({{"calibration", bytes}});
+  start_host();
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    host->set_server_address(index, std::to_string(index));
+  }
+  for (int step = 0; step < 300; ++step) {
+    run_for(100ms);
+    ASSERT_LT(read_clock().get_bound_ns(), 200'000) << "step " << step;
+  }
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
 class DiskFaultTest : public RestartTest, public testing::WithParamInterface<sim::DiskFaultMode> {};
 
 TEST_P(DiskFaultTest, RaisesAnAlarmReportsNoSaveAndKeepsServing) {

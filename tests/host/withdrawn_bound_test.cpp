@@ -85,6 +85,18 @@ TEST_P(CorrectedSettingsTest, ThreeLiarsAreReplacedUnderTheSameNames) {
   expect_correction_without_gap();
 }
 
+TEST_P(CorrectedSettingsTest, BoundOfReplacedServersIsNotPublishedOnANewPage) {
+  add_liars(3);
+  serve_wrong_time();
+  machines = {6, 7, 8, 3, 4, 5};
+  stop_servers(6);
+  apply_settings();
+  kill_host();
+  *page = {};
+  start_host();
+  EXPECT_EQ(run_until_answer(2s), 2s);
+}
+
 TEST_P(CorrectedSettingsTest, WrongSplitIsRemoved) {
   declare_delays({0us, 950us});
   serve_wrong_time();

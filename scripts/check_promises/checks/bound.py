@@ -68,30 +68,41 @@ def _check_limit(record: Record, host: str, verdict: Verdict) -> int:
     )
 
 
+def _find_counter_changes(record: Record, host: str) -> list[int]:
+    """Readers move to another counter between that fault and the next status, so both count."""
+    times_ns = []
+    is_changing = False
+    for event in record.find_events("daemon_start", "fault", "status", subject=host):
+        is_changing |= event.get("fault") == "changed counter"
+        if is_changing or event.get("has_new_page"):
+            times_ns.append(event["time_ns"])
+        is_changing &= event["kind"] != "status"
+    return times_ns
+
+
 def _check_rate(record: Record, truth: GroundTruth, host: str, verdict: Verdict) -> int:
     """Checks that each period's mean rate is within its rate bounds. Returns the period count."""
     statuses = record.find_events("status", subject=host)
-    starts = record.find_events("daemon_start", subject=host)
-    boot_times = [start["time_ns"] for start in starts if start["has_new_page"]]
+    change_times = _find_counter_changes(record, host)
     frequencies = {
-        bisect.bisect(boot_times, status["time_ns"]): status["ticks_per_second"]
+        bisect.bisect(change_times, status["time_ns"]): status["ticks_per_second"]
         for status in statuses
     }
     period_count = 0
     windows = record.find_windows_in_fault_model(host)
-    for (boot_index, _), group in itertools.groupby(
+    for (counter_index, _), group in itertools.groupby(
         (answer for answer in sort_answers(windows) if answer.counter),
         lambda answer: (
-            bisect.bisect(boot_times, answer.after_ns),
+            bisect.bisect(change_times, answer.after_ns),
             answer.before_ns // _RATE_PERIOD_NS,
         ),
     ):
         answers = list(group)
         start, end = truth.get_limits(host, answers[0]), truth.get_limits(host, answers[-1])
-        if end[0] - start[1] < _RATE_PERIOD_NS / 2 or boot_index not in frequencies:
+        if end[0] - start[1] < _RATE_PERIOD_NS / 2 or counter_index not in frequencies:
             continue
         period_count += 1
-        nominal_ns = (answers[-1].counter - answers[0].counter) * 1e9 / frequencies[boot_index]
+        nominal_ns = (answers[-1].counter - answers[0].counter) * 1e9 / frequencies[counter_index]
         min_ppb = (nominal_ns / (end[1] - start[0]) - 1) * 1e9
         max_ppb = (nominal_ns / (end[0] - start[1]) - 1) * 1e9
         if all(answer.rate_ppb + answer.rate_bound_ppb < min_ppb for answer in answers) or all(

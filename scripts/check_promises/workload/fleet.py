@@ -14,6 +14,7 @@ from check_promises.workload.session import Session
 
 _BAD_DISKS = (steps.corrupt_disk, steps.empty_disk, steps.restore_disk)
 _APPLY_STEPS = (configuration_steps.reload_daemon, steps.terminate_daemon)
+_kill_and_delete = partial(steps.kill_daemon, change_disk=steps.delete_runtime_directory)
 _MISTAKES = {
     "too-few-servers": configuration_steps.list_too_few_servers,
     "three-liars": configuration_steps.list_three_liars,
@@ -71,7 +72,7 @@ HOST_PLANS = (
         "edge",
         [
             steps.delete_runtime_directory,
-            partial(steps.kill_daemon, change_disk=steps.delete_runtime_directory),
+            _kill_and_delete,
             steps.delete_page_and_kill_daemon,
         ]
         * 2,
@@ -103,7 +104,8 @@ HOST_PLANS = (
             [
                 partial(configuration_steps.correct_mistake, make_mistake=mistake, apply_file=step)
                 for step in _APPLY_STEPS
-            ],
+            ]
+            + [_kill_and_delete],
         )
         for name, mistake in _MISTAKES.items()
     ),
