@@ -17,6 +17,28 @@ rejected without being built:
 | Wake the thread | That is a system call in `append_stamp`. |
 | One thread for all writers | One stalled disk would stall the others. |
 | Fault the whole ring in at creation | 96 MiB for each small file. The thread instead stays 16 times as far in as the producer, which then took 135 faults in 1.2 x 10^8 events. |
-| Refuse events in existing binaries too | A bulk writer outruns any disk, and used to be slowed instead. The released entry point still waits. |
+| Refuse events in existing binaries | A bulk writer outruns any disk, and used to be slowed instead. |
 
 `fork` drains every ring first, so a program that becomes a daemon after it opens its file keeps working.
+
+## A full buffer
+
+Rebuilt C++ and Python programs at first got `ENOBUFS` by default. The released header says that checking
+`close_file` is enough, so a bulk converter lost events and learned of it only at the end, or never if the
+destructor closed the file. The default now waits. At the full rate that needs a backlog of 2 s.
+
+## Which stamps are certainly ordered
+
+The first rule trusted every file of a host and boot unless the program set an option. It was wrong for
+converted packet timestamps, unordered counter reads, a second daemon and every released binary.
+
+| Option | Verdict |
+| --- | --- |
+| A flag in `Stamp` | Its 24 bytes are released ABI, also in arrays. |
+| A distinct return type of `now()` | C has none, and the type survives a change of the value. |
+| Check the stamp against the page | It also accepts converted unordered counter reads. |
+| An option that claims the order | Safe by default, but ordinary programs lose the order, and a false claim goes unnoticed. |
+| A read stores its time in thread-local storage, and the writer compares | Free, but accepts a read whose interval the caller widened. |
+| The same with the whole stamp and the page's identity | Chosen. In one alternating loop, 1.275 ordered counter reads against 1.260, or 0.3 ns. |
+
+The result is one header field for each file, so one other stamp withdraws the order of the whole file.

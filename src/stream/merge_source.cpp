@@ -9,36 +9,41 @@
 namespace curlew {
 namespace {
 
-/// Limits the memory that one implausible time can take, unless the user asks for more.
-constexpr std::size_t kMaxReorderByteCount = std::size_t{128} << 20;
+/// Limits the memory that one implausible time can take, unless the user asks for more. It holds
+/// one second at 2 million events a second.
+constexpr std::size_t kMaxReorderByteCount = std::size_t{80} << 20;
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
 /// Returns how many bytes of events each source should buffer.
 std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
                                        std::size_t byte_count) {
-  // One for each thread of the merge.
-  constexpr std::size_t kMaxSuccessorCount = 16;
+  constexpr std::size_t kMinSuccessorCount = 16;
   std::size_t consumed_count = 1;
   for (const MergeSource& source : sources) {
     consumed_count += source.get_last_consumed_count();
   }
   std::vector<std::size_t> shares(sources.size());
   std::size_t unused_size = 0;
+  std::size_t max_ended_size = 1;
   std::vector<std::pair<std::int64_t, std::size_t>> buffer_ends;
   for (std::size_t index = 0; index < sources.size(); ++index) {
     const MergeSource& source = sources[index];
     shares[index] = byte_count * source.get_last_consumed_count() / consumed_count;
     if (!source.has_unread_input()) {
       unused_size += shares[index];
+      max_ended_size = std::max(max_ended_size, shares[index] > 0 ? source.get_total_size() : 0);
     } else {
       buffer_ends.emplace_back(source.get_settled_time_ns(), index);
     }
   }
   // The shares of ended inputs go to those that are needed next, so that files that follow each
   // other in time are decoded in parallel too.
+  // Short files need many successors to fill a round.
+  const std::size_t successor_count =
+      std::max(kMinSuccessorCount, unused_size / (2 * max_ended_size));
   const auto successors =
-      std::span(buffer_ends).first(std::min(buffer_ends.size(), kMaxSuccessorCount));
+      std::span(buffer_ends).first(std::min(buffer_ends.size(), successor_count));
   std::ranges::nth_element(buffer_ends, buffer_ends.begin() + std::ssize(successors));
   for (const auto& [time_ns, index] : successors) {
     shares[index] += unused_size / successors.size();

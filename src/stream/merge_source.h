@@ -37,6 +37,10 @@ class MergeSource {
   [[nodiscard]] std::size_t get_settled_byte_count() const {
     return settled_count_ * mean_event_size_;
   }
+  /// Returns the approximate size in bytes of all events decoded so far.
+  [[nodiscard]] std::size_t get_total_size() const {
+    return get_summary().event_count * mean_event_size_;
+  }
   /// Returns the argument of the last consume_events().
   [[nodiscard]] std::size_t get_last_consumed_count() const { return last_consumed_count_; }
   /// Returns SourceSummary::max_earliest_distance_ns without a cache miss on the reader.

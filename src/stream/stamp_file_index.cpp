@@ -3,11 +3,55 @@
 #include <algorithm>
 #include <vector>
 
-// Bisection for a time T ends between a key of at most T and a key above T, also in an unsorted
+#include "curlew/reading.h"
+
+// A search for a time T ends between a key of at most T and a key above T, also in an unsorted
 // file. Every earlier key is then at most T + max_disorder_ns, and every later one is above
 // T - max_disorder_ns.
 
 namespace curlew {
+namespace {
+
+/// The records among which a search for `time_ns` continues.
+struct SearchRange {
+  std::int64_t time_ns;
+  std::uint64_t low_index = 0;
+  std::uint64_t high_index;
+  std::int64_t low_key_ns = TimeSlice::kMinNs;   ///< Of the record before `low_index`.
+  std::int64_t high_key_ns = TimeSlice::kMaxNs;  ///< Of the record at `high_index`.
+
+  void add_key(std::uint64_t record_index, std::int64_t key_ns) {
+    if (record_index < low_index || record_index >= high_index) {
+      return;
+    }
+    if (key_ns > time_ns) {
+      high_index = record_index;
+      high_key_ns = key_ns;
+    } else {
+      low_index = record_index + 1;
+      low_key_ns = key_ns;
+    }
+  }
+
+  /// Interpolation needs about three reads at a steady event rate. Later steps bisect, which limits
+  /// the cost of an uneven rate.
+  [[nodiscard]] std::uint64_t choose_index(int step) const {
+    constexpr int kInterpolationStepCount = 10;
+    const std::uint64_t count = high_index - low_index;
+    if (step >= kInterpolationStepCount || count <= 2) {
+      return low_index + count / 2;
+    }
+    if (low_key_ns == TimeSlice::kMinNs || high_key_ns == TimeSlice::kMaxNs) {
+      // The last record is the end record.
+      return step == 0 ? low_index : step == 1 ? high_index - 2 : low_index + count / 2;
+    }
+    return low_index +
+           static_cast<std::uint64_t>(__uint128_t{count} * get_distance_ns(low_key_ns, time_ns) /
+                                      get_distance_ns(low_key_ns, high_key_ns));
+  }
+};
+
+}  // namespace
 
 StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version)
     : file_(file),
@@ -56,13 +100,20 @@ Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
 }
 
 Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns) {
-  std::uint64_t low = 0;
-  for (std::uint64_t high = record_count_; low < high;) {
-    const std::uint64_t middle = low + (high - low) / 2;
-    CURLEW_ASSIGN_OR_RETURN(const std::int64_t key_ns, read_sort_key(middle, low));
-    key_ns > time_ns ? high = middle : low = middle + 1;
+  SearchRange range{.time_ns = time_ns, .high_index = record_count_};
+  for (const auto& [record_index, key_ns] : probed_keys_) {
+    range.add_key(record_index, key_ns);
   }
-  return low;
+  for (int step = 0; range.low_index < range.high_index; ++step) {
+    const std::uint64_t record_index = range.choose_index(step);
+    CURLEW_ASSIGN_OR_RETURN(const std::int64_t key_ns,
+                            read_sort_key(record_index, range.low_index));
+    range.add_key(record_index, key_ns);
+    if (key_ns != TimeSlice::kMinNs) {  // That value is valid only in this search.
+      probed_keys_.emplace_back(record_index, key_ns);
+    }
+  }
+  return range.low_index;
 }
 
 Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t record_index) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "client/stamp_file_format.h"
 #include "stream/input_file.h"
@@ -12,7 +13,7 @@ namespace curlew {
 
 [[nodiscard]] std::uint64_t get_record_offset(std::uint32_t version, std::uint64_t record_index);
 
-/// Finds times in a seekable binary stamp file by bisection.
+/// Finds times in a seekable binary stamp file by interpolation search and bisection.
 class StampFileIndex {
  public:
   /// What the file's records are known or assumed to satisfy.
@@ -37,7 +38,7 @@ class StampFileIndex {
   [[nodiscard]] Result<std::uint64_t> skip_unsynchronized_run(std::uint64_t record_index);
 
  private:
-  static constexpr std::size_t kBlockRecordCount = 16;
+  static constexpr std::size_t kBlockRecordCount = 32;
 
   Result<StampRecord> read_record(std::uint64_t record_index);
   /// Returns the time by which the merge orders a record: TimeSlice::kMaxNs if it is no event, and
@@ -48,8 +49,9 @@ class StampFileIndex {
   InputFile& file_;
   std::uint32_t version_;
   std::uint64_t record_count_;
-  /// By block index. A block serves the last steps of a bisection, and bisections share their
-  /// first.
+  /// Record indices and sort keys, which narrow later searches.
+  std::vector<std::pair<std::uint64_t, std::int64_t>> probed_keys_;
+  /// By block index. A block serves the last steps of a search.
   std::map<std::uint64_t, std::array<StampRecord, kBlockRecordCount>> cached_blocks_;
 };
 

@@ -113,7 +113,8 @@ Result<> restamp_csv(const RestampOptions& options) {
   }
   if (!has_column(kSystemTimeColumn)) {
     return make_input_error(
-        "{}: expected a pcap file, a pcapng file, or CSV with a column named counter or {}",
+        "{}: expected a pcap file, a pcapng file, or CSV with a column named counter or {} in its "
+        "comma-separated first row",
         reader.get_name(), kSystemTimeColumn);
   }
   CURLEW_ASSIGN_OR_RETURN(const RestampTable table,
