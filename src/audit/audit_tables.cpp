@@ -236,7 +236,7 @@ std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
   }
   AuditTable fault_models{
       "Declared fault models",
-      {"Tolerated liars", "Nominal rate error", "Deviation from baseline", "Rate change"}};
+      {"Liars in any 3 minutes", "Nominal rate error", "Deviation from baseline", "Rate change"}};
   for (const HostDeclarations& declarations : host.declarations) {
     fault_models.rows.push_back(
         {std::to_string(declarations.tolerated_liar_count),
