@@ -1,0 +1,89 @@
+# An independent search for violations of the bound
+
+## Problem
+
+The delay floors are partly statistical, and they were developed against the swarm. A clean swarm
+run therefore says nothing about delays that its models lack.
+
+## Design
+
+`scripts/search_bound` was written from the manual alone, by a model that read neither the estimator
+nor the bench's models. It drives `curlewctl replay`, at about 13 traces a second on each core.
+
+| Choice | Reason |
+| --- | --- |
+| One wrong answer is a failure | Many causes first showed as a few seconds of misses. |
+| Each fault has its own seed, and polls are a subset of a fixed grid | Removing a fault changes no other random value, so most failures minimize to one to five faults. |
+| No fault fills one direction while one drains the other, whatever the amounts | Unequal opposite ramps contain equal ones. Steps, and ramps one after the other, are unrestricted. |
+| Accuracy is judged only while most servers have been clean for 30 s | Many traces are hopeless for any estimator. This needs no reference estimator, and covers about 40% of queries. |
+
+Its sensitivity, as traces with a coverage violation when the generator leaves the fault model
+(500 seeds):
+
+| Change to the generator | Undeclared | Declared |
+| --- | --- | --- |
+| None | 0 | 0 |
+| The rate changes by 0.12 ppm/s | 60 | 152 |
+| Packets can be 0.5 us faster than the path's minimum | 0 | 4 |
+| Liars take turns 10 s apart | 1 | 2 |
+| Opposite ramps are not rejected | 0 | 0 |
+
+The last two rows show its limit: a violation that needs several faults aligned is rarely drawn.
+
+## Results
+
+Each seed gives two traces, so the counts are undeclared / declared. Time never went backward, and
+no bound exceeded 1 ms.
+
+| Estimator | Seeds | Coverage violations | Rate violations | Within 50 us |
+| --- | --- | --- | --- | --- |
+| 57cec01 | 0 to 2,499 | 12 / 28 | 0 / 3 | 92.3 / 93.2% |
+| 28bb7a0, floors only above the path's noise | 0 to 2,999 | 2 / 4 | 0 / 0 | 92.2 / 93.1% |
+| 28bb7a0 | 10,000 to 16,999 | 4 / 9 | 0 / 2 | 91.9 / 92.9% |
+
+Then 30% of the scenarios became cycles of drains, fills and swaps during one detour. The guess was
+that small errors of a floor would accumulate. They did not.
+
+| Estimator | Seeds | Coverage violations | Rate violations | Within 50 us | Answered |
+| --- | --- | --- | --- | --- | --- |
+| f5e9f0d, undeclared and always at the default f | 30,000 to 34,999 | 2 | 0 | 84.3% | 91.3% |
+| 48ce9aa | 30,000 to 34,999 | 0 / 3 | 0 / 0 | 86.9 / 88.2% | 89.8 / 91.0% |
+| 01ab4b0 | 40,000 to 45,999 | 0 / 2 | 0 / 0 | 86.5 / 87.8% | 89.3 / 90.6% |
+
+The cycles are a separate change to the generator. With it, seed 13 is `two-way-drain` below, and the
+CI test fails until that is fixed. Without it, a4d7f44 had one coverage violation (declared) in seeds
+50,000 to 53,511; that run was interrupted before its summary.
+
+The variants of a failure have the same faults with new noise, sizes and oscillators. Up to half of
+them failed too, so these failures are systematic although their scenarios are rare.
+
+### Fixed
+
+- Floors learned from a few similar samples of a deep queue: up to 501 us outside the bound.
+- A small step just before a large one, misattributed when the large one ends: 45 us for 230 s.
+- Bursts on a standing queue that has jitter in one direction: 378 us.
+- Misses of up to 496 us without any fault, at a poll interval of 16 s.
+- Successive liars that fake a short path left the estimate 100 to 250 us off for the rest of the
+  trace. Failures to recover fell from 5 in 10,000 traces to 0 in 12,000.
+- After the oscillator changed during a queue, the estimate's rate stayed 13 ppm off for 200 s.
+
+### Open at a4d7f44
+
+Run `scripts/search-bound.sh check journal/independent-search/NAME.json`. All five have declarations;
+the first also fails without them.
+
+| Name | Scenario | Outside by | Failing variants of 100 |
+| --- | --- | --- | --- |
+| `two-way-drain` | A noisy 23 ms queue in both directions drains in 73 s | 808 us, and the rate | 9 |
+| `two-way-cubic` | CUBIC in both directions while the oscillator slews | 229 us, and the rate | 1 |
+| `drain-under-flaps` | Both directions drain while a route flaps; f = 0 | 185 us | 44 |
+| `rare-fast-packets` | A constant 3 ms in both directions, which rare packets avoid in part | 105 us | Not run |
+| `small-step-down` | A 47 us step down, 18 s into a detour; f = 0 | 11 us | 24 |
+
+Variants of two more scenarios still fail: all servers in holdover with a root distance of
+milliseconds (16), and a detour that ends under two-way CUBIC (13).
+
+## Failed approach
+
+Single faults on six servers with symmetric paths and a mild oscillator showed little about
+the estimate. Its largest avoidable errors needed successive liars or an oscillator at its limit.
