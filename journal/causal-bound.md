@@ -62,4 +62,5 @@ help unless it were under 3 s, and the rare fast packets of a full TCP queue nee
 against 60.6% without them). So the window stays at 3 minutes, and a limit is dropped earlier when
 an exchange that is about as fast shows that the server has moved. If more than f servers do that
 within 30 s, the vote ignores the previous bound. Clearing the rate history too was tried: it hid an
-oscillator that had left its envelope.
+oscillator that had left its envelope. "About as fast" is within 20 us of the fastest: with a quarter of
+the round trip more, 4 of 4,000 swarm scenarios had a bound wider than its honest servers allowed.

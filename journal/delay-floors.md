@@ -46,8 +46,8 @@ between directions: by alternating ramps, at once, or during gaps.
 
 The proof every 30 s is what `FloorFromEndedLieDoesNotHelpLaterLiars` needs. The rule that a detour
 must exceed the noise, with two smaller fixes, removed 13 of 16 failures of the swarm. The causal
-slope of each path raises `lockstep.toml` from 99.983% to 99.994%. The table predates the rule that
-discards a floor which falls in its first 30 s.
+slope of each path raises `lockstep.toml` from 99.983% to 99.994%. The table predates the last
+fixes below, and a longer memory of outliers (13 to 40 minutes; 3 points on the sawtooth).
 
 ## Failures, and what removed them
 
@@ -61,6 +61,9 @@ The first version passed every family above and failed 4% of a swarm with realis
 | Two-way sawtooth queues became floors | A detour must exceed 2.5 swings of the noise; a floor that falls by 400 us in its first 30 s is discarded |
 | The rest of a floor outlived its detour | Floors under 300 us are discarded |
 | With five times the jitter, noise counted as steps, which widened the rate limits, which added noise (96% on `storm-jitter.toml`) | Steps are relative to the measured jitter |
+| A drain began as the opposite fill ended, before the peak had followed | The peak extrapolates a ramp |
+| A floor from a lie passed its proof at a large root distance | The proof uses the smallest one |
+| Bursts on top of a detour each left some queueing in the floor | The floor returns to its value before the burst |
 | After two liars returned without floors, too few paths had one | A returning server adopts a floor |
 
 ## Tried and dropped
@@ -76,8 +79,8 @@ The first version passed every family above and failed 4% of a swarm with realis
 
 ## What is left
 
-A few scenarios in a thousand still lose coverage. Most have queues of a millisecond or more in both
-directions, so that one fills while the other drains, or a fill that ends as a drain begins.
+5 of 4,000 swarm scenarios still lose coverage, with 97.2% on the worst host. In those examined, the
+noise was hundreds of microseconds, or not yet known in the first seconds after a start.
 
 With declarations, `storm.toml` proves 50 us for 93.7% of probes. Server queues under lockstep cost
 about 3 points. A crash costs about 2.5: the 5 to 15 s since the last save can hide a move of 15 to

@@ -37,7 +37,8 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   // ended.
   min_width_ = std::min(min_width_, measured.get_width());
   const Duration tolerance = kMinRetractedShift + min_width_ / 8;
-  const bool is_retracted = is_consistent && measured.get_width() - min_width_ < 2 * tolerance &&
+  const bool is_retracted = is_consistent &&
+                            measured.get_width() - min_width_ < kMinRetractedShift &&
                             stored->intersect_with(measured).get_width() < min_width_ - tolerance;
   if (is_retracted) {
     retraction_expiry_ = counter + kRetractionWindow;
