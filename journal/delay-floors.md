@@ -82,7 +82,7 @@ The first version passed every family above and failed 4% of a swarm with realis
 5 of 4,000 swarm scenarios still lose coverage, with 97.2% on the worst host. In those examined, the
 noise was hundreds of microseconds, or not yet known in the first seconds after a start.
 
-With declarations, `storm.toml` proves 50 us for 93.7% of probes. Server queues under lockstep cost
+With declarations, `storm.toml` proves 50 us for 92.1% of probes. Server queues under lockstep cost
 about 3 points. A crash costs about 2.5: the 5 to 15 s since the last save can hide a move of 15 to
 35 us between directions, which the floor loses for the rest of the detour.
 

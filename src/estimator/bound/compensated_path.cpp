@@ -161,9 +161,6 @@ void CompensatedPath::raise_peaks(double round_trip_ns) {
 
 EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   const double depth_ns = drift_.get_outlier_depth_ns();
-  // Congestion that has ended adds nothing to the error of a new floor.
-  const double current_depth_ns =
-      std::min(depth_ns, 2 * drift_.get_minimum_noise_ns().value_or(depth_ns));
   const double jitter_ns = std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns());
   const double step_ns = bound::kMinStepNs + std::max(bound::kStepPerOutlierDepth * depth_ns,
                                                       bound::kStepPerJitter * jitter_ns);
@@ -176,7 +173,8 @@ EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
           .detour_ns = std::max(bound::kMinDetourNs,
                                 bound::kDetourPerSwing * std::min(swing_ns, bound::kMaxSwingNs)),
           .margin_ns = std::max(
-              std::min(bound::kMarginPerOutlierDepth * current_depth_ns, bound::kMaxNoiseMarginNs),
+              std::min(bound::kMarginPerOutlierDepth * drift_.get_current_outlier_depth_ns(),
+                       bound::kMaxNoiseMarginNs),
               drift_.get_two_way_noise_ns())};
 }
 
@@ -188,7 +186,7 @@ void CompensatedPath::save_state(ByteWriter& writer, const DriftIntegrator& inte
   write_counter_field(writer, last_counter_);
   forward_.save_state(writer, 0);
   reverse_.save_state(writer, width_ns);
-  write_delay_ns(writer, drift_.get_outlier_depth_ns());
+  write_delay_ns(writer, drift_.get_current_outlier_depth_ns());
   write_delay_ns(writer, poll_interval_seconds_ * 1e9);
 }
 

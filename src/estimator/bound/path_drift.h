@@ -31,13 +31,14 @@ class PathDrift {
   [[nodiscard]] double get_outlier_depth_ns() const { return outlier_depth_ns_; }
   void set_outlier_depth_ns(double depth_ns) { outlier_depth_ns_ = depth_ns; }
 
-  /// Returns the noise of the last minute's block minima, in the noisier direction, once it is
-  /// known.
-  [[nodiscard]] std::optional<double> get_minimum_noise_ns() const {
+  /// Returns the outlier depth without congestion that has ended, which the last minute's block
+  /// minima no longer show.
+  [[nodiscard]] double get_current_outlier_depth_ns() const {
     if (block_count_ < bound::kNoiseBlockCount) {
-      return std::nullopt;
+      return outlier_depth_ns_;
     }
-    return std::max(minima_.forward_noise_ns, minima_.reverse_noise_ns);
+    return std::min(outlier_depth_ns_,
+                    2 * std::max(minima_.forward_noise_ns, minima_.reverse_noise_ns));
   }
 
   /// Returns how much delay the queues can move between directions at a constant round trip. That
