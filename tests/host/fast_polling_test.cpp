@@ -1,5 +1,6 @@
 #include <random>
 
+#include "host/fast_poll_policy.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -130,6 +131,22 @@ TEST_F(FastPollingTest, OneRateCodeEndsFasterPolls) {
     }
   };
   EXPECT_NEAR(measure_request_rate(30min), 1, 0.01);
+}
+
+TEST(FastPollPolicyTest, HeldRequestsGetNoExtraPollsEvenIfRepliesFollowTheNextRequest) {
+  for (const Duration hold_time : {0ms, 500ms}) {
+    FastPollPolicy policy;
+    CounterTime send_time{1s};
+    policy.record_send_time(send_time);
+    for (const Duration round_trip : {40us, 900us, 900us, 900us}) {
+      const CounterTime departure_time = send_time + hold_time;
+      send_time += 1s;
+      policy.record_send_time(send_time);
+      policy.add_exchange(
+          {.counter_send = departure_time, .counter_receive = departure_time + round_trip}, 100us);
+    }
+    EXPECT_EQ(policy.is_fast(), hold_time == 0ms);
+  }
 }
 
 }  // namespace
