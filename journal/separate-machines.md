@@ -68,6 +68,21 @@ lockstep, on 20 machines with 8 cores. Each row includes the changes above it, e
 The second row also includes a lower priority for the daemons. The late packets of the last row came
 from starting 2,000 daemons at once, so they now start 4 ms apart.
 
+## The fleet with declarations and faster polls
+
+All runs used `--declare 0.94`. Figures in parentheses are from `simulate` with the same code and seed.
+
+| Run | `bound_within_target` | Queue swell | Largest packet lag |
+| --- | --- | --- | --- |
+| `storm-short-40k`, seed 4102; 80 machines with 8 cores in one site, one PostgreSQL node | 96.49% (96.71%) | 41x (43x) | 0.49 s |
+| `storm-short`, seed 4103, c4b51e6; one machine, which lost 3,200 core-seconds to other tenants | 67.18% (88.11%) | 3,035x (26x) | 2.39 s |
+| Its first four minutes, seed 4104, a4d7f44; one quiet machine | 89.21% (90.42%) | 33x (27x) | 0.11 s |
+
+In the second run, hosts polled faster under lockstep. The rule for held requests missed any reply that
+arrived after the next request; a4d7f44 mends that. The third run does not separate that change from the
+quieter machine, and its remaining 1.2 points are unexplained. The first run dropped 888 packets in 155
+million exchanges, and missed 99.99% within 50 us by 2,506 unanswered probes just after the mass reboot.
+
 ## Store, site and machine faults
 
 `storm-short` ran on six equal shards with 4 cores each. In this order, the primary's machine was
