@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/min_max.h"
 #include "common/units.h"
 
 namespace curlew {
@@ -17,7 +18,7 @@ struct Interval {
   [[nodiscard]] constexpr bool contains(Value value) const { return low <= value && value <= high; }
 
   [[nodiscard]] constexpr Interval intersect_with(const Interval& other) const {
-    return {std::max(low, other.low), std::min(high, other.high)};
+    return {select_max(low, other.low), select_min(high, other.high)};
   }
 
   [[nodiscard]] constexpr bool overlaps_with(const Interval& other) const {
@@ -25,7 +26,7 @@ struct Interval {
   }
 
   [[nodiscard]] constexpr Interval extend_to(Value value) const {
-    return {std::min(low, value), std::max(high, value)};
+    return {select_min(low, value), select_max(high, value)};
   }
 
   template <typename Margin>

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "common/min_max.h"
 #include "estimator/bound/interval.h"
 #include "estimator/exchange.h"
 
@@ -25,6 +26,10 @@ class IntervalVote {
   [[nodiscard]] std::optional<Interval<Value>> find_hull(const Interval<Value>& prior) const {
     if (interval_count_ <= tolerated_liar_count_) {
       return prior;
+    }
+    if (const Interval<Value> limits = find_ranked_ends().intersect_with(prior);
+        !limits.is_empty() && is_survivor(limits.low) && is_survivor(limits.high)) {
+      return limits;
     }
     // Each end of the hull is an end of some interval, after clipping to `prior`.
     Interval<Value> hull{prior.high, prior.low};
@@ -54,6 +59,26 @@ class IntervalVote {
  private:
   [[nodiscard]] std::span<const Interval<Value>> get_intervals() const {
     return {intervals_.data(), interval_count_};
+  }
+
+  /// Returns the tightest ends after those of the tolerated liars. No point outside them survives,
+  /// and they are the hull unless one of them is excluded from both sides.
+  [[nodiscard]] Interval<Value> find_ranked_ends() const {
+    // Each pass of this selection sort takes the tightest ends, and leaves the others to the next.
+    std::array<Interval<Value>, kMaxServerCount> looser;
+    std::span<const Interval<Value>> remaining = get_intervals();
+    Interval<Value> tightest;
+    for (std::size_t rank = 0; rank <= tolerated_liar_count_; ++rank) {
+      tightest = remaining.front();
+      for (std::size_t index = 1; index < remaining.size(); ++index) {
+        const Interval<Value>& other = remaining[index];
+        looser[index - 1] = {select_min(tightest.low, other.low),
+                             select_max(tightest.high, other.high)};
+        tightest = tightest.intersect_with(other);
+      }
+      remaining = std::span(looser).first(remaining.size() - 1);
+    }
+    return tightest;
   }
 
   [[nodiscard]] std::size_t count_supporters(Value point) const {
