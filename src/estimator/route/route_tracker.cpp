@@ -5,6 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "common/min_max.h"
+
 namespace curlew {
 namespace {
 
@@ -20,6 +22,19 @@ constexpr double kVariationGain = 0.125;
 constexpr std::size_t kMinRunLength = 4;
 /// A run is a step if queueing explains it with a probability below exp(-kMinEvidence), or 1e-5.
 constexpr double kMinEvidence = 11.5;
+
+/// Returns the upper median. Counting is faster than sorting here, because it has no branches.
+float find_median(std::span<const float> values) {
+  float median = -std::numeric_limits<float>::infinity();
+  for (const float candidate : values) {
+    unsigned lower_count = 0;
+    for (const float value : values) {
+      lower_count += value < candidate ? 1 : 0;
+    }
+    median = select_max(median, lower_count <= values.size() / 2 ? candidate : median);
+  }
+  return median;
+}
 
 }  // namespace
 
@@ -59,20 +74,17 @@ std::optional<RouteStep> StepDetector::evaluate_run(double edge_us, double thres
   // Queued packets just before a step are part of the run, so the step can be at any index from
   // which the excess stays more than twice that of the delay before it.
   const std::span run = std::span(run_excesses_us_).first(run_length_);
-  std::array<float, kMaxRunLength> sorted_us{};
-  double step_us = 0;
+  double step_us = kUnknown;
   for (std::size_t count = 1; count <= run.size(); ++count) {
     const std::size_t first = run.size() - count;
-    auto* const position = std::upper_bound(sorted_us.data(), &sorted_us[count - 1], run[first]);
-    std::shift_right(position, sorted_us.data() + count, 1);
-    *position = run[first];
-    step_us = sorted_us.front();
+    step_us = select_min<double>(step_us, run[first]);
     if (count < kMinRunLength || (first > 0 && run[first - 1] > step_us / 2)) {
       continue;
     }
     // Exponential waits with an unknown mean all exceed step_us with probability
     // (1 + step_us / mean_wait_us)^-(count - 1). The median makes the mean robust to heavy tails.
-    const double mean_wait_us = (sorted_us[count / 2] - step_us) / std::log(2.0) + threshold_us / 8;
+    const double mean_wait_us =
+        (find_median(run.subspan(first)) - step_us) / std::log(2.0) + threshold_us / 8;
     if (static_cast<double>(count - 1) * std::log1p(step_us / mean_wait_us) > kMinEvidence) {
       return start_route(run_counters_[first], count, edge_us, edge_us + step_us);
     }
