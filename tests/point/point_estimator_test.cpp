@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST_F(PointEstimatorTest, AcquiresTimeFromTheFirstRepliesAndThenTheRate) {
-  EXPECT_LT(run_for(1s), 10);
+  EXPECT_LT(run_for(1s), 31) << "the unknown rate of 31 ppm acts for at most 1 s";
   EXPECT_LT(run_for(5min), 10);
   EXPECT_LT(run_for(5min), 1.5);
   EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 20);
@@ -36,6 +36,19 @@ TEST_F(PointEstimatorTest, KeepsTimeThroughARouteChangeJustAfterAcquisition) {
   run_for(22s);
   add_delay_to_all_paths(3ms, 0us);
   EXPECT_LT(run_for(10min), 5);
+}
+
+TEST_F(PointEstimatorTest, KeepsTimeThroughARouteChangeAtAnyPhaseOfTheBlocks) {
+  // Three of four requests meet a queue.
+  const auto draw_delays_us = [&] { return std::array{4 * to_seconds(elapsed % 4s), 0.0}; };
+  for (auto change_time = 200s; change_time < 240s; ++change_time) {
+    estimator = PointEstimator(kSettings);
+    route_trackers.assign(paths.size(), {});
+    run_with_queues(change_time, draw_delays_us);
+    add_delay_to_all_paths(2100us, 700us);
+    ASSERT_LT(run_with_queues(100s, draw_delays_us), 20) << "change at " << change_time.count();
+    add_delay_to_all_paths(-2100us, -700us);
+  }
 }
 
 TEST_F(PointEstimatorTest, IgnoresAStandingQueueThatGrowsInOneDirection) {
@@ -268,7 +281,6 @@ TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenQueuesFakeAnotherAfterAReboot) {
 }
 
 TEST_F(PointEstimatorTest, ResumesRateAndBaselineFromVersion1Fixture) {
-  rate = {31'000};
   advance_time(66min);
   restart_from(read_fixture("point/fixtures/state-v1.bin"), false, 1);
   EXPECT_LT(run_for(1s), 5);
@@ -302,7 +314,7 @@ TEST_F(PointEstimatorTest, RecoversAtOnceAfterAYearWithoutExchanges) {
 
 TEST_F(PointEstimatorTest, IgnoresServersThatAreDecadesWrong) {
   shift_near_servers(-std::chrono::years{41});
-  EXPECT_LT(run_for(1s), 10);
+  EXPECT_LT(run_for(1s), 31) << "the unknown rate of 31 ppm acts for at most 1 s";
   EXPECT_LT(run_for(10min), 15);
   EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
 }

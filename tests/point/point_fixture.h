@@ -16,6 +16,8 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
   static constexpr EstimatorSettings kSettings{.server_count = 6};
 
   PointEstimatorTest() {
+    rate = {31'000};
+    poll_slot_duration = poll_interval / std::ssize(paths);
     constexpr std::array kForwardDelaysUs{20, 20, 185, 178, 330, 348};
     constexpr std::array kReverseDelaysUs{20, 20, 175, 182, 350, 332};
     for (std::size_t index = 0; index < paths.size(); ++index) {

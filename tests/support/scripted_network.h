@@ -71,6 +71,8 @@ class ScriptedNetwork {
         if (const std::optional<Exchange> exchange = make_exchange(index)) {
           add_exchange(*exchange);
         }
+        const Duration slot_end = offset + static_cast<int>(index + 1) * poll_slot_duration;
+        advance_time(std::max(start + slot_end - true_time, Duration{}));
       }
     }
     update();
@@ -95,6 +97,8 @@ class ScriptedNetwork {
   std::vector<ScriptedPath> paths;
   /// A divisor or a multiple of one second.
   Duration poll_interval = std::chrono::seconds{1};
+  /// The shortest time from one server's request to the next request or update.
+  Duration poll_slot_duration{};
   UnixTime true_time{std::chrono::seconds{1'800'000'000}};
   CounterTime counter{std::chrono::seconds{5'000}};
   Rate rate{40'000};

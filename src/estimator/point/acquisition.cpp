@@ -51,8 +51,9 @@ double find_hull_slope(std::span<const Sample> samples, std::size_t direction) {
 }
 
 UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direction,
-                              const Parameters& parameters) {
-  if (samples.size() < 3 || samples.back().time_s <= samples.front().time_s) {
+                              bool is_calibrated, const Parameters& parameters) {
+  if (samples.size() < (is_calibrated ? 3U : 2U) ||
+      samples.back().time_s <= samples.front().time_s) {
     return {};
   }
   const double slope_ppm = find_hull_slope(samples, direction);
@@ -62,9 +63,10 @@ UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direc
     residuals_us.push_back(sample.delays_us[direction] -
                            slope_ppm * (sample.time_s - samples.front().time_s));
   }
+  // A few delays are better than no calibration, but must not overrule one.
+  const double scarcity = kReliableSampleCount / static_cast<double>(samples.size());
   const double min_spread_us =
-      parameters.min_noise_us *
-      (1 + square(kReliableSampleCount / static_cast<double>(samples.size())));
+      parameters.min_noise_us * (1 + (is_calibrated ? square(scarcity) : scarcity));
   return {kDirectionSigns[direction] * slope_ppm,
           2 * (find_edge_spread(residuals_us) + min_spread_us) /
               (samples.back().time_s - samples.front().time_s)};
@@ -103,11 +105,14 @@ double find_queueing_slope_ppm(std::span<const Sample> samples) {
 UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                              std::span<const double> server_errors_us, UncertainValue prior_ppm,
                              double min_ppm, double max_ppm, const Parameters& parameters) {
+  const bool is_calibrated = prior_ppm.error <= kMaxCalibratedErrorPpm;
   Consensus consensus(kOutlierDensityPerPpm);
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
   for (std::size_t index = 0; index < samples.size(); ++index) {
-    const UncertainValue forward = fit_edge_slope(samples[index], kForward, parameters);
-    const UncertainValue reverse = fit_edge_slope(samples[index], kReverse, parameters);
+    const UncertainValue forward =
+        fit_edge_slope(samples[index], kForward, is_calibrated, parameters);
+    const UncertainValue reverse =
+        fit_edge_slope(samples[index], kReverse, is_calibrated, parameters);
     if (!forward.is_known()) {
       continue;
     }
@@ -122,7 +127,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
     // One sharp edge is better than nothing, but it must not overrule a calibration.
     const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
     consensus.add_voter(mean,
-                        prior_ppm.error > kMaxCalibratedErrorPpm
+                        !is_calibrated
                             ? UncertainValue{sharper.value, sharper.error + server_error_ppm}
                             : UncertainValue{},
                         kSingleEdgeWeight);
