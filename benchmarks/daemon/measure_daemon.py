@@ -63,6 +63,8 @@ def measure_steady_state(daemon_id: int, chronyd_id: int) -> None:
         memory_mib.append(read_private_mib(daemon_id))
     print_figure("CPU time", cpu_percents[daemon_id], "% of a core", 0.1)
     print_figure("  chronyd, same polling", cpu_percents[chronyd_id], "% of a core")
+    pairs = zip(cpu_percents[daemon_id], cpu_percents[chronyd_id], strict=True)
+    print_figure("CPU time over chronyd", [own / other for own, other in pairs], "times", 1)
     print_figure("Private memory", memory_mib, "MiB", 4)
 
 
