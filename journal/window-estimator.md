@@ -71,8 +71,10 @@ locked onto the ramp of a TCP sawtooth: with a sawtooth in both directions, it r
 - **Limiting the number of route steps** gained 4.7 points on the two-way sawtooth and lost 8.5 on small
   steps. The check against the stored exchanges replaced it.
 - **One sharp edge overruled the saved rate** after a reboot inside a filling queue, in up to 10 of 1,500 swarm
-  scenarios. Both directions must now agree, at a steady round trip and without a step. This also
-  replaces the old rate limiter, which kept a 50 ppm error after the kernel had recalibrated the counter.
+  scenarios. Both directions must now agree, at a steady round trip and without a step.
+- **No limit on the served rate.** The old limit spanned reboots, and kept a 50 ppm error after the
+  kernel had recalibrated the counter. Without any, 6 of 6,000 scenarios crashed during a spike of the
+  fitted rate or met one just after the restart. The limit now holds within one run of the counter.
 - **A faked short round trip** ruled its path for a day, and successive liars could take over all paths.
   Ended shortcuts are now dropped. Lowering the weight of such paths instead gained nothing.
 - **Advertised error as a soft weight** let four imprecise servers outvote two precise ones (64% within

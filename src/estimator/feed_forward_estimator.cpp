@@ -29,7 +29,7 @@ class FeedForwardEstimator final : public Estimator {
     const std::optional<Bound> bound = bound_estimator_.update_bound(now);
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
-      point_estimator_.discard_offset();
+      point_estimator_.handle_counter_discontinuity();
     }
     if (!bound) {
       return std::nullopt;
@@ -42,7 +42,7 @@ class FeedForwardEstimator final : public Estimator {
   void handle_counter_discontinuity() override {
     route_trackers_.assign(route_trackers_.size(), {});
     bound_estimator_.handle_counter_discontinuity();
-    point_estimator_.discard_offset();
+    point_estimator_.handle_counter_discontinuity();
   }
 
   void save_state(ByteWriter& writer) const override {

@@ -193,6 +193,13 @@ TEST_F(PointEstimatorTest, KeepsTimeAndRateWhenADetourSwapsDirectionDuringACrash
   EXPECT_LT(run_for(5min, [&] { EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 200); }), 10);
 }
 
+TEST_F(PointEstimatorTest, ServesNoRateChangeThatAnOscillatorCannotMake) {
+  add_delay_to_all_paths(400us, 0us);
+  run_for(10min);
+  run_for(20s, [&] { add_delay_to_all_paths(-15us, 15us); });
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 2000);
+}
+
 TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {
   run_for(6h);
   const Rate usual_rate = rate;

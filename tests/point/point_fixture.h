@@ -37,9 +37,10 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
                                  exchange, estimator.get_rate(), estimator.get_rate_error()));
     };
     const auto update_estimate = [&] {
-      estimate = estimator.update_estimate({counter, true_time - std::chrono::milliseconds{2},
-                                            true_time + std::chrono::milliseconds{4}, Rate{-5e5},
-                                            Rate{5e5}});
+      estimate =
+          estimator.update_estimate({counter, true_time - std::chrono::milliseconds{2},
+                                     true_time + std::chrono::milliseconds{4}, Rate{-5e5},
+                                     Rate{5e5}, OscillatorEnvelope{}.rate_change_limit_ppb_per_s});
       max_error_us = std::max(max_error_us, std::abs(to_microseconds(estimate.time - true_time)));
     };
     for (; duration.count() > 0; --duration) {

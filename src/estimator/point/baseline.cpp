@@ -16,6 +16,8 @@ constexpr double kLiarDensityPerPpm = 1e-3;
 constexpr double kMaxThermalDifferencePpm = 3;
 /// The offset window absorbs a slower drift of the local clock.
 constexpr double kMaxClockDriftPpm = 1.5;
+/// These span about two minutes.
+constexpr std::size_t kRecentBlockCount = 8;
 
 /// Returns true time minus the counter, or minus the local clock, by the exchanges of a block.
 using OffsetGetter = double (*)(const Block&);
@@ -49,6 +51,19 @@ UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double
   return best;
 }
 
+/// At a steady round trip, an apparent drift is a step of a route or of a server.
+bool is_queueing(const ExchangeStore& store) {
+  const std::span<const Block> blocks = store.get_blocks();
+  if (blocks.size() < kRecentBlockCount) {
+    return false;
+  }
+  const std::span<const Block> recent = blocks.last(kRecentBlockCount);
+  const double min_us = std::ranges::min(recent, {}, &Block::round_trip_us).round_trip_us;
+  return std::ranges::count_if(recent, [&](const Block& block) {
+           return block.round_trip_us > min_us + kPairErrorUs;
+         }) > 1;
+}
+
 UncertainValue fit_slope(std::span<const ExchangeStore> stores,
                          std::span<const double> server_errors_us, double start_s) {
   Consensus consensus(kLiarDensityPerPpm);
@@ -80,21 +95,21 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
   return !slope.is_known() || keeps_previous ? previous : Baseline{slope.value, span_s};
 }
 
-std::optional<double> find_overruling_slope_ppm(std::span<const ExchangeStore> stores,
-                                                std::span<const double> server_errors_us,
-                                                double start_s, std::size_t liar_count) {
+bool is_clock_following_queue(std::span<const ExchangeStore> stores,
+                              std::span<const double> server_errors_us, double start_s,
+                              std::size_t liar_count) {
   std::size_t slow_count = 0;
   std::size_t fast_count = 0;
   for (std::size_t index = 0; index < stores.size(); ++index) {
+    if (!is_queueing(stores[index])) {
+      continue;
+    }
     const UncertainValue drift_ppm =
         fit_path_slope(stores[index], start_s, server_errors_us[index], get_clock_offset_us);
     slow_count += drift_ppm.value - drift_ppm.error > kMaxClockDriftPpm ? 1 : 0;
     fast_count += drift_ppm.value + drift_ppm.error < -kMaxClockDriftPpm ? 1 : 0;
   }
-  if (std::max(slow_count, fast_count) <= liar_count) {
-    return std::nullopt;
-  }
-  return fit_slope(stores, server_errors_us, start_s).value;
+  return std::max(slow_count, fast_count) > liar_count;
 }
 
 }  // namespace curlew::point

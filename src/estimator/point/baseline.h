@@ -25,10 +25,10 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
                                                       std::span<const double> server_errors_us,
                                                       double run_start_s);
 
-/// Returns the slope by the exchanges since `start_s`, if they prove that the local clock has run
-/// at a wrong one. It does so when it follows a queue that fills slowly and empties at once.
-[[nodiscard]] std::optional<double> find_overruling_slope_ppm(
-    std::span<const ExchangeStore> stores, std::span<const double> server_errors_us, double start_s,
-    std::size_t liar_count);
+/// Returns whether the exchanges since `start_s` prove that the local clock has run at a wrong
+/// rate. It does so when it follows a queue that fills slowly and empties at once.
+[[nodiscard]] bool is_clock_following_queue(std::span<const ExchangeStore> stores,
+                                            std::span<const double> server_errors_us,
+                                            double start_s, std::size_t liar_count);
 
 }  // namespace curlew::point

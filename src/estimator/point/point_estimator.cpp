@@ -28,6 +28,8 @@ constexpr double kTypicalSlopePpm = 30;
 constexpr double kTrackedSlopeErrorPpm = 0.03;
 constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxSlopeErrorPpm = 3;
+/// Without a calibration, the rate can be wrong by many ppm for about this time.
+constexpr double kRateSettlingS = 40;
 /// A local clock whose rate is this far outside the bound has lost its levels.
 constexpr double kMaxRateExcessPpb = 2000;
 /// That rate is compared at this interval with the exchanges of this span.
@@ -196,9 +198,34 @@ UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores
 }
 
 Estimate PointEstimator::update_estimate(const Bound& bound) {
-  if (!is_tracking_) {
-    return acquire_estimate(bound);
+  Estimate estimate = is_tracking_ ? track_estimate(bound) : acquire_estimate(bound);
+  // Queues can move the fitted rate faster than the oscillator can change.
+  if (served_rate_) {
+    const double max_change_ppb =
+        bound.rate_change_limit_ppb_per_s * to_seconds(bound.counter - served_rate_->counter);
+    const double limited_ppb =
+        clamp_number(estimate.rate.ppb, served_rate_->rate.ppb - max_change_ppb,
+                     served_rate_->rate.ppb + max_change_ppb);
+    estimate.rate.ppb = clamp_number(limited_ppb, bound.min_rate.ppb, bound.max_rate.ppb);
   }
+  if (served_rate_ || (is_tracking_ && baseline_ && baseline_->span_s > kRateSettlingS)) {
+    served_rate_ = {bound.counter, estimate.rate};
+  }
+  return estimate;
+}
+
+Trajectory PointEstimator::get_served_trajectory() const {
+  Trajectory trajectory = clock_.get_trajectory();
+  trajectory.slope_ppm = served_rate_ ? to_slope_ppm(served_rate_->rate) : trajectory.slope_ppm;
+  return trajectory;
+}
+
+void PointEstimator::handle_counter_discontinuity() {
+  discard_offset();
+  served_rate_.reset();
+}
+
+Estimate PointEstimator::track_estimate(const Bound& bound) {
   range_time_s_ = origin_->get_time_s(bound.counter);
   const Trajectory trajectory =
       clock_.get_filter().predict_trajectory(range_time_s_, get_baseline_slope_ppm());
@@ -218,15 +245,12 @@ void PointEstimator::check_local_rate(const Bound& bound) {
     return;
   }
   next_rate_check_s_ = block_end_s_ + kRateCheckIntervalS;
-  if (const std::optional<double> slope_ppm = find_overruling_slope_ppm(
-          stores_, server_errors_.update_errors_us(),
-          std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), liar_count_)) {
+  if (is_clock_following_queue(stores_, server_errors_.update_errors_us(),
+                               std::max(run_start_s_, block_end_s_ - kRateCheckSpanS),
+                               liar_count_)) {
     const Trajectory& trajectory = clock_.get_trajectory();
-    clock_ = LocalClock(
-        *parameters_, liar_count_, clock_.get_paths(),
-        {trajectory.time_s, trajectory.phase_us,
-         clamp_number(*slope_ppm, to_slope_ppm(bound.max_rate), to_slope_ppm(bound.min_rate))},
-        0);
+    clock_ = LocalClock(*parameters_, liar_count_, clock_.get_paths(),
+                        {trajectory.time_s, trajectory.phase_us, get_baseline_slope_ppm()}, 0);
     discard_offset();
   }
 }
@@ -341,7 +365,7 @@ void PointEstimator::discard_offset() {
 
 void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const {
   if (origin_) {
-    diagnostics.local_rate = to_rate(clock_.get_trajectory().slope_ppm);
+    diagnostics.local_rate = to_rate(get_served_trajectory().slope_ppm);
   }
   if (baseline_) {
     diagnostics.baseline_rate = to_rate(baseline_->slope_ppm);

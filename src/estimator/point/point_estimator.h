@@ -32,6 +32,9 @@ class PointEstimator {
   /// Acquires the offset again from new exchanges. The rates and the stored exchanges are kept.
   void discard_offset();
 
+  /// Also permits a jump of the rate, because the counter may have a new frequency.
+  void handle_counter_discontinuity();
+
   void save_state(ByteWriter& writer) const;
 
   /// The estimator must be discarded if `reader` has failed afterwards.
@@ -57,6 +60,11 @@ class PointEstimator {
     }
   };
 
+  struct ServedRate {
+    CounterTime counter;
+    Rate rate;
+  };
+
   struct RoutedExchange {
     Exchange exchange;
     std::array<bool, 2> has_stepped{};
@@ -72,6 +80,8 @@ class PointEstimator {
   [[nodiscard]] UncertainValue find_offset(std::span<const ExchangeStore> stores,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
+  [[nodiscard]] Estimate track_estimate(const Bound& bound);
+  [[nodiscard]] Trajectory get_served_trajectory() const;
   [[nodiscard]] Estimate acquire_estimate(const Bound& bound);
   [[nodiscard]] double get_downtime_s(UnixTime time) const;
   [[nodiscard]] UncertainValue get_prior_slope(double downtime_s) const;
@@ -87,6 +97,8 @@ class PointEstimator {
   std::vector<MinDelays> min_delays_;
   Rate rate_;
   Rate rate_error_;
+  /// Unset until the rate of this run of the counter has settled.
+  std::optional<ServedRate> served_rate_;
 
   /// The exchanges since the start, until there are enough for tracking.
   std::deque<RoutedExchange> first_exchanges_;

@@ -45,7 +45,7 @@ void PointEstimator::save_state(ByteWriter& writer) const {
   FieldEncoder<SavedEstimateFormat> encoder(writer);
   encoder(origin_.has_value());
   if (origin_) {
-    const Trajectory& trajectory = clock_.get_trajectory();
+    const Trajectory trajectory = get_served_trajectory();
     encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
             drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, stores_);
   }
@@ -95,6 +95,9 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   // Another boot may have calibrated the counter differently, so its rate error stays the nominal
   // one.
   set_rate({trajectory.slope_ppm, is_tracking_ ? kSavedSlopeErrorPpm : 1e-3 * rate_error_.ppb});
+  if (context.is_same_boot) {
+    served_rate_ = {context.now, rate_};
+  }
 }
 
 }  // namespace curlew::point
