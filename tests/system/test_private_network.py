@@ -18,15 +18,19 @@ from scripted_server import ScriptedServer
 
 EXPEDITED_FORWARDING = 46
 UNSHARE = ("/usr/bin/unshare", "--map-root-user", "--net")
+# Kernel transmit timestamps exclude the sending device's queue, so this one is on its own device.
 PRIORITY_QUEUE = f"""
 ip link set lo up
-tc qdisc add dev lo root handle 1: htb default 3
-tc class add dev lo parent 1: classid 1:1 htb rate 1mbit
-tc class add dev lo parent 1:1 classid 1:2 htb rate 900kbit ceil 1mbit prio 0
-tc class add dev lo parent 1:1 classid 1:3 htb rate 100kbit ceil 1mbit prio 1
-tc filter add dev lo parent 1: protocol ip prio 1 u32 \
+ip link add ifb0 up type ifb
+tc qdisc add dev lo ingress
+tc filter add dev lo parent ffff: u32 match u32 0 0 action mirred egress redirect dev ifb0
+tc qdisc add dev ifb0 root handle 1: htb default 3
+tc class add dev ifb0 parent 1: classid 1:1 htb rate 1mbit
+tc class add dev ifb0 parent 1:1 classid 1:2 htb rate 900kbit ceil 1mbit prio 0
+tc class add dev ifb0 parent 1:1 classid 1:3 htb rate 100kbit ceil 1mbit prio 1
+tc filter add dev ifb0 parent 1: protocol ip prio 1 u32 \
   match ip dsfield {EXPEDITED_FORWARDING << 2:#x} 0xfc flowid 1:2
-tc filter add dev lo parent 1: protocol ipv6 prio 2 u32 \
+tc filter add dev ifb0 parent 1: protocol ipv6 prio 2 u32 \
   match ip6 priority {EXPEDITED_FORWARDING << 2:#x} 0xfc flowid 1:2
 """
 
@@ -36,12 +40,13 @@ def run_shell(script: str) -> None:
 
 
 def fill_queue() -> None:
-    """Keeps at least 50 ms of bulk traffic in the queue: the sender blocks on its buffer."""
+    """Keeps 230 ms of bulk traffic in the queue, by replacing each packet that leaves it."""
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.bind(("127.0.0.1", 0))
-        sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 24_000)
-        while True:
+        for _ in range(20):
             sender.sendto(bytes(1400), sender.getsockname())
+        while True:
+            sender.sendto(*sender.recvfrom(1400))
 
 
 def check_dscp_bypasses_a_full_queue(directory: Path) -> None:
@@ -55,19 +60,17 @@ def check_dscp_bypasses_a_full_queue(directory: Path) -> None:
         (directory / str(port)).mkdir()
         settings = f'dscp = {request_dscp}\npoll_interval = "250ms"'
         host = Host(directory / str(port), [f"{address}:{port}"], settings)
-        # An interleaved reply's transmit timestamp is taken after this queue, and so excludes it.
-        host.config_path.write_text(host.config_path.read_text() + "interleaved = false\n")
 
         def get_round_trip_ns(host: Host = host) -> int | None:
             sources = host.query_json("sources").get("sources")
-            has_samples = sources and sources[0]["reply_counts"]["measured"] >= 3
+            has_samples = sources and sources[0]["reply_counts"]["measured"] >= 8
             return sources[0]["round_trip_ns"] if has_samples else None
 
         with (
             start_curlew_server("--local", f"--listen={address}:{port}", f"--dscp={reply_dscp}"),
             host.start_daemon(),
         ):
-            round_trip_ns = wait_until(get_round_trip_ns, "three exchanges")
+            round_trip_ns = wait_until(get_round_trip_ns, "eight exchanges")
         print(f"{address} {request_dscp=} {reply_dscp=} {round_trip_ns=}")
         assert (round_trip_ns < 25e6) == (request_dscp == reply_dscp)
 
