@@ -30,6 +30,8 @@ constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxSlopeErrorPpm = 3;
 /// Without a calibration, the rate can be wrong by many ppm for about this time.
 constexpr double kRateSettlingS = 40;
+/// The first fit after a pause is the least reliable, so the pause counts as at most this time.
+constexpr double kMaxRateStepS = 5;
 /// A local clock whose rate is this far outside the bound has lost its levels.
 constexpr double kMaxRateExcessPpb = 2000;
 /// That rate is compared at this interval with the exchanges of this span.
@@ -202,7 +204,8 @@ Estimate PointEstimator::update_estimate(const Bound& bound) {
   // Queues can move the fitted rate faster than the oscillator can change.
   if (served_rate_) {
     const double max_change_ppb =
-        bound.rate_change_limit_ppb_per_s * to_seconds(bound.counter - served_rate_->counter);
+        bound.rate_change_limit_ppb_per_s *
+        std::min(to_seconds(bound.counter - served_rate_->counter), kMaxRateStepS);
     const double limited_ppb =
         clamp_number(estimate.rate.ppb, served_rate_->rate.ppb - max_change_ppb,
                      served_rate_->rate.ppb + max_change_ppb);
