@@ -34,3 +34,13 @@ fault in the buffers. Caching the blocks that the bisections share made no diffe
 
 From a cold disk with 8 MiB of readahead, a slice took 5.7 to 13.2 s (median 10.4). With readahead
 replaced by prefetching the slice's own records it took 5.4 to 14.0 s (median 7.9).
+
+## Fixed costs
+
+| Change | Effect |
+| --- | --- |
+| Interpolation search that reuses earlier probes, with blocks of 32 records | 14 reads a file instead of 30. An empty slice of 4,000 files on four loaded cores: 0.21 to 0.15 CPU seconds. |
+| Prefetch as many consecutive files as fill a round, instead of 16 | 3 x 10^7 events on 32 idle cores: 0.54 s (0.52 to 0.65) against the first release's 0.79 (0.76 to 0.87); 110 MiB more |
+| Hold back 80 MiB instead of 128 after an implausible time | Two files of 1.5 x 10^7 events: from 548 to 443 MiB, or 394 without that time |
+| A pipeline of 32 batches instead of 16; not kept | The 10 ms CSV slice from 1.07 to 1.01 s, for 60 MiB more, which is too close to the memory limit |
+| Copy a row's constant text in 16-byte blocks; not kept | No gain |

@@ -39,6 +39,6 @@ converted packet timestamps, unordered counter reads, a second daemon and every 
 | Check the stamp against the page | It also accepts converted unordered counter reads. |
 | An option that claims the order | Safe by default, but ordinary programs lose the order, and a false claim goes unnoticed. |
 | A read stores its time in thread-local storage, and the writer compares | Free, but accepts a read whose interval the caller widened. |
-| The same with the whole stamp and the page's identity | Chosen. In one alternating loop, 1.275 ordered counter reads against 1.260, or 0.3 ns. |
+| The same with the whole stamp and the page's identity | Chosen. In one alternating loop on Zen 5, a read took 1.259 ordered counter reads without the stores, 1.275 with them last, and 1.259 with them before the validation. On the loaded machine, `benchmarks/stamps` gave 1.32 (1.29 to 1.33) against 1.30 (1.29 to 1.32). |
 
 The result is one header field for each file, so one other stamp withdraws the order of the whole file.

@@ -89,13 +89,13 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
       [[maybe_unused]] Stamp& stamp) const noexcept {
 #if defined(__x86_64__)
-    if (try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp))
-        [[likely]] {
-      record_read(stamp);
-      return true;
-    }
-#endif
+    record_page();
+    // After a failed validation, read() replaces the recorded stamp.
+    return try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp,
+                          [](const Stamp& candidate) { record_stamp(candidate); });
+#else
     return false;
+#endif
   }
 
  private:
@@ -109,8 +109,14 @@ class CURLEW_EXPORT Clock {
   [[nodiscard]] const ClockPage& get_page() const noexcept {
     return *page_.load(std::memory_order_acquire);
   }
-  [[gnu::always_inline]] void record_read(const Stamp& stamp) const noexcept {
-    thread_last_read = {stamp, attachments_->page_id.load(std::memory_order_relaxed)};
+  [[gnu::always_inline]] void record_page() const noexcept {
+    thread_last_read.page_id = attachments_->page_id.load(std::memory_order_relaxed);
+  }
+  [[gnu::always_inline]] static void record_stamp(const Stamp& stamp) noexcept {
+    // Atomic stores keep the compiler from packing the fields into a vector register.
+    SharedMemory::store(thread_last_read.stamp.time_ns, stamp.time_ns);
+    SharedMemory::store(thread_last_read.stamp.earliest_ns, stamp.earliest_ns);
+    SharedMemory::store(thread_last_read.stamp.latest_ns, stamp.latest_ns);
   }
   [[nodiscard, gnu::visibility("hidden")]] Attachments& get_attachments() const noexcept;
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;

@@ -239,7 +239,8 @@ Reading Clock::read() const noexcept {
       reading = {.counter = reading.counter};
     }
   }
-  record_read({reading.time_ns, reading.earliest_ns, reading.latest_ns});
+  record_page();
+  record_stamp({reading.time_ns, reading.earliest_ns, reading.latest_ns});
   return reading;
 }
 
