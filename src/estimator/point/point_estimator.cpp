@@ -47,6 +47,8 @@ constexpr double kMinRoundTripUs = -2;
 /// The baseline is fitted again after this share of the run, up to a limit.
 constexpr double kBaselineIntervalShare = 0.1;
 constexpr double kMaxBaselineIntervalS = 90;
+/// One detour can tilt a shorter baseline by more than the local rate departs from a long one.
+constexpr double kMinLongTermSpanS = 1800;
 
 Rate to_rate(double slope_ppm) { return {-1e3 * slope_ppm / (1 + 1e-6 * slope_ppm)}; }
 double to_slope_ppm(Rate rate) { return -1e-3 * rate.ppb / (1 + 1e-9 * rate.ppb); }
@@ -155,7 +157,7 @@ void PointEstimator::close_block() {
   block_interval_s_ = elapsed_s;
   block_start_s_ = block_end_s_;
   const double advance_us =
-      clock_.close_block(block_end_s_, get_baseline_slope_ppm(), server_errors_us);
+      clock_.close_block(block_end_s_, get_long_term_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
   set_rate({filter.get_trajectory().slope_ppm, std::sqrt(filter.get_slope_variance_ppm2())});
   drift_variance_us2_ += parameters_->drift_per_s * filter.get_phase_variance_us2() * elapsed_s;
@@ -231,7 +233,7 @@ void PointEstimator::handle_counter_discontinuity() {
 Estimate PointEstimator::track_estimate(const Bound& bound) {
   range_time_s_ = origin_->get_time_s(bound.counter);
   const Trajectory trajectory =
-      clock_.get_filter().predict_trajectory(range_time_s_, get_baseline_slope_ppm());
+      clock_.get_filter().predict_trajectory(range_time_s_, get_long_term_slope_ppm());
   range_ = get_offset_range(bound, *origin_, trajectory.get_phase_us(range_time_s_));
   const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_));
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
@@ -248,12 +250,12 @@ void PointEstimator::check_local_rate(const Bound& bound) {
     return;
   }
   next_rate_check_s_ = block_end_s_ + kRateCheckIntervalS;
-  if (is_clock_following_queue(stores_, server_errors_.update_errors_us(),
-                               std::max(run_start_s_, block_end_s_ - kRateCheckSpanS),
-                               liar_count_)) {
+  if (baseline_ && is_clock_following_queue(stores_, server_errors_.update_errors_us(),
+                                            std::max(run_start_s_, block_end_s_ - kRateCheckSpanS),
+                                            liar_count_)) {
     const Trajectory& trajectory = clock_.get_trajectory();
     clock_ = LocalClock(*parameters_, liar_count_, clock_.get_paths(),
-                        {trajectory.time_s, trajectory.phase_us, get_baseline_slope_ppm()}, 0);
+                        {trajectory.time_s, trajectory.phase_us, baseline_->slope_ppm}, 0);
     discard_offset();
   }
 }
@@ -334,9 +336,14 @@ UncertainValue PointEstimator::get_prior_slope(double downtime_s) const {
     return {0, kTypicalSlopePpm};
   }
   return {
-      std::lerp(get_baseline_slope_ppm(), clock_.get_trajectory().slope_ppm,
+      std::lerp(get_long_term_slope_ppm(), clock_.get_trajectory().slope_ppm,
                 std::exp(-downtime_s / parameters_->slope_decay_s)),
       std::min(kTrackedSlopeErrorPpm + kSlopeErrorGrowthPpmPerS * downtime_s, kMaxSlopeErrorPpm)};
+}
+
+double PointEstimator::get_long_term_slope_ppm() const {
+  return baseline_ && baseline_->span_s > kMinLongTermSpanS ? baseline_->slope_ppm
+                                                            : clock_.get_trajectory().slope_ppm;
 }
 
 void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,

@@ -85,9 +85,7 @@ class PointEstimator {
   [[nodiscard]] Estimate acquire_estimate(const Bound& bound);
   [[nodiscard]] double get_downtime_s(UnixTime time) const;
   [[nodiscard]] UncertainValue get_prior_slope(double downtime_s) const;
-  [[nodiscard]] double get_baseline_slope_ppm() const {
-    return baseline_ ? baseline_->slope_ppm : clock_.get_trajectory().slope_ppm;
-  }
+  [[nodiscard]] double get_long_term_slope_ppm() const;
   void start_tracking(const Origin& origin, const Trajectory& trajectory, double slope_error_ppm);
   void set_rate(UncertainValue slope_ppm);
 
