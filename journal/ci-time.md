@@ -32,3 +32,18 @@ One run from a fresh clone, without ccache, took 9 minutes on 32 cores that had 
 | Fuzzers | 8 |
 
 The system tests mostly wait. On two cores they run one at a time, in 12 minutes.
+
+## At 0.2.0
+
+One measurement of each stage, on 32 cores with a load average of 15 to 25. ccache was warm for the
+release build, which takes 25 CPU-minutes without it.
+
+| Stage | Seconds | CPU-minutes |
+| --- | --- | --- |
+| Release build | 7 | 1 |
+| Tests | 173 | 11 |
+| Lint | 69 | 19 |
+| Sanitizers | 171 | 33 |
+| Fuzzers | 66 | 9 |
+
+The PostgreSQL failover test, which waits for leases, sets the length of the test stage. It now starts first.
