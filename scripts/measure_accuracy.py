@@ -14,12 +14,17 @@ SHARE_COLUMNS = {
     "Within 50 us (%)": "within_target",
     "Worst host (%)": "worst_host_within_target",
     "Worst minute (%)": "worst_minute_within_target",
+    "Bound within 50 us (%)": "bound_within_target",
+    "Without floors (%)": "proved_within_target",
+    "Bound within 100 us (%)": "bound_within_100us",
     "Worst coverage (%)": "worst_host_coverage",
 }
 QUANTILE_COLUMNS = {
     "p99.9 error (us)": ("error_us", "p999"),
+    "Median bound (us)": ("bound_us", "p50"),
     "p99 bound (us)": ("bound_us", "p99"),
     "p99.9 bound (us)": ("bound_us", "p999"),
+    "Median rate bound (ppb)": ("rate_bound_ppb", "p50"),
     "p99 rate error (ppb)": ("rate_error_ppb", "p99"),
 }
 
