@@ -54,3 +54,14 @@ Those hosts polled their own machine's servers, because the round trip between m
 or more. In a 42 s trial with remote servers, hosts answered at most 45% of their reads. The check
 placed the two system clocks 2.5 ms apart, to within 0.7 ms, and found no wrong answer among 2.9
 million. That trial was too sparse to exercise the promises.
+
+## A liar that invalidated the calibration
+
+A later run on the same layout broke promise 4 on both host machines. The host whose liars send random
+timestamps had never been restarted on one machine; a power loss restarts every host. Such timestamps put a
+saved value of the point estimator above the decoder's limit, so the restart rejected the whole state. The
+encoder now saturates, and a host with those liars restarts in every form of the check.
+
+With that change, the check passed through a partition of the primary, two power losses of both host machines
+and one of all store nodes: 941 million answers, 556 restarts after a save and 3,289 acknowledged batches.
+[inherited-bounds.md](inherited-bounds.md) has the faults that the configuration steps found.

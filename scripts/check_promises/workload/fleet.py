@@ -55,6 +55,11 @@ HOST_PLANS = (
         rate_ppm=137,
     ),
     HostPlan("page-loss", "offset", [steps.wait_for_saved_rate, steps.reboot_host]),
+    HostPlan(
+        "invalid-replies",
+        "protocol",
+        [partial(steps.serve_time, duration_s=40), steps.terminate_daemon],
+    ),
     HostPlan("holdover", "opposite", [steps.exhaust_holdover], rate_ppm=-90),
     HostPlan(
         "failing-disk",

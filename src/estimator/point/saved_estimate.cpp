@@ -1,6 +1,7 @@
 // The point estimator's part of the calibration. docs/reference/estimate.md specifies the bytes.
 
 #include <cmath>
+#include <concepts>
 #include <cstdint>
 
 #include "estimator/point/point_estimator.h"
@@ -16,6 +17,16 @@ constexpr double kMaxSpanS = 1e9;
 
 struct SavedEstimateFormat : FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = ExchangeStore::kMaxBlockCount;
+
+  /// Saturates below the decoder's limit, which the variance of a liar's delays can exceed.
+  template <StoredNumber Value>
+  static void write_number(ByteWriter& writer, Value value) {
+    if constexpr (std::floating_point<Value>) {
+      constexpr auto kLimit = static_cast<Value>(kTimestampLimit.count()) / 2;
+      value = std::abs(value) < kLimit ? value : std::copysign(kLimit, value);
+    }
+    FixedWidthFormat::write_number(writer, value);
+  }
 
   template <StoredNumber Value>
   static void read_number(ByteReader& reader, Value& value) {
