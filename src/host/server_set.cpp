@@ -19,6 +19,10 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
   if (server.backoff.is_refused()) {
     return ServerVerdict::kKissCode;
   }
+  if (source_verdict == SourceVerdict::kSilent &&
+      server.exchange_count == server.exchange_count_at_reload) {
+    source_verdict = server.reviewed_verdict;
+  }
   switch (source_verdict) {
     case SourceVerdict::kAccepted:
       return ServerVerdict::kAccepted;
@@ -60,6 +64,7 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       server.association.discard_requests();
       server.is_duplicate = server.is_declaration_disproved = false;
       server.fast_poll_policy = {};
+      server.exchange_count_at_reload = server.exchange_count;
       server.identity.clear();
       server.address.clear();
     }
@@ -178,7 +183,12 @@ std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) co
 
 void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now) {
   for (std::size_t index = 0; index < std::min(sources.size(), servers_.size()); ++index) {
-    std::optional<CounterTime>& since = servers_[index].outlier_since;
+    ServerState& server = servers_[index];
+    if (sources[index].verdict != SourceVerdict::kSilent || !server.last_exchange ||
+        now - *server.last_exchange > kMinOutlierDuration) {
+      server.reviewed_verdict = sources[index].verdict;
+    }
+    std::optional<CounterTime>& since = server.outlier_since;
     since = sources[index].verdict == SourceVerdict::kOutlier ? std::optional{since.value_or(now)}
                                                               : std::nullopt;
   }

@@ -48,6 +48,10 @@ struct ServerState {
   ReplyStatus last_drop_reason{};
   /// Set while every review has found the server to be an outlier.
   std::optional<CounterTime> outlier_since;
+  /// The last verdict on its exchanges. It outlasts a reload until the next exchange, or 30 s of
+  /// silence.
+  SourceVerdict reviewed_verdict = SourceVerdict::kSilent;
+  std::optional<std::uint64_t> exchange_count_at_reload;
   std::string address;
   std::string identity;
 };

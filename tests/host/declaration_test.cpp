@@ -79,6 +79,16 @@ TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) 
   EXPECT_LT(run_until_answer(), 4s);
 }
 
+TEST_F(DeclarationTest, ReloadKeepsTheVerdictsUntilTheNextReplies) {
+  start_host();
+  run_for(1min);
+  servers[1].is_reachable = false;
+  host->reconfigure(settings, read_counter());
+  EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kAccepted);
+  run_for(1min);
+  EXPECT_EQ(get_status().servers[1].verdict, ServerVerdict::kSilent);
+}
+
 TEST_F(DeclarationTest, DisprovedDeclarationRaisesAnAlarmUntilItIsCorrected) {
   settings.servers[3].min_delays = {150us, 150us};
   start_host();
