@@ -57,18 +57,18 @@ def change_counter(host: Host) -> None:
 
 def reconfigure_during_detour(host: Host) -> None:
     host.add_fault("changed configuration during a detour")
-    network, generator = host.network, host.generator
-    network.queue_scale_us = generator.choice([0, 30, 200])
-    network.sawtooth_peak_us = generator.choice([0, 0, 1000])
+    conditions, generator = host.network.conditions, host.generator
+    conditions.queue_scale_us = generator.choice([0, 30, 200])
+    conditions.sawtooth_peak_us = generator.choice([0, 0, 1000])
     host.session.sleep(_LEARNING_DURATION_S)
     for _ in range(2):
-        network.forward_detour_us = generator.choice([0, 300, 3000])
-        network.reverse_detour_us = generator.choice([0, 0, 1000])
+        conditions.forward_detour_us = generator.choice([0, 300, 3000])
+        conditions.reverse_detour_us = generator.choice([0, 0, 1000])
         host.session.sleep(generator.uniform(3, 6))
         apply_steps: list[Step] = [reload_daemon, steps.kill_daemon]
         change_configuration(host, generator.choice(apply_steps))
         host.session.sleep(generator.uniform(1, 3))
-    network.forward_detour_us = network.reverse_detour_us = network.sawtooth_peak_us = 0
+    conditions.forward_detour_us = conditions.reverse_detour_us = conditions.sawtooth_peak_us = 0
 
 
 def hide_disproof(host: Host, restart_estimator: Step) -> None:
@@ -80,10 +80,10 @@ def hide_disproof(host: Host, restart_estimator: Step) -> None:
         host.write_configuration(configuration)
         reload_daemon(host)
         host.session.sleep(_LEARNING_DURATION_S)
-    host.network.forward_detour_us = 3 * HONEST_DELAY_US
+    host.network.conditions.forward_detour_us = 3 * HONEST_DELAY_US
     restart_estimator(host)
     host.session.sleep(4)
-    host.network.forward_detour_us = 0
+    host.network.conditions.forward_detour_us = 0
     host.write_configuration(_make_configuration(host))
     reload_daemon(host)
 
@@ -101,8 +101,7 @@ def correct_mistake(
         apply_file(host)
         host.wait_for_status(lambda _: True, "a status")
         host.session.sleep(_CORRECTION_TIMEOUT_S)
-    for liar in host.network.liars:
-        liar.root_dispersion = 0
+    host.network.conditions.liar_root_dispersion = 0
 
 
 def list_too_few_servers(host: Host) -> Configuration:
@@ -122,8 +121,7 @@ def declare_wrong_split(host: Host) -> Configuration:
 
 def understate_server_error(host: Host) -> Configuration:
     """Three servers advertise their true error, and `max_error` overrides it."""
-    for liar in host.network.liars:
-        liar.root_dispersion = 40
+    host.network.conditions.liar_root_dispersion = 40
     return _make_configuration(host, liar_count=3, max_error="1us")
 
 
