@@ -37,7 +37,13 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
   const double widening_ns = width_ns - std::exchange(integral_width_ns_, width_ns);
   recent_exchanges_[exchange_count_++ % recent_exchanges_.size()] = {
       {samples.low.timestamp_ns, samples.high.timestamp_ns},
-      samples.low.timestamp_ns + samples.high.timestamp_ns + width_ns};
+      samples.low.timestamp_ns + samples.high.timestamp_ns + width_ns,
+      samples.high.root_distance_ns};
+  if (!drift_.has_quiet_direction() && forward_.get_usable_floor_ns() > 0 &&
+      reverse_.get_usable_floor_ns() > 0) {
+    forward_.discard_floor();
+    reverse_.discard_floor();
+  }
   update_edges(samples, widening_ns, noise);
 
   const double forward_bound_ns = to_nanoseconds(normalized_bound.high - origin_);
@@ -51,7 +57,10 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
   }
 
   // A rise beyond the noise counts at once, and any rise that lasts for two blocks.
-  raise_peaks(get_likely_round_trip_ns() - noise.step_ns);
+  for (DelayFloor* floor : {&forward_, &reverse_}) {
+    const double step_share = floor->is_confirmed() ? 1 : bound::kUnconfirmedPeakPerStep;
+    floor->raise_peak(get_likely_round_trip_ns() - step_share * noise.step_ns);
+  }
   block_min_round_trip_ns_ = std::min(block_min_round_trip_ns_, get_likely_round_trip_ns());
   if (drift_.add_exchange(exchange, integrator)) {
     // During a ramp, the previous block's minimum is up to three blocks old.
@@ -104,15 +113,19 @@ NewRoute CompensatedPath::measure_route(const std::optional<RouteStep>& step,
   for (std::size_t age = 1; age <= count; ++age) {
     const RecentExchange& recent =
         recent_exchanges_[(exchange_count_ - age) % recent_exchanges_.size()];
-    route.lowest.timestamp_ns =
-        std::min(route.lowest.timestamp_ns, recent.timestamps_ns.*direction);
+    if (recent.timestamps_ns.*direction < route.lowest.timestamp_ns) {
+      route.lowest.timestamp_ns = recent.timestamps_ns.*direction;
+      route.lowest.root_distance_ns = recent.root_distance_ns;
+    }
     min_round_trip_ns = std::min(min_round_trip_ns, recent.round_trip_ns);
     max_base_ns = std::max(max_base_ns, recent.timestamps_ns.*direction - recent.round_trip_ns);
   }
   // An exchange's queueing is at most its round trip minus that of the new route.
   const double rise_ns =
       route.lowest.timestamp_ns - (is_forward ? forward_ : reverse_).get_edge().timestamp_ns;
-  const double round_trip_ns = std::min(min_round_trip_ns, get_round_trip_ns() + rise_ns);
+  const double opposite_widening_ns = (is_forward ? reverse_ : forward_).get_edge_widening_ns();
+  const double round_trip_ns =
+      std::min(min_round_trip_ns, get_round_trip_ns() + rise_ns - opposite_widening_ns);
   route.recovered_ns = std::max(max_base_ns + round_trip_ns - route.lowest.timestamp_ns, 0.0);
   return route;
 }
@@ -142,6 +155,7 @@ void CompensatedPath::update_edges(const Interval<DelaySample>& samples, double 
     drift_.handle_step();
   }
   settle_exposures(forward, reverse, noise);
+  update_standing_queue(elapsed_seconds);
 }
 
 void CompensatedPath::settle_exposures(const EdgeChange& forward, const EdgeChange& reverse,
@@ -159,6 +173,15 @@ void CompensatedPath::raise_peaks(double round_trip_ns) {
   reverse_.raise_peak(round_trip_ns);
 }
 
+void CompensatedPath::update_standing_queue(double elapsed_seconds) {
+  const double floors_ns = forward_.get_floor_ns() + reverse_.get_floor_ns();
+  const double residual_ns = get_round_trip_ns() - floors_ns;
+  base_round_trip_ns_ = floors_ns > 0 ? std::min(base_round_trip_ns_, residual_ns) : kNoRoundTrip;
+  const bool is_queued = residual_ns - base_round_trip_ns_ > bound::kStandingQueueNs;
+  queued_seconds_ = std::clamp(queued_seconds_ + (is_queued ? elapsed_seconds : -elapsed_seconds),
+                               0.0, 2 * bound::kStandingQueueSeconds);
+}
+
 EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   const double depth_ns = drift_.get_outlier_depth_ns();
   const double jitter_ns = std::max(forward_.get_jitter_ns(), reverse_.get_jitter_ns());
@@ -168,14 +191,20 @@ EdgeNoise CompensatedPath::get_noise(const DriftIntegrator& integrator) const {
   const double swing_ns =
       step_ns + holdover_ns +
       bound::kSwingPerOutlierDepth * std::max(depth_ns - bound::kSharpOutlierDepthNs, 0.0);
+  const double two_way_ns = drift_.get_two_way_noise_ns();
+  const double queueing_ns =
+      std::max(bound::kMarginPerOutlierDepth * drift_.get_current_outlier_depth_ns(),
+               bound::kMarginPerTwoWayNoise * two_way_ns);
   return {.step_ns = step_ns,
           .swing_ns = std::min(swing_ns, bound::kMaxSwingNs),
           .detour_ns = std::max(bound::kMinDetourNs,
                                 bound::kDetourPerSwing * std::min(swing_ns, bound::kMaxSwingNs)),
-          .margin_ns = std::max(
-              std::min(bound::kMarginPerOutlierDepth * drift_.get_current_outlier_depth_ns(),
-                       bound::kMaxNoiseMarginNs),
-              drift_.get_two_way_noise_ns())};
+          .margin_ns =
+              std::max({std::min(queueing_ns, bound::kMaxNoiseMarginNs), two_way_ns,
+                        std::min(bound::kMarginPerJitter * jitter_ns, bound::kMaxJitterMarginNs)}),
+          .two_way_ns = drift_.has_quiet_direction() ? 0 : two_way_ns,
+          .is_measured = is_restored_ || drift_.get_block_count() >= bound::kMinFloorBlockCount,
+          .has_standing_queue = queued_seconds_ > bound::kStandingQueueSeconds};
 }
 
 void CompensatedPath::save_state(ByteWriter& writer, const DriftIntegrator& integrator) const {
@@ -193,6 +222,7 @@ void CompensatedPath::save_state(ByteWriter& writer, const DriftIntegrator& inte
 CompensatedPath CompensatedPath::restore_state(ByteReader& reader,
                                                const DriftIntegrator& integrator) {
   CompensatedPath path;
+  path.is_restored_ = true;
   path.origin_ = read_time_limit(reader);
   path.last_counter_ = read_counter_field(reader);
   path.forward_ = DelayFloor::restore_state(reader);

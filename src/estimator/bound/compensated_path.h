@@ -77,6 +77,7 @@ class CompensatedPath {
     /// As in make_samples().
     Interval<double> timestamps_ns;
     double round_trip_ns = 0;
+    double root_distance_ns = 0;
   };
 
   CompensatedPath() = default;
@@ -92,6 +93,7 @@ class CompensatedPath {
                                        const Interval<DelaySample>& latest,
                                        double Interval<double>::*direction) const;
   void settle_routes(const EdgeChange& forward, const EdgeChange& reverse, const EdgeNoise& noise);
+  void update_standing_queue(double elapsed_seconds);
   void raise_peaks(double round_trip_ns);
   [[nodiscard]] EdgeNoise get_noise(const DriftIntegrator& integrator) const;
 
@@ -109,6 +111,11 @@ class CompensatedPath {
   /// Width of the integrals at the last exchange.
   double integral_width_ns_ = 0;
   double poll_interval_seconds_ = 1;
+  /// Minimum of the round trip less the floors, since the path has had a floor.
+  double base_round_trip_ns_ = kNoRoundTrip;
+  /// Time with a standing queue, less the time without one.
+  double queued_seconds_ = 0;
+  bool is_restored_ = false;
   double block_min_round_trip_ns_ = kNoRoundTrip;
   double previous_block_min_round_trip_ns_ = kNoRoundTrip;
   /// Changes of the block minimum, newest first.

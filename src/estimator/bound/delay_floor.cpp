@@ -24,7 +24,7 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
   // Since the last hit, the delay has changed by between -drop_ns and max_rise_ns.
   const double max_rise_ns = std::exchange(edge_widening_ns_, 0) - drop_ns;
   const double likely_rise_ns = (max_rise_ns - drop_ns) / 2;
-  EdgeChange change{.is_hit = true, .drop_ns = std::max(drop_ns, 0.0)};
+  EdgeChange change{.is_hit = true, .may_be_ramp = drop_ns < 0, .drop_ns = std::max(drop_ns, 0.0)};
   edge_ = sample;
   jitter_ns_ +=
       (std::min(std::abs(likely_rise_ns), noise.step_ns) - jitter_ns_) * bound::kAveragingGain;
@@ -60,7 +60,7 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
                     .rise_ns = offset_steps_down(rise_ns + std::exchange(edge_widening_ns_, 0))};
   const double gain_ns =
       std::min(std::min(rise_ns, get_limit_ns() - bound_ns) + recovered_ns, route.size_ns);
-  if (step_ns >= noise.detour_ns && gain_ns > 0) {
+  if (noise.is_measured && step_ns >= noise.detour_ns && gain_ns > 0) {
     change.floor_gain_ns = gain_ns;
     raise_floor(gain_ns, server_step_ns);
   }
@@ -90,7 +90,9 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   peak_ns_ =
       std::clamp(round_trip_ns + exposure_ns_, peak_ns_ - opposite.ended_detour_ns, peak_ns_);
   trough_ns_ -= opposite.ended_detour_ns;
-  if (opposite.may_be_ramp) {
+  if (opposite.may_be_ramp || opposite.rise_ns >= bound::kLargeStepNs ||
+      (opposite.floor_gain_ns > 0 && noise.swing_ns > bound::kSharpSwingNs &&
+       noise.swing_ns < bound::kMaxSwingNs)) {
     // The opposite delay rose some samples ago, before this one may have fallen.
     peak_ns_ = std::max(peak_ns_, round_trip_ns + exposure_ns_);
   }
@@ -100,11 +102,14 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   }
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
 
-  if (own.ended_detour_ns > 0) {
+  const bool is_charged_in_full = own.ended_detour_ns > 0 ||
+                                  (own.is_step_down && !is_confirmed()) ||
+                                  (own.is_hit && noise.has_standing_queue);
+  if (is_charged_in_full) {
     exposure_ns_ = std::max(exposure_ns_, own.drop_ns - moved_ns);
   }
   const bool ends_gap = own.is_hit && std::exchange(is_in_gap_, false);
-  if (exposure_ns_ > (ends_gap || own.ended_detour_ns > 0 ? 0 : noise.swing_ns)) {
+  if (exposure_ns_ > (ends_gap || is_charged_in_full ? 0 : noise.swing_ns)) {
     charge_exposure(exposure_ns_);
     peak_ns_ = trough_ns_ = round_trip_ns;
   } else if (own.floor_gain_ns > 0) {
@@ -118,16 +123,27 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     trough_ns_ = round_trip_ns;
   }
   // What outlasts the latest detour is queueing, which would otherwise add up over many flaps.
-  if (own.ended_detour_ns > 0 && (last_counter_ < confirmation_counter_ ||
-                                  floor_ns_ < confirmed_floor_ns_ + noise.detour_ns)) {
+  if (own.ended_detour_ns > 0 &&
+      (!is_confirmed() || floor_ns_ < confirmed_floor_ns_ + noise.detour_ns)) {
     floor_ns_ = std::min(floor_ns_, confirmed_floor_ns_);
   }
-  if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns) {
+  if (floor_ns_ - std::max(exposure_ns_, 0.0) > round_trip_ns + 2 * edge_.root_distance_ns ||
+      edge_.root_distance_ns > bound::kMaxFloorRootDistanceNs) {
     floor_ns_ = 0;
   }
+  update_confirmation(noise);
   stepped_exposure_ns_ = std::clamp(exposure_ns_, 0.0, stepped_exposure_ns_);
   margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns,
                          std::min(exposure_ns_, std::max(own.drop_ns, peak_ns_ - round_trip_ns))});
+}
+
+void DelayFloor::update_confirmation(const EdgeNoise& noise) {
+  is_gain_withheld_ =
+      !is_confirmed() && (noise.two_way_ns > 0 || noise.swing_ns >= bound::kMaxSwingNs);
+  if (is_gain_withheld_ && noise.two_way_ns > 0 &&
+      floor_ns_ - confirmed_floor_ns_ < bound::kFloorPerTwoWayNoise * noise.two_way_ns) {
+    confirmation_counter_ = last_counter_ + bound::kConfirmationTime;
+  }
 }
 
 void DelayFloor::raise_peak(double round_trip_ns) {
@@ -147,7 +163,7 @@ void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {
   if (floor_ns_ == 0) {
     margin_ns_ = exposure_ns_ = stepped_exposure_ns_ = opposite_rise_ns_ = peak_ns_ = 0;
   }
-  if (last_counter_ >= confirmation_counter_) {
+  if (is_confirmed()) {
     confirmed_floor_ns_ = floor_ns_;
   }
   confirmation_counter_ = last_counter_ + bound::kConfirmationTime;
@@ -183,8 +199,8 @@ void DelayFloor::save_state(ByteWriter& writer, double shift_ns) const {
   write_counter_field(writer, edge_.counter);
   write_offset_ns(writer, edge_.timestamp_ns + shift_ns);
   for (const double delay_ns :
-       {edge_.root_distance_ns, edge_.declared_delay_ns, edge_widening_ns_, floor_ns_, margin_ns_,
-        exposure_ns_, stepped_exposure_ns_, peak_ns_, trough_ns_, jitter_ns_}) {
+       {edge_.root_distance_ns, edge_.declared_delay_ns, edge_widening_ns_, get_eligible_floor_ns(),
+        margin_ns_, exposure_ns_, stepped_exposure_ns_, peak_ns_, trough_ns_, jitter_ns_}) {
     write_delay_ns(writer, delay_ns);
   }
 }

@@ -37,7 +37,7 @@ struct NewRoute {
 struct EdgeChange {
   bool is_hit = false;
   /// The edge moved up by more than the noise and less than two detours, as it does along a fast
-  /// ramp.
+  /// ramp, or it was replaced for its age.
   bool may_be_ramp = false;
   bool is_step_down = false;
   /// The delay has fallen by at most this much since the previous hit.
@@ -62,6 +62,12 @@ struct EdgeNoise {
   double detour_ns = 0;
   /// Least margin of a floor.
   double margin_ns = 0;
+  /// PathDrift::get_two_way_noise_ns() if neither direction is quiet, and otherwise 0.
+  double two_way_ns = 0;
+  /// Whether the path has enough history for these values.
+  bool is_measured = false;
+  /// Whether a standing queue can hide a drain, so that no fall of an edge counts as noise.
+  bool has_standing_queue = false;
 };
 
 /// The floor of one direction of one path: delay that a detour added, and that has not left since.
@@ -96,6 +102,11 @@ class DelayFloor {
   /// Records that the edges have stayed at least `round_trip_ns` apart for a while.
   void raise_peak(double round_trip_ns);
 
+  /// Whether the latest gain of the floor has lasted for kConfirmationTime.
+  [[nodiscard]] bool is_confirmed() const { return last_counter_ >= confirmation_counter_; }
+
+  void discard_floor() { floor_ns_ = 0; }
+
   /// Call after raise_peak() for each block.
   void decay_steps() { opposite_rise_ns_ *= bound::kStepDecay; }
 
@@ -105,9 +116,9 @@ class DelayFloor {
 
   /// Records how far get_limit_ns() is inside `bound_ns`, this side of the host's bound.
   void compare_with_bound(double bound_ns) {
-    min_unproved_ns_ =
-        std::min(min_unproved_ns_,
-                 bound_ns - get_limit_ns() + edge_widening_ns_ / 2 + edge_.root_distance_ns);
+    min_unproved_ns_ = std::min(
+        min_unproved_ns_, bound_ns - edge_.get_causal_limit_ns() + subtract_margin(floor_ns_) +
+                              edge_widening_ns_ / 2 + edge_.root_distance_ns);
     min_root_distance_ns_ = std::min(min_root_distance_ns_, edge_.root_distance_ns);
   }
 
@@ -119,7 +130,7 @@ class DelayFloor {
   [[nodiscard]] double get_jitter_ns() const { return jitter_ns_; }
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
   [[nodiscard]] double get_usable_floor_ns() const {
-    return std::max(floor_ns_ - std::max(margin_ns_, exposure_ns_), 0.0);
+    return subtract_margin(get_eligible_floor_ns());
   }
 
   /// Returns the limit on true time that the edge and the floor give.
@@ -141,6 +152,13 @@ class DelayFloor {
  private:
   static constexpr double kNotCompared = std::numeric_limits<double>::infinity();
 
+  [[nodiscard]] double get_eligible_floor_ns() const {
+    return is_gain_withheld_ ? std::min(floor_ns_, confirmed_floor_ns_) : floor_ns_;
+  }
+  [[nodiscard]] double subtract_margin(double floor_ns) const {
+    return std::max(floor_ns - std::max(margin_ns_, exposure_ns_), 0.0);
+  }
+  void update_confirmation(const EdgeNoise& noise);
   void raise_floor(double gain_ns, double server_step_ns);
   void lower_floor(double amount_ns);
   void charge_exposure(double amount_ns);
@@ -170,6 +188,8 @@ class DelayFloor {
   /// Longest and shortest round trip since a swing or a detour.
   double peak_ns_ = 0;
   double trough_ns_ = 0;
+  /// Only the confirmed floor counts, because the path is too noisy to tell a new one from a queue.
+  bool is_gain_withheld_ = false;
   bool is_in_gap_ = false;
   double min_unproved_ns_ = kNotCompared;
   /// The limit is tightest at this root distance, so the proof must hold there.

@@ -31,6 +31,20 @@ inline constexpr Duration kProofInterval = std::chrono::seconds{30};
 inline constexpr double kProofToleranceNs = 5e3;
 /// No reply for this many poll intervals, each counted as at least 1 s, is a gap.
 inline constexpr double kGapPollCount = 3;
+/// A server with a larger root distance has no floor. With the margin, it would give no answer.
+inline constexpr double kMaxFloorRootDistanceNs = 300e3;
+/// A round trip that has grown by this much beyond the floors is a standing queue. It can hide a
+/// drain of the other direction, so after kStandingQueueSeconds, every fall of an edge leaves its
+/// floor.
+inline constexpr double kStandingQueueNs = 900e3;
+inline constexpr double kStandingQueueSeconds = 60;
+/// On a path with a smaller swing, exposure before an opposite detour is too small to be a drain.
+inline constexpr double kSharpSwingNs = 60e3;
+/// A step up of this size clears no exposure of the opposite direction at any noise.
+inline constexpr double kLargeStepNs = 8e6;
+/// Until a floor is confirmed, its peak follows a rise of the round trip beyond this share of a
+/// step.
+inline constexpr double kUnconfirmedPeakPerStep = 0.3;
 
 // The noise of a path's edges. *Jitter* is the mean change of an edge from one hit to the next, and
 // *outlier depth* is how far the fastest packet of a block undercuts both adjacent blocks.
@@ -63,6 +77,18 @@ inline constexpr double kDetourPerSwing = 2.5;
 inline constexpr double kMarginPerOutlierDepth = 2;
 /// Deeper outliers are rare packets that pass a full queue. Each lowers the floor when it arrives.
 inline constexpr double kMaxNoiseMarginNs = 300e3;
+/// The margin also covers small steps down, up to kMaxJitterMarginNs.
+inline constexpr double kMarginPerJitter = 4;
+inline constexpr double kMaxJitterMarginNs = 50e3;
+/// *Two-way noise* is the noise of the quieter direction's block minima.
+inline constexpr double kMarginPerTwoWayNoise = 4;
+/// A path with more two-way noise has no quiet direction. It has only causal drift limits, no
+/// unconfirmed floor, and no floors in both directions.
+inline constexpr double kMaxQuietNoiseNs = 25e3;
+/// On such a path, a new floor is not confirmed while it is below this multiple of the noise.
+inline constexpr double kFloorPerTwoWayNoise = 25;
+/// A path's noise is unknown before this many blocks, and a step up gives no floor.
+inline constexpr std::size_t kMinFloorBlockCount = 3;
 
 // Blocks and path drift limits.
 

@@ -153,11 +153,13 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
       return server_error_ns + bound::kSlopeErrorPerTwoWayNoise * get_two_way_noise_ns() +
              std::max({change_ns, noise_ns, changes_ns.get_width()});
     };
-    drift = drift.intersect_with(
-        {-get_limit(block.reverse, latest.reverse, -1,
-                    get_error_ns(series.reverse_noise_ns, reverse_changes_ns)),
-         get_limit(block.forward, latest.forward, 1,
-                   get_error_ns(series.forward_noise_ns, forward_changes_ns))});
+    if (has_quiet_direction()) {
+      drift = drift.intersect_with(
+          {-get_limit(block.reverse, latest.reverse, -1,
+                      get_error_ns(series.reverse_noise_ns, reverse_changes_ns)),
+           get_limit(block.forward, latest.forward, 1,
+                     get_error_ns(series.forward_noise_ns, forward_changes_ns))});
+    }
     // Causality alone: on a short path, one fast packet is worth more than the host's wider bound.
     if (&series == &minima_) {
       drift = drift.intersect_with({-get_limit(block.forward, latest.reverse, -1, server_error_ns),

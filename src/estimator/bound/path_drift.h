@@ -45,6 +45,12 @@ class PathDrift {
   /// takes a queue in each direction, so the quieter one limits it.
   [[nodiscard]] double get_two_way_noise_ns() const;
 
+  [[nodiscard]] bool has_quiet_direction() const {
+    return get_two_way_noise_ns() <= bound::kMaxQuietNoiseNs;
+  }
+
+  [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
+
  private:
   /// A server timestamp minus the counter, relative to those of the route's first exchange.
   struct Point {
