@@ -77,10 +77,35 @@ The first version passed every family above and failed 4% of a swarm with realis
 | Worst-case instead of likely drift for a step between two polls | 63% against 100% at 16 s polls, measured together with shorter blocks |
 | A second fastest sample; discarding a floor at its third large step down | No measured effect |
 
+## Eligibility rules
+
+After the fixes above, 5 of 4,000 swarm scenarios still lost coverage. Most had noise of hundreds of
+microseconds in both directions, or no measured noise yet.
+
+| Failure | Fix |
+| --- | --- |
+| A queue became a floor just after a start | Three blocks of history first |
+| Two-way queues became floors or rate limits | Both need a quiet direction, or a large floor that lasts 30 s |
+| An opposite step up, or an edge replaced for its age, cleared the exposure of a drain | The exposure stays, except on sharp edges |
+| A standing queue hid the start of an opposite drain | Every fall leaves the floor while it lasts |
+| A new route paired an old timestamp with a later, smaller root distance | Each sample keeps its own |
+| A stale opposite edge inflated a new floor | Its widening is subtracted |
+
+With 60 hosts, the share within 50 us fell from 97.6 to 97.3% on the sawtooth, from 83.0 to 82.0% on
+the default site, and from 99.7 to 96.3% on the recorded reverse queue. Stricter rules cost more:
+
+| Option | Default site | Reverse queue |
+| --- | --- | --- |
+| No floor at all above 40 us of two-way noise | 63% | 49% |
+| No new floor above 25 us of it, at any size | 76% | 85% |
+| Discard a floor that loses 30 us under an opposite queue | 75% | 48% |
+
 ## What is left
 
-5 of 4,000 swarm scenarios still lose coverage, with 97.2% on the worst host. In those examined, the
-noise was hundreds of microseconds, or not yet known in the first seconds after a start.
+The noise is still a statistical limit. Of 48 variants each of the
+[search's scenarios](independent-search.md#two-way-queues), 2 of `small-step-down` and 1 of
+`two-way-drain` lose coverage. The second option above removed the latter. One swarm scenario with
+f = 0 and a noisy two-way drain leaves the worst of 64 hosts at 99.98%.
 
 With declarations, `storm.toml` proves 50 us for 92.1% of probes. Server queues under lockstep cost
 about 3 points. A crash costs about 2.5: the 5 to 15 s since the last save can hide a move of 15 to

@@ -50,10 +50,6 @@ that small errors of a floor would accumulate. They did not.
 | 48ce9aa | 30,000 to 34,999 | 0 / 3 | 0 / 0 | 86.9 / 88.2% | 89.8 / 91.0% |
 | 01ab4b0 | 40,000 to 45,999 | 0 / 2 | 0 / 0 | 86.5 / 87.8% | 89.3 / 90.6% |
 
-The cycles are a separate change to the generator. With it, seed 13 is `two-way-drain` below, and the
-CI test fails until that is fixed. Without it, a4d7f44 had one coverage violation (declared) in seeds
-50,000 to 53,511; that run was interrupted before its summary.
-
 The variants of a failure have the same faults with new noise, sizes and oscillators. Up to half of
 them failed too, so these failures are systematic although their scenarios are rare.
 
@@ -67,21 +63,21 @@ them failed too, so these failures are systematic although their scenarios are r
   trace. Failures to recover fell from 5 in 10,000 traces to 0 in 12,000.
 - After the oscillator changed during a queue, the estimate's rate stayed 13 ppm off for 200 s.
 
-### Open at a4d7f44
+### Two-way queues
 
-Run `scripts/search-bound.sh check journal/independent-search/NAME.json`. All five have declarations;
-the first also fails without them.
+These failed at a4d7f44, and are now tests in `scenarios/regressions/search`.
+[Delay floors](delay-floors.md#eligibility-rules) has the fixes.
 
-| Name | Scenario | Outside by | Failing variants of 100 |
-| --- | --- | --- | --- |
-| `two-way-drain` | A noisy 23 ms queue in both directions drains in 73 s | 808 us, and the rate | 9 |
-| `two-way-cubic` | CUBIC in both directions while the oscillator slews | 229 us, and the rate | 1 |
-| `drain-under-flaps` | Both directions drain while a route flaps; f = 0 | 185 us | 44 |
-| `rare-fast-packets` | A constant 3 ms in both directions, which rare packets avoid in part | 105 us | Not run |
-| `small-step-down` | A 47 us step down, 18 s into a detour; f = 0 | 11 us | 24 |
-
-Variants of two more scenarios still fail: all servers in holdover with a root distance of
-milliseconds (16), and a detour that ends under two-way CUBIC (13).
+| Name | Scenario | Outside by | Failing variants of 48, before | After |
+| --- | --- | --- | --- | --- |
+| `two-way-drain` | A noisy 23 ms queue in both directions drains in 73 s | 808 us, and the rate | 4 | 1 |
+| `two-way-cubic` | CUBIC in both directions while the oscillator slews | 229 us, and the rate | 1 | 0 |
+| `drain-under-flaps` | Both directions drain while a route flaps; f = 0 | 185 us | 21 | 0 |
+| `rare-fast-packets` | A constant 3 ms in both directions, which rare packets avoid in part | 105 us | 7 | 0 |
+| `small-step-down` | A 47 us step down, 18 s into a detour; f = 0 | 11 us | 9 | 2 |
+| `detour-ends-under-two-way-cubic` | Floors in both directions outlast their detour; f = 0 | | 8 | 0 |
+| `detour-measured-across-gap` | The opposite direction steps during the gap | 10 us | 7 | 0 |
+| `step-as-root-distance-shrinks` | All servers leave a holdover of milliseconds | | 5 | 0 |
 
 ## Failed approach
 

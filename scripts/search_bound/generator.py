@@ -65,7 +65,19 @@ def draw_affected_servers(random: Generator, sites: list[int]) -> list[int]:
     return draw_element(random, (indexes, indexes, remote_servers or indexes, site_servers, subset))
 
 
-def draw_network_faults(random: Generator, sites: list[int], last_s: float) -> list[Fault]:
+def keeps_path_assumption(fault: Fault, other_faults: list[Fault]) -> bool:
+    return not any(
+        has_opposite_ramps(fault, other) or has_opposite_ramps(other, fault)
+        for other in (*other_faults, fault)
+    )
+
+
+def draw_weights(random: Generator) -> tuple[float, float]:
+    weight = draw_element(random, (0, 0, 1, round(random.random(), 2)))
+    return draw_element(random, ((1, weight), (weight, 1)))
+
+
+def draw_overlapping_faults(random: Generator, sites: list[int], last_s: float) -> list[Fault]:
     """Draws from a few kinds for each scenario, so that those kinds repeat and interact."""
     all_kinds = (*DELAY_PROCESSES, *AVAILABILITY_FAULTS, "standing_queue", "standing_queue")
     kinds = ["detour", *(draw_element(random, all_kinds) for _ in range(random.integers(1, 6)))]
@@ -96,15 +108,44 @@ def draw_network_faults(random: Generator, sites: list[int], last_s: float) -> l
             if kind == "detour" and random.random() < 0.3:
                 gap_end_s = min(last_s, fault.start_s + draw_log_uniform(random, 0.05, 60))
                 side_effects.append(Fault("outage", servers, fault.start_s, gap_end_s, fault.seed))
-            weight = draw_element(random, (0, 0, 1, round(random.random(), 2)))
-            fault = replace(fault, weights=draw_element(random, ((1, weight), (weight, 1))))
+            fault = replace(fault, weights=draw_weights(random))
             if "queue" in kind:
                 fault = draw_ramps(random, fault)
-        if not any(
-            has_opposite_ramps(fault, other) or has_opposite_ramps(other, fault)
-            for other in (*faults, fault)
-        ):
+        if keeps_path_assumption(fault, faults):
             faults += [fault, *side_effects]
+    return faults
+
+
+def draw_fault_cycle(random: Generator, sites: list[int], last_s: float) -> list[Fault]:
+    """Repeats a few consecutive faults during one long detour, so that small errors accumulate."""
+    servers = draw_affected_servers(random, sites)
+    start_s = float(random.integers(10, 200))
+    detour_s = draw_log_uniform(random, 500e-6, 6e-3)
+    weights = draw_weights(random)
+    faults = [Fault("detour", servers, start_s, last_s, draw_seed(random), detour_s, weights)]
+    size_s = draw_log_uniform(random, 20e-6, 3e-3)
+    cycle = []
+    for _ in range(random.integers(2, 5)):
+        any_kind = draw_element(random, (*DELAY_PROCESSES, *AVAILABILITY_FAULTS))
+        kind = draw_element(random, ("detour", "standing_queue", "standing_queue", any_kind))
+        start_s += draw_element(random, (0, round(draw_log_uniform(random, 1, 100))))
+        end_s = start_s + round(draw_log_uniform(random, 5, 300))
+        # Equal sizes move delay between the directions at the same round-trip time.
+        factor = draw_element(random, (1, 1, draw_log_uniform(random, 0.2, 5)))
+        fault = Fault(kind, servers, start_s, end_s, draw_seed(random), factor * size_s)
+        if kind in DELAY_PROCESSES:
+            fault = replace(fault, weights=draw_weights(random))
+        cycle.append(draw_ramps(random, fault) if "queue" in kind else fault)
+        if random.random() < 0.15:
+            gap_s = draw_log_uniform(random, 1, 30)
+            cycle.append(Fault("outage", servers, end_s - gap_s, end_s + gap_s, fault.seed))
+        start_s = end_s
+    for shift_s in range(0, int(last_s), int(start_s - cycle[0].start_s)):
+        for fault in cycle:
+            shifted = replace(fault, start_s=fault.start_s + shift_s, end_s=fault.end_s + shift_s)
+            # Consecutive faults do not overlap, so only a fault's own ramps can be opposite.
+            if shifted.end_s <= last_s and keeps_path_assumption(shifted, []):
+                faults.append(shifted)
     return faults
 
 
@@ -155,6 +196,7 @@ def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
     servers = list(draw_servers(random, sites))
     poll_interval_s = draw_element(random, (0.25, 1, 1, 1, 1, 1, 1, 2, 4, 16))
     last_s = draw_element(random, (500, 1000, 1000, 2500))
+    draw_network_faults = draw_fault_cycle if random.random() < 0.3 else draw_overlapping_faults
     faults = draw_network_faults(random, sites, last_s)
 
     # A false declaration counts as a liar for the whole trace.

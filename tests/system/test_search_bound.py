@@ -50,6 +50,16 @@ def test_random_traces_have_no_violation() -> None:
     assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
 
 
+@pytest.mark.parametrize(
+    "path",
+    sorted((SOURCE_DIRECTORY / "scenarios/regressions/search").glob("*.json")),
+    ids=lambda path: path.stem,
+)
+def test_past_failure_has_no_violation(path: Path) -> None:
+    result = run_search("check", path)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
 def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope() -> None:
     for seed in range(150):
         scenario = draw_scenario(seed, has_declarations=True)

@@ -131,6 +131,9 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
       edge_.root_distance_ns > bound::kMaxFloorRootDistanceNs) {
     floor_ns_ = 0;
   }
+  if (noise.two_way_ns > 0 && floor_ns_ < bound::kMinNoisyFloorNs) {
+    floor_ns_ = 0;
+  }
   update_confirmation(noise);
   stepped_exposure_ns_ = std::clamp(exposure_ns_, 0.0, stepped_exposure_ns_);
   margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns,

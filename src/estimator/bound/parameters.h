@@ -87,6 +87,8 @@ inline constexpr double kMarginPerTwoWayNoise = 4;
 inline constexpr double kMaxQuietNoiseNs = 25e3;
 /// On such a path, a new floor is not confirmed while it is below this multiple of the noise.
 inline constexpr double kFloorPerTwoWayNoise = 25;
+/// On such a path, a smaller floor is discarded as the rest of a draining queue.
+inline constexpr double kMinNoisyFloorNs = 1.3e6;
 /// A path's noise is unknown before this many blocks, and a step up gives no floor.
 inline constexpr std::size_t kMinFloorBlockCount = 3;
 
