@@ -176,7 +176,10 @@ void CompensatedPath::raise_peaks(double round_trip_ns) {
 void CompensatedPath::update_standing_queue(double elapsed_seconds) {
   const double floors_ns = forward_.get_floor_ns() + reverse_.get_floor_ns();
   const double residual_ns = get_round_trip_ns() - floors_ns;
-  base_round_trip_ns_ = floors_ns > 0 ? std::min(base_round_trip_ns_, residual_ns) : kNoRoundTrip;
+  base_round_trip_ns_ = std::min(base_round_trip_ns_, residual_ns);
+  if (floors_ns == 0) {
+    base_round_trip_ns_ = kNoRoundTrip;
+  }
   const bool is_queued = residual_ns - base_round_trip_ns_ > bound::kStandingQueueNs;
   queued_seconds_ = std::clamp(queued_seconds_ + (is_queued ? elapsed_seconds : -elapsed_seconds),
                                0.0, 2 * bound::kStandingQueueSeconds);
