@@ -180,3 +180,11 @@ Nearly all of the remaining loss on the random set is in a tenth of its scenario
 without any margin. The likely cause is a standing queue that builds over minutes: a forward queue
 that grows at 3 ppm gives the same timestamps as a reverse queue with an oscillator that changes by
 3 ppm, so no worst-case bound can exclude either.
+
+## Few tolerated liars
+
+Five of the first 7,000 declared swarm scenarios of seed 8802 lost coverage, by up to a few tens of
+microseconds. Four had f = 0 and one f = 1, where the vote follows the worst or second worst floor.
+Serving tight floors only from f = 2 fixed three (1317, 3616, 4635). Turning the layer off when an
+operator sets f = 0 on three or more servers fixed the others (4897, 5362). Six servers with the default
+f are unaffected. This widens the bound; the floors of single paths are still sometimes wrong.

@@ -14,6 +14,9 @@ namespace curlew::bound {
 inline constexpr Duration kMaxCausalError = std::chrono::microseconds{950};
 /// The same during a detour if the operator has declared delays, and so asks for a 50 us bound.
 inline constexpr Duration kMaxDeclaredCausalError = std::chrono::microseconds{42};
+/// With fewer tolerated liars, one or two wrong floors decide the vote, so floors only prevent
+/// "unsynchronized".
+inline constexpr std::size_t kMinLiarCountForTightFloors = 2;
 
 // Floors.
 
