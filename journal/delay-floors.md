@@ -188,3 +188,8 @@ microseconds. Four had f = 0 and one f = 1, where the vote follows the worst or 
 Serving tight floors only from f = 2 fixed three (1317, 3616, 4635). Turning the layer off when an
 operator sets f = 0 on three or more servers fixed the others (4897, 5362). Six servers with the default
 f are unaffected. This widens the bound; the floors of single paths are still sometimes wrong.
+
+The two runs of 10,000 were made before this change, and only their coverage failures were run again.
+Two remain. Scenario 7546 of seed 8802 (declared, five servers, two liars) is up to 270 us outside for
+50 s. Scenario 9634 of seed 8801 has four servers, a detour and a 2 ms two-way sawtooth with a 49 s period.
+Seed 61764 of the independent search (declared, f = 0) was 37 us outside before this change.
