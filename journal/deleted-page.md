@@ -41,5 +41,7 @@ A container's boot ID is indistinguishable from that of another boot. "The page 
 runtime directory on disk, and would accept a copied page. A lock that is held now proves a writer on this kernel.
 The cost is that a container's reader which starts while the daemon is down gets no holdover.
 
-The time namespace's offset is read when a clock attaches and after `fork`. Reading it for each stamp would be a
-system call, so `setns` with an open clock is not followed on hosts without a TSC.
+The time namespace's offset was first read when a clock attached and in a `fork` handler, so `setns` and a raw
+`clone` gave wrong times without a TSC. Reading it for each stamp would take several system calls. A namespace
+shifts `CLOCK_MONOTONIC` but not `CLOCK_REALTIME`, and the coarse clocks give that difference exactly, so each read
+now compares it and rereads the offset after a change. Without `/proc`, it then gives no answer.

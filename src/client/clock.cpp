@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 #include <new>
 #include <utility>
 
@@ -118,7 +119,9 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
   bool claim_retry() {
     const std::int64_t now_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
     std::int64_t last_ns = last_retry_ns_.load(std::memory_order_relaxed);
-    return now_ns - last_ns >= (is_usable(get_current()) ? kAttachedRetryNs : kDetachedRetryNs) &&
+    // Entering a time namespace can move CLOCK_MONOTONIC backward.
+    return std::abs(now_ns - last_ns) >=
+               (is_usable(get_current()) ? kAttachedRetryNs : kDetachedRetryNs) &&
            last_retry_ns_.compare_exchange_strong(last_ns, now_ns, std::memory_order_relaxed);
   }
 

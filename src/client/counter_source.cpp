@@ -81,8 +81,8 @@ std::optional<CounterSource> CounterSource::open_counter(
     const ExternalOpener opener = external_opener;
     return opener != nullptr ? opener(runtime_directory) : std::nullopt;
   }
-  const bool is_readable =
-      is_monotonic_raw(kind) ? cache_namespace_offset() : kHasTsc && kind == CounterKind::kTsc;
+  const bool is_readable = is_monotonic_raw(kind) ? read_namespace_offset_ns().has_value()
+                                                  : kHasTsc && kind == CounterKind::kTsc;
   const std::optional<BootId> boot_id = read_kernel_boot_id();
   return is_readable && boot_id ? std::optional{CounterSource(kind, *boot_id)} : std::nullopt;
 }
@@ -95,10 +95,11 @@ std::uint64_t CounterSource::read_ticks() const noexcept {
 #else
   __sync_synchronize();
 #endif
-  return kind_ == CounterKind::kExternal
-             ? read_external_ticks_()
-             : static_cast<std::uint64_t>(read_posix_clock_ns(CLOCK_MONOTONIC_RAW) -
-                                          get_cached_namespace_offset_ns());
+  if (kind_ == CounterKind::kExternal) {
+    return read_external_ticks_();
+  }
+  const std::optional<std::int64_t> offset_ns = read_namespace_offset_ns();
+  return offset_ns ? read_posix_clock_ns(CLOCK_MONOTONIC_RAW) - *offset_ns : 0;
 }
 
 const std::uint64_t& CounterSource::order_load(const std::uint64_t& word,

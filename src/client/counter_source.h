@@ -43,7 +43,8 @@ class CounterSource {
   [[nodiscard]] static std::optional<CounterSource> open_counter(
       CounterKind kind, const std::filesystem::path& runtime_directory);
 
-  /// Reads the counter after every earlier load.
+  /// Reads the counter after every earlier load. Returns 0, at which no page answers, while the
+  /// offset of the time namespace is needed and unknown.
   [[nodiscard]] std::uint64_t read_ticks() const noexcept;
 
   /// Orders a load from `word` after the read that gave `ticks`.

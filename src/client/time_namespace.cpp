@@ -1,7 +1,6 @@
 #include "client/time_namespace.h"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,13 +11,27 @@
 #include <charconv>
 #include <string_view>
 
+#include "client/clock_sample.h"
+#include "client/counter_source.h"
+
 namespace curlew {
 namespace {
 
 /// The kernel's PROC_TIME_INIT_INO.
 constexpr ino_t kInitialNamespaceInode = 0xefff'fffa;
 
+constexpr const char* kNamespacePath = "/proc/self/ns/time";
+
+std::atomic<bool> is_offset_pinned = false;
+/// Unless it is pinned, the offset is valid while read_clock_difference_ns() returns the cached
+/// difference. The pair needs no lock, because only a single-threaded process can change namespace.
 std::atomic<std::int64_t> cached_offset_ns = 0;
+std::atomic<std::int64_t> cached_difference_ns = INT64_MIN;
+
+bool lacks_kernel_support() {
+  return ::access(kNamespacePath, F_OK) != 0 && errno == ENOENT &&
+         ::access("/proc/self", F_OK) == 0;
+}
 
 /// Parses the first line of timens_offsets, "monotonic SECONDS NANOSECONDS".
 std::optional<std::int64_t> read_offset_file() {
@@ -44,21 +57,23 @@ std::optional<std::int64_t> read_offset_file() {
   return offset_ns;
 }
 
-bool update_cached_offset() {
-  const std::optional<std::int64_t> offset_ns = read_namespace_offset_ns();
-  if (offset_ns) {
-    cached_offset_ns = *offset_ns;
+/// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which only a step of the system clock or another
+/// namespace offset changes. The coarse clocks give it exactly, and without a system call.
+std::optional<std::int64_t> read_clock_difference_ns() {
+  constexpr int kMaxAttemptCount = 3;
+  const auto [monotonic_ns, system_time_ns] =
+      read_bracketed([] { return read_posix_clock_ns(CLOCK_MONOTONIC_COARSE); },
+                     [] { return read_posix_clock_ns(CLOCK_REALTIME_COARSE); }, kMaxAttemptCount);
+  if (monotonic_ns.get_width() != 0) {
+    return std::nullopt;
   }
-  return offset_ns.has_value();
+  return system_time_ns - static_cast<std::int64_t>(monotonic_ns.earliest);
 }
 
-}  // namespace
-
-std::optional<std::int64_t> read_namespace_offset_ns() noexcept {
+std::optional<std::int64_t> read_offset_from_proc() {
   struct stat own_namespace {};
-  if (::stat("/proc/self/ns/time", &own_namespace) != 0) {
-    const bool lacks_kernel_support = errno == ENOENT && ::access("/proc/self", F_OK) == 0;
-    return lacks_kernel_support ? std::optional<std::int64_t>{0} : std::nullopt;
+  if (::stat(kNamespacePath, &own_namespace) != 0) {
+    return lacks_kernel_support() ? std::optional<std::int64_t>{0} : std::nullopt;
   }
   if (own_namespace.st_ino == kInitialNamespaceInode) {
     return 0;
@@ -72,12 +87,33 @@ std::optional<std::int64_t> read_namespace_offset_ns() noexcept {
   return read_offset_file();
 }
 
-bool cache_namespace_offset() noexcept {
-  static const bool has_fork_handler =
-      ::pthread_atfork(nullptr, nullptr, [] { update_cached_offset(); }) == 0;
-  return has_fork_handler && update_cached_offset();
+}  // namespace
+
+std::optional<std::int64_t> read_namespace_offset_ns() noexcept {
+  if (is_offset_pinned) {
+    return cached_offset_ns;
+  }
+  const std::optional<std::int64_t> difference_ns = read_clock_difference_ns();
+  if (difference_ns != cached_difference_ns.load()) [[unlikely]] {
+    const std::optional<std::int64_t> offset_ns = read_offset_from_proc();
+    if (!offset_ns) {
+      return std::nullopt;
+    }
+    cached_offset_ns = *offset_ns;
+    cached_difference_ns = difference_ns.value_or(INT64_MIN);
+    if (lacks_kernel_support()) {
+      is_offset_pinned = true;
+    }
+  }
+  return cached_offset_ns;
 }
 
-std::int64_t get_cached_namespace_offset_ns() noexcept { return cached_offset_ns; }
+std::optional<std::int64_t> pin_namespace_offset() noexcept {
+  const std::optional<std::int64_t> offset_ns = read_namespace_offset_ns();
+  if (offset_ns) {
+    is_offset_pinned = true;
+  }
+  return offset_ns;
+}
 
 }  // namespace curlew

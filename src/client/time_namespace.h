@@ -6,11 +6,12 @@
 namespace curlew {
 
 /// Returns what this process's time namespace adds to CLOCK_MONOTONIC and CLOCK_MONOTONIC_RAW, or
-/// std::nullopt if /proc does not provide it. Async-signal-safe.
+/// std::nullopt if /proc does not provide it. Makes system calls only at first, and after a change
+/// of namespace or a step of the system clock. Async-signal-safe.
 [[nodiscard]] std::optional<std::int64_t> read_namespace_offset_ns() noexcept;
 
-/// Caches that offset now and in each child of fork(). Returns false if it is unknown.
-[[nodiscard]] bool cache_namespace_offset() noexcept;
-[[nodiscard]] std::int64_t get_cached_namespace_offset_ns() noexcept;
+/// As read_namespace_offset_ns(), for a program that never changes its namespace. After the first
+/// success, neither function can fail.
+std::optional<std::int64_t> pin_namespace_offset() noexcept;
 
 }  // namespace curlew

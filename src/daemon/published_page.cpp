@@ -78,8 +78,8 @@ Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
   if (kind && *kind != CounterKind::kMonotonicRaw) {
     return *kind;
   }
-  return read_namespace_offset_ns() == 0 ? CounterKind::kMonotonicRaw
-                                         : CounterKind::kNamespacedMonotonicRaw;
+  return pin_namespace_offset() == 0 ? CounterKind::kMonotonicRaw
+                                     : CounterKind::kNamespacedMonotonicRaw;
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "platform/machine.h"
 
-#include <atomic>
-
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
 #include "client/time_namespace.h"
@@ -38,9 +36,7 @@ Result<std::string> read_machine_id() {
 }
 
 Duration read_host_monotonic_clock() {
-  static std::atomic<bool> has_offset = false;
-  has_offset = has_offset || cache_namespace_offset();
-  return Duration{read_posix_clock_ns(CLOCK_MONOTONIC) - get_cached_namespace_offset_ns()};
+  return Duration{read_posix_clock_ns(CLOCK_MONOTONIC) - pin_namespace_offset().value_or(0)};
 }
 
 Duration read_suspended_duration() {

@@ -12,15 +12,25 @@ from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
 from programs import SOURCE_DIRECTORY, build_command, run_program, start_program
 
-READ_IN_CHILD_NAMESPACE = """
+READ_IN_NEW_NAMESPACE = """
 import ctypes, os, pathlib, sys, time, curlew
 CLONE_NEWTIME = 0x80
-clock = curlew.Clock(sys.argv[1])
-assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0
-pathlib.Path("/proc/self/timens_offsets").write_text("monotonic 0 500000000")
-if os.fork() != 0:
+libc = ctypes.CDLL(None)
+runtime_directory, method, offset = sys.argv[1:]
+clock = curlew.Clock(runtime_directory)
+assert clock.now()
+assert libc.unshare(CLONE_NEWTIME) == 0
+pathlib.Path("/proc/self/timens_offsets").write_text(f"monotonic {offset}")
+if method.startswith("setns"):
+    assert libc.setns(os.open("/proc/self/ns/time_for_children", os.O_RDONLY), 0) == 0
+elif getattr(libc, method)() != 0:
     sys.exit(os.wait()[1] != 0)
-assert clock.now().earliest_ns <= time.time_ns()
+if method == "setns_without_proc":
+    os.chroot(runtime_directory)
+    assert clock.now() is None
+else:
+    before_ns, stamp, after_ns = time.time_ns(), clock.now(), time.time_ns()
+    assert stamp.earliest_ns <= after_ns and before_ns <= stamp.latest_ns
 """
 
 requires_time_namespace = pytest.mark.skipif(
@@ -67,16 +77,20 @@ def test_time_namespaces_share_the_time_and_the_status(
 
 
 @requires_time_namespace
-def test_open_clock_stays_right_after_a_fork_into_a_time_namespace(tmp_path: Path) -> None:
+def test_open_clock_stays_right_after_entering_a_time_namespace(tmp_path: Path) -> None:
     with start_local_servers(3) as addresses:
         host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
         with host.start_daemon():
             host.wait_for_rate()
-            result = run_program(
-                *(sys.executable, "-c", READ_IN_CHILD_NAMESPACE, host.runtime_directory),
-                cwd=SOURCE_DIRECTORY / "python",
-            )
-    assert result.returncode == 0, result.stderr
+            # _Fork() runs no pthread_atfork() handler.
+            for method in ("fork", "_Fork", "setns", "setns_without_proc"):
+                for offset in ("0 5000000", "-1 995000000"):
+                    result = run_program(
+                        *(sys.executable, "-c", READ_IN_NEW_NAMESPACE),
+                        *(host.runtime_directory, method, offset),
+                        cwd=SOURCE_DIRECTORY / "python",
+                    )
+                    assert result.returncode == 0, (method, offset, result.stderr)
 
 
 @requires_mount_namespace
