@@ -7,7 +7,7 @@ zero, `now()` after `recvmsg` missed the arrival of 999,390 of a million packets
 
 ## Options
 
-Only the last was built. The figures of the others are calculated.
+The last was built first, and now needs a declaration (see the end). The figures of the others are calculated.
 
 | Option | Result |
 | --- | --- |
@@ -41,3 +41,21 @@ was wrong, and 29% were refused, with a step every 1 to 4 s.
 
 With a slew of up to 10% every 6 s, `restamp` was never wrong but refused 99%. Samples a second
 apart cannot locate an event under such a clock; the live converter answered all of those times.
+
+## The neighbors are no proof
+
+Two opposite slews between two samples, as from a servo that follows one outlier, gave a wrong interval with
+steady neighbors. No unprivileged interface reports a past slew, and `adjtimex` shows only the current state.
+
+| Option | Result |
+| --- | --- |
+| The kernel's limit whenever the neighbors differ at all | Not built. An exact cancellation is still wrong. |
+| A thread that samples each millisecond | Not built. Up to 75 us, and 1,000 wake-ups a second in the daemon and for each converter. |
+| **The kernel's limit by default, and the neighbors only with a declared slew** | A million packets: none wrong or refused; median half width 2.2 us, p99 6.2 us. With 10 ppm declared, 0.34 and 0.73 us, as before. |
+
+The default keeps a sample every 50 us, because the margin is proportional to the spacing. It would refuse 99% of
+the history's times, so `restamp` requires the declaration.
+
+The converter also polled the step timer once a millisecond and refused for 250 ms, although it accepts timestamps
+of 10 s. It now polls in each call, which takes 0.72 us instead of 0.34 us, and refuses for 10 s. The refusals in
+the table above predate that. The history now also keeps the kernel's report of a step that its samples miss.

@@ -41,7 +41,9 @@ def measure_host(directory: Path, hour_count: int, row_count: int) -> None:
     write_capture(directory / "packets.pcap", times_ns)
     for file_name in ("counter.csv", "system_time_ns.csv", "packets.pcap"):
         name = f"restamp, {hour_count} h, {row_count:,} in {file_name}"
-        print_cost(name, directory, "curlewctl", "restamp", "--state-dir=.", file_name)
+        print_cost(
+            name, directory, "curlewctl", "restamp", "--state-dir=.", "--max-slew-ppm=10", file_name
+        )
 
 
 def measure_fleet(directory: Path) -> None:

@@ -101,7 +101,7 @@ void print_call_cost(SystemTimeConverter& converter) {
              (std::chrono::steady_clock::now() - start_time) / kCallCount / 1ns);
 }
 
-Result<int> run_benchmark(std::uint64_t packet_count) {
+Result<int> run_benchmark(std::uint64_t packet_count, std::optional<std::uint32_t> max_slew_ppm) {
   const TemporaryDirectory directory;
   TestPage page(directory.get_path());
   const Clock clock(directory.get_path());
@@ -114,6 +114,9 @@ Result<int> run_benchmark(std::uint64_t packet_count) {
                              .latest_ns = time_ns + 1});
 
   SystemTimeConverter converter(clock);
+  if (max_slew_ppm) {
+    converter.declare_max_slew(*max_slew_ppm);
+  }
   const FileDescriptor socket = open_loopback_socket();
   std::vector<PacketRecord> records(packet_count);
   std::atomic<std::size_t> received_count = 0;
@@ -145,7 +148,9 @@ Result<int> run_benchmark(std::uint64_t packet_count) {
 void define_program(Command& program) {
   auto& packet_count = program.make_options<std::uint64_t>() = 1'000'000;
   program.add_option("--packets", packet_count, "Number of packets");
-  program.set_action([&packet_count] { return run_benchmark(packet_count); });
+  auto& max_slew_ppm = program.make_options<std::optional<std::uint32_t>>();
+  program.add_option("--max-slew-ppm", max_slew_ppm, "Declared limit on slews of the system clock");
+  program.set_action([&] { return run_benchmark(packet_count, max_slew_ppm); });
 }
 
 }  // namespace

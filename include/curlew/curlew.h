@@ -75,6 +75,11 @@ CURLEW_EXPORT int curlew_create_converter(curlew_clock* clock, curlew_converter*
 /* Accepts NULL. */
 CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
 
+/* Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between two
+ * conversions, which narrows the stamps. By default, any slew that the kernel permits is assumed.
+ */
+CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t max_slew_ppm);
+
 /* Returns 0 and the stamp of the instant, in the last 10 s, at which the system clock showed
  * `system_time_ns`; or else an enum curlew_status and a zeroed `stamp`. `resolution_ns` is 1 for a
  * struct timespec and 1000 for a struct timeval. */

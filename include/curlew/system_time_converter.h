@@ -19,11 +19,16 @@ class CURLEW_EXPORT SystemTimeConverter {
   SystemTimeConverter& operator=(SystemTimeConverter&& other) noexcept;
   ~SystemTimeConverter();
 
+  /// Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between
+  /// two conversions. By default, any slew that the kernel permits is assumed, which widens an
+  /// answer by 15% of the timestamp's distance from the nearest conversion.
+  void declare_max_slew(std::uint32_t max_slew_ppm) noexcept;
+
   /// Returns the answer for the instant, in the last 10 s, at which the system clock showed
   /// `system_time_ns`. `resolution_ns` is 1000 for a timestamp that was truncated to microseconds.
   ///
   /// The status is kUnknown for a time that the converter cannot locate: one in the future, before
-  /// its creation, or near a step of the system clock. A slew widens the interval.
+  /// its creation, or in the 10 s after a step of the system clock.
   [[nodiscard]] Reading convert_system_time(std::int64_t system_time_ns,
                                             std::uint32_t resolution_ns = 1) noexcept;
 

@@ -49,6 +49,7 @@ declare_function("curlew_close", None, c_void_p)
 declare_function("curlew_now", c_int, c_void_p, POINTER(CStamp))
 declare_function("curlew_read", c_int, c_void_p, POINTER(CReading))
 declare_function("curlew_create_converter", c_int, c_void_p, POINTER(c_void_p))
+declare_function("curlew_declare_max_slew", None, c_void_p, ctypes.c_uint32)
 declare_function("curlew_close_converter", None, c_void_p)
 declare_function(
     "curlew_convert_system_time", c_int, c_void_p, ctypes.c_int64, ctypes.c_uint32, POINTER(CStamp)

@@ -21,6 +21,16 @@ class SystemTimeConverter:
             raise OSError(error_number, os.strerror(error_number))
         weakref.finalize(self, library.curlew_close_converter, self._handle).atexit = False
 
+    def declare_max_slew(self, max_slew_ppm: int) -> None:
+        """Declares how fast the system clock can be slewed, which narrows the stamps.
+
+        By default, any slew that the kernel permits is assumed.
+        """
+        if not 0 <= max_slew_ppm < 2**32:
+            raise ValueError(f"max_slew_ppm must be from 0 to 2**32 - 1, got {max_slew_ppm}")
+        with self._lock:
+            library.curlew_declare_max_slew(self._handle, max_slew_ppm)
+
     def convert_system_time(self, system_time_ns: int, resolution_ns: int = 1) -> Stamp | Status:
         """Returns the stamp of a system time of the last 10 s, or the reason that there is none.
 

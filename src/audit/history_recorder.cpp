@@ -60,12 +60,12 @@ void HistoryRecorder::record_status(const HostStatus& status,
   }
 }
 
-void HistoryRecorder::record_clock_sample(const ClockSample& sample) {
+void HistoryRecorder::record_clock_sample(const ClockSample& sample, bool is_step_reported) {
   // The bracket is reversed if the counter restarted inside it.
   if (sample.counter.earliest <= sample.counter.latest && sample.system_time_ns >= 0 &&
       sample.system_time_ns < kTimestampLimit.count()) {
     record_page(sample.counter.latest);
-    block_.clock_samples.push_back(sample);
+    block_.clock_samples.insert(block_.clock_samples.end(), is_step_reported ? 2 : 1, sample);
   }
 }
 

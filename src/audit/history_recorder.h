@@ -25,7 +25,8 @@ class HistoryRecorder {
   /// `addresses` has one element for each server.
   void record_status(const HostStatus& status, std::span<const std::string> addresses,
                      CounterTicks now);
-  void record_clock_sample(const ClockSample& sample);
+  /// `is_step_reported` is as for SystemClockMap::add_sample(), and is stored as a repetition.
+  void record_clock_sample(const ClockSample& sample, bool is_step_reported = false);
   void record_alarm(const Alarm& alarm, CounterTicks now);
 
   /// Returns whether take_blocks() should be called: every 10 s, after an alarm, and before the

@@ -83,10 +83,14 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
       boots_.back().identity.source_name != identity.source_name) {
     boots_.push_back({identity, SystemClockMap(identity.nominal_ticks_per_second),
                       Restamper(0, std::numeric_limits<CounterTicks>::max())});
+    boots_.back().clock_map.declare_max_slew(max_slew_ppm_);
   }
   boots_.back().restamper.add_block(block);
-  for (const ClockSample& sample : block.clock_samples) {
-    boots_.back().clock_map.add_sample(sample);
+  const std::vector<ClockSample>& samples = block.clock_samples;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    const bool is_step_reported =
+        index + 1 < samples.size() && samples[index + 1] == samples[index];
+    boots_.back().clock_map.add_sample(samples[index], is_step_reported);
   }
 }
 

@@ -71,6 +71,10 @@ int curlew_create_converter(curlew_clock* clock, curlew_converter** converter) {
 
 void curlew_close_converter(curlew_converter* converter) { delete converter; }
 
+void curlew_declare_max_slew(curlew_converter* converter, uint32_t max_slew_ppm) {
+  converter->declare_max_slew(max_slew_ppm);
+}
+
 int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
                                uint32_t resolution_ns, curlew_stamp* stamp) {
   const curlew::Reading reading = converter->convert_system_time(system_time_ns, resolution_ns);

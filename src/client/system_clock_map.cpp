@@ -6,16 +6,17 @@
 namespace curlew {
 namespace {
 
+/// The spacing of the samples that are kept. With a declared slew, it suffices to measure a rate.
 constexpr std::int64_t kSampleSpacingNs = 1'000'000;
+constexpr std::int64_t kUndeclaredSampleSpacingNs = 50'000;
 /// The kernel slews by up to 10% through the tick length, or 12.5% in its phase-locked loop. A
 /// system nanosecond then differs from a nominal one by less than this fraction.
 constexpr double kMaxSlewFraction = 0.15;
 /// The intervals on each side of an event that show how steady the system clock's frequency is.
 constexpr std::size_t kNeighborCount = 4;
-/// Inside an interval, the frequency is assumed to vary by at most this multiple of the largest
-/// difference from a neighbor, plus kMinRateVariation. See journal/system-time-conversion.md.
+/// A declared slew is raised by this multiple of the largest difference from a neighbor's rate,
+/// which covers most violations of the declaration. See journal/system-time-conversion.md.
 constexpr double kVariationFactor = 4;
-constexpr double kMinRateVariation = 10e-6;
 /// The kernel's limit on a lasting frequency correction.
 constexpr double kMaxFrequencyCorrection = 500e-6;
 
@@ -34,14 +35,14 @@ double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
 
 }  // namespace
 
-bool SystemClockMap::add_sample(const ClockSample& sample) {
+bool SystemClockMap::add_sample(const ClockSample& sample, bool is_step_reported) {
   if (runs_.empty()) {
     runs_.push_back({sample.system_time_ns, sample.system_time_ns, {sample}});
     return false;
   }
   Run& run = runs_.back();
   const ClockSample& previous = run.samples.back();
-  if (is_stepped(previous, sample)) {
+  if (is_step_reported || is_stepped(previous, sample)) {
     // The step was at any time in between, so either run may extend over the whole interval.
     const std::int64_t interval_ns =
         std::abs(sample.monotonic_time_ns - previous.monotonic_time_ns);
@@ -52,9 +53,11 @@ bool SystemClockMap::add_sample(const ClockSample& sample) {
   if (sample.system_time_ns == previous.system_time_ns) {
     return false;
   }
+  const std::int64_t spacing_ns =
+      max_slew_fraction_ ? kSampleSpacingNs : kUndeclaredSampleSpacingNs;
   if (run.samples.size() > 1 &&
-      previous.system_time_ns - run.samples.end()[-2].system_time_ns < kSampleSpacingNs &&
-      sample.system_time_ns - previous.system_time_ns < kSampleSpacingNs) {
+      previous.system_time_ns - run.samples.end()[-2].system_time_ns < spacing_ns &&
+      sample.system_time_ns - previous.system_time_ns < spacing_ns) {
     run.samples.back() = sample;
   } else {
     run.samples.push_back(sample);
@@ -112,7 +115,8 @@ std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time
   const double max_rate_error =
       kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_);
   const double rate_variation =
-      estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns);
+      max_slew_fraction_ ? estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns)
+                         : max_rate_error;
   // The brackets hide a step of up to their width.
   const double margin_ticks = std::min(max_rate_error * near_ns, rate_variation * far_ns) +
                               sum_bracket_ticks(before, *after);
@@ -153,7 +157,7 @@ double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after
           std::min(measurement_error, sum_bracket_ticks(before, after) / elapsed_ns);
     }
   }
-  return kMinRateVariation * nominal_ticks_per_ns_ + measurement_error +
+  return max_slew_fraction_.value_or(kMaxSlewFraction) * nominal_ticks_per_ns_ + measurement_error +
          kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
 }
 

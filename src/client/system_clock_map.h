@@ -34,10 +34,13 @@ class SystemClockMap {
   explicit SystemClockMap(std::uint64_t ticks_per_second)
       : nominal_ticks_per_ns_(static_cast<double>(ticks_per_second) * 1e-9) {}
 
+  /// See SystemTimeConverter::declare_max_slew().
+  void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_fraction_ = max_slew_ppm * 1e-6; }
+
   /// Samples are added in the order in which they were taken, and their times are in [0, 2^62).
-  /// About one in each millisecond is kept. Returns whether either clock was stepped since the
-  /// previous sample.
-  bool add_sample(const ClockSample& sample);
+  /// Returns whether either clock was stepped since the previous sample. `is_step_reported` is the
+  /// kernel's notification, which also covers a step that was undone.
+  bool add_sample(const ClockSample& sample, bool is_step_reported = false);
 
   /// Frees the samples that no event after `monotonic_time_ns` needs.
   void discard_before(std::int64_t monotonic_time_ns);
@@ -65,6 +68,7 @@ class SystemClockMap {
                                                double ticks_per_ns) const;
 
   double nominal_ticks_per_ns_;
+  std::optional<double> max_slew_fraction_;
   std::deque<Run> runs_;
 };
 

@@ -12,11 +12,6 @@ namespace curlew {
 namespace {
 
 constexpr std::int64_t kMaxTimestampAgeNs = 10'000'000'000;
-/// Limits the system calls of a busy caller.
-constexpr std::int64_t kStepCheckIntervalNs = 1'000'000;
-/// Two steps between two samples leave timestamps with an offset that no sample shows. The
-/// converter refuses for this long after any step, while the caller drains them from its queue.
-constexpr std::int64_t kStepHoldoffNs = 250'000'000;
 
 /// Receives the kernel's notification of a step, which samples miss if a second step cancels it.
 class StepTimer {
@@ -54,6 +49,8 @@ class StepTimer {
 
 class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
  public:
+  void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_ppm_ = max_slew_ppm; }
+
   /// Takes a sample. Returns the map, or nullptr while it must not be used.
   const SystemClockMap* update_map(const Clock& clock) {
     const ClockPage& page = clock.get_page();
@@ -68,26 +65,26 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
     if (std::exchange(counter_key_, counter_key) != counter_key || !map_) {
       map_.emplace(ticks_per_second);
     }
+    if (max_slew_ppm_) {
+      map_->declare_max_slew(*max_slew_ppm_);
+    }
     const std::int64_t now_ns = sample.monotonic_time_ns;
-    if (map_->add_sample(sample)) {
-      holdoff_end_ns_ = now_ns + kStepHoldoffNs;
+    const bool is_step_sampled = map_->add_sample(sample);
+    if (step_timer_.take_notification() || is_step_sampled) {
+      // Two steps between two samples leave timestamps with an offset that no sample shows, for as
+      // long as the caller may hold them.
+      holdoff_end_ns_ = now_ns + kMaxTimestampAgeNs;
     }
-    if (now_ns >= next_check_ns_) {
-      if (step_timer_.take_notification()) {
-        holdoff_end_ns_ = now_ns + kStepHoldoffNs;
-      }
-      next_check_ns_ = now_ns + kStepCheckIntervalNs;
-      map_->discard_before(now_ns - kMaxTimestampAgeNs);
-    }
+    map_->discard_before(now_ns - kMaxTimestampAgeNs);
     return now_ns >= holdoff_end_ns_ ? &*map_ : nullptr;
   }
 
  private:
   StepTimer step_timer_;
   std::optional<SystemClockMap> map_;
+  std::optional<std::uint32_t> max_slew_ppm_;
   std::uint64_t counter_key_ = 0;
   /// On CLOCK_MONOTONIC.
-  std::int64_t next_check_ns_ = 0;
   std::int64_t holdoff_end_ns_ = 0;
 };
 
@@ -100,6 +97,10 @@ SystemTimeConverter::SystemTimeConverter(const Clock& clock)
 SystemTimeConverter::SystemTimeConverter(SystemTimeConverter&& other) noexcept = default;
 SystemTimeConverter& SystemTimeConverter::operator=(SystemTimeConverter&& other) noexcept = default;
 SystemTimeConverter::~SystemTimeConverter() = default;
+
+void SystemTimeConverter::declare_max_slew(std::uint32_t max_slew_ppm) noexcept {
+  sampler_->declare_max_slew(max_slew_ppm);
+}
 
 Reading SystemTimeConverter::convert_system_time(std::int64_t system_time_ns,
                                                  std::uint32_t resolution_ns) noexcept {

@@ -43,9 +43,10 @@ bool HistoryOutput::finish_writing(SteadyTime deadline) {
   return worker_.wait_until_idle(deadline);
 }
 
-void HistoryOutput::record_clock_sample() {
+void HistoryOutput::record_clock_sample(bool is_step_reported) {
   recorder_.record_clock_sample(sample_system_clock([this] { return counter_.read_ticks(); },
-                                                    daemon_status_.ticks_per_second));
+                                                    daemon_status_.ticks_per_second),
+                                is_step_reported);
 }
 
 void HistoryOutput::flush_blocks() {

@@ -23,11 +23,11 @@ class HistoryOutput final : public Output {
   void handle_alarm(const Alarm& alarm) override;
   void handle_status(const HostStatus& status, CounterTicks now) override;
   /// The periodic samples miss a step that is undone within a second.
-  void handle_clock_step() override { record_clock_sample(); }
+  void handle_clock_step() override { record_clock_sample(true); }
   bool finish_writing(SteadyTime deadline) override;
 
  private:
-  void record_clock_sample();
+  void record_clock_sample(bool is_step_reported = false);
   void flush_blocks();
 
   const DaemonStatus& daemon_status_;

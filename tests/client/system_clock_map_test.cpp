@@ -1,9 +1,12 @@
 #include "client/system_clock_map.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/timerfd.h>
 
 #include <cmath>
 #include <random>
+#include <thread>
 
 #include "curlew/system_time_converter.h"
 #include "support/temporary_directory.h"
@@ -61,7 +64,10 @@ class SystemClockMapTest : public testing::Test {
 
   double draw_uniform() { return std::uniform_real_distribution<double>()(generator_); }
   double draw_sign() { return draw_uniform() < 0.5 ? -1 : 1; }
-  void SetUp() override { take_sample(); }
+  void SetUp() override {
+    map.declare_max_slew(10);
+    take_sample();
+  }
 
   double slew_rate = 0;
   std::int64_t step_ns = 0;
@@ -125,6 +131,33 @@ TEST_F(SystemClockMapTest, HoldsEveryEventWhileTheFastestSlewReversesBetweenSamp
   }
 }
 
+TEST_F(SystemClockMapTest, HoldsAnEventBetweenTwoSlewsThatCancel) {
+  for (const std::uint32_t slew_ppm : {100, 1'000, 100'000}) {
+    for (const bool is_declared : {false, true}) {
+      map = SystemClockMap(2'500'000'000);
+      if (is_declared) {
+        map.declare_max_slew(slew_ppm);
+      }
+      run_intervals(10, 1e8);
+      slew_rate = draw_sign() * slew_ppm * 1e-6;
+      const Event event = advance_time(5e7);
+      slew_rate = -slew_rate;
+      run_intervals(1, 5e7);
+      slew_rate = 0;
+      run_intervals(10, 1e8);
+      EXPECT_TRUE(measure_range_ns(event));
+    }
+  }
+}
+
+TEST_F(SystemClockMapTest, FrequentSamplesGiveANarrowRangeWithoutADeclaration) {
+  map = SystemClockMap(2'500'000'000);
+  take_sample();
+  for (const Event& event : run_intervals(10'000, 5e3)) {
+    ASSERT_LT(measure_range_ns(event).value(), 11'000);
+  }
+}
+
 TEST_F(SystemClockMapTest, HoldsOrRefusesEveryEventUnderStepsOfAnySize) {
   std::vector<Event> events;
   for (int iteration = 0; iteration < 400; ++iteration) {
@@ -169,6 +202,42 @@ TEST(SystemTimeConverterTest, ConvertsOnlyPastTimesAfterItsCreation) {
     EXPECT_EQ(early_converter.convert_system_time(other_ns).status, ClockStatus::kUnknown);
   }
   EXPECT_TRUE(early_converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
+}
+
+TEST(SystemTimeConverterTest, OnlyADeclarationLocatesATimeFarFromEverySample) {
+  const TemporaryDirectory directory;
+  TestPage page(directory.get_path());
+  page.publish_time();
+  const Clock clock(directory.get_path());
+  SystemTimeConverter converter(clock);
+  std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  const std::int64_t time_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  EXPECT_EQ(converter.convert_system_time(time_ns).status, ClockStatus::kUnsynchronized);
+  converter.declare_max_slew(10);
+  EXPECT_TRUE(converter.convert_system_time(time_ns).has_time());
+}
+
+TEST(SystemTimeConverterTest, RefusesAtOnceAndLongAfterAStepThatNoSampleShows) {
+  const TemporaryDirectory directory;
+  TestPage page(directory.get_path());
+  page.publish_time();
+  const Clock clock(directory.get_path());
+  // The converter gets the lowest free descriptor.
+  const int timer_descriptor = open_file("/dev/null", O_RDONLY).value().get();
+  SystemTimeConverter converter(clock);
+  const auto convert_current_time = [&] {
+    return converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).status;
+  };
+  ASSERT_NE(convert_current_time(), ClockStatus::kUnknown);
+  // An expiry makes the timer readable, as a step does.
+  const itimerspec expiry{.it_value = {.tv_nsec = 1}};
+  ASSERT_EQ(::timerfd_settime(timer_descriptor, 0, &expiry, nullptr), 0);
+  pollfd entry{timer_descriptor, POLLIN};
+  ASSERT_EQ(::poll(&entry, 1, -1), 1);
+  EXPECT_EQ(convert_current_time(), ClockStatus::kUnknown);
+  std::this_thread::sleep_for(std::chrono::milliseconds{300});
+  EXPECT_EQ(convert_current_time(), ClockStatus::kUnknown);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   curlew::Auditor auditor({});
   std::ignore = curlew::decode_history_blocks(bytes, [&auditor](const curlew::HistoryBlock& block) {
     auditor.add_block(block);
-    curlew::SystemTimeRestamper restamper({}, curlew::UnixTime::max());
+    curlew::SystemTimeRestamper restamper({}, curlew::UnixTime::max(), 10);
     restamper.add_block(block);
     for (const curlew::ClockSample& sample : block.clock_samples) {
       const curlew::Reading reading = restamper.convert_system_time(

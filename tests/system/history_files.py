@@ -27,6 +27,8 @@ class Block:
     boot_id: str = "boot"
     # System time minus true time.
     system_error_ns: int = 0
+    # Whether the kernel reported a step before the first sample.
+    is_step_reported: bool = False
 
     def encode_span(self) -> bytes:
         begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
@@ -42,6 +44,7 @@ class Block:
 
     def encode_block(self) -> bytes:
         counters = range(self.begin_second * SECOND_NS, self.end_second * SECOND_NS, SECOND_NS)
+        sample_counters = [counters.start, *counters] if self.is_step_reported else counters
         system_origin_ns = EPOCH_NS + self.system_error_ns
         fields = [
             struct.pack("<QQq", 1, counters.stop, system_origin_ns + counters.stop),
@@ -53,10 +56,10 @@ class Block:
             struct.pack("<BI3d", 1, 2, 500_000, 15_000, 100),
             encode_string("192.0.2.1:123"),
             struct.pack("<BIqqBBq", 1, int.from_bytes(b"GPS\0", "big"), 90_000, 80_000, 0, 1, 5000),
-            struct.pack("<I", len(counters)),
+            struct.pack("<I", len(sample_counters)),
             *(
                 struct.pack("<QQqq", counter, counter, system_origin_ns + counter, counter)
-                for counter in counters
+                for counter in sample_counters
             ),
         ]
         payload = b"".join(fields)

@@ -87,6 +87,7 @@ def test_python_converts_the_kernel_timestamp_of_a_queued_packet(
 ) -> None:
     so_timestampns = 35
     converter = curlew.SystemTimeConverter(curlew.Clock(runtime_directory))
+    converter.declare_max_slew(10)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
         receiver.bind(("127.0.0.1", 0))
         receiver.setsockopt(socket.SOL_SOCKET, so_timestampns, 1)
@@ -101,6 +102,9 @@ def test_python_converts_the_kernel_timestamp_of_a_queued_packet(
     assert converter.convert_system_time(arrival_ns + 10**12) == curlew.Status.UNKNOWN
     with pytest.raises(ValueError, match="system_time_ns"):
         converter.convert_system_time(arrival_ns + 2**64)
+    with pytest.raises(ValueError, match="max_slew_ppm"):
+        converter.declare_max_slew(-1)
+    assert isinstance(converter.convert_system_time(arrival_ns - 25_000_000), curlew.Stamp)
 
 
 def test_python_writer_records_the_page_of_reads_only(

@@ -18,9 +18,8 @@ FRAME = bytes(range(60))
 def run_restamp(
     state_directory: Path, *arguments: object, text: str = ""
 ) -> subprocess.CompletedProcess[str]:
-    return run_program(
-        "curlewctl", "restamp", "--state-dir", state_directory, *arguments, input=text
-    )
+    options = ["--max-slew-ppm=10", "--state-dir", state_directory]
+    return run_program("curlewctl", "restamp", *options, *arguments, input=text)
 
 
 def read_column(text: str, name: str) -> list[str]:
@@ -72,6 +71,15 @@ def test_system_times_are_converted_and_other_columns_are_carried(state_director
     assert 40_000 <= int(row["latest_ns"]) - true_ns <= 51_000
 
 
+def test_system_times_need_a_declared_slew_which_widens_the_bound(state_directory: Path) -> None:
+    text = f"system_time_ns\n{TRUE_TIMES_NS[1] + SYSTEM_ERROR_NS}\n"
+    command = ["curlewctl", "restamp", "--state-dir", state_directory, "-"]
+    result = run_program(*command, input=text)
+    assert (result.returncode, result.stdout, "--max-slew-ppm" in result.stderr) == (2, "", True)
+    result = run_program(*command, "--max-slew-ppm=1000", input=text)
+    assert int(read_column(result.stdout, "latest_ns")[0]) - TRUE_TIMES_NS[1] >= 540_000
+
+
 @pytest.mark.parametrize("later_boot_id", ["boot", "next"])
 def test_system_time_that_occurred_twice_is_unknown(tmp_path: Path, later_boot_id: str) -> None:
     stepped_block = Block(20, 40, system_error_ns=-5 * SECOND_NS, boot_id=later_boot_id)
@@ -84,6 +92,14 @@ def test_system_time_that_occurred_twice_is_unknown(tmp_path: Path, later_boot_i
         for value in read_column(result.stdout, "time_ns")
     ] == [10, "", 35, "", ""]
     assert (result.returncode, "3 of 5 system times" in result.stderr) == (1, True)
+
+
+def test_system_time_near_a_step_that_was_undone_at_once_is_unknown(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10), Block(10, 20, is_step_reported=True))
+    times_ns = [EPOCH_NS + second * SECOND_NS + SECOND_NS // 2 for second in (8, 9, 10)]
+    text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
+    statuses = read_column(run_restamp(tmp_path, "-", text=text).stdout, "status")
+    assert statuses == ["synchronized", "unknown", "synchronized"]
 
 
 def test_system_clock_of_another_machine_is_not_used(tmp_path: Path) -> None:

@@ -68,6 +68,14 @@ TEST(TimestampConversionTest, HoldsTheEventUnderAnyStepOrSlew) {
   }
 }
 
+TEST(TimestampConversionTest, HoldsTheEventWhenAnAdjustmentIsPartlyUndone) {
+  // The system clock gains 10 us before the event, and loses 9 us after it.
+  const CounterRange range = convert_kernel_time(UnixTime{Duration{110'000}}, {{0, 10}, 0},
+                                                 {{200'000, 200'010}, 201'000}, 1e9);
+  EXPECT_LE(range.earliest, 100'000U);
+  EXPECT_GE(range.latest, 100'000U);
+}
+
 TEST(TimestampConversionTest, FallsBackToTheSamplesAfterTwoOppositeSteps) {
   const ClockSample before{{1'000, 1'010}, 50'000};
   const ClockSample after{{2'000, 2'010}, 51'000};

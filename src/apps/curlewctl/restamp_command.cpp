@@ -21,6 +21,7 @@ struct RestampOptions {
   std::optional<std::filesystem::path> output_path;
   std::filesystem::path state_directory;
   std::optional<std::string> boot_id;
+  std::optional<std::uint32_t> max_slew_ppm;
 };
 
 /// The kernel prints a boot ID with hyphens, and journalctl without them.
@@ -82,8 +83,13 @@ Result<> restamp_counters(const RestampOptions& options, const RestampTable& tab
 
 Result<SystemTimeRestamper> load_system_times(const RestampOptions& options,
                                               const RestampTable& table) {
+  if (!options.max_slew_ppm) {
+    return make_input_error(
+        "system times require --max-slew-ppm, because the history has only one sample of the "
+        "system clock a second; pass --max-slew-ppm 10 for a chronyd with \"maxslewrate 10\"");
+  }
   SystemTimeRestamper restamper(UnixTime{Duration{table.get_min_value()}},
-                                UnixTime{Duration{table.get_max_value()}});
+                                UnixTime{Duration{table.get_max_value()}}, *options.max_slew_ppm);
   CURLEW_RETURN_IF_ERROR(
       load_history(options, false, [&](const HistoryBlock& block) { restamper.add_block(block); }));
   return restamper;
@@ -207,6 +213,10 @@ void add_restamp_command(Command& program) {
       .add_option("--output", options.output_path,
                   "New pcap file for the capture's packets with their converted times")
       .set_value_name("FILE");
+  command
+      .add_option("--max-slew-ppm", options.max_slew_ppm,
+                  "Your limit on slews of the system clock; required for system times and captures")
+      .set_value_name("PPM");
   add_state_directory_option(command, options.state_directory);
   command
       .add_option("--boot-id", options.boot_id,
