@@ -19,7 +19,17 @@ growing distance, both restart there.
 The first own-address test included loopback. Every chronyd whose source was on 127.0.0.1 then looked
 fed, and the test hosts never synchronized.
 
-With the old `refclock` line, a longer loop has the packets of a healthy hierarchy, and stays undetected.
+With the old `refclock` line, a longer loop has the packets of a healthy hierarchy. Only the feeding
+host can cut it.
+
+| Option | Result |
+| --- | --- |
+| Ask chronyd for its stratum | Not built. Its NTP and command ports may be closed or moved, and the answer comes only after the feed is selected. |
+| Treat every secondary server as fed | Not built. Hosts with healthy stratum 2 servers would be unsynchronized. |
+| Never feed until the line is found in chronyd's configuration | Not built. Every 0.1.0 feed would stop at the upgrade. |
+| Without that line, feed only while every server traces to a primary one that this host polls (chosen) | A loop through three chronyds loses its feed at the first reply of the last. Hosts with stratum 1 servers keep theirs. |
+
+The daemon reads the file, so it cannot see that chronyd has not been restarted since an edit.
 
 ## The kernel's maximum error
 

@@ -7,6 +7,7 @@
 
 #include "common/text.h"
 #include "common/toml_reader.h"
+#include "daemon/chrony_config.h"
 #include "ntp/key_file.h"
 #include "platform/udp/udp_socket.h"
 
@@ -129,6 +130,7 @@ class ConfigReader {
     read_oscillator(root.find_key("oscillator"));
     read_history(root.find_key("history"));
     read_key_file(root.find_key("key_file"));
+    read_chrony_config(root.find_key("chrony_config"));
     for (const TomlValue& table : root.require_key("server").get_elements(1, kMaxServerCount)) {
       read_server(table);
     }
@@ -164,6 +166,21 @@ class ConfigReader {
     if (const std::size_t size = config_.chrony_socket.native().size(); size > kMaxSocketPathSize) {
       value.report_error(
           fmt::format("a socket path has at most {} bytes, got {}", kMaxSocketPathSize, size));
+    }
+  }
+
+  void read_chrony_config(const TomlValue& value) {
+    std::filesystem::path path = "/etc/chrony/conf.d/curlew.conf";
+    read_path(value, path);
+    if (config_.chrony_socket.empty()) {
+      return;
+    }
+    const Result<> result = check_refclock_line(path, config_.chrony_socket);
+    config_.is_chrony_feed_marked = result.has_value();
+    if (!result) {
+      config_.warnings.push_back(
+          fmt::format("chrony_config: {}; the feed pauses whenever it could form a timing loop",
+                      result.error().message));
     }
   }
 

@@ -54,6 +54,8 @@ struct DaemonConfig {
   /// An empty path turns the output off.
   std::filesystem::path trace_file;
   std::filesystem::path chrony_socket;
+  /// Whether check_refclock_line() succeeded.
+  bool is_chrony_feed_marked = false;
   HistoryConfig history;
 
   [[nodiscard]] std::size_t get_liar_count() const {

@@ -9,6 +9,7 @@
 
 namespace curlew {
 
+inline constexpr std::uint32_t kFeedReferenceId = make_reference_id("CRLW");
 /// The stratum of a chronyd with the documented `refclock` line. Its descendants have higher ones.
 inline constexpr std::uint8_t kFedStratum = 12;
 /// The widest bound with which curlewd sends a sample.
@@ -18,8 +19,7 @@ inline constexpr Duration kMaxFeedError = std::chrono::milliseconds{1};
 /// this host's address if it has a feed itself, and otherwise zero.
 [[nodiscard]] constexpr bool is_fed_by_curlew(const NtpHeader& reply,
                                               std::uint32_t fed_reference_id) {
-  constexpr std::uint32_t kFeedName = make_reference_id("CRLW");
-  return reply.reference_id == kFeedName || reply.stratum >= kFedStratum ||
+  return reply.reference_id == kFeedReferenceId || reply.stratum >= kFedStratum ||
          (fed_reference_id != 0 && reply.stratum > 1 && reply.reference_id == fed_reference_id);
 }
 

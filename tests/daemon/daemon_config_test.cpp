@@ -51,6 +51,26 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
 }
 
+TEST_F(DaemonConfigTest, WarnsUnlessTheRefclockLineMarksTheFeed) {
+  const std::pair<std::string_view, bool> cases[] = {
+      {"refclock SOCK /run/a.sock refid CRLW poll 2 prefer delay 0.002 stratum 11", true},
+      {"\xEF\xBB\xBF\r\n\tRefClock SOCK /run/a.sock Stratum 12 DELAY 3e-3\r\n", true},
+      {"refclock SOCK /run/a.sock refid CRLW poll 2 prefer", false},
+      {"refclock SOCK /run/a.sock delay 0.0019 stratum 11", false},
+      {"refclock SOCK /run/a.sock delay 0.002 stratum 10", false},
+      {"refclock SOCK /run/b.sock delay 0.002 stratum 11", false},
+      {"# refclock SOCK /run/a.sock delay 0.002 stratum 11", false}};
+  for (const auto& [text, is_marked] : cases) {
+    directory.write_file("chrony.conf", text);
+    const Result<DaemonConfig> config = load_text(R"(
+      chrony_socket = "/run/a.sock"
+      chrony_config = "chrony.conf"
+      server = [{address = "127.0.0.1"}])");
+    EXPECT_EQ(config.value().is_chrony_feed_marked, is_marked) << text;
+    EXPECT_EQ(config->warnings.empty(), is_marked) << text;
+  }
+}
+
 TEST_F(DaemonConfigTest, ReadsDeclarations) {
   const DaemonConfig config = load_text(R"(
     tolerated_liars = 0
