@@ -29,6 +29,16 @@ On a loaded machine, that gives 1.27 to 1.31 against 1.27 to 1.30, and 31 to 39 
 On a quiet one, four alternating runs give 1.24 to 1.25 against 1.21 to 1.24. The load costs about 0.4 ns, which
 moves `Clock::now` from 0.99 to 1.01 times `clock_gettime`.
 
+## Programs built against 0.1.0
+
+Their answers on a deleted page stay within the bound, but are not ordered with those of the new page.
+
+| Case | Fix |
+| --- | --- |
+| The program loads the current library | The library stores the negated key, so the old inline code never matches and calls `read()`. Current inline code adds instead of comparing. |
+| The page is deleted up to 2 s before the daemon exits, or it exits because it cannot restore the file | The daemon ends that page's answers first. |
+| The process still has the 0.1.0 library, and the page is deleted after the daemon has gone | None. It makes no system call while it has answers, and no unprivileged process can open or detect the deleted inode. The remaining options are the 141 s wait above for every reader, or no holdover for old ones. |
+
 ## While the daemon runs
 
 Restarting the host on a blank page would lose the ring and split the history. The daemon instead copies the

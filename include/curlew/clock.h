@@ -65,8 +65,7 @@ class CURLEW_EXPORT Clock {
   /// As read_counter(), but the processor may read the counter before earlier loads complete.
   [[nodiscard, gnu::always_inline]] std::uint64_t read_counter_unordered() const noexcept {
 #if defined(__x86_64__)
-    if (SharedMemory::load(get_page().counter_key) == tsc_key_.load(std::memory_order_relaxed))
-        [[likely]] {
+    if (SharedMemory::load(get_page().counter_key) == get_tsc_key()) [[likely]] {
       return Tsc::read_ticks_unordered();
     }
 #endif
@@ -91,7 +90,7 @@ class CURLEW_EXPORT Clock {
 #if defined(__x86_64__)
     record_page();
     // After a failed validation, read() replaces the recorded stamp.
-    return try_read_stamp(get_page(), tsc_key_.load(std::memory_order_relaxed), Tsc{}, stamp,
+    return try_read_stamp(get_page(), get_tsc_key(), Tsc{}, stamp,
                           [](const Stamp& candidate) { record_stamp(candidate); });
 #else
     return false;
@@ -109,6 +108,9 @@ class CURLEW_EXPORT Clock {
   [[nodiscard]] const ClockPage& get_page() const noexcept {
     return *page_.load(std::memory_order_acquire);
   }
+  [[nodiscard, gnu::always_inline]] std::uint64_t get_tsc_key() const noexcept {
+    return 0 - negated_tsc_key_.load(std::memory_order_relaxed);
+  }
   [[gnu::always_inline]] void record_page() const noexcept {
     thread_last_read.page_id = attachments_->page_id.load(std::memory_order_relaxed);
   }
@@ -122,7 +124,9 @@ class CURLEW_EXPORT Clock {
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
 
   mutable std::atomic<const ClockPage*> page_;
-  mutable std::atomic<std::uint64_t> tsc_key_;
+  /// The inline code of release 0.1.0 does not check for a deleted page. It finds no matching key
+  /// here, and so calls read().
+  mutable std::atomic<std::uint64_t> negated_tsc_key_;
   PageIdentity* attachments_ = nullptr;  ///< Owned.
 };
 

@@ -182,20 +182,20 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
 };
 
 Clock::Clock(const std::filesystem::path& runtime_directory)
-    : page_(&kBlankPage), tsc_key_(kUnmatchableKey) {
+    : page_(&kBlankPage), negated_tsc_key_(kUnmatchableKey) {
   auto attachments = std::make_unique<Attachments>(runtime_directory);
   attachments_ = attachments.get();
   attach_page();
   std::ignore = attachments.release();
 }
 
-Clock::Clock(Clock&& other) noexcept : page_(&kBlankPage), tsc_key_(kUnmatchableKey) {
+Clock::Clock(Clock&& other) noexcept : page_(&kBlankPage), negated_tsc_key_(kUnmatchableKey) {
   *this = std::move(other);
 }
 
 Clock& Clock::operator=(Clock&& other) noexcept {
   page_ = other.page_.exchange(page_);
-  tsc_key_ = other.tsc_key_.exchange(tsc_key_);
+  negated_tsc_key_ = other.negated_tsc_key_.exchange(negated_tsc_key_);
   std::swap(attachments_, other.attachments_);
   return *this;
 }
@@ -213,7 +213,7 @@ PageState Clock::attach_page() const {
     stored = get_attachments().get_current();
     get_attachments().page_id = compute_page_id(stored->mapping);
     page_ = &stored->get_page();
-    tsc_key_ = stored->is_tsc ? stored->counter_key : kUnmatchableKey;
+    negated_tsc_key_ = stored->is_tsc ? 0 - stored->counter_key : kUnmatchableKey;
   }
   return state;
 }

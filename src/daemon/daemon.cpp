@@ -94,6 +94,10 @@ Result<Daemon::StopReason> Daemon::serve_time() {
 }
 
 bool Daemon::shut_down(SteadyTime deadline) {
+  if (!is_descriptor_at_path(page_.file, page_.path)) {
+    // No later daemon can reach this page, and libcurlew 0.1.0 would keep reading it.
+    handle_publication(page_writer_.publish_unsynchronized());
+  }
   const auto finish_save = [&] {
     const bool is_finished = storage_.get_worker().wait_until_idle(deadline);
     completions_.run_completions();

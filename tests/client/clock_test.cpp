@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <chrono>
+#include <cstring>
 #include <thread>
 
 #include "bench/emulation/counter_table.h"
@@ -57,6 +58,18 @@ TEST_F(ClockTest, FollowsAReplacedPageFile) {
   std::filesystem::remove(path / kClockPageFileName);
   TestPage{path}.publish_time();
   EXPECT_TRUE(wait_for_time(clock));
+}
+
+TEST_F(ClockTest, InlineCodeOfTheFirstReleaseFallsBackToTheLibrary) {
+  TestPage page(path);
+  page.publish_time();
+  const Clock clock(path);
+  ASSERT_TRUE(clock.now());
+  // That code allocates three words, and reads the page itself if the second equals its key.
+  std::array<std::uint64_t, 3> words{};
+  static_assert(sizeof clock == sizeof words);
+  std::memcpy(words.data(), static_cast<const void*>(&clock), sizeof words);
+  EXPECT_NE(words[1], page.get_page().counter_key);
 }
 
 TEST_F(ClockTest, IgnoresAReplacementThatIsBehindTheServedTime) {

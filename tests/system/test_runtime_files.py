@@ -5,6 +5,7 @@ import os
 import resource
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from collections.abc import Iterator
@@ -71,6 +72,19 @@ def test_old_and_new_readers_agree_after_a_deletion_between_runs(
     (row,) = csv.DictReader(result.stdout.splitlines())
     assert reading.stamp is not None
     assert row["status"] == "unknown" or int(row["time_ns"]) == reading.stamp.time_ns
+
+
+def test_exiting_daemon_ends_the_answers_of_a_deleted_page(host: Host) -> None:
+    with host.start_daemon() as daemon:
+        host.wait_for_quorum()
+        with (host.runtime_directory / "clock").open("rb") as file:
+            (host.runtime_directory / "clock").unlink()
+            daemon.terminate()
+            daemon.wait(60)
+            page = file.read()
+    (head,) = struct.unpack_from("<Q", page, 32)
+    (span_ticks,) = struct.unpack_from("<Q", page, 64 + head // 2 % 64 * 128 + 8)
+    assert span_ticks == 0
 
 
 def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None:

@@ -5,8 +5,10 @@ Set CURLEW_PREVIOUS_CHECKOUT to a built checkout of release 0.1.0 to run its rea
 
 import contextlib
 import os
+import shutil
 import struct
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -75,3 +77,22 @@ def test_running_readers_stay_right_through_an_upgrade(tmp_path: Path, counter: 
             host.wait_for_sync()
             count_unanswered()
             print([readers.check_totals() for readers in groups])
+
+
+@pytest.mark.skipif(not PREVIOUS_CHECKOUT, reason="CURLEW_PREVIOUS_CHECKOUT is not set")
+def test_previous_inline_reader_leaves_a_page_that_is_deleted_between_runs(tmp_path: Path) -> None:
+    program = build_previous_reader(BUILD_DIRECTORY / "lib", tmp_path / "reader")
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with start_program(
+            program, host.runtime_directory, 2, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as process:
+            readers = CheckedReaders(process)
+            with host.start_daemon():
+                host.wait_for_rate()
+                unanswered_count = readers.wait_for_answers()["unanswered"]
+            shutil.rmtree(host.runtime_directory)
+            time.sleep(0.02)
+            assert readers.check_totals()["unanswered"] > unanswered_count
+            with host.start_daemon():
+                readers.wait_for_answers()
