@@ -23,6 +23,25 @@ saved one. Three sequences made that wrong. The first two were found with real d
 The rejected options were reasoned about, not built. Each of the three changes has tests in
 `tests/host/withdrawn_bound_test.cpp` that failed before it. With them, the check's hosts have 100% coverage.
 
+## Why a disproof does not expire
+
+A liar can disprove a true declaration by overstating its residence time, and successive liars can do that to every
+path. The host then serves the undeclared width, with an alarm, until the operator edits the declarations.
+
+The same timestamps come from an honest server whose path was briefly faster than declared. That path can later keep
+its fast direction and gain delay in the other, which no round trip reveals. Each way back fails in that case:
+
+| Way back | Why it is not sound |
+| --- | --- |
+| After a time without short round trips | A detour can last longer. This is the first row above: 740 us, 12% coverage. |
+| Lower the declaration by the observed deficit | The deficit of the sum does not limit that of one direction. |
+| Once the other paths' bound confirms both directions | It confirms only the present route. The fast direction can return. |
+| For at most f paths | They use up the tolerance that real liars need. |
+| Ignore the residence time, which only the server knows | A declaration that is false by less than it is then never disproved. |
+
+One case is decidable. A residence time longer than the whole exchange, as when a server steps between its two
+timestamps, fits no path. It is now taken as zero for this check.
+
 ## Failures on the way
 
 - The daemon reported its addresses only with a reply. After a correction, a kill and a deleted page, it published

@@ -49,6 +49,20 @@ TEST_F(DeclarationTest, DisproofLastsUntilDeclarationChanges) {
   EXPECT_FALSE(is_disproved(0));
 }
 
+TEST(DeclarationCheckTest, ImpossibleResidenceTimeIsNoEvidence) {
+  const auto is_disproved_by = [](Duration elapsed, Duration residence) {
+    DeclarationCheck check;
+    std::ignore = check.add_exchange({.server_transmit = UnixTime{residence},
+                                      .counter_receive = CounterTime{elapsed},
+                                      .min_delays = {140us, 100us}},
+                                     {});
+    return check.is_disproved();
+  };
+  EXPECT_FALSE(is_disproved_by(300us, 5ms));
+  EXPECT_TRUE(is_disproved_by(300us, 100us));
+  EXPECT_TRUE(is_disproved_by(200us, 5ms));
+}
+
 TEST_F(DeclarationTest, DisproofOnMostPathsDiscardsBoundThatRestedOnThem) {
   checks_coverage = false;
   run_for(1'000s, [&] { add_delay_to_all_paths(-100ns, 100ns); });

@@ -19,9 +19,11 @@ class DeclarationCheck {
       const double max_elapsed_ns =
           to_nanoseconds(exchange.counter_receive - exchange.counter_send) /
           (1 - envelope.max_nominal_error.ppb * 1e-9);
-      is_disproved_ |=
-          max_elapsed_ns - to_nanoseconds(exchange.server_transmit - exchange.server_receive) <
-          to_nanoseconds(declared_.forward + declared_.reverse);
+      const double residence_ns =
+          to_nanoseconds(exchange.server_transmit - exchange.server_receive);
+      // A residence time that exceeds the whole exchange is a fault of the server, not of the path.
+      is_disproved_ |= max_elapsed_ns - (residence_ns <= max_elapsed_ns ? residence_ns : 0) <
+                       to_nanoseconds(declared_.forward + declared_.reverse);
     }
     is_disproved_ |= exchange.is_declaration_disproved;
     const MinDelays usable = get_usable_delays();
