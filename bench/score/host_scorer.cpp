@@ -167,11 +167,17 @@ void HostScorer::check_sequence(const Probe& probe, Tally& tally) {
   if (is_resynchronizing_) [[unlikely]] {
     check_resynchronization(probe, tally);
   }
+  // The page survives a crash, and repeats its rate until the new daemon publishes.
+  if (is_rate_unchecked_ && probe.answer->rate != page_rate_) [[unlikely]] {
+    check_resumed_rate(probe, tally);
+  }
+  page_rate_ = probe.answer->rate;
 }
 
 void HostScorer::record_crash() {
   is_recovering_from_crash_ = true;
   is_resynchronizing_ = false;
+  is_rate_unchecked_ = false;
 }
 
 void HostScorer::record_restart(const ObservedRestart& restart, Tally& tally) {
@@ -184,6 +190,10 @@ void HostScorer::record_restart(const ObservedRestart& restart, Tally& tally) {
   is_recovering_from_crash_ = !restart.is_reboot;
   is_resynchronizing_ = true;
   has_answered_since_restart_ = false;
+  is_rate_unchecked_ = restart_.last_saved.has_value();
+  if (restart.is_reboot) {
+    page_rate_.reset();
+  }
 }
 
 void HostScorer::record_loaded_calibration(const std::optional<ObservedCalibration>& loaded,
@@ -214,13 +224,6 @@ void HostScorer::check_resynchronization(const Probe& probe, Tally& tally) {
     if (restart_.is_reboot) {
       totals.reboot_rate_error_ppt.add_value(convert_to_ppt(measure_rate_error_ppb(probe)));
     }
-    if (!uses_saved_rate(probe, elapsed)) {
-      totals.unused_rate_count.add_value(1);
-      tally.get_data()
-          .host_violations.get_cell(host_index_)
-          .calibration.add_time(probe.scenario_time);
-      totals.first_failing_host_index.add_value(host_index_);
-    }
   }
   is_recovering_from_crash_ = false;
   if (is_within_target(subtract_times(probe.answer->time, probe.true_time))) {
@@ -233,15 +236,21 @@ void HostScorer::check_resynchronization(const Probe& probe, Tally& tally) {
 
 // New exchanges may move the rate before the first answer, so equality would be too strict. An
 // answer that builds on the saved rate is not much further from the true rate than the saved one.
-bool HostScorer::uses_saved_rate(const Probe& first_answer, Duration elapsed) const {
-  if (!restart_.last_saved || !restart_.last_saved->rate) {
-    return true;
+void HostScorer::check_resumed_rate(const Probe& first_answer, Tally& tally) {
+  is_rate_unchecked_ = false;
+  const std::optional<Rate>& saved_rate = restart_.last_saved->rate;
+  const Duration elapsed =
+      std::max(first_answer.scenario_time - restart_.scenario_time, Duration{});
+  if (!saved_rate || measure_rate_error_ppb(first_answer) <=
+                         std::abs(saved_rate->ppb - first_answer.true_rate.ppb) +
+                             kResumedRateTolerancePpb +
+                             kResumedRateToleranceGrowthPpbPerSecond * to_seconds(elapsed)) {
+    return;
   }
-  const double saved_error_ppb =
-      std::abs(restart_.last_saved->rate->ppb - first_answer.true_rate.ppb);
-  return measure_rate_error_ppb(first_answer) <=
-         saved_error_ppb + kResumedRateTolerancePpb +
-             kResumedRateToleranceGrowthPpbPerSecond * to_seconds(elapsed);
+  TallyData& data = tally.get_data();
+  data.restarts.unused_rate_count.add_value(1);
+  data.restarts.first_failing_host_index.add_value(host_index_);
+  data.host_violations.get_cell(host_index_).calibration.add_time(first_answer.scenario_time);
 }
 
 }  // namespace curlew

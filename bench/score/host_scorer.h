@@ -31,14 +31,17 @@ class HostScorer {
   /// Probes may come between the two calls. Omit the call if the outcome is unknown.
   void record_loaded_calibration(const std::optional<ObservedCalibration>& loaded, Tally& tally);
 
-  /// True from a restart until the first answer within the target. To time that answer more finely
-  /// than the probe interval, a runner takes unscored probes while this holds.
-  [[nodiscard]] bool is_resynchronizing() const { return is_resynchronizing_; }
+  /// True from a restart until the first answer within the target, and until the first that the new
+  /// daemon published. To time them more finely than the probe interval, a runner takes unscored
+  /// probes while this holds.
+  [[nodiscard]] bool is_resynchronizing() const {
+    return is_resynchronizing_ || is_rate_unchecked_;
+  }
 
  private:
   void check_sequence(const Probe& probe, Tally& tally);
   void check_resynchronization(const Probe& probe, Tally& tally);
-  [[nodiscard]] bool uses_saved_rate(const Probe& first_answer, Duration elapsed) const;
+  void check_resumed_rate(const Probe& first_answer, Tally& tally);
 
   std::uint32_t host_index_;
   std::uint32_t site_index_;
@@ -46,6 +49,9 @@ class HostScorer {
   bool is_recovering_from_crash_ = false;
   bool is_resynchronizing_ = false;
   bool has_answered_since_restart_ = false;
+  bool is_rate_unchecked_ = false;
+  /// Of the latest answer in this boot.
+  std::optional<Rate> page_rate_;
   ObservedRestart restart_;
 };
 

@@ -47,7 +47,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
   if (++server.sample_count > kMinSampleCount) {
     server.published = server.pending;
   }
-  server.pending = {exchange, *rate_bound_ppb_};
+  server.pending = {exchange, *rate_bound_ppb_, is_route_compensated_};
   if (lie_end) {
     // The lie may have disproved the declaration.
     server.pending->exchange.min_delays = {};
@@ -62,6 +62,7 @@ void HonestBound::discard_exchanges() {
 std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTime counter) {
   const ProbeAnswer& answer = *probe.answer;
   rate_bound_ppb_ = answer.rate_bound_ppb;
+  is_route_compensated_ = answer.route_compensated;
   if (probe.liar_count == 0 || !rate_bound_ppb_) {
     return std::nullopt;
   }
@@ -73,6 +74,10 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
     if (!sample || counter - sample->exchange.counter_send > kMaxSampleAge ||
         liars_.find_last_lie_end(index, probe.scenario_time) >
             probe.scenario_time - kExclusionTime) {
+      continue;
+    }
+    // Floors narrow the rate bound, but a causal answer has grown at the causal one.
+    if (sample->is_route_compensated && !answer.route_compensated) {
       continue;
     }
     const Exchange& exchange = sample->exchange;

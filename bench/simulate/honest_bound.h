@@ -35,6 +35,7 @@ class HonestBound {
     Exchange exchange;
     /// Of the last answer before the exchange.
     double rate_bound_ppb;
+    bool is_route_compensated;
   };
 
   struct Server {
@@ -51,6 +52,7 @@ class HonestBound {
   sim::LiarCounter liars_;
   std::size_t liar_limit_;
   std::optional<double> rate_bound_ppb_;
+  bool is_route_compensated_ = false;
   std::vector<Server> servers_;
 };
 

@@ -330,6 +330,8 @@ void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) 
         sim::replace_disk_image(disk_.get_image(), fault, disk_snapshots_, disk_random_));
     last_saved_.reset();
   }
+  // Shows the scorer the rate of a surviving page, however short the downtime was.
+  take_probe(false);
   scorer_.record_restart({now_, is_reboot, is_disk_kept, last_saved_}, *tally_);
   start_daemon();
   scorer_.record_loaded_calibration(

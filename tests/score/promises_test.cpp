@@ -170,6 +170,23 @@ TEST_F(PromisesTest, LoadedRateThatTheFirstAnswerIgnoresFails) {
   expect_only_broken_promise("calibration");
 }
 
+TEST_F(PromisesTest, RateAfterACrashIsJudgedByTheNewDaemonsFirstAnswer) {
+  const auto record_answer = [&](Duration time, double rate_error_ppb) {
+    Probe probe = make_probe(time);
+    probe.answer->rate.ppb += rate_error_ppb;
+    record_probe(probe);
+  };
+  hosts[0].record_crash();
+  record_answer(9s, 5000);
+  hosts[0].record_restart({.scenario_time = 10s, .last_saved = kSaved}, tally);
+  hosts[0].record_loaded_calibration(kSaved, tally);
+  record_answer(11s, 5000);
+  EXPECT_EQ(get_promise_status("calibration"), "held");
+  EXPECT_TRUE(hosts[0].is_resynchronizing());
+  record_answer(12s, 4999);
+  expect_only_broken_promise("calibration");
+}
+
 TEST_F(PromisesTest, SavedRateHoldsAlthoughTheOscillatorMovedDuringDowntime) {
   record_reboot(kSaved);
   Probe probe = make_probe(11s);

@@ -11,14 +11,17 @@ using namespace std::chrono_literals;
 
 /// Server i of the first `server_count` has one-way delays of 100 us x (i + 1). The first two lie
 /// from 1 s on. The counter is exact.
-std::optional<Duration> compute_width(std::size_t server_count) {
+std::optional<Duration> compute_width(std::size_t server_count,
+                                      sim::ScenarioTime compensation_end = 0s) {
   const sim::Scenario scenario =
       make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
   HonestBound bound(scenario, 0);
   std::optional<Duration> width;
   for (sim::ScenarioTime time = 1s; time < 40s; time += 1s) {
     width = bound.compute_width(
-        {.scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}},
+        {.scenario_time = time,
+         .liar_count = 2,
+         .answer = ProbeAnswer{.rate_bound_ppb = 0, .route_compensated = time < compensation_end}},
         CounterTime{time});
     Duration delay{};
     for (std::size_t index = 0; index < server_count; ++index) {
@@ -36,6 +39,12 @@ std::optional<Duration> compute_width(std::size_t server_count) {
 
 TEST(HonestBoundTest, IsATenthAboveTheThirdShortestHonestRoundTrip) {
   EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1105, 5);
+}
+
+TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
+  EXPECT_EQ(compute_width(6, 40s), compute_width(6));
+  EXPECT_FALSE(compute_width(6, 39s));
+  EXPECT_EQ(compute_width(6, 35s), compute_width(6));
 }
 
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
