@@ -87,6 +87,18 @@ TEST(CausalBoundTest, AdaptiveLiarsNeverWidenBound) {
   }
 }
 
+TEST(CausalBoundTest, QueuesThatChangeDirectionRetractNoLimit) {
+  BoundDriver network(kCausalSettings);
+  network.set_on_all_paths(&ScriptedPath::queue_mean, 1us);
+  network.add_delay_to_all_paths(1600us, 0us);
+  // Each round trip is the lowest so far.
+  network.run_for(30s, [&] { network.add_delay_to_all_paths(-40us, 0us); });
+  const Duration low_error = network.true_time - network.bound->earliest;
+  network.add_delay_to_all_paths(-400us, 400us);
+  network.run_for(1s);
+  EXPECT_LT(network.true_time - network.bound->earliest, low_error + 150us);
+}
+
 TEST(CausalBoundTest, FreshnessFollowsPollInterval) {
   for (const std::chrono::seconds poll_interval : {1s, 16s}) {
     BoundDriver network;

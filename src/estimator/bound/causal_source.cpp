@@ -6,6 +6,15 @@
 
 namespace curlew {
 
+void CausalSource::record_width(Duration width) {
+  if (min_width_ - width >= kMinRetractedShift) {
+    fast_exchanges_.reset();
+  }
+  min_width_ = std::min(min_width_, width);
+  fast_exchanges_ <<= 1;
+  fast_exchanges_[0] = width - min_width_ < kMinRetractedShift;
+}
+
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
   const CounterTime counter = exchange.counter_receive;
   // The upper clamp keeps one outage from being read as a long poll interval.
@@ -33,13 +42,12 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     mark_expiry_ = std::max(mark_expiry_, measured.high < stored->low ? low_expiry_ : high_expiry_);
   }
   // Limits that are closer together than any round trip cannot both be current. If the exchange is
-  // about as fast as the best, the older one is no better evidence, and may be a lie that has
-  // ended.
-  min_width_ = std::min(min_width_, measured.get_width());
+  // unqueued, the older one is no better evidence, and may be a lie that has ended.
+  record_width(measured.get_width());
   const Duration tolerance = kMinRetractedShift + min_width_ / 8;
   const bool is_retracted = is_consistent &&
-                            measured.get_width() - min_width_ < kMinRetractedShift &&
-                            stored->intersect_with(measured).get_width() < min_width_ - tolerance;
+                            stored->intersect_with(measured).get_width() < min_width_ - tolerance &&
+                            is_last_exchange_unqueued();
   if (is_retracted) {
     retraction_expiry_ = counter + kRetractionWindow;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 
 #include "estimator/bound/drift_integrator.h"
@@ -55,6 +56,14 @@ class CausalSource {
   static constexpr int kFreshPollCount = 4;
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
 
+  void record_width(Duration width);
+
+  /// On a path that is always queued, the lowest width is rare and may include queueing itself.
+  [[nodiscard]] bool is_last_exchange_unqueued() const {
+    constexpr std::size_t kMinFastExchangeCount = 3;
+    return fast_exchanges_[0] && fast_exchanges_.count() >= kMinFastExchangeCount;
+  }
+
   TimeInterval normalized_limits_;
   LimitOrigin low_origin_;
   LimitOrigin high_origin_;
@@ -64,6 +73,8 @@ class CausalSource {
   CounterTime retraction_expiry_;
   /// Of any one exchange.
   Duration min_width_ = Duration::max();
+  /// Which of the latest exchanges, newest first, were near `min_width_`.
+  std::bitset<16> fast_exchanges_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };
