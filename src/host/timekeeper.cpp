@@ -61,6 +61,10 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
                                            .saved_server_indexes = state_indexes,
                                            .format_version = plan.calibration->format_version});
   }
+  if (const std::optional<Rate> rate = estimator_->get_diagnostics(now_).local_rate;
+      rate && has_restored_estimator_) {
+    resumed_rate_.emplace(*rate, now_);
+  }
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
   } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {
@@ -175,6 +179,7 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
   now_ticks_ = now;
   withhold_time(ServiceLimit::kCommitWait);
   estimator_->handle_counter_discontinuity();
+  resumed_rate_.reset();
   leap_tracker_.handle_counter_discontinuity();
   jump_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
   plausibility_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
@@ -230,10 +235,13 @@ void Timekeeper::update_page() {
   // Unless the page ends up with a lasting answer, each exchange is a chance to get one.
   exchange_deadline_ = now_;
   timer_deadline_ = CounterTime::max();
-  const std::optional<Estimate> estimate = estimator_->update_estimate(now_);
+  std::optional<Estimate> estimate = estimator_->update_estimate(now_);
   if (!estimate) {
     handle_missing_estimate();
     return;
+  }
+  if (resumed_rate_ && !resumed_rate_->has_expired(now_)) {
+    estimate->rate = resumed_rate_->limit_rate(*estimate);
   }
   alarms_.clear_alarm(AlarmKind::kContradiction);
   alarms_.clear_alarm(AlarmKind::kCounterDiscontinuity);
@@ -336,6 +344,9 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
 
   const bool has_lasting_answer =
       publisher_.predict_reading(now_ticks_, 2 * kUpdateTimeout).has_time();
+  if (has_lasting_answer && resumed_rate_) {
+    resumed_rate_->record_lasting_answer(now_);
+  }
   if (has_lasting_answer && now_ >= acquisition_end_ &&
       estimate.bound.fresh_until >= now_ + kUpdateTimeout) {
     exchange_deadline_ = now_ + kUpdateInterval;

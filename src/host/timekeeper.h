@@ -11,6 +11,7 @@
 #include "host/page_publisher.h"
 #include "host/plausibility_guard.h"
 #include "host/resume_plan.h"
+#include "host/resumed_rate.h"
 
 namespace curlew {
 
@@ -127,6 +128,7 @@ class Timekeeper {
   /// On the continuous scale. While it is unset, `withholding_limit_` is the reason.
   std::optional<Estimate> published_estimate_;
   std::optional<Rate> first_published_rate_;
+  std::optional<ResumedRate> resumed_rate_;
   ServiceLimit withholding_limit_ = ServiceLimit::kCommitWait;
   /// Whether the page still holds the last segment of an earlier process or estimator.
   bool has_inherited_segment_ = false;

@@ -82,6 +82,18 @@ TEST_F(RestartTest, RebootAfterADayResumesFromTheSavedRate) {
   EXPECT_TRUE(alarms.empty());
 }
 
+TEST_F(RestartTest, DelayedFirstAnswerHasTheSavedRateAndANewFrequencyFollows) {
+  constexpr double kChangePpb = 6'000;
+  reboot_machine(10s);
+  counter_rate_ppb += kChangePpb;
+  start_host();
+  const Duration wait = run_until_answer();
+  ASSERT_GT(wait, 8s);
+  EXPECT_NEAR(read_clock().rate_ppb, kTrueRatePpb, 250 + 100 * to_seconds(wait));
+  run_for(4s);
+  EXPECT_NEAR(read_clock().rate_ppb, kTrueRatePpb + kChangePpb, 250);
+}
+
 TEST_F(RestartTest, BootWithoutServersDoesNotOverwriteTheCalibration) {
   reboot_machine(1min);
   const sim::DiskImage expected_image = disk.get_image();

@@ -172,6 +172,28 @@ TEST_F(PointEstimatorTest, ForgetsAShorterRouteThatWasFakedFromTheStart) {
   EXPECT_LT(run_for(10min), 2);
 }
 
+TEST_F(PointEstimatorTest, ForgetsAFakedShorterRouteThatOnlyTheOtherNearServerRefutes) {
+  for (const std::size_t index : {2, 3, 4, 5}) {
+    paths[index].reverse_delay = paths[index].forward_delay + 18us;
+  }
+  paths[0].forward_delay = 0us;
+  run_for(15min);
+  paths[0].forward_delay = 20us;
+  run_for(5min);
+  EXPECT_LT(run_for(10min), 2);
+}
+
+TEST_F(PointEstimatorTest, DoesNotHoldTheOffsetOfSilentServersAfterTheClockHasDrifted) {
+  run_for(10min);
+  paths[0].is_reachable = paths[5].is_reachable = false;
+  add_delay_to_all_paths(40us, 0us);
+  run_for(2min);
+  EXPECT_GT(run_for(400s, [&] { add_delay_to_all_paths(-100ns, 100ns); }), 30);
+  add_delay_to_all_paths(0us, -40us);
+  run_for(1min);
+  EXPECT_LT(run_for(10min), 3);
+}
+
 TEST_F(PointEstimatorTest, SettlesWhenARouteChangedDuringAnOutage) {
   run_for(10min);
   add_delay_to_all_paths(0us, 700us);
@@ -285,6 +307,17 @@ TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenQueuesFakeAnotherAfterAReboot) {
   add_delay_to_all_paths(100us, -90us);
   run_for(1s);
   EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 50);
+}
+
+TEST_F(PointEstimatorTest, KeepsTheSavedRateWhenOnlyTwoServersCanMeasureAnother) {
+  run_for(10min);
+  advance_time(20min);
+  restart_host(false);
+  for (const std::size_t index : {2, 3, 4, 5}) {
+    paths[index].queue_mean = 300us;
+  }
+  run_for(12s, [&] { shift_near_servers(8us); });
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 1100);
 }
 
 TEST_F(PointEstimatorTest, ResumesRateAndBaselineFromVersion1Fixture) {

@@ -98,5 +98,13 @@ TEST(SwarmTest, RegressionScenariosBreakNoPromise) {
   }
 }
 
+TEST(RecoveryCheckTest, RegressionScenariosRecover) {
+  for (const auto& entry : std::filesystem::directory_iterator(CURLEW_SOURCE_DIRECTORY
+                                                               "/scenarios/regressions/recovery")) {
+    EXPECT_EQ(check_recovery(sim::load_scenario(entry.path()).value()), std::nullopt)
+        << entry.path();
+  }
+}
+
 }  // namespace
 }  // namespace curlew

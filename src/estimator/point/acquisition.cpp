@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "estimator/point/consensus.h"
 
@@ -17,6 +18,8 @@ constexpr double kServerErrorTimeS = 100;
 /// A prior with a larger error is no calibration, and then one edge alone has this weight.
 constexpr double kMaxCalibratedErrorPpm = 10;
 constexpr double kSingleEdgeWeight = 0.1;
+/// Servers that may all be liars move a calibrated slope by at most this.
+constexpr double kMaxUnconfirmedChangePpm = 1;
 /// Without levels, the earlier clock's offset is as unknown as this.
 constexpr double kUnalignedErrorUs = 1e6;
 
@@ -100,14 +103,33 @@ double find_queueing_slope_ppm(std::span<const Sample> samples) {
          (samples.back().time_s - samples.front().time_s);
 }
 
+/// Returns `fitted_ppm` if more servers than may lie can tell it from `prior_ppm` and prefer it.
+/// Otherwise the result is near the prior, and its error includes the distance to the fit.
+UncertainValue confirm_slope(UncertainValue fitted_ppm, double prior_ppm,
+                             std::span<const UncertainValue> server_slopes_ppm,
+                             std::size_t liar_count) {
+  const auto is_confirming = [&](UncertainValue slope_ppm) {
+    return std::abs(slope_ppm.value - prior_ppm) - std::abs(slope_ppm.value - fitted_ppm.value) >
+           slope_ppm.error / 2;
+  };
+  if (std::cmp_greater(std::ranges::count_if(server_slopes_ppm, is_confirming), liar_count)) {
+    return fitted_ppm;
+  }
+  const double slope_ppm = std::clamp(fitted_ppm.value, prior_ppm - kMaxUnconfirmedChangePpm,
+                                      prior_ppm + kMaxUnconfirmedChangePpm);
+  return {slope_ppm, fitted_ppm.error + std::abs(fitted_ppm.value - slope_ppm)};
+}
+
 }  // namespace
 
 UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                              std::span<const double> server_errors_us, UncertainValue prior_ppm,
-                             double min_ppm, double max_ppm, const Parameters& parameters) {
+                             double min_ppm, double max_ppm, std::size_t liar_count,
+                             const Parameters& parameters) {
   const bool is_calibrated = prior_ppm.error <= kMaxCalibratedErrorPpm;
   Consensus consensus(kOutlierDensityPerPpm);
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
+  std::vector<UncertainValue> server_slopes_ppm;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     const UncertainValue forward =
         fit_edge_slope(samples[index], kForward, is_calibrated, parameters);
@@ -124,6 +146,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
         find_queueing_slope_ppm(samples[index]) + find_step_slope_ppm(samples[index], mean_ppm) +
             (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2 +
             server_error_ppm};
+    server_slopes_ppm.push_back(mean);
     // One sharp edge is better than nothing, but it must not overrule a calibration.
     const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
     consensus.add_voter(mean,
@@ -132,7 +155,10 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                             : UncertainValue{},
                         kSingleEdgeWeight);
   }
-  const UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
+  UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
+  if (is_calibrated && min_ppm <= prior_ppm.value && prior_ppm.value <= max_ppm) {
+    slope_ppm = confirm_slope(slope_ppm, prior_ppm.value, server_slopes_ppm, liar_count);
+  }
   return {slope_ppm.value, std::min(slope_ppm.error, max_ppm - min_ppm)};
 }
 

@@ -14,7 +14,7 @@ namespace curlew::point {
 [[nodiscard]] UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                                            std::span<const double> server_errors_us,
                                            UncertainValue prior_ppm, double min_ppm, double max_ppm,
-                                           const Parameters& parameters);
+                                           std::size_t liar_count, const Parameters& parameters);
 
 /// Returns the lowest delays of `samples`, as a clock with `slope_ppm` measures them at `time_s`.
 [[nodiscard]] Block acquire_block(std::span<const Sample> samples, double time_s,

@@ -7,6 +7,7 @@
 #include "estimator/point/acquisition.h"
 #include "estimator/point/offset_window.h"
 #include "estimator/point/shortcuts.h"
+#include "estimator/point/silent_paths.h"
 
 namespace curlew::point {
 namespace {
@@ -180,7 +181,7 @@ void PointEstimator::close_block() {
   offset_us_ = find_offset(stores_, offsets_, range_, drift_variance_us2_, elapsed_s).value;
 
   if (block_end_s_ >= next_baseline_time_s_) {
-    discard_ended_shortcuts(stores_, offsets_, liar_count_, block_end_s_);
+    discard_ended_shortcuts(stores_, offsets_, liar_count_, block_end_s_, *parameters_);
     baseline_ = update_baseline(baseline_, stores_, server_errors_us, run_start_s_);
     next_baseline_time_s_ =
         block_end_s_ +
@@ -198,6 +199,7 @@ UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores
                              server_errors_us[index], min_delays_[index], *parameters_);
     offsets[index].is_outvoted = is_tracking_ && clock_.get_paths()[index].is_outvoted;
   }
+  widen_silent_offsets(stores, offsets, liar_count_);
   return vote_on_offset(offsets, liar_count_, range, drift_variance_us2, elapsed_s, *parameters_);
 }
 
@@ -284,7 +286,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   }
   const UncertainValue slope_ppm =
       acquire_slope(samples, server_errors_.update_errors_us(), get_prior_slope(downtime_s),
-                    min_slope_ppm, max_slope_ppm, *parameters_);
+                    min_slope_ppm, max_slope_ppm, liar_count_, *parameters_);
   set_rate(slope_ppm);
 
   // The stored exchanges are still valid for a clock that continues the earlier one.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "estimator/point/consensus.h"
+
 namespace curlew::point {
 namespace {
 
@@ -11,19 +13,15 @@ namespace {
 constexpr double kRouteTimeoutS = 150;
 
 /// Returns whether the midpoint of `latest` is much nearer to the other paths than `offset_us` is.
-bool is_refuted(double offset_us, const Block& latest, std::vector<double>& other_offsets_us) {
-  if (other_offsets_us.empty()) {
-    return false;
-  }
-  std::ranges::sort(other_offsets_us);
-  const double median_us = other_offsets_us[other_offsets_us.size() / 2];
-  return 3 * std::abs(latest.get_offset_us() - median_us) < std::abs(offset_us - median_us);
+bool is_refuted(double offset_us, const Block& latest, UncertainValue others_us) {
+  return others_us.is_known() && 3 * std::abs(latest.get_offset_us() - others_us.value) <
+                                     std::abs(offset_us - others_us.value);
 }
 
 }  // namespace
 
 void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::span<const PathOffset> offsets,
-                             std::size_t liar_count, double time_s) {
+                             std::size_t liar_count, double time_s, const Parameters& parameters) {
   std::vector<double> rises_us;
   rises_us.reserve(stores.size());
   for (const ExchangeStore& store : stores) {
@@ -35,18 +33,18 @@ void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::span<const Pa
       continue;
     }
     std::size_t lengthened_count = 0;
-    std::vector<double> other_offsets_us;
+    Consensus others(parameters.outlier_density_per_us);
     for (std::size_t other_index = 0; other_index < stores.size(); ++other_index) {
       if (rises_us[other_index] > rises_us[index] / 3) {
         ++lengthened_count;
-      } else if (offsets[other_index].current_us.is_known()) {
-        other_offsets_us.push_back(offsets[other_index].current_us.value);
+      } else {
+        others.add_voter(offsets[other_index].current_us);
       }
     }
     if (ExchangeStore& store = stores[index]; lengthened_count <= liar_count) {
-      store.discard_shortcut(
-          store.find_min_round_trip_us() + rises_us[index],
-          is_refuted(offsets[index].current_us.value, store.get_blocks().back(), other_offsets_us));
+      store.discard_shortcut(store.find_min_round_trip_us() + rises_us[index],
+                             is_refuted(offsets[index].current_us.value, store.get_blocks().back(),
+                                        others.find_value()));
     }
   }
 }
