@@ -38,15 +38,14 @@ class ByteWriter {
 
   template <StoredNumber Value>
   void write_number(Value value) {
-    write_numbers(value);
+    std::memcpy(append_zeros(sizeof value), &value, sizeof value);
   }
 
-  /// Grows the buffer once, which costs more than copying all of `values`.
-  void write_numbers(StoredNumber auto... values) {
+  /// Returns the start of `byte_count` new bytes, which is valid until the next write.
+  [[nodiscard]] std::uint8_t* append_zeros(std::size_t byte_count) {
     const std::size_t offset = output_.size();
-    output_.resize(offset + (sizeof values + ...));
-    std::uint8_t* destination = output_.data() + offset;
-    ((std::memcpy(destination, &values, sizeof values), destination += sizeof values), ...);
+    output_.resize(offset + byte_count);
+    return output_.data() + offset;
   }
 
   void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }

@@ -37,10 +37,10 @@ struct FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = std::numeric_limits<std::size_t>::max();
   /// The encoder truncates a longer string.
   static constexpr std::size_t kMaxStringSize = std::numeric_limits<std::uint32_t>::max();
-  /// Must be false in a format that hides write_number().
+  /// Whether write_number() writes the size of its type. The encoder then sizes its output first.
   static constexpr bool kHasFixedWidth = true;
 
-  static void write_number(ByteWriter& writer, StoredNumber auto value) {
+  static void write_number(auto& writer, StoredNumber auto value) {
     writer.write_number(value);
   }
 
@@ -50,23 +50,53 @@ struct FixedWidthFormat {
   }
 };
 
+namespace codec_detail {
+
+struct SizeCounter {
+  void write_number(StoredNumber auto value) { byte_count += sizeof value; }
+  void write_bytes(ByteView bytes) { byte_count += bytes.size(); }
+
+  std::size_t byte_count = 0;
+};
+
+/// Writes to memory whose size a SizeCounter has determined.
+struct UncheckedWriter {
+  void write_number(StoredNumber auto value) {
+    std::memcpy(position, &value, sizeof value);
+    position += sizeof value;
+  }
+  void write_bytes(ByteView bytes) { position = std::ranges::copy(bytes, position).out; }
+
+  std::uint8_t* position;
+};
+
+}  // namespace codec_detail
+
 /// Stores a flag or an enumeration as an 8-bit number, a time as nanoseconds, an optional value
 /// after a flag, and a string or a vector after its size.
-template <typename Format = FixedWidthFormat>
+template <typename Format = FixedWidthFormat, typename Writer = ByteWriter>
 class FieldEncoder {
  public:
-  explicit FieldEncoder(ByteWriter& writer) : writer_(writer) {}
+  explicit FieldEncoder(Writer& writer) : writer_(writer) {}
 
-  template <typename... Values>
-  void operator()(const Values&... values) {
-    if constexpr (Format::kHasFixedWidth && (StoredNumber<Values> && ...)) {
-      writer_.write_numbers(values...);
+  void operator()(const auto&... values) {
+    if constexpr (Format::kHasFixedWidth && std::same_as<Writer, ByteWriter>) {
+      encode_in_two_passes(values...);
     } else {
       (encode_value(values), ...);
     }
   }
 
  private:
+  /// Growing the buffer for each number costs more than both passes. Inlining keeps the position in
+  /// a register, and folds the sizes of most fields into constants.
+  [[gnu::flatten]] void encode_in_two_passes(const auto&... values) {
+    codec_detail::SizeCounter counter;
+    FieldEncoder<Format, codec_detail::SizeCounter>{counter}(values...);
+    codec_detail::UncheckedWriter writer{writer_.append_zeros(counter.byte_count)};
+    FieldEncoder<Format, codec_detail::UncheckedWriter>{writer}(values...);
+  }
+
   void encode_value(Duration duration) { encode_value(duration.count()); }
 
   template <typename Clock>
@@ -109,7 +139,7 @@ class FieldEncoder {
     }
   }
 
-  ByteWriter& writer_;
+  Writer& writer_;
 };
 
 /// Reads any bytes into values whose containers are empty. Check the reader for failure before

@@ -20,7 +20,7 @@ struct SavedEstimateFormat : FixedWidthFormat {
 
   /// Saturates below the decoder's limit, which the variance of a liar's delays can exceed.
   template <StoredNumber Value>
-  static void write_number(ByteWriter& writer, Value value) {
+  static void write_number(auto& writer, Value value) {
     if constexpr (std::floating_point<Value>) {
       constexpr auto kLimit = static_cast<Value>(kTimestampLimit.count()) / 2;
       value = std::abs(value) < kLimit ? value : std::copysign(kLimit, value);
