@@ -1,6 +1,7 @@
 #include "host/calibration.h"
 
 #include <cstdlib>
+#include <cstring>
 #include <utility>
 
 #include "common/checksum.h"
@@ -29,6 +30,16 @@ constexpr std::uint8_t kHasAnchorFlag = 2;
 
 void write_time(ByteWriter& writer, auto time) {
   writer.write_number(time.time_since_epoch().count());
+}
+
+/// Has the encoding of ByteWriter::write_sized_bytes().
+void append_sized_state(const Estimator& estimator, Bytes& output) {
+  ByteWriter writer(output);
+  writer.write_number(std::uint32_t{0});
+  const std::size_t state_offset = output.size();
+  estimator.save_state(writer);
+  const auto state_size = static_cast<std::uint32_t>(output.size() - state_offset);
+  std::memcpy(&output[state_offset - sizeof state_size], &state_size, sizeof state_size);
 }
 
 template <typename Time>
@@ -81,7 +92,7 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
 
 }  // namespace
 
-void encode_calibration(const Calibration& calibration, Bytes& output) {
+void encode_calibration(const Calibration& calibration, Bytes& output, const Estimator* estimator) {
   output.clear();
   ByteWriter writer(output);
   const TimeAnchor anchor = calibration.anchor.value_or(TimeAnchor{});
@@ -102,7 +113,11 @@ void encode_calibration(const Calibration& calibration, Bytes& output) {
                                                 (calibration.anchor ? kHasAnchorFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
-  writer.write_sized_bytes(calibration.estimator_state);
+  if (estimator != nullptr) {
+    append_sized_state(*estimator, output);
+  } else {
+    writer.write_sized_bytes(calibration.estimator_state);
+  }
   writer.write_number(compute_crc32(output));
 }
 

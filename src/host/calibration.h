@@ -87,8 +87,10 @@ struct Calibration {
   bool operator==(const Calibration&) const = default;
 };
 
-/// Replaces the contents of `output`, reusing its capacity.
-void encode_calibration(const Calibration& calibration, Bytes& output);
+/// Replaces the contents of `output`, reusing its capacity. If `estimator` is set, it writes its
+/// state directly to `output`, in place of `calibration.estimator_state`.
+void encode_calibration(const Calibration& calibration, Bytes& output,
+                        const Estimator* estimator = nullptr);
 
 /// Accepts any bytes. The error message names the cause and has no location.
 [[nodiscard]] Result<Calibration> decode_calibration(ByteView bytes);

@@ -194,8 +194,7 @@ struct Host::State {
     calibration.servers = servers.save_servers(paths.get_keys());
     calibration.tolerated_liar_count = static_cast<std::uint8_t>(settings.get_liar_count());
     calibration.envelope = settings.envelope;
-    timekeeper.save_state(calibration);
-    encode_calibration(calibration, encoded_calibration);
+    timekeeper.save_state(calibration, encoded_calibration);
     actions.start_save(encoded_calibration);
     return true;
   }

@@ -213,7 +213,7 @@ bool Timekeeper::accept_time_jump(std::string_view operator_name) {
   return true;
 }
 
-void Timekeeper::save_state(Calibration& calibration) {
+void Timekeeper::save_state(Calibration& calibration, Bytes& output) {
   const EstimatorDiagnostics diagnostics = estimator_->get_diagnostics(now_);
   // Finds a contradiction from which the estimator recovered within one update.
   check_contradictions(diagnostics);
@@ -226,9 +226,7 @@ void Timekeeper::save_state(Calibration& calibration) {
   }
   jump_guard_.save_state(calibration);
   calibration.leap_state = leap_tracker_.get_state();
-  calibration.estimator_state.clear();
-  ByteWriter writer(calibration.estimator_state);
-  estimator_->save_state(writer);
+  encode_calibration(calibration, output, estimator_.get());
 }
 
 void Timekeeper::update_page() {
