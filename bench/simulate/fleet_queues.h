@@ -44,6 +44,9 @@ class FleetQueues {
   [[nodiscard]] Duration estimate_wait(std::size_t server_index,
                                        sim::ScenarioTime arrival_time) const;
 
+  /// Returns the number of requests in the last resolved epoch.
+  [[nodiscard]] std::size_t get_request_count() const { return request_count_; }
+
   /// Returns the share of the last resolved epoch's requests that waited.
   [[nodiscard]] double get_delayed_share() const;
 

@@ -19,6 +19,12 @@ namespace {
 constexpr Duration kMaxEpochLength = std::chrono::seconds{64};
 static_assert(kMaxEpochLength < FleetQueues::kMaxEpochLength);
 
+/// An epoch's plan takes about 100 bytes for each request, so faster polls shorten the epoch. The
+/// limit for each host is just above what six servers get in kMaxEpochLength at the default rate.
+constexpr std::size_t kMaxEpochRequestsPerHost = 400;
+/// The plan of a small fleet needs no limit.
+constexpr std::size_t kMinEpochRequestLimit = 400'000;
+
 /// Just after a fault, polls depend on replies and are predictable only a short time ahead. Epochs
 /// restart at this length and then double.
 constexpr Duration kMinEpochLength = std::chrono::milliseconds{20};
@@ -116,13 +122,25 @@ class SimulatedFleet {
         });
     epoch_length_ = is_load_mispredicted()
                         ? std::clamp(epoch_length_ / 4, kMinEpochLength, kFeedbackEpochLength)
-                        : std::min(2 * epoch_length_, kMaxEpochLength);
+                        : std::min(2 * epoch_length_, compute_length_limit(next_epoch));
     if (*event_times_.upper_bound(next_epoch.start) <= next_epoch.end) {
       epoch_length_ = std::min(epoch_length_, queues_.get_delayed_share() > kSaturableLoad
                                                   ? kMinEpochLength
                                                   : kFeedbackEpochLength);
     }
     epoch_ = next_epoch;
+  }
+
+  /// Returns the longest epoch within the request limit, at the request rate of `resolved_epoch`.
+  [[nodiscard]] Duration compute_length_limit(sim::TimeSpan resolved_epoch) const {
+    const std::size_t request_limit =
+        std::max(kMaxEpochRequestsPerHost * hosts_.size(), kMinEpochRequestLimit);
+    // Under poll_lockstep, a shorter epoch can hold the requests of a whole second.
+    const Duration length =
+        std::max<Duration>(resolved_epoch.end - resolved_epoch.start, std::chrono::seconds{1});
+    return std::min(length * static_cast<std::int64_t>(request_limit) /
+                        std::max<std::int64_t>(queues_.get_request_count(), 1),
+                    kMaxEpochLength);
   }
 
   [[nodiscard]] bool is_load_mispredicted() const {
