@@ -29,9 +29,8 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   }
   Calibration saved_calibration = calibration;
   saved_calibration.format_version = kCalibrationVersion;
-  timekeeper.save_state(saved_calibration);
   Bytes bytes;
-  encode_calibration(saved_calibration, bytes);
+  timekeeper.save_state(saved_calibration, bytes);
   require_invariant(decode_calibration(bytes) == saved_calibration);
 }
 

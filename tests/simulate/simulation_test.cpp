@@ -44,6 +44,20 @@ TEST(SimulationTest, GivesSameScoreAtAnyThreadCount) {
   EXPECT_NE(format_score(1), expected);
 }
 
+TEST(SimulationTest, ShortensEpochsAtHighRequestRate) {
+  sim::Scenario fleet = sim::scale_scenario(make_test_scenario("", "duration = '70s'"), 400);
+  fleet.min_poll_interval = fleet.poll_interval = 125ms;
+  double last_fraction = 0;
+  double max_epoch_s = 0;
+  const auto record_epoch = [&](double fraction) {
+    max_epoch_s = std::max(max_epoch_s, 70 * (fraction - last_fraction));
+    last_fraction = fraction;
+  };
+  EXPECT_EQ(score_simulation(fleet, {.report_progress = record_epoch}).fleet.coverage, 1);
+  const auto requests_per_second = static_cast<double>(fleet.servers.size() * 400 * 8);
+  EXPECT_NEAR(max_epoch_s * requests_per_second, 400'000, 20'000);
+}
+
 TEST(SimulationTest, LockstepSwellsQueuesAlikeWithRealAndBackgroundHosts) {
   const sim::Scenario fleet = sim::scale_scenario(
       make_short_scenario("{at = '3m', kind = 'poll_lockstep', window = '1ms'}"), 400);
