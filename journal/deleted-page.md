@@ -35,7 +35,7 @@ Their answers on a deleted page stay within the bound, but are not ordered with 
 
 | Case | Fix |
 | --- | --- |
-| The program loads the current library | The library stores the negated key, so the old inline code never matches and calls `read()`. Current inline code adds instead of comparing. |
+| The program loads the current library | The library stores the negated key, so the old inline code never matches and calls `read()`. That takes 30 to 36 ns instead of 25. Current inline code adds instead of comparing, at the same cost. |
 | The page is deleted up to 2 s before the daemon exits, or it exits because it cannot restore the file | The daemon ends that page's answers first. |
 | The process still has the 0.1.0 library, and the page is deleted after the daemon has gone | None. It makes no system call while it has answers, and no unprivileged process can open or detect the deleted inode. The remaining options are the 141 s wait above for every reader, or no holdover for old ones. |
 
@@ -54,4 +54,5 @@ The cost is that a container's reader which starts while the daemon is down gets
 The time namespace's offset was first read when a clock attached and in a `fork` handler, so `setns` and a raw
 `clone` gave wrong times without a TSC. Reading it for each stamp would take several system calls. A namespace
 shifts `CLOCK_MONOTONIC` but not `CLOCK_REALTIME`, and the coarse clocks give that difference exactly, so each read
-now compares it and rereads the offset after a change. Without `/proc`, it then gives no answer.
+now compares it and rereads the offset after a change. Without `/proc`, it then gives no answer. On a loaded
+machine, a stamp without a TSC takes 52 to 76 ns instead of 35 to 51.

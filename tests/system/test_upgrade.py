@@ -90,9 +90,15 @@ def test_previous_inline_reader_leaves_a_page_that_is_deleted_between_runs(tmp_p
             readers = CheckedReaders(process)
             with host.start_daemon():
                 host.wait_for_rate()
-                unanswered_count = readers.wait_for_answers()["unanswered"]
+                readers.wait_for_answers()
             shutil.rmtree(host.runtime_directory)
             time.sleep(0.02)
-            assert readers.check_totals()["unanswered"] > unanswered_count
+            before = readers.check_totals()
+            time.sleep(1)
+            after = readers.check_totals()
+            # The totals are not read atomically.
+            assert after["unanswered"] - before["unanswered"] > 0.9 * (
+                after["reads"] - before["reads"]
+            )
             with host.start_daemon():
                 readers.wait_for_answers()
