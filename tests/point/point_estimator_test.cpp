@@ -278,6 +278,25 @@ TEST_F(PointEstimatorTest, ReadmitsServersThatLiedFromTheStart) {
   EXPECT_EQ(get_diagnostics().sources[0].verdict, SourceVerdict::kAccepted);
 }
 
+TEST_F(PointEstimatorTest, OutvotesNearLiarsWithTheFirstQueuedRepliesOfDistantServers) {
+  shift_near_servers(400us);
+  for (const std::size_t index : {2, 3, 4, 5}) {
+    paths[index].forward_delay = 500us + static_cast<int>(index - 2) * 120us;
+    paths[index].reverse_delay = 680us;
+  }
+  paths[5].reverse_delay = 500us;
+  EXPECT_LT(run_for(10s), 100);
+}
+
+TEST(OffsetVoteTest, AcceptedOffsetsFollowADriftThatAllHonestPathsShare) {
+  std::vector<PathOffset> paths(
+      6, {.current_us = {15, 3}, .accepted_us = {{0, 3}}, .accepted_duration_s = 1e4});
+  paths[0].current_us.value = paths[1].current_us.value = 200;
+  EXPECT_NEAR(vote_on_offset(paths, 2, {}, 0, 5, kDefaultParameters).value, 15, 3);
+  EXPECT_EQ(paths[0].accepted_us->value, 0);
+  EXPECT_NEAR(paths[2].accepted_us->value, 15, 3);
+}
+
 TEST_F(PointEstimatorTest, AnchorsOnShorterRoutesAfterStartingBehindADetour) {
   add_delay_to_all_paths(400us, 0us);
   EXPECT_GT(run_for(20min), 190) << "constant asymmetry is not observable";

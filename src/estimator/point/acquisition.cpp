@@ -211,4 +211,35 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
   return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
 
+double confirm_first_offset(double offset_us, OffsetRange range,
+                            std::span<const PathOffset> offsets,
+                            std::span<const std::vector<Sample>> samples,
+                            std::span<const Block> blocks, std::size_t liar_count,
+                            const Parameters& parameters) {
+  // The queueing of one exchange, as a share of its round trip.
+  constexpr double kQueueingShare = 0.05;
+  constexpr double kMaxErrorCount = 3;
+  std::vector<UncertainValue> offsets_us;
+  for (std::size_t index = 0; index < offsets.size(); ++index) {
+    if (!samples[index].empty()) {
+      const auto [value_us, error_us] = offsets[index].current_us;
+      const double queueing_us = kQueueingShare * blocks[index].round_trip_us /
+                                 std::sqrt(static_cast<double>(samples[index].size()));
+      offsets_us.push_back({value_us, std::sqrt(square(error_us) + square(queueing_us))});
+    }
+  }
+  if (offsets_us.size() <= 2 * liar_count) {
+    return offset_us;
+  }
+  std::ranges::sort(offsets_us, {}, &UncertainValue::error);
+  const double honest_error_us = offsets_us[liar_count].error;
+  Consensus consensus(parameters.outlier_density_per_us);
+  for (const UncertainValue& path_us : offsets_us) {
+    consensus.add_voter({}, path_us, std::min(1.0, path_us.error / honest_error_us));
+  }
+  const double majority_us = consensus.find_value(range.min_us, range.max_us).value;
+  return std::abs(majority_us - offset_us) > kMaxErrorCount * honest_error_us ? majority_us
+                                                                              : offset_us;
+}
+
 }  // namespace curlew::point

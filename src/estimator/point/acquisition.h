@@ -5,6 +5,7 @@
 
 #include "estimator/point/exchange_store.h"
 #include "estimator/point/local_clock.h"
+#include "estimator/point/offset_vote.h"
 
 // Fits the first seconds of exchanges in a batch, before the local clock has levels to follow.
 namespace curlew::point {
@@ -25,5 +26,15 @@ namespace curlew::point {
 [[nodiscard]] UncertainValue align_with_levels(std::span<const Block> blocks,
                                                std::span<const PathLevels> paths,
                                                const Parameters& parameters);
+
+/// Repeats the vote that gave `offset_us`, for a host without a calibration. Distant paths agree
+/// poorly in their first exchanges, so near liars could win by their precision alone. Here, that
+/// precision counts no more than an honest server's. Returns `offset_us` unless the result is far
+/// from it.
+[[nodiscard]] double confirm_first_offset(double offset_us, OffsetRange range,
+                                          std::span<const PathOffset> offsets,
+                                          std::span<const std::vector<Sample>> samples,
+                                          std::span<const Block> blocks, std::size_t liar_count,
+                                          const Parameters& parameters);
 
 }  // namespace curlew::point

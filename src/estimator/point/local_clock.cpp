@@ -7,6 +7,7 @@
 
 #include "common/min_max.h"
 #include "estimator/exchange.h"
+#include "estimator/point/error_vote.h"
 
 namespace curlew::point {
 namespace {
@@ -14,37 +15,6 @@ namespace {
 /// The fastest change of rate in the default envelope, and how long it can go unnoticed.
 constexpr double kMaxCurvaturePpmPerS = 0.1;
 constexpr double kUnnoticedDriftS = 60;
-
-/// An interval-intersection vote on the clock's error.
-class ErrorVote {
- public:
-  /// By one path, the clock is at most limits_us[kForward] behind and limits_us[kReverse] ahead.
-  void add_interval(const std::array<double, 2>& limits_us) {
-    for (const std::size_t direction : kDirections) {
-      if (limits_us[direction] < 0) {
-        negative_limits_us_[direction][counts_[direction]++] = limits_us[direction];
-      }
-    }
-  }
-
-  /// Returns the smallest advance of the clock that at most `liar_count` paths exclude on a side.
-  [[nodiscard]] double find_advance_us(std::size_t liar_count) {
-    double advance_us = 0;
-    for (const std::size_t direction : kDirections) {
-      if (counts_[direction] > liar_count) {
-        const std::span limits =
-            std::span(negative_limits_us_[direction]).first(counts_[direction]);
-        std::ranges::sort(limits);
-        advance_us += kDirectionSigns[direction] * limits[liar_count];
-      }
-    }
-    return advance_us;
-  }
-
- private:
-  std::array<std::array<double, kMaxServerCount>, 2> negative_limits_us_;
-  std::array<std::size_t, 2> counts_{};
-};
 
 }  // namespace
 

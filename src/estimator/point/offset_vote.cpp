@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "estimator/point/consensus.h"
+#include "estimator/point/error_vote.h"
 
 namespace curlew::point {
 namespace {
@@ -34,11 +35,39 @@ void accept_offset(PathOffset& path, double drift_variance_us2, double elapsed_s
   path.accepted_drift_variance_us2 = drift_variance_us2;
 }
 
+/// Moves the accepted offsets by the change that all but `liar_count` paths share, which is a drift
+/// of the local clock. None moves beyond its path's current offset.
+void follow_local_clock(std::span<PathOffset> paths, std::size_t liar_count,
+                        const Parameters& parameters) {
+  constexpr double kOffsetNoiseUs = 3;
+  const auto get_change_us = [](const PathOffset& path) {
+    return path.accepted_us && path.current_us.is_known()
+               ? path.current_us.value - path.accepted_us->value
+               : 0;
+  };
+  ErrorVote vote;
+  for (const PathOffset& path : paths) {
+    vote.add_interval({kOffsetNoiseUs + get_change_us(path), kOffsetNoiseUs - get_change_us(path)});
+  }
+  const double drift_us = vote.find_advance_us(paths.size() - liar_count - 1);
+  if (drift_us == 0) {
+    return;
+  }
+  for (PathOffset& path : paths) {
+    if (path.accepted_us && is_agreeing(path, path.accepted_us->value + drift_us, parameters)) {
+      const double change_us = get_change_us(path);
+      path.accepted_us->value +=
+          std::clamp(drift_us, std::min(0.0, change_us), std::max(0.0, change_us));
+    }
+  }
+}
+
 }  // namespace
 
 UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_count,
                               OffsetRange range, double drift_variance_us2, double elapsed_s,
                               const Parameters& parameters) {
+  follow_local_clock(paths, liar_count, parameters);
   // If more servers have moved than may lie, it is the local clock that moved.
   const bool has_clock_moved = std::ranges::count_if(paths, [&](const PathOffset& path) {
                                  return has_moved(path, parameters);

@@ -199,7 +199,7 @@ UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores
                              server_errors_us[index], min_delays_[index], *parameters_);
     offsets[index].is_outvoted = is_tracking_ && clock_.get_paths()[index].is_outvoted;
   }
-  widen_silent_offsets(stores, offsets, liar_count_);
+  correct_silent_offsets(stores, offsets, liar_count_);
   return vote_on_offset(offsets, liar_count_, range, drift_variance_us2, elapsed_s, *parameters_);
 }
 
@@ -309,6 +309,10 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   range_ = get_offset_range(bound, origin, phase_us.value);
   range_time_s_ = origin.time_s;
   offset_us_ = find_offset(stores, offsets, range_, drift_variance_us2, 0).value;
+  if (!origin_) {
+    offset_us_ = confirm_first_offset(offset_us_, range_, offsets, samples, blocks, liar_count_,
+                                      *parameters_);
+  }
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate_);
 
   const auto is_complete = [](const std::vector<Sample>& path_samples) {

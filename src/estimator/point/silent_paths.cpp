@@ -1,10 +1,9 @@
 #include "estimator/point/silent_paths.h"
 
 #include <algorithm>
-#include <array>
-#include <functional>
+#include <cmath>
 
-#include "estimator/exchange.h"
+#include "estimator/point/error_vote.h"
 
 namespace curlew::point {
 namespace {
@@ -14,10 +13,10 @@ constexpr double kMinSilenceS = 40;
 /// These span about half a minute.
 constexpr std::ptrdiff_t kRecentBlockCount = 4;
 
-/// Returns how far the local clock has drifted at least since `start_s`.
+/// Returns the smallest change of the offset since `start_s` that the exchanges permit.
 double find_proven_drift_us(std::span<const ExchangeStore> stores, double start_s,
                             std::size_t liar_count) {
-  std::array<std::array<double, kMaxServerCount>, 2> drifts_us{};
+  ErrorVote vote;
   for (std::size_t index = 0; index < stores.size(); ++index) {
     const std::span<const Block> blocks = stores[index].get_blocks();
     const auto later = std::ranges::upper_bound(blocks, start_s, {}, &Block::time_s);
@@ -31,22 +30,15 @@ double find_proven_drift_us(std::span<const ExchangeStore> stores, double start_
     const double queueing_error_us =
         (earlier.round_trip_us + recent.round_trip_us) / 2 - stores[index].find_min_round_trip_us();
     const double change_us = recent.get_offset_us() - earlier.get_offset_us();
-    for (const std::size_t direction : kDirections) {
-      drifts_us[direction][index] = kDirectionSigns[direction] * change_us - queueing_error_us;
-    }
+    vote.add_interval({queueing_error_us + change_us, queueing_error_us - change_us});
   }
-  double drift_us = 0;
-  for (auto& direction_drifts_us : drifts_us) {
-    std::ranges::sort(std::span(direction_drifts_us).first(stores.size()), std::greater{});
-    drift_us = std::max(drift_us, direction_drifts_us[liar_count]);
-  }
-  return drift_us;
+  return vote.find_advance_us(liar_count);
 }
 
 }  // namespace
 
-void widen_silent_offsets(std::span<const ExchangeStore> stores, std::span<PathOffset> offsets,
-                          std::size_t liar_count) {
+void correct_silent_offsets(std::span<const ExchangeStore> stores, std::span<PathOffset> offsets,
+                            std::size_t liar_count) {
   const auto get_last_time_s = [](const ExchangeStore& store) {
     return store.get_blocks().empty() ? -kInfinity : store.get_blocks().back().time_s;
   };
@@ -58,9 +50,10 @@ void widen_silent_offsets(std::span<const ExchangeStore> stores, std::span<PathO
       continue;
     }
     const double drift_us = find_proven_drift_us(stores, last_time_s, liar_count);
-    offset.current_us.error = std::max(offset.current_us.error, drift_us);
+    offset.current_us = {offset.current_us.value + drift_us,
+                         std::max(offset.current_us.error, std::abs(drift_us))};
     if (offset.accepted_us) {
-      offset.accepted_us->error = std::max(offset.accepted_us->error, drift_us);
+      offset.accepted_us->error = std::max(offset.accepted_us->error, std::abs(drift_us));
     }
   }
 }

@@ -9,8 +9,9 @@
 namespace curlew::point {
 
 /// The offset of a silent server stays in the vote, but is only as good as the local clock has been
-/// since. Raises its errors to the drift that more than `liar_count` other paths prove.
-void widen_silent_offsets(std::span<const ExchangeStore> stores, std::span<PathOffset> offsets,
-                          std::size_t liar_count);
+/// since. Adds the drift that more than `liar_count` other paths prove, and raises its errors to
+/// that.
+void correct_silent_offsets(std::span<const ExchangeStore> stores, std::span<PathOffset> offsets,
+                            std::size_t liar_count);
 
 }  // namespace curlew::point
