@@ -53,8 +53,8 @@ steady neighbors. No unprivileged interface reports a past slew, and `adjtimex` 
 | A thread that samples each millisecond | Not built. Up to 75 us, and 1,000 wake-ups a second in the daemon and for each converter. |
 | **The kernel's limit by default, and the neighbors only with a declared slew** | A million packets: none wrong or refused; median half width 2.2 us, p99 6.2 us. With 10 ppm declared, 0.34 and 0.73 us, as before. |
 
-The default keeps a sample every 50 us, because the margin is proportional to the spacing. It would refuse 99% of
-the history's times, so `restamp` requires the declaration.
+The default keeps a sample every 50 us, because the margin is proportional to the spacing. It refuses 99% of
+the history's times, and `restamp` then names the option.
 
 The converter also polled the step timer once a millisecond and refused for 250 ms, although it accepts timestamps
 of 10 s. It now polls in each call, which takes 0.72 us instead of 0.34 us, and refuses for 10 s. The refusals in

@@ -83,7 +83,9 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
       boots_.back().identity.source_name != identity.source_name) {
     boots_.push_back({identity, SystemClockMap(identity.nominal_ticks_per_second),
                       Restamper(0, std::numeric_limits<CounterTicks>::max())});
-    boots_.back().clock_map.declare_max_slew(max_slew_ppm_);
+    if (max_slew_ppm_) {
+      boots_.back().clock_map.declare_max_slew(*max_slew_ppm_);
+    }
   }
   boots_.back().restamper.add_block(block);
   const std::vector<ClockSample>& samples = block.clock_samples;

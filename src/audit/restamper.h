@@ -47,7 +47,8 @@ class SystemTimeRestamper {
  public:
   /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
   /// `max_slew_ppm` is as for SystemTimeConverter::declare_max_slew().
-  SystemTimeRestamper(UnixTime min_time, UnixTime max_time, std::uint32_t max_slew_ppm)
+  SystemTimeRestamper(UnixTime min_time, UnixTime max_time,
+                      std::optional<std::uint32_t> max_slew_ppm)
       : min_time_(min_time), max_time_(max_time), max_slew_ppm_(max_slew_ppm) {}
 
   /// Blocks of any boots of one machine are added in the order of the history.
@@ -66,7 +67,7 @@ class SystemTimeRestamper {
 
   UnixTime min_time_;
   UnixTime max_time_;
-  std::uint32_t max_slew_ppm_;
+  std::optional<std::uint32_t> max_slew_ppm_;
   std::vector<Boot> boots_;
 };
 

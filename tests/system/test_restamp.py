@@ -71,11 +71,14 @@ def test_system_times_are_converted_and_other_columns_are_carried(state_director
     assert 40_000 <= int(row["latest_ns"]) - true_ns <= 51_000
 
 
-def test_system_times_need_a_declared_slew_which_widens_the_bound(state_directory: Path) -> None:
+def test_bound_of_a_system_time_covers_any_slew_or_the_declared_one(state_directory: Path) -> None:
     text = f"system_time_ns\n{TRUE_TIMES_NS[1] + SYSTEM_ERROR_NS}\n"
+    text += f"{TRUE_TIMES_NS[0] + SYSTEM_ERROR_NS}\n"
     command = ["curlewctl", "restamp", "--state-dir", state_directory, "-"]
     result = run_program(*command, input=text)
-    assert (result.returncode, result.stdout, "--max-slew-ppm" in result.stderr) == (2, "", True)
+    assert read_column(result.stdout, "status") == ["unsynchronized", "synchronized"]
+    assert int(read_column(result.stdout, "latest_ns")[1]) - TRUE_TIMES_NS[0] >= 58_000
+    assert "--max-slew-ppm" in result.stderr
     result = run_program(*command, "--max-slew-ppm=1000", input=text)
     assert int(read_column(result.stdout, "latest_ns")[0]) - TRUE_TIMES_NS[1] >= 540_000
 
