@@ -9,8 +9,9 @@
 namespace curlew {
 namespace {
 
-/// Joins the two layers. The point estimate affects only when route changes are reported and which
-/// of two valid bounds is served, so a wrong estimate can cost width but not coverage.
+/// Joins the two layers. The causal limits do not depend on the point estimate. Its rate helps to
+/// detect route changes and can widen the compensated limits, and its time selects the served
+/// bound.
 class FeedForwardEstimator final : public Estimator {
  public:
   FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
@@ -26,7 +27,8 @@ class FeedForwardEstimator final : public Estimator {
   }
 
   std::optional<Estimate> update_estimate(CounterTime now) override {
-    const std::optional<Bound> bound = bound_estimator_.update_bound(now);
+    const std::optional<Bound> bound =
+        bound_estimator_.update_bound(now, point_estimator_.get_rate());
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
       point_estimator_.handle_counter_discontinuity();

@@ -41,7 +41,7 @@ void BoundDriver::add_exchange(const Exchange& exchange) {
 }
 
 void BoundDriver::update_bound() {
-  bound = estimator.update_bound(counter);
+  bound = estimator.update_bound(counter, likely_rate);
   if (checks_narrowest_bound) {
     check_coverage();
   }

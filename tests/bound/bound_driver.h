@@ -39,6 +39,8 @@ class BoundDriver : public ScriptedNetwork {
   bool checks_coverage = true;
   /// The narrowest bound limits the estimate, even while a wider one is served.
   bool checks_narrowest_bound = true;
+  /// The estimated rate that each update receives.
+  std::optional<Rate> likely_rate;
   /// Replaces what the route tracker reports, if set.
   std::function<RouteChange(const RouteChange&)> filter_route_change;
 

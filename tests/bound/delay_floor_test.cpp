@@ -79,6 +79,25 @@ TEST_F(DelayFloorTest, DrainThatStartsAsOppositeFillEndsIsSeen) {
   }
 }
 
+TEST_F(DelayFloorTest, DrainIsSeenWhileOppositeDirectionFillsMoreSlowly) {
+  start_detour();
+  run_ramp(-1ms, 500us, 100s);
+  run_for(1min);
+  EXPECT_TRUE(has_floor(0));
+}
+
+TEST_F(DelayFloorTest, DrainIsSeenWhileOppositeDirectionFlaps) {
+  start_detour();
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    const Duration change_per_second = cycle < 6 ? 0us : -25us;
+    add_delay_to_all_paths(0ms, 4ms);
+    run_ramp(18 * change_per_second, 0us, 18s);
+    add_delay_to_all_paths(0ms, -4ms);
+    run_ramp(change_per_second, 0us, 1s);
+  }
+  EXPECT_EQ(run_for(1min), 0);
+}
+
 TEST_F(DelayFloorTest, AlternatingRampsAddUp) {
   start_detour();
   for (int cycle = 0; cycle < 12; ++cycle) {
@@ -211,6 +230,15 @@ TEST_F(DelayFloorTest, UndeclaredHostServesCausalBoundThroughOppositeRamps) {
   EXPECT_TRUE(has_floor(0));
   EXPECT_FALSE(bound.value().route_compensated);
   run_ramp(-700us, 700us, 700s);
+}
+
+TEST_F(DelayFloorTest, SlopesOfSharedQueuesDoNotExcludeEstimatedRate) {
+  likely_rate = Rate{rate.ppb + 500};
+  run_ramp(2ms, 0us, 400s);
+  run_for(1min);
+  ASSERT_FALSE(has_floor(0));
+  run_ramp(-1ms, 1ms, 200s);
+  run_ramp(1ms, -1ms, 200s);
 }
 
 TEST(DelayFloorEdgeTest, FastSampleOutlastsNewRouteForLiarWindow) {

@@ -48,7 +48,8 @@ void BoundEstimator::add_exchange(Exchange exchange, const RouteChange& change) 
   }
 }
 
-std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
+std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
+                                                  std::optional<Rate> likely_rate) {
   if (!has_state_for(now)) {
     start_acquisition(now);
   }
@@ -76,7 +77,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
   };
   causal_bound_ = narrowest_bound_ = make_bound(*causal);
   if (compensated_) {
-    narrowest_bound_ = make_bound(compensated_->update_limits(*causal));
+    narrowest_bound_ = make_bound(compensated_->update_limits(*causal, likely_rate));
   } else if (settings_.permits_route_floors()) {
     compensated_.emplace(settings_, *causal);
   }

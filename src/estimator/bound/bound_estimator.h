@@ -11,8 +11,9 @@
 
 namespace curlew {
 
-/// The worst-case layer of the estimator, described in docs/reference/bound.md. It never reads the
-/// point estimate. Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
+/// The worst-case layer of the estimator, described in docs/reference/bound.md. The point estimate
+/// can only widen it. Methods have the contracts of Estimator, and counter values are in [0, 2^62)
+/// ns.
 class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings) : settings_(settings) {}
@@ -21,8 +22,9 @@ class BoundEstimator {
   void add_exchange(Exchange exchange, const RouteChange& change = {});
 
   /// Returns the narrowest bound at `now`, or std::nullopt before a quorum and after a
-  /// contradiction.
-  [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
+  /// contradiction. `likely_rate` is the estimated rate, which guards against wrong path slopes.
+  [[nodiscard]] std::optional<Bound> update_bound(CounterTime now,
+                                                  std::optional<Rate> likely_rate = {});
 
   /// Returns the bound to serve with `time`, which is inside the result of the last update_bound().
   /// It is the causal bound if that gives an answer, unless the operator declared minimum delays

@@ -42,9 +42,10 @@ void CompensatedBound::add_exchange(const Exchange& exchange, const RouteChange&
   }
 }
 
-BoundSnapshot CompensatedBound::update_limits(const BoundSnapshot& causal) {
+BoundSnapshot CompensatedBound::update_limits(const BoundSnapshot& causal,
+                                              std::optional<Rate> likely_rate) {
   integrator_.advance_to(causal.counter);
-  update_drift(causal.drift);
+  update_drift(causal.drift, likely_rate);
 
   const TimeInterval prior = get_time().intersect_with(causal.time);
   BoundSnapshot limits = causal;
@@ -87,7 +88,8 @@ std::optional<TimeInterval> CompensatedBound::vote_on_time(const TimeInterval& p
   return vote.find_hull(prior);
 }
 
-void CompensatedBound::update_drift(const DriftInterval& causal_drift) {
+void CompensatedBound::update_drift(const DriftInterval& causal_drift,
+                                    std::optional<Rate> likely_rate) {
   bool is_consistent = integrator_.narrow_drift(causal_drift);
   if (const CounterTime now = integrator_.get_counter(); is_consistent && now >= next_drift_vote_) {
     next_drift_vote_ = now + bound::kDriftVoteInterval;
@@ -100,7 +102,12 @@ void CompensatedBound::update_drift(const DriftInterval& causal_drift) {
         vote.add_interval(*drift);
       }
     }
-    const std::optional<DriftInterval> hull = vote.find_hull(integrator_.get_drift());
+    std::optional<DriftInterval> hull = vote.find_hull(integrator_.get_drift());
+    if (hull && likely_rate) {
+      // A queue that all paths share can give each of them the same wrong slope.
+      hull = hull->extend_to(to_drift(*likely_rate) - bound::kLikelyRateMarginPpb)
+                 .extend_to(to_drift(*likely_rate) + bound::kLikelyRateMarginPpb);
+    }
     is_consistent = hull && integrator_.narrow_drift(*hull);
   }
   if (!is_consistent) {

@@ -21,8 +21,9 @@ class CompensatedBound {
   void discard_path(std::size_t server_index) { paths_[server_index].reset(); }
 
   /// Votes at the counter value of `causal`, and returns the limits. Floors that contradict
-  /// `causal` are discarded.
-  [[nodiscard]] BoundSnapshot update_limits(const BoundSnapshot& causal);
+  /// `causal` are discarded. The slopes of the paths never exclude `likely_rate`.
+  [[nodiscard]] BoundSnapshot update_limits(const BoundSnapshot& causal,
+                                            std::optional<Rate> likely_rate);
 
   [[nodiscard]] CounterTime get_counter() const { return integrator_.get_counter(); }
 
@@ -43,7 +44,7 @@ class CompensatedBound {
     return normalized_time_.advance_by(integrator_.get_integral());
   }
   void set_time(const TimeInterval& time);
-  void update_drift(const DriftInterval& causal_drift);
+  void update_drift(const DriftInterval& causal_drift, std::optional<Rate> likely_rate);
   [[nodiscard]] std::optional<TimeInterval> vote_on_time(const TimeInterval& prior) const;
 
   std::size_t liar_count_;

@@ -29,6 +29,9 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
   jitter_ns_ +=
       (std::min(std::abs(likely_rise_ns), noise.step_ns) - jitter_ns_) * bound::kAveragingGain;
   exposure_ns_ += change.drop_ns;
+  if (floor_ns_ > 0) {
+    drain_.add_hit(drop_ns, max_rise_ns + drop_ns, noise.step_ns);
+  }
   change.hidden_step_ns = std::min(-likely_rise_ns, widening_ns);
   if (likely_rise_ns > noise.step_ns) {
     change.rise_ns = offset_steps_down(max_rise_ns);
@@ -54,6 +57,7 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
   const double recovered_ns =
       std::max(std::min(route.recovered_ns - noise.step_ns, edge_widening_ns_ / 2), 0.0);
   edge_ = route.lowest;
+  drain_ = {};
   EdgeChange change{.is_hit = true,
                     .may_be_ramp = step_ns > noise.step_ns && step_ns < 2 * noise.detour_ns &&
                                    noise.swing_ns < bound::kMaxSwingNs,
@@ -101,6 +105,9 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
     exposure_ns_ = std::min(exposure_ns_, peak_ns_ - round_trip_ns);
   }
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
+  if (drain_.is_draining()) {
+    exposure_ns_ = std::max(exposure_ns_, drain_.get_fall_ns());
+  }
 
   const bool is_charged_in_full = own.ended_detour_ns > 0 ||
                                   (own.is_step_down && !is_confirmed()) ||
@@ -165,6 +172,7 @@ void DelayFloor::handle_gap(double round_trip_ns) {
 void DelayFloor::raise_floor(double gain_ns, double server_step_ns) {
   if (floor_ns_ == 0) {
     margin_ns_ = exposure_ns_ = stepped_exposure_ns_ = opposite_rise_ns_ = peak_ns_ = 0;
+    drain_ = {};
   }
   if (is_confirmed()) {
     confirmed_floor_ns_ = floor_ns_;
@@ -184,6 +192,7 @@ void DelayFloor::lower_floor(double amount_ns) {
 void DelayFloor::charge_exposure(double amount_ns) {
   lower_floor(amount_ns);
   exposure_ns_ -= amount_ns;
+  drain_.subtract_fall(amount_ns);
 }
 
 double DelayFloor::offset_steps_down(double rise_ns) {
@@ -203,7 +212,8 @@ void DelayFloor::save_state(ByteWriter& writer, double shift_ns) const {
   write_offset_ns(writer, edge_.timestamp_ns + shift_ns);
   for (const double delay_ns :
        {edge_.root_distance_ns, edge_.declared_delay_ns, edge_widening_ns_, get_eligible_floor_ns(),
-        margin_ns_, exposure_ns_, stepped_exposure_ns_, peak_ns_, trough_ns_, jitter_ns_}) {
+        std::max(margin_ns_, drain_.get_fall_ns()), exposure_ns_, stepped_exposure_ns_, peak_ns_,
+        trough_ns_, jitter_ns_}) {
     write_delay_ns(writer, delay_ns);
   }
 }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "common/byte_stream.h"
+#include "estimator/bound/drain_detector.h"
 #include "estimator/bound/fault_model.h"
 #include "estimator/bound/parameters.h"
 
@@ -156,7 +157,7 @@ class DelayFloor {
     return is_gain_withheld_ ? std::min(floor_ns_, confirmed_floor_ns_) : floor_ns_;
   }
   [[nodiscard]] double subtract_margin(double floor_ns) const {
-    return std::max(floor_ns - std::max(margin_ns_, exposure_ns_), 0.0);
+    return std::max(floor_ns - std::max({margin_ns_, exposure_ns_, drain_.get_fall_ns()}), 0.0);
   }
   void update_confirmation(const EdgeNoise& noise);
   void raise_floor(double gain_ns, double server_step_ns);
@@ -183,6 +184,7 @@ class DelayFloor {
   double exposure_ns_ = 0;
   /// Part of the exposure that came in steps.
   double stepped_exposure_ns_ = 0;
+  DrainDetector drain_;
   /// Recent steps up of the opposite direction.
   double opposite_rise_ns_ = 0;
   /// Longest and shortest round trip since a swing or a detour.

@@ -48,6 +48,11 @@ inline constexpr double kLargeStepNs = 8e6;
 /// Until a floor is confirmed, its peak follows a rise of the round trip beyond this share of a
 /// step.
 inline constexpr double kUnconfirmedPeakPerStep = 0.3;
+/// At a constant delay, an edge drops by half of the widening if the drift is in the middle of its
+/// limits. This share covers the central 40% of them, and a larger drop is probably a drain.
+inline constexpr double kDriftDropPerWidening = 0.7;
+/// Fast packets in a noisy queue rarely give this many such drops in a row.
+inline constexpr double kMinDrainHitCount = 6;
 
 // The noise of a path's edges. *Jitter* is the mean change of an edge from one hit to the next, and
 // *outlier depth* is how far the fastest packet of a block undercuts both adjacent blocks.
@@ -116,6 +121,9 @@ inline constexpr double kMaxNoiseRatio = 4;
 inline constexpr double kSlopeErrorPerTwoWayNoise = 5;
 /// Correlated queues move about this much delay between directions within one span, unseen.
 inline constexpr double kMinSlopeErrorNs = 12e3;
+/// The voted limits stay this far from the estimated rate, which is nearly always that accurate. An
+/// idle path's limits are 1.5 ppm from the true rate, so this rarely widens a right one.
+inline constexpr double kLikelyRateMarginPpb = 1000;
 /// Between two votes, the drift limits widen by a tenth or less at the default envelope.
 inline constexpr Duration kDriftVoteInterval = std::chrono::seconds{2};
 
