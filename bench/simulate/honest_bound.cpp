@@ -23,6 +23,18 @@ constexpr std::size_t kMinSampleCount = 15;
 constexpr Duration kRoundingTolerance = 1us;
 /// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;
+/// Timestamps that shift by more, at the lowest round trip, look like the end of a lie.
+constexpr Duration kMaxShift = 20us;
+
+/// Returns whether `later` has a longer delay than `earlier` in one direction.
+bool has_shifted(const Exchange& earlier, const Exchange& later, Rate rate) {
+  const Duration interval = later.counter_send - earlier.counter_send;
+  const Duration excess = round_to_duration(to_seconds(interval) * rate.ppb);
+  const Duration forward_rise = later.server_receive - earlier.server_receive - interval + excess;
+  const Duration reverse_rise = later.counter_receive - earlier.counter_receive - excess -
+                                (later.server_transmit - earlier.server_transmit);
+  return std::max(forward_rise, reverse_rise) > kMaxShift;
+}
 
 }  // namespace
 
@@ -32,7 +44,25 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
       liar_limit_(scenario.get_liar_limit(scenario.get_site_index(host_index))),
       servers_(liars_.get_server_count()) {}
 
+// A host drops these exchanges whether or not any server lies.
+void HonestBound::discard_retracted_samples(const Exchange& exchange) {
+  Server& server = servers_[exchange.server_index];
+  const Duration width = exchange.counter_receive - exchange.counter_send -
+                         (exchange.server_transmit - exchange.server_receive) +
+                         2 * exchange.root_distance;
+  server.min_width = std::min(server.min_width, width);
+  if (width - server.min_width > kMaxShift) {
+    return;
+  }
+  for (std::optional<Sample>* sample : {&server.published, &server.pending}) {
+    if (*sample && has_shifted((*sample)->exchange, exchange, rate_)) {
+      sample->reset();
+    }
+  }
+}
+
 void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime time) {
+  discard_retracted_samples(exchange);
   Server& server = servers_[exchange.server_index];
   if (!rate_bound_ppb_ ||
       (server.pending &&
@@ -62,6 +92,7 @@ void HonestBound::discard_exchanges() {
 std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTime counter) {
   const ProbeAnswer& answer = *probe.answer;
   rate_bound_ppb_ = answer.rate_bound_ppb;
+  rate_ = answer.rate;
   is_route_compensated_ = answer.route_compensated;
   if (probe.liar_count == 0 || !rate_bound_ppb_) {
     return std::nullopt;

@@ -43,14 +43,17 @@ class HonestBound {
     std::optional<Sample> published;
     std::optional<Sample> pending;
     std::size_t sample_count = 0;
+    Duration min_width = Duration::max();
   };
 
+  void discard_retracted_samples(const Exchange& exchange);
   void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
 
   /// Earlier exchanges are not needed.
   sim::ScenarioTime start_time_;
   sim::LiarCounter liars_;
   std::size_t liar_limit_;
+  Rate rate_;
   std::optional<double> rate_bound_ppb_;
   bool is_route_compensated_ = false;
   std::vector<Server> servers_;

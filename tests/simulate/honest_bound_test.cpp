@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 /// Server i of the first `server_count` has one-way delays of 100 us x (i + 1). The first two lie
 /// from 1 s on. The counter is exact.
 std::optional<Duration> compute_width(std::size_t server_count,
-                                      sim::ScenarioTime compensation_end = 0s) {
+                                      sim::ScenarioTime compensation_end = 0s,
+                                      sim::ScenarioTime shift_start = 1h) {
   const sim::Scenario scenario =
       make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
   HonestBound bound(scenario, 0);
@@ -26,10 +27,11 @@ std::optional<Duration> compute_width(std::size_t server_count,
     Duration delay{};
     for (std::size_t index = 0; index < server_count; ++index) {
       delay += 100us;
+      const UnixTime server_time{time + delay + (time >= shift_start ? 30us : 0us)};
       bound.add_exchange({.server_index = index,
                           .counter_send = CounterTime{time},
-                          .server_receive = UnixTime{time + delay},
-                          .server_transmit = UnixTime{time + delay},
+                          .server_receive = server_time,
+                          .server_transmit = server_time,
                           .counter_receive = CounterTime{time + 2 * delay}},
                          time);
     }
@@ -45,6 +47,11 @@ TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
   EXPECT_EQ(compute_width(6, 40s), compute_width(6));
   EXPECT_FALSE(compute_width(6, 39s));
   EXPECT_EQ(compute_width(6, 35s), compute_width(6));
+}
+
+TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAtTheLowestRoundTrip) {
+  EXPECT_FALSE(compute_width(6, 0s, 38s));
+  EXPECT_EQ(compute_width(6, 0s, 35s), compute_width(6));
 }
 
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
