@@ -80,6 +80,7 @@ TEST_F(DelayFloorTest, DrainThatStartsAsOppositeFillEndsIsSeen) {
 }
 
 TEST_F(DelayFloorTest, DrainIsSeenWhileOppositeDirectionFillsMoreSlowly) {
+  likely_rate = rate;
   start_detour();
   run_ramp(-1ms, 500us, 100s);
   run_for(1min);
@@ -234,11 +235,11 @@ TEST_F(DelayFloorTest, UndeclaredHostServesCausalBoundThroughOppositeRamps) {
 
 TEST_F(DelayFloorTest, SlopesOfSharedQueuesDoNotExcludeEstimatedRate) {
   likely_rate = Rate{rate.ppb + 500};
-  run_ramp(2ms, 0us, 400s);
-  run_for(1min);
+  filter_route_change = [](const RouteChange& /*change*/) { return RouteChange{}; };
+  add_delay_to_all_paths(3ms, 0ms);
+  run_for(2min);
   ASSERT_FALSE(has_floor(0));
-  run_ramp(-1ms, 1ms, 200s);
-  run_ramp(1ms, -1ms, 200s);
+  run_ramp(-2ms, 2ms, 400s);
 }
 
 TEST(DelayFloorEdgeTest, FastSampleOutlastsNewRouteForLiarWindow) {
