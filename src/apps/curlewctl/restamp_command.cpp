@@ -85,7 +85,7 @@ Result<> restamp_counters(const RestampOptions& options, const RestampTable& tab
 Result<SystemTimeRestamper> load_system_times(const RestampOptions& options,
                                               const RestampTable& table) {
   SystemTimeRestamper restamper(UnixTime{Duration{table.get_min_value()}},
-                                UnixTime{Duration{table.get_max_value()}}, *options.max_slew_ppm);
+                                UnixTime{Duration{table.get_max_value()}}, options.max_slew_ppm);
   CURLEW_RETURN_IF_ERROR(
       load_history(options, false, [&](const HistoryBlock& block) { restamper.add_block(block); }));
   return restamper;
