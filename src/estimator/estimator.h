@@ -32,12 +32,6 @@ struct EstimatorSettings {
   /// At most get_tolerated_liar_count(server_count), which is also the default.
   std::optional<std::size_t> tolerated_liars;
 
-  /// With no tolerated liar, the worst floor of several paths would decide the bound.
-  [[nodiscard]] bool permits_route_floors() const {
-    return use_route_floors &&
-           (get_liar_count() > 0 || get_tolerated_liar_count(server_count) == 0);
-  }
-
   [[nodiscard]] std::size_t get_liar_count() const {
     return tolerated_liars.value_or(get_tolerated_liar_count(server_count));
   }

@@ -33,19 +33,22 @@ class DelayFloorTest : public testing::Test, public BoundDriver {
   }
 };
 
-TEST(FewLiarsTest, FloorsAreServedLessWhenFewOfThemDecideTheVote) {
-  const auto get_max_error = [](std::size_t liar_count, Duration detour) {
+TEST(FewLiarsTest, TwoWrongFloorsAreOutvotedAtEveryLiarCount) {
+  for (const std::size_t liar_count : {0, 1, 2}) {
     BoundDriver driver({.server_count = 6, .tolerated_liars = liar_count});
     driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 145us, .reverse = 145us});
     driver.run_for(5min);
-    driver.add_delay_to_all_paths(detour, 0ms);
-    driver.run_for(5min);
-    return driver.get_max_error();
-  };
-  EXPECT_LT(get_max_error(2, 800us), 200us);
-  EXPECT_GT(get_max_error(1, 800us), 800us);
-  EXPECT_LT(get_max_error(1, 3ms), 200us);
-  EXPECT_GT(get_max_error(0, 3ms), 1ms);
+    driver.add_delay_to_all_paths(3ms, 0ms);
+    driver.run_for(2min);
+    // No floor can tell these opposite ramps from drift.
+    driver.run_for(10min, [&] {
+      for (const std::size_t index : {0, 1}) {
+        driver.paths[index].forward_delay -= 200ns;
+        driver.paths[index].reverse_delay += 200ns;
+      }
+    });
+    EXPECT_LT(driver.get_max_error(), 200us);
+  }
 }
 
 TEST_F(DelayFloorTest, KeepsBoundWithinTargetAtEachPollRate) {

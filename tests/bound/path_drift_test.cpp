@@ -39,6 +39,31 @@ class PathDriftTest : public testing::Test, public ScriptedNetwork {
 
 TEST_F(PathDriftTest, IdlePathGivesNarrowLimits) { EXPECT_LT(run_with_queues(1h, 0us, 0us), 7); }
 
+TEST_F(PathDriftTest, StepToDetourIsNotNoise) {
+  DriftIntegrator integrator({}, counter);
+  integrator.reset_drift(DriftInterval{to_drift(rate), to_drift(rate)}.widen_by(2e3));
+  paths[0].queue_mean = 100us;
+  PathDrift informed;
+  PathDrift uninformed;
+  const auto run_until = [&](Duration end) {
+    while (elapsed < end) {
+      run_second(
+          [&](const Exchange& exchange) {
+            informed.add_exchange(exchange, integrator);
+            uninformed.add_exchange(exchange, integrator);
+          },
+          [] {});
+    }
+  };
+  run_until(300s);
+  const double noise_ns = informed.get_two_way_noise_ns();
+  add_delay_to_all_paths(3ms, 3ms);
+  informed.handle_detour();
+  run_until(320s);
+  EXPECT_EQ(informed.get_two_way_noise_ns(), noise_ns);
+  EXPECT_GT(uninformed.get_two_way_noise_ns(), noise_ns);
+}
+
 TEST_F(PathDriftTest, FastPacketsOfDeepQueueGiveCausalLimits) {
   EXPECT_LT(run_with_queues(1h, 5ms, 0us), 25);
 }

@@ -78,7 +78,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
   causal_bound_ = narrowest_bound_ = make_bound(*causal);
   if (compensated_) {
     narrowest_bound_ = make_bound(compensated_->update_limits(*causal, likely_rate));
-  } else if (settings_.permits_route_floors()) {
+  } else if (settings_.use_route_floors) {
     compensated_.emplace(settings_, *causal);
   }
   return narrowest_bound_;
@@ -91,7 +91,7 @@ Bound BoundEstimator::select_served_bound(UnixTime time) const {
   };
   const bool is_declared_and_detoured =
       std::max(errors.low, errors.high) > bound::kMaxDeclaredCausalError && compensated_ &&
-      settings_.get_liar_count() >= bound::kMinLiarCountForTightFloors &&
+
       std::ranges::any_of(declarations_, is_declared) && compensated_->has_usable_floor();
   const Duration max_error =
       is_declared_and_detoured ? bound::kMaxDeclaredCausalError : bound::kMaxCausalError;
@@ -171,7 +171,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (context.is_same_boot && causal.counter <= context.now &&
       has_saved_quorum(context, settings_.get_liar_count())) {
     causal_.emplace(settings_, causal);
-    if (settings_.permits_route_floors()) {
+    if (settings_.use_route_floors) {
       compensated_ = std::move(compensated);
     }
   }

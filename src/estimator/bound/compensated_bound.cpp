@@ -9,7 +9,9 @@
 namespace curlew {
 
 CompensatedBound::CompensatedBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot)
-    : liar_count_(settings.get_liar_count()),
+    : liar_count_(std::max(
+          settings.get_liar_count(),
+          std::min(bound::kToleratedPathCount, get_tolerated_liar_count(settings.server_count)))),
       integrator_(settings.envelope, snapshot.counter),
       normalized_time_(snapshot.time),
       paths_(settings.server_count) {

@@ -53,6 +53,9 @@ void CompensatedPath::add_exchange(const Exchange& exchange, const TimeInterval&
     const NewRoute reverse_route = measure_route(change.reverse, samples, &Interval<double>::low);
     const EdgeChange forward = forward_.start_route(forward_route, forward_bound_ns, noise);
     const EdgeChange reverse = reverse_.start_route(reverse_route, reverse_bound_ns, noise);
+    if (forward.floor_gain_ns + reverse.floor_gain_ns > 0) {
+      drift_.handle_detour();
+    }
     settle_routes(forward, reverse, noise);
   }
 

@@ -144,6 +144,7 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   update_confirmation(noise);
   stepped_exposure_ns_ = std::clamp(exposure_ns_, 0.0, stepped_exposure_ns_);
   margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns,
+                         drain_.get_likely_fall_ns() - bound::kMinStepNs,
                          std::min(exposure_ns_, std::max(own.drop_ns, peak_ns_ - round_trip_ns))});
 }
 

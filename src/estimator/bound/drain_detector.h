@@ -22,16 +22,23 @@ class DrainDetector {
       return;
     }
     fall_ns_ += std::max(drop_ns, 0.0);
+    likely_fall_ns_ = std::max(likely_fall_ns_ + drop_ns - widening_ns / 2, 0.0);
     falling_hit_count_ = std::clamp(falling_hit_count_ + (excess_ns > 0 ? 1 : -0.5), 0.0,
                                     2 * bound::kMinDrainHitCount);
     is_draining_ = falling_hit_count_ >= bound::kMinDrainHitCount && excess_sum_ns_ > step_ns / 2;
   }
 
   /// Records that `amount_ns` of the fall has left the floor.
-  void subtract_fall(double amount_ns) { fall_ns_ = std::max(fall_ns_ - amount_ns, 0.0); }
+  void subtract_fall(double amount_ns) {
+    fall_ns_ = std::max(fall_ns_ - amount_ns, 0.0);
+    likely_fall_ns_ = std::max(likely_fall_ns_ - amount_ns, 0.0);
+  }
 
   /// Returns the sum of all drops since the edge began to fall, or 0 if it has recovered.
   [[nodiscard]] double get_fall_ns() const { return fall_ns_; }
+
+  /// Returns the fall in that time if the drift is in the middle of its limits.
+  [[nodiscard]] double get_likely_fall_ns() const { return likely_fall_ns_; }
 
   /// Whether the fall has too many hits to be a few fast packets.
   [[nodiscard]] bool is_draining() const { return is_draining_; }
@@ -39,6 +46,7 @@ class DrainDetector {
  private:
   double excess_sum_ns_ = 0;
   double fall_ns_ = 0;
+  double likely_fall_ns_ = 0;
   /// Hits with an excess, less half of the others.
   double falling_hit_count_ = 0;
   bool is_draining_ = false;

@@ -14,9 +14,9 @@ namespace curlew::bound {
 inline constexpr Duration kMaxCausalError = std::chrono::microseconds{950};
 /// The same during a detour if the operator has declared delays, and so asks for a 50 us bound.
 inline constexpr Duration kMaxDeclaredCausalError = std::chrono::microseconds{42};
-/// With fewer tolerated liars, one or two wrong floors decide the vote, so floors only prevent
-/// "unsynchronized".
-inline constexpr std::size_t kMinLiarCountForTightFloors = 2;
+/// The layer's votes tolerate this many wrong paths, if there are enough servers, even where the
+/// operator tolerates fewer liars. Otherwise the worst floor of many would decide.
+inline constexpr std::size_t kToleratedPathCount = 2;
 
 // Floors.
 
@@ -112,6 +112,8 @@ inline constexpr double kMaxBlockSeconds = 14;
 /// best one for an error of 150 us.
 inline constexpr std::size_t kMinSlopeBlockCount = 3;
 inline constexpr std::size_t kMaxSlopeBlockCount = 7;
+/// Fast polls give short blocks, but a queue changes no faster for that.
+inline constexpr double kMinSlopeSeconds = 12;
 /// The noise of a series of blocks is a mean over this many. A path has no drift limits before.
 inline constexpr std::size_t kNoiseBlockCount = 8;
 /// One block counts for at most this multiple of the noise, so that a route change adds little.

@@ -140,7 +140,8 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
         forward_changes_ns.extend_to(get_change_ns(series, &Quantile::forward, age - 1));
     reverse_changes_ns =
         reverse_changes_ns.extend_to(get_change_ns(series, &Quantile::reverse, age - 1));
-    if (age < bound::kMinSlopeBlockCount) {
+    if (age < bound::kMinSlopeBlockCount ||
+        latest.forward.seconds - block.forward.seconds < bound::kMinSlopeSeconds) {
       continue;
     }
     // Delay that moves between directions at once bends both series, in at most two blocks.
@@ -177,7 +178,7 @@ double PathDrift::get_change_ns(const Series& series, Point Quantile::*direction
 }
 
 void PathDrift::update_noise(Series& series) const {
-  if (block_count_ < 3) {
+  if (block_count_ < first_noise_block_) {
     return;
   }
   const auto add_block = [&](Point Quantile::*direction, double& noise_ns) {

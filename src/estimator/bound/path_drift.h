@@ -23,6 +23,9 @@ class PathDrift {
   /// Keeps slopes from spanning the current block.
   void handle_step() { has_stepped_ = true; }
 
+  /// Keeps the step to a detour, which bends the series in up to three blocks, out of the noise.
+  void handle_detour() { first_noise_block_ = block_count_ + 4; }
+
   /// Returns limits on the drift at the integrator's counter value, once there are any.
   [[nodiscard]] std::optional<DriftInterval> get_drift(const DriftIntegrator& integrator) const;
 
@@ -95,6 +98,7 @@ class PathDrift {
   std::size_t block_count_ = 0;
   /// Number of whole blocks since the last step.
   std::size_t steady_block_count_ = 0;
+  std::size_t first_noise_block_ = 3;
   bool has_stepped_ = false;
   double previous_block_end_seconds_ = 0;
   double block_start_seconds_ = 0;
