@@ -38,13 +38,77 @@ attracts more requests. At 1.5 times the needed capacity (4,000 hosts, 166 us fo
 | --- | --- | --- |
 | Fixed polls | 99.9% | 55.2% |
 | One outstanding request, and backoff after late replies | 97.9% | 47.8% |
-| **The same, and no extra requests without evidence of capacity** | As fixed polls | As fixed polls |
+| The same, and no extra requests without evidence of capacity | As fixed polls | As fixed polls |
 
-Feedback alone bounds the queue, but the fleet must overload the server to get any feedback. The evidence is a service
-time under 60 us. That alone excluded idle servers that wake slowly, so a period without queueing counts too.
+Feedback alone bounds the queue, but the fleet must overload the server to get any feedback. The evidence was a service
+time under 60 us. That alone excluded idle servers that wake slowly, so a period without queueing counted too.
 
-This does not protect a fast server with very many clients: 16,000 hosts at 41.6 us fall from 61.3% to 55.6% in the
-congested case. A lower threshold would deny faster polls to ordinary servers that have capacity for them.
+That did not protect a fast server with very many clients, and a lower threshold would deny faster polls to
+ordinary servers. So the host now estimates the load itself. The server's queue is in the forward direction only, and
+consecutive delays match when both packets met no queue. The ratio of forward to reverse matches cancels a symmetric
+network, and needs the rate but no offset.
+
+Each cell is the share with a bound within 50 us / within 100 us / the queue swell. Seven of ten minutes have forward
+congestion, after 30 minutes of warmup; 80 scored hosts, the rest as background; seed 451.
+
+| Hosts, capacity | Fixed polls | Evidence of capacity | **Load estimate** |
+| --- | --- | --- | --- |
+| 4,000, 1.5 | 35.3 / 70.3 / 1.1 | As fixed | As fixed |
+| 16,000, 1.5 | 38.2 / 87.1 / 1.1 | 40.2 / 78.2 / 4,160 | As fixed |
+| 40,000, 1.5 | 44.8 / 95.4 / 1.1 | 49.2 / 79.3 / 23,808 | As fixed |
+| 100,000, 1.5 | 54.5 / 98.0 / 1.1 | 53.7 / 82.2 / 34,650 | 54.7 / 98.1 / 1.1 |
+| 4,000, 3 | 50.8 / 96.3 / 1.1 | 47.9 / 90.5 / 597 | 52.5 / 96.4 / 1.2 |
+| 16,000, 5 | 63.2 / 99.0 / 1.1 | 94.8 / 99.9 / 816 | 89.8 / 100 / 1.6 |
+| 16,000, 10 | 65.7 / 99.1 / 1.0 | 99.5 / 100 / 1.5 | 99.0 / 100 / 1.4 |
+| 100,000, 2 | 61.5 / 98.8 / 1.1 | 67.7 / 91.2 / 50,838 | The same: a miss |
+
+What failed on the way:
+
+- The square root of the ratio, which the idle probability suggests, ignores that short waits match too. It let 4,000
+  hosts overload servers with five times the needed capacity.
+- Correlated network queues resemble load. On `busy-queues`, whose servers are idle, the request rate fell from 5.3 to
+  3.7 and the share within 50 us from 99.86% to 99.48%. So the estimate rises slowly, and servers within 6 us are
+  exempt, which causes the miss above. With 25 us servers that scenario still falls from 99.80% to 99.69%.
+- A host that starts behind a TCP queue on the kernel network answered within 50 us 16% of the time. It now discards
+  its samples when a faster round trip shows that they were all queued.
+- The start-up burst of a fleet overloads such servers by itself, and passed for a network queue.
+
+## Storm
+
+Points of all probes with a bound over 50 us / over 100 us (`--declare 0.94`, seed 450, 240 hosts before and 120 after):
+
+| Period and hosts | Cause | Before | After |
+| --- | --- | --- | --- |
+| Lockstep, all sites | The servers' load in the window is 0.99 | 3.09 / 0 | 0.23 / 0 |
+| Detour, site c | Undeclared delay, margin and growth add up to 46 us | 2.23 / 0 | 0.01 / 0 |
+| Detour, crashed hosts | A floor loses the growth of the bound since the last save | 2.60 / 0.26 | 1.75 / 0 |
+| Detour, rest of site b | Once the liars return, the third best path decides, not the best | 0.52 / 0 | 0 / 0 |
+
+| Variant (120 hosts) | Within 50 us | Within 100 us |
+| --- | --- | --- |
+| Before | 92.2% | 99.61% |
+| Only a save every second while floors are served | 92.4% | 100% |
+| Only four polls on paths with a floor | 93.9% | 99.96% |
+| Saves every 2 s, and two, four or eight polls | 94.1%, 94.3%, 94.5% | 100% |
+| Saves every 2 s, and two polls, or four above 35 us | 94.4% | 100% |
+| **The same, and half the rate in lockstep** | 98.0% | 100% |
+
+The answer to lockstep was fewer requests. Paths halve their rate until the queue ends, which leaves 0.7 requests a
+second and a mean bound of 23 us in place of 41. The later floors were also 6 us tighter. The first 32 s stay at the
+full rate, so the run still has its 25-fold swell.
+
+A copy of the state in the runtime directory was not built. A durable save every second is nearly as fresh, and gained
+0.1 points over one every 2 s; the rest of the gap is the 5 s without a daemon.
+
+Extra polls for floors under correlated queues cost `tuned-site-reroute-step` 1.1 points of its share within 50 us,
+and `lrd-queues-reroute-slow` 1.6. Requiring a steady lowest round trip removed both losses.
+
+## Lockstep in `compare`
+
+Curlew's queue swell was 5,182 against chrony's 27 (`storm-short`, declared, seed 450). The relay gave requests the waits
+of a burst without holding them, so the host saw congestion, and each extra request lengthened the burst. The relay now
+holds them, and the host treats a long residence time as a hold. The swell is 27.5, and the share with a bound within
+50 us rose from 74.7% to 93.0%. chrony's rose from 75.7% to 77.7%, and its swell is 20, because late replies slow its polls.
 
 ## Rate limits
 

@@ -30,8 +30,8 @@ In a storm-short run with replies up to 0.6 s late, Curlew's largest error was 4
 - **Restarts.** A killed `chronyd -x` loses its correction, which a deployed chronyd leaves in the
   system clock. Curlew would see no reboot on the machine's own counter. Both effects favour Curlew,
   so a restart is a gap in polling for all, and chrony's last report is extrapolated through it.
-- **Lockstep.** Holding a request for up to 1 s would make chronyd discard the replies that its next
-  poll overtakes. A placeholder takes the request's position in the burst, and the path's next
-  request gets that wait. The measured queue swell was 29x to 32x, against 26x with the envelope.
+- **Lockstep.** The hold becomes residence time. At first a placeholder took the request's position in the
+  burst, and the path's next request got that wait, for fear that chronyd would discard replies that its next
+  poll overtakes. That was a wrong guess, and it hid the hold from Curlew; see [faster polls](faster-polls.md).
 - **Probes.** With 32 chronyc queries on one thread, probes on a loaded machine were up to 13 s late
   and the runs were invalid. Each host now has its own thread.

@@ -52,8 +52,9 @@ class TransparentInterface final : public HostInterface {
     const HostFrame& frame = frames_[reply.host_index];
     const UdpSocket& socket = sockets_[reply.host_index];
     const UnixTime epoch = context_.plan.scenario.start_time;
+    // A hold under poll_lockstep becomes server residence time.
     const Duration receive_shift =
-        frame.get_true_time(reply.departure_time) - (epoch + reply.departure_time);
+        frame.get_true_time(reply.send_time) - (epoch + reply.departure_time);
     header->reference = shift_timestamp(header->reference, receive_shift);
     header->receive = shift_timestamp(header->receive, receive_shift);
 

@@ -18,6 +18,8 @@ struct HostRequest {
 struct HostReply {
   std::size_t host_index = 0;
   SocketAddress host_address;
+  /// The host's transmit timestamp. It precedes the departure if the host cannot learn of a hold.
+  sim::ScenarioTime send_time{};
   /// When the request left the host.
   sim::ScenarioTime departure_time{};
   /// When the reply reaches the host in the model. It is never in the future.

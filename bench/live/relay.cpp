@@ -37,6 +37,9 @@ constexpr std::size_t kRequestBatchSize = kDueBatchSize / 4;
 /// Requests that leave this close to the end may find their server's shard stopped.
 constexpr Duration kShutdownMargin = 1s;
 
+/// No daemon accepts a reply to an older request.
+constexpr Duration kMaxExchangeDuration = 5min;
+
 /// This many tunneled requests with the extension field fit an Ethernet frame.
 constexpr std::size_t kMaxBundledCount = 12;
 static_assert(kMaxBundledCount * (kTunnelHeaderSize + kNtpHeaderSize + kFineRootFieldSize) < 1400);
@@ -63,17 +66,11 @@ struct Path {
   sim::ServerModel server;
   SocketAddress host_address;
   Bytes previous_reply;
-  /// The queue wait of this path's last placeholder.
-  Duration lockstep_wait{};
+  /// The send times of recent held requests by departure time, unless the host learns the latter.
+  std::map<ScenarioTime, ScenarioTime> send_times;
 };
 
-enum class Stage : std::uint8_t {
-  kRequest,
-  /// Takes a request's position in a lockstep burst if the request cannot be delayed.
-  kPlaceholder,
-  kReply,
-  kDuplicate,
-};
+enum class Stage : std::uint8_t { kRequest, kReply, kDuplicate };
 
 struct Packet {
   Stage stage = Stage::kRequest;
@@ -166,11 +163,10 @@ class Relay {
     if (packet.arrival_time == sim::kNever) {
       return;
     }
-    const Duration departure_delay = packet.departure_time - request.send_time;
-    if (departure_delay > 0ns && !hosts_.can_delay_departure()) {
-      packet.departure_time = request.send_time;
-      forward_request(packet, packet.arrival_time - departure_delay + path.lockstep_wait);
-      packet.stage = Stage::kPlaceholder;
+    if (packet.departure_time > request.send_time && !hosts_.can_delay_departure()) {
+      path.send_times.erase(path.send_times.begin(),
+                            path.send_times.lower_bound(request.send_time - kMaxExchangeDuration));
+      path.send_times.emplace(packet.departure_time, request.send_time);
     }
     const ScenarioTime due_time = packet.arrival_time + kReorderWindow;
     pending_packets_.emplace(due_time, std::move(packet));
@@ -189,8 +185,6 @@ class Relay {
       const Packet packet = std::move(pending_packets_.extract(pending_packets_.begin()).mapped());
       if (packet.stage == Stage::kRequest) {
         forward_request(packet, packet.arrival_time + enqueue_request(packet.arrival_time));
-      } else if (packet.stage == Stage::kPlaceholder) {
-        paths_.at(packet.host_index).lockstep_wait = enqueue_request(packet.arrival_time);
       } else {
         context_.packet_lag.record_lag(lag);
         deliver_reply(packet);
@@ -268,11 +262,15 @@ class Relay {
   }
 
   void deliver_reply(const Packet& packet) {
-    if (!hosts_.send_reply({.host_index = packet.host_index,
-                            .host_address = paths_.at(packet.host_index).host_address,
-                            .departure_time = packet.departure_time,
-                            .arrival_time = packet.arrival_time,
-                            .payload = packet.payload})) {
+    const Path& path = paths_.at(packet.host_index);
+    const auto held = path.send_times.find(packet.departure_time);
+    if (!hosts_.send_reply(
+            {.host_index = packet.host_index,
+             .host_address = path.host_address,
+             .send_time = held != path.send_times.end() ? held->second : packet.departure_time,
+             .departure_time = packet.departure_time,
+             .arrival_time = packet.arrival_time,
+             .payload = packet.payload})) {
       ++send_failure_count_;
     } else if (packet.stage == Stage::kReply && is_scored(packet.arrival_time)) {
       ++traffic_.exchange_count;

@@ -15,6 +15,9 @@ constexpr double kRelaxationFactor = 20;
 
 /// The poll rate of the caller's hosts is measured over this many poll intervals.
 constexpr int kRateWindowPollCount = 4;
+/// Jitter and the compensation of a burst keep the average share of sent polls above this.
+constexpr double kMaxSlowShare = 0.85;
+constexpr double kSentShareWeight = 0.25;
 
 /// Returns 1 + the index of the last active event that satisfies `selects_host`, or 0.
 template <typename Predicate>
@@ -75,10 +78,11 @@ void ServerQueue::start_second(ScenarioTime second) {
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
     count_background_hosts();
   }
+  const double lockstep_rate = poll_rate_ * (sent_share_ < kMaxSlowShare ? sent_share_ : 1);
   for (const LockstepGroup& group : lockstep_groups_) {
     const std::ptrdiff_t earlier_count = std::ssize(lockstep_arrivals_);
     double offset_ns = to_nanoseconds(group.window);
-    for (auto count = std::lround(group.host_count * poll_rate_); count > 0; --count) {
+    for (auto count = std::lround(group.host_count * lockstep_rate); count > 0; --count) {
       // The largest of `count` uniform values below offset_ns.
       offset_ns *=
           std::exp(static_cast<float>(-random_.draw_exponential()) / static_cast<float>(count));
@@ -99,6 +103,8 @@ void ServerQueue::update_poll_rate(ScenarioTime time) {
   const double nominal_count = window_s / to_seconds(scenario_->poll_interval);
   // Jitter alone can move one poll into the window.
   poll_rate_ = (poll_count > nominal_count + 1 ? poll_count : nominal_count) / window_s;
+  sent_share_ +=
+      kSentShareWeight * (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
 }
 
 void ServerQueue::count_background_hosts() {

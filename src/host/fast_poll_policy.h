@@ -1,18 +1,26 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
-#include "estimator/exchange.h"
+#include "estimator/estimate.h"
+#include "host/server_load.h"
+#include "host/slow_poll_policy.h"
 
 namespace curlew {
 
+/// Returns whether a few microseconds more or less matter to the bound of `estimate`.
+[[nodiscard]] bool is_bound_near_target(const Estimate& estimate);
+
 /// Decides whether extra requests to one server narrow the bound. They do while few packets cross
-/// the path without queueing, and just after its route has changed. See journal/faster-polls.md.
+/// the path without queueing, just after its route has changed, and while the bound relies on its
+/// floor. See journal/faster-polls.md.
 class FastPollPolicy {
  public:
-  /// `bound` is half the width of the host's bound, or Duration::max() if it has none.
-  void add_exchange(const Exchange& exchange, Duration bound);
+  /// `estimate` is the one that the host serves, if any.
+  void add_exchange(const Exchange& exchange, const std::optional<Estimate>& estimate);
+  void set_has_floor(bool has_floor) { has_floor_ = has_floor; }
 
   void record_regular_request();
   /// Call for every request, with the time at which the host hands it to the transport.
@@ -24,12 +32,20 @@ class FastPollPolicy {
   /// reply is outstanding, so the queue of an overloaded server stops the extra requests at once.
   [[nodiscard]] bool admit_extra_request();
 
-  [[nodiscard]] bool is_fast() const { return is_useful_ && remaining_backoff_count_ == 0; }
+  /// Returns the number of polls per poll interval, before `min_poll_interval` limits it.
+  [[nodiscard]] int get_poll_count() const {
+    return remaining_backoff_count_ == 0 ? poll_count_ : 1;
+  }
+  [[nodiscard]] bool is_slow() const { return slow_poll_policy_.is_slow(); }
 
  private:
+  [[nodiscard]] int choose_poll_count(const Exchange& exchange,
+                                      const std::optional<Estimate>& estimate) const;
   void update_clean_share(Duration round_trip);
   void start_backoff();
 
+  ServerLoadEstimator server_load_;
+  SlowPollPolicy slow_poll_policy_;
   /// The route's floor is the lowest round trip of the current block and the previous one.
   Duration block_min_ = Duration::max();
   Duration previous_block_min_ = Duration::max();
@@ -44,14 +60,14 @@ class FastPollPolicy {
   int overload_run_length_ = 0;
   int lost_extra_count_ = 0;
   int remaining_step_count_ = 0;
+  /// In blocks.
+  int remaining_unsteady_count_ = 0;
   /// In regular requests.
   int remaining_backoff_count_ = 0;
   int backoff_length_ = 0;
-  /// Of the current pair of blocks.
-  int clean_count_ = 0;
-  bool has_spare_capacity_ = false;
+  int poll_count_ = 1;
   bool is_queued_ = false;
-  bool is_useful_ = false;
+  bool has_floor_ = false;
   bool is_reply_outstanding_ = false;
   bool is_last_request_extra_ = false;
 };

@@ -125,8 +125,9 @@ struct Host::State {
     if (!timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
       return false;
     }
-    server.fast_poll_policy.add_exchange(exchange, timekeeper.get_half_width());
-    poll_scheduler.set_fast_polling(server_index, server.is_polled_fast(), now);
+    server.fast_poll_policy.add_exchange(exchange, timekeeper.get_published_estimate());
+    poll_scheduler.set_poll_count(server_index, server.get_poll_count(), now);
+    poll_scheduler.set_slow_polling(server_index, server.fast_poll_policy.is_slow());
     return true;
   }
 
@@ -189,7 +190,10 @@ struct Host::State {
     if (save_scheduler.is_saving() || !progress.first_published_rate) {
       return false;
     }
-    save_scheduler.record_save_start(timekeeper.get_counter_time());
+    save_scheduler.record_save_start(
+        timekeeper.get_counter_time(),
+        timekeeper.is_route_compensated() &&
+            is_bound_near_target(*timekeeper.get_published_estimate()));
     ++calibration.sequence;
     calibration.servers = servers.save_servers(paths.get_keys());
     calibration.tolerated_liar_count = static_cast<std::uint8_t>(settings.get_liar_count());
@@ -280,13 +284,14 @@ void Host::handle_timer(CounterTicks now) {
     const bool is_extra = state.poll_scheduler.is_next_poll_extra();
     const std::size_t server_index = state.poll_scheduler.take_due_poll(counter_time);
     ServerState& server = state.servers.get_server(server_index);
-    if (state.servers.admit_request(server_index, is_extra, counter_time)) {
+    if (!state.poll_scheduler.is_poll_skipped(server_index) &&
+        state.servers.admit_request(server_index, is_extra, counter_time)) {
       const NtpPacket request = server.association.make_request(now, state.nonce_source);
       ++state.progress.request_count;
       server.fast_poll_policy.record_send_time(counter_time);
       state.actions.send_packet(server_index, request.get_bytes());
     }
-    state.poll_scheduler.set_fast_polling(server_index, server.is_polled_fast(), counter_time);
+    state.poll_scheduler.set_poll_count(server_index, server.get_poll_count(), counter_time);
   }
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
@@ -408,8 +413,11 @@ HostStatus Host::get_status(CounterTicks now) const {
   state_->timekeeper.fill_status(now, status);
   for (std::size_t index = 0; index < status.servers.size(); ++index) {
     state_->servers.fill_status(index, counter_time, status.servers[index]);
-    if (state_->servers.get_server(index).is_polled_fast()) {
-      status.servers[index].poll_interval = state_->poll_scheduler.get_fast_interval();
+    if (state_->servers.get_server(index).get_poll_count() > 1) {
+      status.servers[index].poll_interval = state_->poll_scheduler.get_poll_interval(index);
+    } else if (state_->poll_scheduler.is_slow(index)) {
+      status.servers[index].poll_interval =
+          std::max(status.servers[index].poll_interval, 2 * state_->settings.poll_interval);
     }
   }
   status.advice = advise_on_status(status);

@@ -23,12 +23,14 @@ PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval,
                              Duration min_poll_interval, std::uint64_t seed, CounterTime now)
     : server_count_(static_cast<std::int64_t>(server_count)),
       poll_interval_(poll_interval),
-      fast_poll_count_(poll_interval / std::clamp(min_poll_interval, Duration{1}, poll_interval)) {
+      max_poll_count_(static_cast<int>(poll_interval /
+                                       std::clamp(min_poll_interval, Duration{1}, poll_interval))) {
   std::seed_seq seed_sequence{seed, seed >> 32};
   random_engine_.seed(seed_sequence);
   order_index_ = static_cast<std::int64_t>(random_engine_() % server_count);
   // Gives hosts that start together independent phases.
   schedule_lead_ = round_to_duration(draw_fraction() * to_nanoseconds(poll_interval));
+  poll_parities_ = schedule_lead_.count();
   slot_phase_ = draw_fraction();
   start_burst(now);
 }
@@ -45,7 +47,8 @@ std::size_t PollScheduler::take_due_poll(CounterTime now) {
   const std::int64_t server_index = 2 * order_index_ - (2 * order_index_ >= modulus ? modulus : 0);
   order_index_ = order_index_ + 1 == server_count_ ? 0 : order_index_ + 1;
   regular_poll_times_[server_index] = now;
-  if (fast_servers_[server_index]) {
+  poll_parities_[server_index].flip();
+  if (extra_poll_counts_[server_index] > 0) {
     schedule_extra_poll(server_index, now);
   }
 
@@ -62,7 +65,7 @@ std::size_t PollScheduler::take_due_poll(CounterTime now) {
 }
 
 void PollScheduler::start_burst(CounterTime now) {
-  fast_servers_.reset();
+  extra_poll_counts_ = {};
   extra_due_times_.fill(next_extra_due_ = CounterTime::max());
   burst_round_duration_ = kFirstBurstRoundDuration;
   start_round();
@@ -71,11 +74,11 @@ void PollScheduler::start_burst(CounterTime now) {
 
 void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime now) {
   const CounterTime start = regular_poll_times_[server_index];
-  const std::int64_t poll_index = (now - start) / get_fast_interval() + 1;
-  extra_due_times_[server_index] =
-      fast_servers_[server_index] && now >= start && poll_index < fast_poll_count_
-          ? start + poll_index * get_fast_interval()
-          : CounterTime::max();
+  const Duration interval = get_poll_interval(server_index);
+  const std::int64_t poll_index = (now - start) / interval + 1;
+  extra_due_times_[server_index] = now >= start && poll_index <= extra_poll_counts_[server_index]
+                                       ? start + poll_index * interval
+                                       : CounterTime::max();
   next_extra_due_ = std::ranges::min(extra_due_times_);
 }
 

@@ -14,7 +14,7 @@ namespace curlew {
 /// Divides time into rounds with one slot for each server, and polls at a random point of each
 /// slot. It starts with a burst of short rounds, which longer rounds then compensate. Extra polls
 /// divide the interval after a regular poll evenly. A copy predicts the original's polls until its
-/// next set_fast_polling().
+/// next set_poll_count() or set_slow_polling().
 class PollScheduler {
  public:
   PollScheduler(std::size_t server_count, Duration poll_interval, Duration min_poll_interval,
@@ -22,14 +22,30 @@ class PollScheduler {
 
   [[nodiscard]] CounterTime get_next_due() const { return std::min(next_due_, next_extra_due_); }
   [[nodiscard]] bool is_next_poll_extra() const { return next_extra_due_ < next_due_; }
-  [[nodiscard]] Duration get_fast_interval() const { return poll_interval_ / fast_poll_count_; }
+  [[nodiscard]] Duration get_poll_interval(std::size_t server_index) const {
+    return poll_interval_ / (extra_poll_counts_[server_index] + 1);
+  }
 
-  /// Starts or ends the extra polls of one server.
-  void set_fast_polling(std::size_t server_index, bool is_fast, CounterTime now) {
-    if (fast_servers_[server_index] != is_fast) [[unlikely]] {
-      fast_servers_[server_index] = is_fast;
+  /// Sets one server's polls per poll interval to the positive `poll_count`, or to as many as
+  /// `min_poll_interval` permits.
+  void set_poll_count(std::size_t server_index, int poll_count, CounterTime now) {
+    const int extra_count = std::min(poll_count, max_poll_count_) - 1;
+    if (extra_poll_counts_[server_index] != extra_count) [[unlikely]] {
+      extra_poll_counts_[server_index] = extra_count;
       schedule_extra_poll(server_index, now);
     }
+  }
+
+  /// Makes every second regular poll of one server skipped, unless the poll interval is fixed.
+  void set_slow_polling(std::size_t server_index, bool is_slow) {
+    slow_servers_[server_index] = is_slow && max_poll_count_ > 1;
+  }
+
+  [[nodiscard]] bool is_slow(std::size_t server_index) const { return slow_servers_[server_index]; }
+
+  /// Whether the poll of this server that take_due_poll() has just returned sends no request.
+  [[nodiscard]] bool is_poll_skipped(std::size_t server_index) const {
+    return slow_servers_[server_index] && poll_parities_[server_index];
   }
 
   /// Returns the index of the server to poll. `now` must not be before get_next_due(). Polls missed
@@ -61,9 +77,11 @@ class PollScheduler {
   CounterTime slot_end_;
   CounterTime next_due_;
   CounterTime next_extra_due_ = CounterTime::max();
-  std::int64_t fast_poll_count_;
-  std::bitset<kMaxServerCount> fast_servers_;
+  int max_poll_count_;
   /// By server index.
+  std::bitset<kMaxServerCount> slow_servers_;
+  std::bitset<kMaxServerCount> poll_parities_;
+  std::array<int, kMaxServerCount> extra_poll_counts_{};
   std::array<CounterTime, kMaxServerCount> regular_poll_times_{};
   std::array<CounterTime, kMaxServerCount> extra_due_times_{};
 };

@@ -29,22 +29,21 @@ class SaveScheduler {
     deadline_ = now + kSaveInterval;
   }
 
-  void record_save_start(CounterTime now) {
+  /// `has_tight_floors` shortens the interval to the next save.
+  void record_save_start(CounterTime now, bool has_tight_floors) {
     restart_interval(now);
     is_saving_ = true;
-    has_early_request_ = false;
+    next_interval_ = has_tight_floors ? kFloorSaveInterval : kSaveInterval;
   }
 
   void record_save_end() {
     is_saving_ = false;
-    if (has_early_request_) {
-      request_early_save();
-    }
+    deadline_ = std::min(deadline_, last_start_ + next_interval_);
   }
 
   /// Makes the next save due as soon as the spacing and the save in progress permit.
   void request_early_save() {
-    has_early_request_ = true;
+    next_interval_ = kMinSaveSpacing;
     if (!is_saving_) {
       deadline_ = std::min(deadline_, last_start_ + kMinSaveSpacing);
     }
@@ -53,13 +52,16 @@ class SaveScheduler {
  private:
   /// Limits the disk load of a flapping route.
   static constexpr Duration kMinSaveSpacing = std::chrono::seconds{1};
+  /// After a crash, a floor loses about 3 us for each second since the last save.
+  static constexpr Duration kFloorSaveInterval = std::chrono::seconds{2};
   /// The golden section of the range of phases, in nanoseconds: consecutive seeds spread evenly.
   static constexpr std::uint64_t kPhaseMultiplier = 5'562'305'899;
 
   CounterTime deadline_;
   CounterTime last_start_;
+  /// From the start of the save in progress to the next one.
+  Duration next_interval_ = kSaveInterval;
   bool is_saving_ = false;
-  bool has_early_request_ = false;
 };
 
 }  // namespace curlew

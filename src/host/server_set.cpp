@@ -188,6 +188,7 @@ void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, Coun
         now - *server.last_exchange > kMinOutlierDuration) {
       server.reviewed_verdict = sources[index].verdict;
     }
+    server.fast_poll_policy.set_has_floor(sources[index].route_compensated);
     std::optional<CounterTime>& since = server.outlier_since;
     since = sources[index].verdict == SourceVerdict::kOutlier ? std::optional{since.value_or(now)}
                                                               : std::nullopt;

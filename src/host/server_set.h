@@ -23,8 +23,8 @@ struct ServerState {
         association(host_settings.servers[server_index].association),
         settings(host_settings.servers[server_index]) {}
 
-  [[nodiscard]] bool is_polled_fast() const {
-    return fast_poll_policy.is_fast() && !backoff.has_rate_limit() && !is_duplicate;
+  [[nodiscard]] int get_poll_count() const {
+    return backoff.has_rate_limit() || is_duplicate ? 1 : fast_poll_policy.get_poll_count();
   }
 
   RequestBackoff backoff;
@@ -72,7 +72,7 @@ class ServerSet {
   [[nodiscard]] bool admit_request(std::size_t server_index, bool is_extra, CounterTime now) {
     ServerState& server = servers_[server_index];
     if (is_extra) {
-      return server.is_polled_fast() && server.fast_poll_policy.admit_extra_request();
+      return server.get_poll_count() > 1 && server.fast_poll_policy.admit_extra_request();
     }
     if (server.is_duplicate) [[unlikely]] {
       claim_vote(server_index, now);

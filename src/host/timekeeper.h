@@ -78,11 +78,8 @@ class Timekeeper {
   [[nodiscard]] std::vector<SourceDiagnostics> get_sources() const {
     return estimator_->get_diagnostics(now_).sources;
   }
-  /// Returns Duration::max() if there is no bound.
-  [[nodiscard]] Duration get_half_width() const {
-    return published_estimate_
-               ? (published_estimate_->bound.latest - published_estimate_->bound.earliest) / 2
-               : Duration::max();
+  [[nodiscard]] const std::optional<Estimate>& get_published_estimate() const {
+    return published_estimate_;
   }
   [[nodiscard]] bool is_route_compensated() const {
     return published_estimate_ && published_estimate_->bound.route_compensated;

@@ -31,6 +31,12 @@ class FastPollingTest : public HostFixture {
     return servers[0].request_count / to_seconds(duration);
   }
 
+  int count_saves(Duration duration) {
+    const std::uint64_t sequence = host->get_progress().saved_calibration.value().sequence;
+    run_for(duration);
+    return static_cast<int>(host->get_progress().saved_calibration.value().sequence - sequence);
+  }
+
   double measure_mean_width_us() {
     constexpr int kSampleCount = 600;
     double sum_us = 0;
@@ -70,11 +76,30 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
   EXPECT_NEAR(measure_request_rate(5min), 1.95, 0.05);
 }
 
-TEST_F(FastPollingTest, MeasuresANewRouteAndSlowsDown) {
+TEST_F(FastPollingTest, MeasuresANewRouteAndPollsAndSavesMoreWhileItHasAFloor) {
   set_one_way_delay(1600us);
   EXPECT_GT(measure_request_rate(6s), 4);
   run_for(15s);
+  EXPECT_NEAR(measure_request_rate(2min), 3, 1.02);
+  EXPECT_NEAR(count_saves(1min), 30, 1);
+  set_one_way_delay(100us);
+  run_for(15s);
   EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  EXPECT_NEAR(count_saves(1min), 6, 1);
+}
+
+TEST_F(FastPollingTest, FloorOfAWideBoundAddsNoPollsOrSaves) {
+  for (ServerSettings& server : settings.servers) {
+    server.min_delays = {};
+  }
+  reboot_machine(1min);
+  set_one_way_delay(200us);
+  synchronize_host();
+  set_one_way_delay(1700us);
+  run_for(3min);
+  ASSERT_TRUE(read_clock().route_compensated);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  EXPECT_NEAR(count_saves(1min), 6, 1);
 }
 
 TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
@@ -88,16 +113,21 @@ TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
 
 TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
   kill_host();
-  servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 166us; };
   fill_queues();
-  servers[0].draw_queue_delay = [draw = servers[0].draw_queue_delay] { return 166us + draw(); };
+  // The queue is in the forward direction, so it may be the server's own.
+  bool is_idle = false;
+  servers[0].modify_reading = [&, draw = servers[0].draw_queue_delay](ReferenceReading& reading) {
+    reading.transmit += 166us;
+    servers[0].forward_delay = 100us + (is_idle ? 0ns : draw());
+  };
+  servers[0].draw_queue_delay = [] { return 166us; };
   start_host();
   run_for(2min);
   EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
 
-  const auto draw_queue_delay = std::exchange(servers[0].draw_queue_delay, [] { return 166us; });
-  run_for(3min);
-  servers[0].draw_queue_delay = draw_queue_delay;
+  is_idle = true;
+  run_for(20min);
+  is_idle = false;
   EXPECT_GT(measure_request_rate(5min), 6);
 }
 
@@ -143,10 +173,47 @@ TEST(FastPollPolicyTest, HeldRequestsGetNoExtraPollsEvenIfRepliesFollowTheNextRe
       send_time += 1s;
       policy.record_send_time(send_time);
       policy.add_exchange(
-          {.counter_send = departure_time, .counter_receive = departure_time + round_trip}, 100us);
+          {.counter_send = departure_time, .counter_receive = departure_time + round_trip},
+          std::nullopt);
     }
-    EXPECT_EQ(policy.is_fast(), hold_time == 0ms);
+    EXPECT_EQ(policy.get_poll_count() > 1, hold_time == 0ms);
   }
+}
+
+TEST(FastPollPolicyTest, RequestsThatWaitInTheServerGetNoExtraPolls) {
+  for (const Duration residence_time : {0ms, 500ms}) {
+    FastPollPolicy policy;
+    CounterTime send_time{1s};
+    policy.add_exchange({.counter_send = send_time, .counter_receive = send_time + 40us}, {});
+    for (int index = 0; index < 3; ++index) {
+      send_time += 1s;
+      policy.add_exchange({.counter_send = send_time,
+                           .server_transmit = UnixTime{residence_time},
+                           .counter_receive = send_time + residence_time + 900us},
+                          {});
+    }
+    EXPECT_EQ(policy.get_poll_count() > 1, residence_time == 0ms);
+  }
+}
+
+TEST(SlowPollPolicyTest, HalvesTheRateOfHeldRequestsOnlyIfThatEndsTheQueue) {
+  SlowPollPolicy policy;
+  const auto count_slow_exchanges = [&](int count, bool is_held, bool is_queued,
+                                        bool is_near_target = true) {
+    int slow_count = 0;
+    for (int index = 0; index < count; ++index) {
+      policy.add_exchange(is_held, is_queued, is_near_target);
+      slow_count += policy.is_slow() ? 1 : 0;
+    }
+    return slow_count;
+  };
+  EXPECT_EQ(count_slow_exchanges(100, false, true), 0);
+  EXPECT_EQ(count_slow_exchanges(100, true, false), 0);
+  EXPECT_EQ(count_slow_exchanges(100, true, true, false), 0);
+  EXPECT_EQ(count_slow_exchanges(1000, true, true), 32);
+  EXPECT_GT(count_slow_exchanges(60, true, true), 0);
+  EXPECT_EQ(count_slow_exchanges(2000, true, false), 2000);
+  EXPECT_LT(count_slow_exchanges(100, false, false), 10);
 }
 
 }  // namespace

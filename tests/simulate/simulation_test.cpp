@@ -77,6 +77,40 @@ TEST(SimulationTest, FasterPollsDoNotLengthenLockstepBursts) {
   EXPECT_LT(swell, 2 * score_simulation(fleet).server_queue_swell.value());
 }
 
+TEST(SimulationTest, SlowerPollsNarrowTheBoundInLockstepWithRealAndBackgroundHosts) {
+  sim::Scenario fleet = sim::declare_min_delays(
+      sim::scale_scenario(make_test_scenario("{at = '2m', kind = 'poll_lockstep', window = '4ms'}",
+                                             "duration = '6m'\nwarmup = '4m'"),
+                          200),
+      0.94);
+  for (sim::Server& server : fleet.servers) {
+    server.service_time = 25us;
+  }
+  for (const sim::Scenario& scenario : {fleet, sim::scale_scenario(fleet, 20)}) {
+    const Score score = score_simulation(scenario);
+    EXPECT_GT(score.fleet.bound_within_target, 0.9);
+    EXPECT_EQ(score.fleet.coverage, 1);
+  }
+  fleet.min_poll_interval = fleet.poll_interval;
+  EXPECT_LT(score_simulation(fleet).fleet.bound_within_target, 0.6);
+}
+
+TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
+  sim::Scenario fleet = sim::declare_min_delays(
+      make_short_scenario(
+          "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}"),
+      0.94);
+  for (const std::int64_t host_count : {4'000, 16'000, 40'000}) {
+    fleet.sites[0].background_host_count = host_count;
+    for (sim::Server& server : fleet.servers) {
+      server.service_time = Duration{2s} / (3 * host_count);
+    }
+    const Score score = score_simulation(fleet);
+    EXPECT_LT(score.requests_per_path_second.value(), 1.005) << host_count;
+    EXPECT_LT(score.server_queue_swell.value(), 2) << host_count;
+  }
+}
+
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {
   sim::Scenario fleet = sim::scale_scenario(
       make_test_scenario(
