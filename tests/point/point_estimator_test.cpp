@@ -183,6 +183,14 @@ TEST_F(PointEstimatorTest, ForgetsAFakedShorterRouteThatOnlyTheOtherNearServerRe
   EXPECT_LT(run_for(10min), 2);
 }
 
+TEST_F(PointEstimatorTest, KeepsTheShorterRouteWhenNearLiarsAgreeWithADetour) {
+  run_for(10min);
+  run_for(5min, [&] { shift_near_servers(400ns); });
+  paths[4].forward_delay += 240us;
+  paths[5].forward_delay += 240us;
+  EXPECT_LT(run_for(15min), 5);
+}
+
 TEST_F(PointEstimatorTest, DoesNotHoldTheOffsetOfSilentServersAfterTheClockHasDrifted) {
   run_for(10min);
   paths[0].is_reachable = paths[5].is_reachable = false;

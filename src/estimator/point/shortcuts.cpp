@@ -38,7 +38,9 @@ void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::span<const Pa
       if (rises_us[other_index] > rises_us[index] / 3) {
         ++lengthened_count;
       } else {
-        others.add_voter(offsets[other_index].current_us);
+        // A liar's accepted offset is from before its lie.
+        others.add_voter(
+            offsets[other_index].accepted_us.value_or(offsets[other_index].current_us));
       }
     }
     if (ExchangeStore& store = stores[index]; lengthened_count <= liar_count) {
