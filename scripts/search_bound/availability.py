@@ -29,6 +29,8 @@ def apply_availability_fault(fault: Fault, server_index: int, exchanges: Exchang
             exchanges.is_lost |= phase > random.uniform(0.1, 0.7)
         case "fast_polls":
             exchanges.poll_stride[:] = 1
+        case "detour_polls":
+            exchanges.poll_stride[:] = np.minimum(exchanges.poll_stride, random.choice((2, 4)))
         case "slow_polls":
             exchanges.poll_stride *= draw_element(random, (2, 4, 8, 16, 64))
         case "server_holdover":

@@ -10,6 +10,7 @@ from .scenario import (
     Fault,
     Floats,
     compute_trapezoid,
+    draw_element,
     draw_log_uniform,
     draw_period_indexes,
 )
@@ -91,6 +92,34 @@ def draw_interrupt_moderation(random: Generator, fault: Fault, times_s: Floats) 
     return np.asarray(np.minimum(random.random(len(times_s)) / running_share, 1))
 
 
+def draw_draining_bursts(random: Generator, fault: Fault, times_s: Floats) -> Floats:
+    """A buffer that fills at once, as in a detour, and may drain as slowly as a counter drifts."""
+    drain_s = min(fault.size_s / draw_log_uniform(random, 0.3e-6, 300e-6), 2000)
+    period_s = drain_s * draw_log_uniform(random, 0.3, 3)
+    return np.asarray(np.maximum(1 - (times_s - fault.start_s) % period_s / drain_s, 0))
+
+
+def draw_time_slot_wait(random: Generator, fault: Fault, times_s: Floats) -> Floats:
+    """The wait for a periodic transmit slot, which regular polls alias to a slow sawtooth."""
+    period_s = draw_log_uniform(random, 5, 600) * draw_element(random, (-1, 1))
+    return np.asarray((times_s / period_s + random.random()) % 1)
+
+
+def draw_window_limited_flows(random: Generator, fault: Fault, times_s: Floats) -> Floats:
+    """Flows that start and end one at a time. Each keeps the same number of bytes in the queue."""
+    max_flow_count = int(draw_log_uniform(random, 2, 40))
+    periods = draw_period_indexes(random, fault, times_s, draw_log_uniform(random, 1, 60))
+    changes = np.where(random.random(4096) < draw_element(random, (0.5, 0.9)), 1, -1)
+    walk = random.integers(2) + np.cumsum(changes)[periods % 4096] / max_flow_count
+    return np.asarray(np.abs((walk + 1) % 2 - 1))
+
+
+def draw_pause_frames(random: Generator, fault: Fault, times_s: Floats) -> Floats:
+    """Flow control that holds some packets for a heavy-tailed time, so replies can be reordered."""
+    is_paused = random.random(len(times_s)) < draw_log_uniform(random, 0.02, 1)
+    return np.asarray(np.minimum(random.pareto(0.7, len(times_s)), 3 / fault.size_s) * is_paused)
+
+
 DELAY_PROCESSES: dict[str, Callable[[Generator, Fault, Floats], Floats]] = {
     "detour": draw_detour,
     "protection_switching": draw_protection_switching,
@@ -104,7 +133,15 @@ DELAY_PROCESSES: dict[str, Callable[[Generator, Fault, Floats], Floats]] = {
     "bbr_flow": draw_bbr_flow,
     "brownian_queue": draw_brownian_queue,
     "interrupt_moderation": draw_interrupt_moderation,
+    "draining_bursts": draw_draining_bursts,
+    "time_slot_wait": draw_time_slot_wait,
+    "window_limited_flows": draw_window_limited_flows,
+    "pause_frames": draw_pause_frames,
 }
+# The processes that gain or lose delay gradually at any time, and not only in the fault's ramps.
+WANDERING_KINDS = ("brownian_queue", "time_slot_wait", "window_limited_flows")
+RISING_KINDS = (*WANDERING_KINDS, "cubic_flow")
+FALLING_KINDS = (*WANDERING_KINDS, "draining_bursts")
 
 
 def apply_delay(fault: Fault, server_index: int, exchanges: Exchanges) -> None:
@@ -126,8 +163,8 @@ def has_opposite_ramps(rising: Fault, falling: Fault) -> bool:
         return False
     if not any(rising.weights[index] and falling.weights[1 - index] for index in (0, 1)):
         return False
-    always_rises = rising.kind in ("cubic_flow", "brownian_queue")
-    always_falls = falling.kind == "brownian_queue"
+    always_rises = rising.kind in RISING_KINDS
+    always_falls = falling.kind in FALLING_KINDS
     rise_end_s = rising.end_s if always_rises else rising.start_s + rising.rise_s
     fall_start_s = falling.start_s if always_falls else falling.end_s - falling.fall_s
     return max(rising.start_s, fall_start_s) < min(rise_end_s, falling.end_s)

@@ -149,6 +149,17 @@ def draw_fault_cycle(random: Generator, sites: list[int], last_s: float) -> list
     return faults
 
 
+def draw_faults_during_detour(random: Generator, sites: list[int], last_s: float) -> list[Fault]:
+    """Adds one long detour of most paths, so that floors decide the bound during other faults."""
+    indexes = list(range(len(sites)))
+    servers = draw_subset(random, indexes, len(sites) - draw_element(random, (0, 0, 1, 2)))
+    start_s = float(round(random.uniform(0.05, 0.5) * last_s))
+    size_s, weights = draw_log_uniform(random, 500e-6, 6e-3), draw_weights(random)
+    detour = Fault("detour", servers, start_s, last_s, draw_seed(random), size_s, weights)
+    polls = [Fault("detour_polls", servers, start_s + 2, last_s, detour.seed)]
+    return [detour, *polls[: random.integers(2)], *draw_overlapping_faults(random, sites, last_s)]
+
+
 def draw_lies(
     random: Generator, candidates: list[int], liar_count: int, last_s: float
 ) -> Iterator[Fault]:
@@ -196,8 +207,8 @@ def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
     servers = list(draw_servers(random, sites))
     poll_interval_s = draw_element(random, (0.25, 1, 1, 1, 1, 1, 1, 2, 4, 16))
     last_s = draw_element(random, (500, 1000, 1000, 2500))
-    draw_network_faults = draw_fault_cycle if random.random() < 0.3 else draw_overlapping_faults
-    faults = draw_network_faults(random, sites, last_s)
+    families = (draw_overlapping_faults, draw_fault_cycle, draw_faults_during_detour)
+    faults = draw_element(random, families)(random, sites, last_s)
 
     # A false declaration counts as a liar for the whole trace.
     indexes = random.permutation(server_count).tolist()

@@ -19,6 +19,7 @@ from .scenario import (
 LIES = (
     *("lie_offset", "lie_sine", "lie_steps", "lie_noise", "lie_follow_counter"),
     *("lie_short_path", "lie_fake_detour", "lie_hide_delay", "lie_swap_directions"),
+    *("lie_spikes", "lie_residence", "lie_root_distance", "lie_sawtooth", "lie_fake_drain"),
 )
 # Converts an apparent delay of each direction to the error of its server timestamp.
 DELAY_SIGNS = np.array([[1.0], [-1.0]])
@@ -58,6 +59,26 @@ def compute_lie(random: Generator, fault: Fault, slack_s: Floats, exchanges: Exc
             return np.asarray(-DELAY_SIGNS * exchanges.excess_s)
         case "lie_swap_directions":
             return np.asarray(exchanges.excess_s[REVERSE] - exchanges.excess_s[FORWARD])
+        case "lie_spikes":
+            is_spike = random.random(len(times_s)) < draw_log_uniform(random, 0.005, 0.3)
+            return np.asarray(fault.size_s * is_spike)
+        case "lie_residence":
+            # Only one timestamp is wrong, so the residence time can be negative or impossibly long.
+            return np.asarray(fault.size_s * random.permutation([[0], [1]]))
+        case "lie_root_distance":
+            # Admits the error in every second period, and claims to be exact in the others.
+            periods = draw_period_indexes(random, fault, times_s, draw_log_uniform(random, 2, 60))
+            exchanges.root_distance_s[:] = abs(fault.size_s) * (periods % 2)
+            return np.array(fault.size_s)
+        case "lie_sawtooth":
+            # A wrong rate, with steps that keep the offset small.
+            period_s = draw_log_uniform(random, 5, 300)
+            return np.asarray(fault.size_s * (times_s / period_s % 1 - random.random()))
+        case "lie_fake_drain":
+            # Reports a queue that does not exist, by understating the residence time.
+            queue_s = abs(fault.size_s) * (fault.end_s - times_s) / (fault.end_s - fault.start_s)
+            weights = draw_element(random, ([[1], [0]], [[0], [1]], [[1], [1]]))
+            return np.asarray(DELAY_SIGNS * weights * queue_s)
     raise ValueError(f"unknown lie kind {fault.kind!r}")
 
 
