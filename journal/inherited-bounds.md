@@ -23,6 +23,15 @@ saved one. Three sequences made that wrong. The first two were found with real d
 The rejected options were reasoned about, not built. Each of the three changes has tests in
 `tests/host/withdrawn_bound_test.cpp` that failed before it. With them, the check's hosts have 100% coverage.
 
+## Corrections in steps, and without the calibration
+
+The independent check then found answers 300 us outside the bound after two more corrections.
+
+| Sequence | Choice | Rejected |
+| --- | --- | --- |
+| Six false declarations are removed two at a time | Each removal acquires the bound again, with no deadline for the old answers, except behind a detour | Counting the changes of the last 3 minutes. A slower operator defeats it, and the count must survive restarts. |
+| The corrected daemon starts with an empty or old state directory, and keeps the narrow page | The page's settings are in a file beside it | Withdrawing every page without a calibration, which costs holdover after each disk fault and misses an old disk |
+
 ## Why a disproof does not expire
 
 A liar can disprove a true declaration by overstating its residence time, and successive liars can do that to every
@@ -53,6 +62,6 @@ timestamps, fits no path. It is now taken as zero for this check.
 ## What remains
 
 - A server that is replaced under its old `name` counts as replaced only once its new address resolves.
-- A correction of at most f servers keeps the bound, so a third liar's effect can outlast its removal. The
+- Behind a detour, a correction of at most f servers keeps the bound, so a third liar's effect can outlast its removal. The
   3-minute liar window covers that.
 - A new bound starts with rate limits of 500 ppm. At a half-width of 520 us, that cost 0.18 s of answers.

@@ -31,7 +31,9 @@ bool has_local_write_lock(int descriptor) {
 
 bool is_file_at_path(FileIdentity file, const std::filesystem::path& path) noexcept {
   struct stat status {};
-  return ::stat(path.c_str(), &status) == 0 && file == FileIdentity{status.st_dev, status.st_ino};
+  // A bind mount of the file outlasts its deletion.
+  return ::stat(path.c_str(), &status) == 0 && status.st_nlink != 0 &&
+         file == FileIdentity{status.st_dev, status.st_ino};
 }
 
 ReadOnlyMapping map_read_only(const std::filesystem::path& path) {

@@ -137,6 +137,7 @@ void Daemon::handle_exchange(const Exchange& exchange) {
 }
 
 void Daemon::handle_publication(const Segment& segment) {
+  page_settings_.record_publication(segment.start_counter);
   const bool is_answering = segment.span_ticks != 0;
   if (std::exchange(is_page_answering_, is_answering) != is_answering) {
     next_status_time_ = {};
@@ -158,6 +159,7 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
   if (page_.description.kind != CounterKind::kExternal) {
     host_settings_.system_time = read_system_clock();
   }
+  host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
                                  static_cast<HostActions&>(*this), page_.counter.read_ticks());
 }
@@ -302,6 +304,7 @@ void Daemon::finish_reload(const Result<DaemonConfig>& config) {
   }
   const CounterTicks now = read_event_counter();
   context_.config = *config;
+  page_settings_.apply_config(config_);
   host_settings_ = make_host_settings(config_, page_.description, context_.machine_id);
   host_->reconfigure(host_settings_, now);
   identities_ = ServerIdentities(config_.servers.size());
@@ -375,6 +378,7 @@ Result<> Daemon::restore_runtime_files() {
   CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   if (page_.file.get() != page_descriptor) {
     log_.write_line(LogLevel::kWarn, "{} was deleted; restored it", page_.path.string());
+    page_settings_.write_file();
   }
   return status_writer_.has_file(directory) ? Result<>{}
                                             : status_writer_.create_file(directory, status_);

@@ -8,6 +8,7 @@
 #include "daemon/config_reload.h"
 #include "daemon/daemon_platform.h"
 #include "daemon/output.h"
+#include "daemon/page_settings.h"
 #include "daemon/published_page.h"
 #include "daemon/server_identities.h"
 #include "daemon/server_links.h"
@@ -85,6 +86,7 @@ class Daemon final : private HostActions {
   CounterScale scale_;
   TransportClocks clocks_;
   PageWriter page_writer_;
+  PageSettingsFile page_settings_{config_};
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;

@@ -21,10 +21,10 @@ bool implies_declarations(const ServerSettings& current, const SavedServer& prev
 
 }  // namespace
 
-bool BoundAssumptions::are_withdrawn(const HostSettings& settings,
-                                     std::span<const PathKey> paths) const {
+Withdrawal BoundAssumptions::find_withdrawal(const HostSettings& settings,
+                                             std::span<const PathKey> paths) const {
   if (settings.get_liar_count() > tolerated_liar_count || is_wider(settings.envelope, envelope)) {
-    return true;
+    return Withdrawal::kComplete;
   }
   std::vector<PathKey> keys;
   std::ranges::transform(servers, std::back_inserter(keys), &SavedServer::path);
@@ -35,7 +35,10 @@ bool BoundAssumptions::are_withdrawn(const HostSettings& settings,
       --withdrawn_count;
     }
   }
-  return withdrawn_count > tolerated_liar_count;
+  if (withdrawn_count == 0) {
+    return Withdrawal::kNone;
+  }
+  return withdrawn_count > tolerated_liar_count ? Withdrawal::kComplete : Withdrawal::kPartial;
 }
 
 }  // namespace curlew

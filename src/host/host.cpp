@@ -145,11 +145,18 @@ struct Host::State {
     if (!inherited_assumptions) {
       return;
     }
-    if (inherited_assumptions->are_withdrawn(settings, servers.get_path_keys())) {
-      timekeeper.withdraw_bound();
+    const Withdrawal withdrawal =
+        inherited_assumptions->find_withdrawal(settings, servers.get_path_keys());
+    if (withdrawal > inherited_assumptions->applied_withdrawal) {
+      inherited_assumptions->applied_withdrawal = withdrawal;
+      if (withdrawal == Withdrawal::kComplete) {
+        timekeeper.withdraw_bound();
+      } else {
+        timekeeper.reacquire_bound();
+      }
       save_scheduler.request_early_save();
-      inherited_assumptions.reset();
-    } else if (confirmed_paths.count() == servers.get_server_count()) {
+    }
+    if (confirmed_paths.count() == servers.get_server_count()) {
       inherited_assumptions.reset();
     }
   }
@@ -257,8 +264,13 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     state_->progress.loaded_calibration = {plan.calibration->sequence, plan.calibration->rate};
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
-  // Version 1 has no envelope, and no addresses to compare.
-  if (plan.is_same_counter_run && plan.calibration->envelope) {
+  if (settings.page_settings_counter &&
+      (!plan.is_same_counter_run || *settings.page_settings_counter > now ||
+       plan.calibration->saved_counter <
+           state_->timekeeper.get_scale().to_counter_time(*settings.page_settings_counter))) {
+    state_->timekeeper.withdraw_bound();
+  } else if (plan.is_same_counter_run && plan.calibration->envelope) {
+    // Version 1 has no envelope, and no addresses to compare.
     const Calibration& saved = *plan.calibration;
     state_->inherited_assumptions = {saved.servers, saved.tolerated_liar_count, *saved.envelope};
     state_->check_inherited_assumptions();

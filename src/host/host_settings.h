@@ -41,6 +41,9 @@ struct HostSettings {
   /// The system clock at start-up. It is evidence of the date and the downtime, and is never
   /// served.
   std::optional<UnixTime> system_time;
+  /// Set if the inherited page rests on other settings. Only a calibration that was saved at or
+  /// after this counter value describes them.
+  std::optional<CounterTicks> page_settings_counter;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
 
   [[nodiscard]] Duration get_min_poll_interval() const {

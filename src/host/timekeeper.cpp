@@ -127,8 +127,17 @@ void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& s
 void Timekeeper::withdraw_bound() {
   discard_bound();
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
-  withdrawal_deadline_ = withdrawal_deadline_.value_or(now_ + kUpdateTimeout);
+  withdrawal_deadline_ =
+      std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);
   schedule_update(*withdrawal_deadline_ - now_);
+}
+
+void Timekeeper::reacquire_bound() {
+  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) == 0) {
+    discard_bound();
+    has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+    withdrawal_deadline_ = withdrawal_deadline_.value_or(CounterTime::max());
+  }
 }
 
 bool Timekeeper::has_bound() const {

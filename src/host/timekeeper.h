@@ -56,6 +56,9 @@ class Timekeeper {
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
+  /// As withdraw_bound(), but the page's answers have no deadline. Does nothing behind a detour,
+  /// where a new bound would be too wide to serve.
+  void reacquire_bound();
 
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);

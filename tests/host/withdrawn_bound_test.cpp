@@ -104,6 +104,24 @@ TEST_P(CorrectedSettingsTest, WrongSplitIsRemoved) {
   expect_correction_without_gap();
 }
 
+TEST_P(CorrectedSettingsTest, WrongSplitIsRemovedInPairs) {
+  declare_delays({0us, 950us});
+  serve_wrong_time();
+  settings.servers[0].min_delays = settings.servers[1].min_delays = {};
+  apply_settings();
+  run_for(5min);
+  settings.servers[2].min_delays = settings.servers[3].min_delays = {};
+  expect_correction_without_gap();
+}
+
+TEST_P(CorrectedSettingsTest, OneOfThreeLiarsIsReplaced) {
+  add_liars(3);
+  serve_wrong_time();
+  machines[2] = 6;
+  servers[2] = servers[3];
+  expect_correction_without_gap();
+}
+
 TEST_P(CorrectedSettingsTest, FalseMaxErrorIsRaised) {
   add_liars(3);
   for (std::size_t index = 0; index < 3; ++index) {
@@ -139,7 +157,7 @@ TEST_P(CorrectedSettingsTest, WiderEnvelopeDiscardsTheRateLimits) {
   EXPECT_GT(read_clock().rate_bound_ppb, 400'000);
 }
 
-TEST_P(CorrectedSettingsTest, TwoWithdrawnDeclarationsKeepTheBound) {
+TEST_P(CorrectedSettingsTest, TwoWithdrawnDeclarationsKeepTheHoldover) {
   declare_delays({480us, 480us});
   synchronize_host();
   settings.servers[0].min_delays = settings.servers[1].min_delays = {};

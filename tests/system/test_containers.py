@@ -1,6 +1,7 @@
 """Readers and daemons in time namespaces, and with a private boot identifier."""
 
 import json
+import shlex
 import sys
 import time
 import uuid
@@ -91,6 +92,20 @@ def test_open_clock_stays_right_after_entering_a_time_namespace(tmp_path: Path) 
                         cwd=SOURCE_DIRECTORY / "python",
                     )
                     assert result.returncode == 0, (method, offset, result.stderr)
+
+
+@requires_mount_namespace
+def test_mounted_page_file_has_no_answer_after_its_deletion(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon():
+            host.wait_for_rate()
+    page_path, mount_path = host.runtime_directory / "clock", tmp_path / "clock"
+    mount_path.touch()
+    query = shlex.join(build_command("curlewctl", "now", "--runtime-dir", tmp_path))
+    script = f"{query} && rm {shlex.quote(str(page_path))} && {query}"
+    result = run_program(*wrap_in_mounts({page_path: mount_path}, ["sh", "-c", script]))
+    assert result.stdout.endswith("\nunsynchronized\n")
 
 
 @requires_mount_namespace

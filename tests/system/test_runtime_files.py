@@ -87,6 +87,44 @@ def test_exiting_daemon_ends_the_answers_of_a_deleted_page(host: Host) -> None:
     assert span_ticks == 0
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_page_outlasts_a_lost_calibration_only_under_the_same_settings(
+    tmp_path: Path, disk: str
+) -> None:
+    backup = tmp_path / "backup"
+    backup.mkdir(mode=0o700)
+
+    def restore_disk() -> None:
+        shutil.rmtree(host.state_directory)
+        shutil.copytree(backup, host.state_directory)
+
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        safe_config = host.config_path.read_text()
+        for config in (safe_config, f"tolerated_liars = 0\n{safe_config}"):
+            host.config_path.write_text(config)
+            with host.start_daemon() as daemon:
+                host.wait_for_status(process_id=daemon.pid)
+                host.wait_for_quorum()
+                host.wait_for_rate()
+                daemon.terminate()
+                daemon.wait(60)
+            if disk == "old" and config == safe_config:
+                shutil.copytree(host.state_directory, backup, dirs_exist_ok=True)
+
+    clock = curlew.Clock(host.runtime_directory)
+    restore_disk()
+    with host.start_daemon():
+        time.sleep(2)
+        assert clock.now()
+    restore_disk()
+    host.config_path.write_text(safe_config)
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid)
+        wait_until(lambda: host.query_json("status")["uptime_ns"] > 2.5e9, "the withdrawal")
+        assert clock.now() is None
+
+
 def test_restoration_is_repeated_after_descriptor_exhaustion(host: Host) -> None:
     with host.start_daemon() as daemon:
         host.wait_for_quorum()
