@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "common/duration_text.h"
+#include "common/min_max.h"
 #include "host/bound_advice.h"
 #include "host/bound_assumptions.h"
 #include "host/save_scheduler.h"
@@ -281,8 +282,8 @@ Host::~Host() = default;
 
 CounterTicks Host::get_next_timer() const {
   const Timekeeper& timekeeper = state_->timekeeper;
-  const CounterTime deadline = std::min(
-      std::min(state_->poll_scheduler.get_next_due(), state_->save_scheduler.get_deadline()),
+  const CounterTime deadline = select_min(
+      select_min(state_->poll_scheduler.get_next_due(), state_->save_scheduler.get_deadline()),
       timekeeper.get_next_timer());
   return timekeeper.get_counter_ticks() +
          timekeeper.get_scale().to_ticks(deadline - timekeeper.get_counter_time());

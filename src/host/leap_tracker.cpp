@@ -29,27 +29,20 @@ bool is_ambiguous(const Exchange& exchange, UnixTime leap_time) {
 
 }  // namespace
 
-bool LeapTracker::convert_exchange(Exchange& exchange, int leap_direction) {
+std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int leap_direction) {
   const UnixTime month_end =
       leap_direction == 0 ? UnixTime{} : find_month_end(exchange.server_receive);
   const bool is_announcing =
       leap_direction != 0 && month_end - exchange.server_receive <= kAnnouncementPeriod;
   announcing_servers_[exchange.server_index] = is_announcing;
   voting_servers_[exchange.server_index] = true;
-  votes_[exchange.server_index] = is_announcing
-                                      ? Vote{exchange.counter_receive, month_end, leap_direction}
-                                      : Vote{exchange.counter_receive};
+  votes_[exchange.server_index] = {exchange.counter_receive, is_announcing ? month_end : UnixTime{}, is_announcing ? leap_direction : 0};
   if (exchange.counter_send < min_counter_send_ ||
       (is_announcing && is_ambiguous(exchange, month_end)) ||
       (state_.direction != 0 && is_ambiguous(exchange, state_.leap_time))) {
-    return false;
+    return std::nullopt;
   }
-  const Duration offset =
-      state_.offset +
-      (exchange.server_receive >= state_.leap_time ? state_.direction : 0) * kSecond;
-  exchange.server_receive += offset;
-  exchange.server_transmit += offset;
-  return true;
+  return state_.offset + (exchange.server_receive >= state_.leap_time ? state_.direction : 0) * kSecond;
 }
 
 bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {

@@ -24,10 +24,10 @@ class LeapTracker {
     announcing_servers_.reset();
   }
 
-  /// Records the server's announcement: `leap_direction` as in LeapState. Then moves the server
-  /// times of `exchange` from UTC to the continuous scale, or returns false if a leap second makes
-  /// them ambiguous.
-  [[nodiscard]] bool convert_exchange(Exchange& exchange, int leap_direction);
+  /// Records the server's announcement: `leap_direction` as in LeapState. Returns the offset that
+  /// moves the server times of `exchange` from UTC to the continuous scale, or std::nullopt if a
+  /// leap second makes them ambiguous.
+  [[nodiscard]] std::optional<Duration> add_exchange(const Exchange& exchange, int leap_direction);
 
   /// Adopts, denies or completes a leap second. Returns false if `estimate` has reached a month end
   /// that no quorum has decided; the caller must then discard its time and acquire it again.

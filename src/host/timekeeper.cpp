@@ -169,12 +169,23 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
 }
 
 bool Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
-  Exchange continuous_exchange = exchange;
-  if (!is_in_range(exchange) || exchange.counter_receive > now_ ||
-      !leap_tracker_.convert_exchange(continuous_exchange, leap_direction) ||
-      !is_in_range(continuous_exchange)) {
+  if (!is_in_range(exchange) || exchange.counter_receive > now_) {
     return false;
   }
+  const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
+  if (!offset) {
+    return false;
+  }
+  std::optional<Exchange> shifted_exchange;
+  if (*offset != Duration::zero()) {
+    shifted_exchange = exchange;
+    shifted_exchange->server_receive += *offset;
+    shifted_exchange->server_transmit += *offset;
+    if (!is_in_range(*shifted_exchange)) {
+      return false;
+    }
+  }
+  const Exchange& continuous_exchange = shifted_exchange ? *shifted_exchange : exchange;
   estimator_->add_exchange(continuous_exchange);
   observer_.handle_exchange(exchange);
   if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
