@@ -27,8 +27,9 @@ class IntervalVote {
     if (interval_count_ <= tolerated_liar_count_) {
       return prior;
     }
+    // Intervals with a common point exclude no other point from both sides.
     if (const Interval<Value> limits = find_ranked_ends().intersect_with(prior);
-        !limits.is_empty() && is_survivor(limits.low) && is_survivor(limits.high)) {
+        !limits.is_empty() && (has_common_point() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
       return limits;
     }
     // Each end of the hull is an end of some interval, after clipping to `prior`.
@@ -79,6 +80,14 @@ class IntervalVote {
       remaining = std::span(looser).first(remaining.size() - 1);
     }
     return tightest;
+  }
+
+  [[nodiscard]] bool has_common_point() const {
+    Interval<Value> common = intervals_[0];
+    for (const Interval<Value>& interval : get_intervals()) {
+      common = common.intersect_with(interval);
+    }
+    return !common.is_empty();
   }
 
   [[nodiscard]] std::size_t count_supporters(Value point) const {
