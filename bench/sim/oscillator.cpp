@@ -41,24 +41,20 @@ Oscillator::Oscillator(const Scenario& scenario, std::size_t host_index)
 }
 
 ScenarioTime Oscillator::find_time(Duration phase, ScenarioTime now) {
-  const auto get_remaining_ns = [&](const Segment& segment) {
-    return to_nanoseconds(phase - segment.start) - segment.phase_error_ns;
-  };
-  ScenarioTime start = get_segment(now).start;
-  while (get_remaining_ns(get_segment(start + kSegmentLength)) >= 0) {
-    start += kSegmentLength;
+  const Segment& segment = get_segment(now);
+  while (to_nanoseconds(phase - (segment.start + kSegmentLength)) >= segment.end_phase_error_ns) {
+    get_segment(segment.start + kSegmentLength);
   }
   // Solves the segment's quadratic, in the form that is stable for a small slope. Below
   // kMaxLinearChange, the first-order solution is within 0.05 ns and needs no square root.
   constexpr double kMaxLinearChange = 1e-5;
-  const Segment& segment = get_segment(start);
   const double period = 1 / (1 + segment.frequency_error);
-  const double linear_ns = std::max(0.0, get_remaining_ns(segment)) * period;
+  const double linear_ns = std::max(0.0, to_nanoseconds(phase - segment.start) - segment.phase_error_ns) * period;
   const double change = segment.frequency_slope_per_ns * period * linear_ns;
   const double elapsed_ns = std::abs(change) < kMaxLinearChange
                                 ? linear_ns * (1 - change / 2)
                                 : 2 * linear_ns / (1 + std::sqrt(1 + 2 * change));
-  return std::max(now, start + Duration{static_cast<std::int64_t>(elapsed_ns) + 1});
+  return std::max(now, segment.start + Duration{static_cast<std::int64_t>(elapsed_ns) + 1});
 }
 
 void Oscillator::discard_history(ScenarioTime time) {
@@ -66,6 +62,13 @@ void Oscillator::discard_history(ScenarioTime time) {
   segments_.erase(segments_.begin(),
                   segments_.begin() + (new_start_time - start_time_) / kSegmentLength);
   start_time_ = new_start_time;
+}
+
+const Oscillator::Segment& Oscillator::find_segment(ScenarioTime time) {
+  while (time >= end_time_) [[unlikely]] {
+    append_segment();
+  }
+  return segments_[static_cast<std::size_t>((time - start_time_).count()) / kSegmentLength.count()];
 }
 
 void Oscillator::append_segment() {
@@ -76,7 +79,7 @@ void Oscillator::append_segment() {
   frequency_error_ = draw_frequency_error();
   segment.frequency_slope_per_ns =
       (frequency_error_ - segment.frequency_error) / to_nanoseconds(kSegmentLength);
-  phase_error_ns_ = segment.get_phase_error_ns(end_time_);
+  phase_error_ns_ = segment.end_phase_error_ns = segment.get_phase_error_ns(end_time_);
   segments_.push_back(segment);
 }
 

@@ -48,6 +48,7 @@ class Oscillator {
     /// Dimensionless.
     double frequency_error;
     double frequency_slope_per_ns;
+    double end_phase_error_ns;
 
     [[nodiscard]] double get_frequency_error(ScenarioTime time) const {
       return frequency_error + frequency_slope_per_ns * to_nanoseconds(time - start);
@@ -64,19 +65,21 @@ class Oscillator {
     std::complex<double> rotation;
   };
 
+  /// The result is valid until the next call.
   const Segment& get_segment(ScenarioTime time) {
-    while (time >= end_time_) [[unlikely]] {
-        append_segment();
-      }
-    return segments_[static_cast<std::size_t>((time - start_time_).count()) /
-                     kSegmentLength.count()];
+    if (static_cast<std::uint64_t>((time - cached_segment_.start).count()) >= kSegmentLength.count()) {
+      cached_segment_ = find_segment(time);
+    }
+    return cached_segment_;
   }
 
+  const Segment& find_segment(ScenarioTime time);
   void append_segment();
   void advance_temperature(TimeSpan span);
   void seek_events(ScenarioTime time);
   double draw_frequency_error();
 
+  Segment cached_segment_{.start = -kSegmentLength};
   /// The segments cover [start_time_, end_time_). The state after them is that at end_time_.
   ScenarioTime start_time_{};
   ScenarioTime end_time_{};
