@@ -30,6 +30,11 @@ class ServerQueue {
     return serve_request(arrival_time);
   }
 
+  [[nodiscard]] bool has_background_load() const { return background_host_count_ > 0; }
+
+  /// Whether the requests so far have been served at `time`.
+  [[nodiscard]] bool is_idle_at(ScenarioTime time) const { return idle_time_ <= time; }
+
  private:
   /// The background hosts of one site under one poll_lockstep event.
   struct LockstepGroup {

@@ -19,6 +19,9 @@ constexpr std::size_t kMinRadixSortSize = 128;
 /// Fewer requests take under a millisecond, which four barriers would not shorten.
 constexpr std::size_t kMinParallelRequestCount = 30'000;
 
+/// Below this share of delayed requests, few slices start with a request in the queue.
+constexpr double kMaxSpeculativeLoad = 0.1;
+
 /// Sorts by the two highest digits, which resolve a microsecond, and then sorts the few ties.
 void sort_keys(std::vector<std::uint64_t>& keys, std::vector<std::uint64_t>& scratch) {
   if (keys.size() < kMinRadixSortSize) {
@@ -51,7 +54,7 @@ FleetQueues::FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts,
       scratch_keys_(worker_count) {
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
     servers_.push_back(
-        {sim::ServerQueue(scenario, index, hosts), scenario.servers[index].service_time});
+        {sim::ServerQueue(scenario, index, hosts)});
   }
 }
 
@@ -76,39 +79,42 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
         scratch, batch.keys, [](std::uint64_t key) { return key >> (64 - kSliceBits); });
   });
   pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index, std::size_t worker_index) {
-    sort_slice(index / slice_count_, index % slice_count_, scratch_keys_[worker_index]);
+    prepare_slice(index / slice_count_, index % slice_count_, scratch_keys_[worker_index]);
   });
-  // The only step that is sequential for each server.
-  pool.run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
-    serve_requests(servers_[index]);
+  // The only step that is sequential for each server. It is short unless speculation fails.
+  const bool is_join_short = get_delayed_share() < kMaxSpeculativeLoad &&
+      std::ranges::none_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
+  (is_join_short ? calling_thread : pool).run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+    join_slices(servers_[index]);
   });
-  pool.run_tasks(batches_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
-    report_waits(servers_[index / worker_count_], index % worker_count_, handle_wait);
-    batches_[index].keys.clear();
+  pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index, std::size_t /*worker_index*/) {
+    report_waits(servers_[index % servers_.size()].slices[index / servers_.size()], handle_wait);
   });
+  for (Batch& batch : batches_) {
+    batch.keys.clear();
+  }
 }
 
 Duration FleetQueues::estimate_wait(std::size_t server_index,
                                     sim::ScenarioTime arrival_time) const {
-  const ServerState& server = servers_[server_index];
   const auto key = static_cast<std::uint64_t>((arrival_time - resolved_epoch_start_).count())
                    << kTimeShift;
-  const Keys& slice = server.sorted_slices[key >> (64 - kSliceBits)];
-  if (slice.empty()) {
+  const Slice& slice = servers_[server_index].slices[key >> (64 - kSliceBits)];
+  if (slice.keys.empty()) {
     return Duration::zero();
   }
   // The previous request's wait is an unbiased sample, unless it is from an earlier lockstep
   // window.
   constexpr Duration kMaxGap = std::chrono::milliseconds{500};
-  auto neighbor = std::ranges::upper_bound(slice, key);
-  if (neighbor == slice.end() ||
-      (neighbor != slice.begin() &&
+  auto neighbor = std::ranges::upper_bound(slice.keys, key);
+  if (neighbor == slice.keys.end() ||
+      (neighbor != slice.keys.begin() &&
        arrival_time - get_arrival_time(*std::prev(neighbor)) < kMaxGap)) {
     --neighbor;
   }
   const auto delayed =
-      std::ranges::lower_bound(server.delayed_requests, *neighbor, {}, &DelayedRequest::key);
-  return delayed != server.delayed_requests.end() && delayed->key == *neighbor
+      std::ranges::lower_bound(slice.delayed_requests, *neighbor, {}, &DelayedRequest::key);
+  return delayed != slice.delayed_requests.end() && delayed->key == *neighbor
              ? delayed->dequeue_time - get_arrival_time(*neighbor)
              : Duration::zero();
 }
@@ -116,43 +122,55 @@ Duration FleetQueues::estimate_wait(std::size_t server_index,
 double FleetQueues::get_delayed_share() const {
   std::size_t delayed_count = 0;
   for (const ServerState& server : servers_) {
-    delayed_count += server.delayed_requests.size();
+    for (const Slice& slice : std::span(server.slices).first(slice_count_)) {
+      delayed_count += slice.delayed_requests.size();
+    }
   }
   return static_cast<double>(delayed_count) /
          static_cast<double>(std::max<std::size_t>(request_count_, 1));
 }
 
-void FleetQueues::sort_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch) {
-  Keys& slice = servers_[server_index].sorted_slices[slice_index];
-  slice.clear();
+void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch) {
+  ServerState& server = servers_[server_index];
+  Slice& slice = server.slices[slice_index];
+  slice.keys.clear();
   for (const Batch& batch :
        std::span(batches_).subspan(server_index * worker_count_, worker_count_)) {
     const std::uint32_t start_index = slice_index == 0 ? 0 : batch.slice_ends[slice_index - 1];
-    slice.insert(slice.end(), batch.keys.begin() + start_index,
+    slice.keys.insert(slice.keys.end(), batch.keys.begin() + start_index,
                  batch.keys.begin() + batch.slice_ends[slice_index]);
   }
-  sort_keys(slice, scratch);
+  sort_keys(slice.keys, scratch);
+  if (!server.queue.has_background_load()) {
+    slice.speculative_queue = server.queue;
+    serve_slice(*slice.speculative_queue, slice);
+  }
 }
 
-void FleetQueues::serve_requests(ServerState& server) const {
-  server.delayed_requests.clear();
-  for (const Keys& slice : std::span(server.sorted_slices).first(slice_count_)) {
-    for (const std::uint64_t key : slice) {
-      const sim::ScenarioTime arrival_time = get_arrival_time(key);
-      const sim::ScenarioTime dequeue_time = server.queue.enqueue_request(arrival_time);
-      if (dequeue_time > arrival_time) {
-        server.delayed_requests.push_back({key, dequeue_time});
-      }
+void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
+  slice.delayed_requests.clear();
+  for (const std::uint64_t key : slice.keys) {
+    const sim::ScenarioTime arrival_time = get_arrival_time(key);
+    const sim::ScenarioTime dequeue_time = queue.enqueue_request(arrival_time);
+    if (dequeue_time > arrival_time) {
+      slice.delayed_requests.push_back({key, dequeue_time});
     }
   }
 }
 
-void FleetQueues::report_waits(const ServerState& server, std::size_t part_index,
-                               const WaitHandler& handle_wait) const {
-  const std::size_t count = server.delayed_requests.size();
-  const std::size_t end_index = count * (part_index + 1) / worker_count_;
-  for (std::size_t index = count * part_index / worker_count_; index < end_index; ++index) {
-    const auto [key, dequeue_time] = server.delayed_requests[index];
+void FleetQueues::join_slices(ServerState& server) const {
+  for (Slice& slice : std::span(server.slices).first(slice_count_)) {
+    if (slice.speculative_queue && !slice.keys.empty() &&
+        server.queue.is_idle_at(get_arrival_time(slice.keys.front()))) {
+      server.queue = *slice.speculative_queue;
+    } else {
+      serve_slice(server.queue, slice);
+    }
+  }
+}
+
+void FleetQueues::report_waits(const Slice& slice, const WaitHandler& handle_wait) const {
+  for (const auto [key, dequeue_time] : slice.delayed_requests) {
     handle_wait(key % (1 << kTimeShift) >> request_bits_, key % get_max_request_count(),
                 dequeue_time - get_arrival_time(key));
   }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "bench/sim/scenario.h"
@@ -75,20 +76,27 @@ class FleetQueues {
     sim::ScenarioTime dequeue_time;
   };
 
-  struct alignas(64) ServerState {
-    sim::ServerQueue queue;
-    Duration service_time;
-    std::array<Keys, 1 << kSliceBits> sorted_slices;
+  /// One server's requests in one slice. Both vectors are sorted.
+  struct alignas(64) Slice {
+    Keys keys;
     std::vector<DelayedRequest> delayed_requests;
+    /// The queue after this slice, if no earlier slice of the epoch delays it. Unset under
+    /// background load, whose random stream is sequential.
+    std::optional<sim::ServerQueue> speculative_queue;
+  };
+
+  struct ServerState {
+    sim::ServerQueue queue;
+    std::array<Slice, 1 << kSliceBits> slices;
   };
 
   [[nodiscard]] sim::ScenarioTime get_arrival_time(std::uint64_t key) const {
     return resolved_epoch_start_ + Duration(key >> kTimeShift);
   }
-  void sort_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch);
-  void serve_requests(ServerState& server) const;
-  void report_waits(const ServerState& server, std::size_t part_index,
-                    const WaitHandler& handle_wait) const;
+  void prepare_slice(std::size_t server_index, std::size_t slice_index, Keys& scratch);
+  void serve_slice(sim::ServerQueue& queue, Slice& slice) const;
+  void join_slices(ServerState& server) const;
+  void report_waits(const Slice& slice, const WaitHandler& handle_wait) const;
 
   std::size_t worker_count_;
   int request_bits_;
