@@ -112,7 +112,7 @@ void HostNetwork::queue_last_planned_request() {
   }
 }
 
-void HostNetwork::deliver_request(const Request& request, ByteView packet) {
+[[gnu::flatten]] void HostNetwork::deliver_request(const Request& request, ByteView packet) {
   const sim::ScenarioTime expiry_time = request.send_time + kMaxPacketLifetime;
   if (request.arrival_time >= epoch_end_) {
     if (request.arrival_time < expiry_time) {
