@@ -19,6 +19,8 @@ constexpr std::size_t kMinRadixSortSize = 128;
 /// Fewer requests take under a millisecond, which four barriers would not shorten.
 constexpr std::size_t kMinParallelRequestCount = 30'000;
 
+/// Serving fewer requests costs less than the two copies of the queue.
+constexpr std::size_t kMinSpeculativeSize = 256;
 /// Below this share of delayed requests, few slices start with a request in the queue.
 constexpr double kMaxSpeculativeLoad = 0.1;
 
@@ -141,7 +143,9 @@ void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_inde
                  batch.keys.begin() + batch.slice_ends[slice_index]);
   }
   sort_keys(slice.keys, scratch);
-  if (!server.queue.has_background_load()) {
+  if (server.queue.has_background_load() || slice.keys.size() < kMinSpeculativeSize) {
+    slice.speculative_queue.reset();
+  } else {
     slice.speculative_queue = server.queue;
     serve_slice(*slice.speculative_queue, slice);
   }

@@ -80,8 +80,8 @@ class FleetQueues {
   struct alignas(64) Slice {
     Keys keys;
     std::vector<DelayedRequest> delayed_requests;
-    /// The queue after this slice, if no earlier slice of the epoch delays it. Unset under
-    /// background load, whose random stream is sequential.
+    /// The queue after this slice, if no earlier slice of the epoch delays it. Unset for few
+    /// requests, and under background load, whose random stream is sequential.
     std::optional<sim::ServerQueue> speculative_queue;
   };
 
