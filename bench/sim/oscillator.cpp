@@ -49,7 +49,8 @@ ScenarioTime Oscillator::find_time(Duration phase, ScenarioTime now) {
   // kMaxLinearChange, the first-order solution is within 0.05 ns and needs no square root.
   constexpr double kMaxLinearChange = 1e-5;
   const double period = 1 / (1 + segment.frequency_error);
-  const double linear_ns = std::max(0.0, to_nanoseconds(phase - segment.start) - segment.phase_error_ns) * period;
+  const double linear_ns =
+      std::max(0.0, to_nanoseconds(phase - segment.start) - segment.phase_error_ns) * period;
   const double change = segment.frequency_slope_per_ns * period * linear_ns;
   const double elapsed_ns = std::abs(change) < kMaxLinearChange
                                 ? linear_ns * (1 - change / 2)
@@ -66,8 +67,8 @@ void Oscillator::discard_history(ScenarioTime time) {
 
 const Oscillator::Segment& Oscillator::find_segment(ScenarioTime time) {
   while (time >= end_time_) [[unlikely]] {
-    append_segment();
-  }
+      append_segment();
+    }
   return segments_[static_cast<std::size_t>((time - start_time_).count()) / kSegmentLength.count()];
 }
 

@@ -67,7 +67,8 @@ class Oscillator {
 
   /// The result is valid until the next call.
   const Segment& get_segment(ScenarioTime time) {
-    if (static_cast<std::uint64_t>((time - cached_segment_.start).count()) >= kSegmentLength.count()) {
+    if (static_cast<std::uint64_t>((time - cached_segment_.start).count()) >=
+        kSegmentLength.count()) {
       cached_segment_ = find_segment(time);
     }
     return cached_segment_;

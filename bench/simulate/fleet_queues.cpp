@@ -55,8 +55,7 @@ FleetQueues::FleetQueues(const sim::Scenario& scenario, sim::HostRange hosts,
       batches_(scenario.servers.size() * worker_count),
       scratch_keys_(worker_count) {
   for (std::size_t index = 0; index < scenario.servers.size(); ++index) {
-    servers_.push_back(
-        {sim::ServerQueue(scenario, index, hosts)});
+    servers_.push_back({sim::ServerQueue(scenario, index, hosts)});
   }
 }
 
@@ -84,12 +83,15 @@ void FleetQueues::resolve_epoch(WorkerPool& workers, const WaitHandler& handle_w
     prepare_slice(index / slice_count_, index % slice_count_, scratch_keys_[worker_index]);
   });
   // The only step that is sequential for each server. It is short unless speculation fails.
-  const bool is_join_short = get_delayed_share() < kMaxSpeculativeLoad &&
+  const bool is_join_short =
+      get_delayed_share() < kMaxSpeculativeLoad &&
       std::ranges::none_of(servers_, &sim::ServerQueue::has_background_load, &ServerState::queue);
-  (is_join_short ? calling_thread : pool).run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
-    join_slices(servers_[index]);
-  });
-  pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index, std::size_t /*worker_index*/) {
+  (is_join_short ? calling_thread : pool)
+      .run_tasks(servers_.size(), [&](std::size_t index, std::size_t /*worker_index*/) {
+        join_slices(servers_[index]);
+      });
+  pool.run_tasks(servers_.size() * slice_count_, [&](std::size_t index,
+                                                     std::size_t /*worker_index*/) {
     report_waits(servers_[index % servers_.size()].slices[index / servers_.size()], handle_wait);
   });
   for (Batch& batch : batches_) {
@@ -140,7 +142,7 @@ void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_inde
        std::span(batches_).subspan(server_index * worker_count_, worker_count_)) {
     const std::uint32_t start_index = slice_index == 0 ? 0 : batch.slice_ends[slice_index - 1];
     slice.keys.insert(slice.keys.end(), batch.keys.begin() + start_index,
-                 batch.keys.begin() + batch.slice_ends[slice_index]);
+                      batch.keys.begin() + batch.slice_ends[slice_index]);
   }
   sort_keys(slice.keys, scratch);
   if (server.queue.has_background_load() || slice.keys.size() < kMinSpeculativeSize) {

@@ -87,7 +87,8 @@ void SimulatedHost::run_epoch(sim::ScenarioTime epoch_end, Tally& tally) {
     const sim::ScenarioTime save_time = can_save ? daemon_->save_time : sim::kNever;
     const sim::ScenarioTime reply_time = network_.get_next_reply_time();
     const sim::ScenarioTime time =
-        select_min(select_min(timer_time, reply_time), select_min(select_min(probe_time_, resync_probe_time_), save_time));
+        select_min(select_min(timer_time, reply_time),
+                   select_min(select_min(probe_time_, resync_probe_time_), save_time));
     if (time >= epoch_end) {
       break;
     }

@@ -29,7 +29,8 @@ class IntervalVote {
     }
     // Intervals with a common point exclude no other point from both sides.
     if (const Interval<Value> limits = find_ranked_ends().intersect_with(prior);
-        !limits.is_empty() && (has_common_point() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
+        !limits.is_empty() &&
+        (has_common_point() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
       return limits;
     }
     // Each end of the hull is an end of some interval, after clipping to `prior`.
