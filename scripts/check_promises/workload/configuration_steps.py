@@ -12,6 +12,8 @@ from check_promises.workload.private_network import HONEST_DELAY_US
 _LIAR_COUNT = 2
 # After this time, the rate limits are so narrow that a wrong bound would last for over 10 s.
 _LEARNING_DURATION_S = 7
+# A path has no floors in about its first 20 s; see docs/reference/bound.md.
+_FLOOR_LEARNING_DURATION_S = 25
 # Answers from a withdrawn configuration end within 1.5 s; see docs/reference/calibration.md.
 _CORRECTION_TIMEOUT_S = 2
 
@@ -71,6 +73,28 @@ def reconfigure_during_detour(host: Host) -> None:
     conditions.forward_detour_us = conditions.reverse_detour_us = conditions.sawtooth_peak_us = 0
 
 
+def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
+    """Saves floors, and then moves the detour to the other direction at the same round trip."""
+    conditions = host.network.conditions
+
+    def swap_directions(_: Host) -> None:
+        conditions.forward_detour_us, conditions.reverse_detour_us = 0, 3000
+        change_disk(host)
+
+    host.write_configuration(_make_configuration(host, min_delay=f"{HONEST_DELAY_US - 20}us"))
+    reload_daemon(host)
+    steps.serve_time(host, _FLOOR_LEARNING_DURATION_S)
+    conditions.forward_detour_us = 3000
+    host.session.sleep(_LEARNING_DURATION_S)
+    has_floors = host.run_curlewctl("now")["route_compensated"]
+    host.add_fault(f"detour reversed while stopped, {'with' if has_floors else 'without'} floors")
+    steps.back_up_disk(host)
+    host.session.sleep(3)
+    steps.kill_daemon(host, swap_directions)
+    host.session.sleep(3)
+    conditions.reverse_detour_us = 0
+
+
 def hide_disproof(host: Host, restart_estimator: Step) -> None:
     """Round trips disprove every declaration, until a detour makes them long enough again."""
     host.add_fault("disproved declarations")
@@ -117,6 +141,15 @@ def list_three_liars(host: Host) -> Configuration:
 
 def declare_wrong_split(host: Host) -> Configuration:
     return _make_configuration(host, 0, min_reverse_delay=f"{2 * HONEST_DELAY_US - 50}us")
+
+
+def remove_declarations_singly(host: Host) -> None:
+    """Corrects declare_wrong_split() with one reload for each server."""
+    configuration = declare_wrong_split(host)
+    for table in configuration.servers:
+        del table["min_reverse_delay"]
+        host.write_configuration(configuration)
+        reload_daemon(host)
 
 
 def understate_server_error(host: Host) -> Configuration:

@@ -21,6 +21,7 @@ _MISTAKES = {
     "wrong-split": configuration_steps.declare_wrong_split,
     "small-max-error": configuration_steps.understate_server_error,
 }
+_correct_split = partial(configuration_steps.correct_mistake, make_mistake=_MISTAKES["wrong-split"])
 
 HOST_PLANS = (
     *(HostPlan(f"liars-{lie}", lie) for lie in LIES),
@@ -94,6 +95,26 @@ HOST_PLANS = (
         ],
     ),
     HostPlan("queues", private_network.LIE, [configuration_steps.reconfigure_during_detour]),
+    *(
+        HostPlan(
+            name,
+            private_network.LIE,
+            [partial(configuration_steps.change_detour_while_stopped, change_disk=disk)],
+        )
+        for name, disk in (("floors", steps.keep_disk), ("floors-old-disk", steps.restore_disk))
+    ),
+    HostPlan(
+        "corrections",
+        private_network.LIE,
+        [
+            steps.back_up_disk,
+            *(
+                partial(_correct_split, apply_file=partial(steps.kill_daemon, change_disk=disk))
+                for disk in (steps.restore_disk, steps.empty_disk)
+            ),
+            partial(_correct_split, apply_file=configuration_steps.remove_declarations_singly),
+        ],
+    ),
     HostPlan(
         "disproved-declarations",
         private_network.LIE,
