@@ -65,3 +65,16 @@ encoder now saturates, and a host with those liars restarts in every form of the
 With that change, the check passed through a partition of the primary, two power losses of both host machines
 and one of all store nodes: 941 million answers, 556 restarts after a save and 3,289 acknowledged batches.
 [inherited-bounds.md](inherited-bounds.md) has the faults that the configuration steps found.
+
+## Sequences that reading the code suggested
+
+A later round read `src/` for state that outlives its evidence, and then reproduced each guess with real daemons.
+
+| Sequence | Result | Now |
+| --- | --- | --- |
+| A false declaration or server list is corrected, and the daemon restarts with an empty or old disk | The old page stayed, 300 us wrong: 31 to 39% coverage | Fixed; host `corrections` |
+| Six false declarations are corrected in pairs | No reload exceeded f changes: 7% coverage | Fixed, except on floors; the same host |
+| A container mounts the page file, which is deleted between two daemons | Time went back by 8 us between readers | Fixed |
+| A mounted runtime directory is renamed between two daemons | The same, by 10 us | Open |
+| Both directories are deleted under a paused daemon, and a second one starts | The same, by 13 to 19 us | Open |
+| A detour with saved floors changes direction while the daemon is down | No wrong answer | Hosts `floors` and `floors-old-disk` |
