@@ -70,7 +70,9 @@ What failed on the way:
   3.7 and the share within 50 us from 99.86% to 99.48%. So the estimate rises slowly, and servers within 6 us are
   exempt, which causes the miss above. With 25 us servers that scenario still falls from 99.80% to 99.69%.
 - A host that starts behind a TCP queue on the kernel network answered within 50 us 16% of the time. It now discards
-  its samples when a faster round trip shows that they were all queued.
+  its samples when a faster round trip shows that they were all queued. That gave 96%, and noise in two minutes of
+  samples still held one path in six to 4 to 6 polls, so `download` fell to 98.7%. The estimate now discounts one standard
+  error, and a server whose residence times show that it usually sleeps is exempt.
 - The start-up burst of a fleet overloads such servers by itself, and passed for a network queue.
 
 ## Storm

@@ -9,13 +9,18 @@ namespace {
 /// The rate of requests that wait less than one service time is highest at this load.
 constexpr double kMaxLoad = 0.6;
 
+/// Of one exchange in a moving average.
+constexpr double kShareWeight = 1.0 / 16;
+/// A busy server answers many requests at once. An idle one usually has to wake up first.
+constexpr double kServiceTimesPerWakeup = 1.25;
+constexpr double kMinIdleWakeupShare = 0.8;
+
 /// Two delays match within a quarter of the service time, but at least within this jitter.
 constexpr double kJitterNs = 2e3;
 /// Up to a load of 0.85, most waits are below this many service times. A round trip that exceeds
 /// the lowest by more than that and than kMinLateExcessNs is late: it met a queue in the network.
 constexpr double kServiceTimesPerLateExcess = 6;
 constexpr double kMinLateExcessNs = 150e3;
-constexpr double kLateShareWeight = 1.0 / 16;
 /// Above this share of late round trips, the network's queue hides the server's.
 constexpr double kMaxLateShare = 0.3;
 /// The lowest round trip rises by this much for each exchange, to follow a longer route.
@@ -58,6 +63,9 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
     max_poll_count_ = to_poll_count(0);
     return;
   }
+  const bool has_woken = residence_ns > kServiceTimesPerWakeup * service_time_ns_;
+  wakeup_share_ += kShareWeight * ((has_woken ? 1 : 0) - wakeup_share_);
+
   const auto get_change_ns = [rate](Duration server_interval, Duration counter_interval) {
     return std::abs(to_nanoseconds(server_interval) * (1 + 1e-9 * rate.ppb) -
                     to_nanoseconds(counter_interval));
@@ -88,12 +96,18 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
   }
 }
 
+int ServerLoadEstimator::get_max_poll_count() const {
+  const bool is_idle =
+      wakeup_share_ >= kMinIdleWakeupShare && service_time_ns_ <= kMaxUnmeasuredServiceTimeNs;
+  return is_idle ? to_poll_count(0) : max_poll_count_;
+}
+
 void ServerLoadEstimator::update_late_share(double round_trip_ns) {
   const double late_excess_ns =
       std::max(kServiceTimesPerLateExcess * service_time_ns_, kMinLateExcessNs);
   const double excess_ns = round_trip_ns - lowest_round_trip_ns_;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_ + kRoundTripRiseNs, round_trip_ns);
-  late_share_ += kLateShareWeight * ((excess_ns > late_excess_ns ? 1 : 0) - late_share_);
+  late_share_ += kShareWeight * ((excess_ns > late_excess_ns ? 1 : 0) - late_share_);
   if (excess_ns < -late_excess_ns && to_poll_count(load_) == 1) {
     // What seemed to be load was a standing queue in the network.
     sample_count_ = forward_match_count_ = reverse_match_count_ = 0;
@@ -104,7 +118,10 @@ void ServerLoadEstimator::update_late_share(double round_trip_ns) {
 void ServerLoadEstimator::update_measured_limit() {
   if (sample_count_ >= kMinSampleCount && reverse_match_count_ >= kMinReverseMatchCount) {
     is_measured_ = true;
-    const double match_ratio = static_cast<double>(forward_match_count_) / reverse_match_count_;
+    // One standard error keeps noise from limiting the polls of an idle server.
+    const double relative_error =
+        std::sqrt(2 * std::max(1.0 / reverse_match_count_ - 1.0 / sample_count_, 0.0));
+    const double match_ratio = (1 + relative_error) * forward_match_count_ / reverse_match_count_;
     // Short waits match too, which raises the ratio from (1 - load)^2 to nearly 1 - load. Jitter
     // hides the shortest ones.
     const double jitter_factor = 1 + 2 * kJitterNs / service_time_ns_;

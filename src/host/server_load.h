@@ -17,7 +17,7 @@ class ServerLoadEstimator {
   void add_exchange(const Exchange& exchange, Rate rate, bool is_queued);
 
   /// Returns the highest safe number of polls per poll interval, at least 1.
-  [[nodiscard]] int get_max_poll_count() const { return max_poll_count_; }
+  [[nodiscard]] int get_max_poll_count() const;
 
  private:
   void update_late_share(double round_trip_ns);
@@ -30,6 +30,8 @@ class ServerLoadEstimator {
   double lowest_round_trip_ns_ = std::numeric_limits<double>::infinity();
   /// Moving average of the share of round trips that a server's queue cannot explain.
   double late_share_ = 0;
+  /// Moving average of the share of residence times well above the lowest.
+  double wakeup_share_ = 0;
   double load_ = 1;
   int exchange_count_ = 0;
   int sample_count_ = 0;

@@ -23,7 +23,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
       while (draw_fraction() < load) {
         receive += round_to_duration(draw_fraction() * to_nanoseconds(GetParam()));
       }
-      const Duration transmit = receive + GetParam();
+      const Duration transmit = receive + GetParam() + (now % 16s == 0s ? 0us : wakeup_delay);
       const auto to_counter = [&](Duration time) {
         return CounterTime{time + round_to_duration(to_seconds(time) * kRate.ppb)};
       };
@@ -50,6 +50,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
   ServerLoadEstimator estimator;
   Duration now = 1h;
   Duration standing_delay{};
+  Duration wakeup_delay{};
   std::mt19937 random_engine{1};
 };
 
@@ -73,6 +74,12 @@ TEST_P(ServerLoadTest, StandingQueueFromTheStartIsRecognizedByItsFirstDip) {
   add_exchanges(1, 0);
   standing_delay = 2ms;
   EXPECT_EQ(add_exchanges(30, 2.0 / 3) > 1, GetParam() <= 60us);
+}
+
+TEST_P(ServerLoadTest, ForwardNoiseIsNotTheLoadOfAFastServerThatUsuallySleeps) {
+  wakeup_delay = 80us;
+  add_exchanges(600, 2.0 / 3);
+  EXPECT_EQ(estimator.get_max_poll_count() >= 8, GetParam() <= 60us);
 }
 
 TEST_P(ServerLoadTest, LimitFollowsTheLoad) {
