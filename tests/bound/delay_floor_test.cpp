@@ -82,7 +82,15 @@ TEST_F(DelayFloorTest, DrainThatStartsAsOppositeFillEndsIsSeen) {
   }
 }
 
-TEST_F(DelayFloorTest, DrainIsSeenWhileOppositeDirectionFillsMoreSlowly) {
+TEST_F(DelayFloorTest, OppositeRampsThatNoOscillatorExplainsKeepCoverage) {
+  start_detour();
+  run_ramp(-1ms, 1ms, 100s);
+  run_for(5min);
+}
+
+// These ramps break the path assumption. The real estimate follows them, so this tests only the
+// drain detector, and not that a host keeps coverage.
+TEST_F(DelayFloorTest, DrainIsSeenUnderOppositeFillIfEstimatedRateIsRight) {
   likely_rate = rate;
   start_detour();
   run_ramp(-1ms, 500us, 100s);

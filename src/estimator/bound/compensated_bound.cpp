@@ -113,6 +113,8 @@ void CompensatedBound::update_drift(const DriftInterval& causal_drift,
     is_consistent = hull && integrator_.narrow_drift(*hull);
   }
   if (!is_consistent) {
+    // The slopes have changed faster than any oscillator, so they may be opposite ramps.
+    next_drift_vote_ = integrator_.get_counter() + kLiarWindow;
     integrator_.reset_drift(causal_drift);
   }
 }

@@ -72,7 +72,8 @@ EdgeChange DelayFloor::start_route(const NewRoute& route, double bound_ns, const
 }
 
 EdgeChange DelayFloor::adopt_floor(double max_floor_ns, double bound_ns, const EdgeNoise& noise) {
-  const double gain_ns = std::min(max_floor_ns, get_limit_ns() - bound_ns);
+  // What the edge has moved since its last hit is not delay.
+  const double gain_ns = std::min(max_floor_ns, get_limit_ns() - edge_widening_ns_ - bound_ns);
   if (floor_ns_ > 0 || gain_ns < noise.detour_ns) {
     return {};
   }
@@ -107,6 +108,10 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
   if (drain_.is_draining()) {
     exposure_ns_ = std::max(exposure_ns_, drain_.get_fall_ns());
+    const double fall_ns = drain_.get_likely_fall_ns();
+    charge_exposure(fall_ns);
+    peak_ns_ -= fall_ns;
+    trough_ns_ -= fall_ns;
   }
 
   const bool is_charged_in_full = own.ended_detour_ns > 0 ||
@@ -143,8 +148,7 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   }
   update_confirmation(noise);
   stepped_exposure_ns_ = std::clamp(exposure_ns_, 0.0, stepped_exposure_ns_);
-  margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns,
-                         drain_.get_likely_fall_ns() - bound::kMinStepNs,
+  margin_ns_ = std::max({margin_ns_, noise.margin_ns, own.hidden_step_ns, drain_.get_margin_ns(),
                          std::min(exposure_ns_, std::max(own.drop_ns, peak_ns_ - round_trip_ns))});
 }
 
@@ -213,8 +217,8 @@ void DelayFloor::save_state(ByteWriter& writer, double shift_ns) const {
   write_offset_ns(writer, edge_.timestamp_ns + shift_ns);
   for (const double delay_ns :
        {edge_.root_distance_ns, edge_.declared_delay_ns, edge_widening_ns_, get_eligible_floor_ns(),
-        std::max(margin_ns_, drain_.get_fall_ns()), exposure_ns_, stepped_exposure_ns_, peak_ns_,
-        trough_ns_, jitter_ns_}) {
+        std::max(margin_ns_, drain_.get_withheld_ns()), exposure_ns_, stepped_exposure_ns_,
+        peak_ns_, trough_ns_, jitter_ns_}) {
     write_delay_ns(writer, delay_ns);
   }
 }

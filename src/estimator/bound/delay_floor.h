@@ -157,7 +157,7 @@ class DelayFloor {
     return is_gain_withheld_ ? std::min(floor_ns_, confirmed_floor_ns_) : floor_ns_;
   }
   [[nodiscard]] double subtract_margin(double floor_ns) const {
-    return std::max(floor_ns - std::max({margin_ns_, exposure_ns_, drain_.get_fall_ns()}), 0.0);
+    return std::max(floor_ns - std::max({margin_ns_, exposure_ns_, drain_.get_withheld_ns()}), 0.0);
   }
   void update_confirmation(const EdgeNoise& noise);
   void raise_floor(double gain_ns, double server_step_ns);

@@ -40,10 +40,22 @@ class DrainDetector {
   /// Returns the fall in that time if the drift is in the middle of its limits.
   [[nodiscard]] double get_likely_fall_ns() const { return likely_fall_ns_; }
 
+  /// Returns the delay to withhold from the floor while the fall lasts.
+  [[nodiscard]] double get_withheld_ns() const { return add_margin(fall_ns_); }
+
+  /// Returns the delay to withhold afterwards too. A fall within the least step is noise.
+  [[nodiscard]] double get_margin_ns() const {
+    return add_margin(likely_fall_ns_) - bound::kMinStepNs;
+  }
+
   /// Whether the fall has too many hits to be a few fast packets.
   [[nodiscard]] bool is_draining() const { return is_draining_; }
 
  private:
+  [[nodiscard]] static double add_margin(double fall_ns) {
+    return fall_ns + std::min(bound::kMarginPerFall * fall_ns, bound::kMaxFallMarginNs);
+  }
+
   double excess_sum_ns_ = 0;
   double fall_ns_ = 0;
   double likely_fall_ns_ = 0;

@@ -53,6 +53,10 @@ inline constexpr double kUnconfirmedPeakPerStep = 0.3;
 inline constexpr double kDriftDropPerWidening = 0.7;
 /// Fast packets in a noisy queue rarely give this many such drops in a row.
 inline constexpr double kMinDrainHitCount = 6;
+/// A fall is counted this share larger, by up to kMaxFallMarginNs. It takes the place of the
+/// margin, which must still cover the error of the floor's measurement.
+inline constexpr double kMarginPerFall = 0.5;
+inline constexpr double kMaxFallMarginNs = 30e3;
 
 // The noise of a path's edges. *Jitter* is the mean change of an edge from one hit to the next, and
 // *outlier depth* is how far the fastest packet of a block undercuts both adjacent blocks.
@@ -121,6 +125,9 @@ inline constexpr double kMaxNoiseRatio = 4;
 /// If both directions have noisy minima, their changes can cancel. The best of many slopes picks
 /// the rare span in which they do so by this multiple of the noise.
 inline constexpr double kSlopeErrorPerTwoWayNoise = 5;
+/// A rise of the opposite direction by this multiple of its noise can hide a fall from the round
+/// trip.
+inline constexpr double kHiddenFallPerOppositeNoise = 2;
 /// Correlated queues move about this much delay between directions within one span, unseen.
 inline constexpr double kMinSlopeErrorNs = 12e3;
 /// The voted limits stay this far from the estimated rate, which is nearly always that accurate. An

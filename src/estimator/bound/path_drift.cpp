@@ -150,16 +150,23 @@ DriftInterval PathDrift::extend_series(Series& series, const Quantile& latest,
         2 * std::min(forward_changes_ns.get_width(), reverse_changes_ns.get_width());
     const double server_error_ns =
         std::max(bound::kMinSlopeErrorNs, block.root_distance_ns + latest.root_distance_ns);
-    const auto get_error_ns = [&](double noise_ns, const Interval<double>& changes_ns) {
+    // `fall_ns` is the direction's least fall from one block to the next.
+    const auto get_error_ns = [&](double fall_ns, double noise_ns, double opposite_noise_ns) {
       return server_error_ns + bound::kSlopeErrorPerTwoWayNoise * get_two_way_noise_ns() +
-             std::max({change_ns, noise_ns, changes_ns.get_width()});
+             std::max(change_ns, noise_ns) +
+             std::clamp(fall_ns * static_cast<double>(age), 0.0,
+                        bound::kHiddenFallPerOppositeNoise * opposite_noise_ns);
     };
     if (has_quiet_direction()) {
+      const double forward_noise_ns =
+          std::max(series.forward_noise_ns, forward_changes_ns.get_width());
+      const double reverse_noise_ns =
+          std::max(series.reverse_noise_ns, reverse_changes_ns.get_width());
       drift = drift.intersect_with(
           {-get_limit(block.reverse, latest.reverse, -1,
-                      get_error_ns(series.reverse_noise_ns, reverse_changes_ns)),
+                      get_error_ns(reverse_changes_ns.low, reverse_noise_ns, forward_noise_ns)),
            get_limit(block.forward, latest.forward, 1,
-                     get_error_ns(series.forward_noise_ns, forward_changes_ns))});
+                     get_error_ns(-forward_changes_ns.high, forward_noise_ns, reverse_noise_ns))});
     }
     // Causality alone: on a short path, one fast packet is worth more than the host's wider bound.
     if (&series == &minima_) {
