@@ -7,7 +7,7 @@ zero, `now()` after `recvmsg` missed the arrival of 999,390 of a million packets
 
 ## Options
 
-The last was built first, and now needs a declaration (see the end). The figures of the others are calculated.
+The last was built, and later made stricter (see the end). The figures of the others are calculated.
 
 | Option | Result |
 | --- | --- |
@@ -51,10 +51,10 @@ steady neighbors. No unprivileged interface reports a past slew, and `adjtimex` 
 | --- | --- |
 | The kernel's limit whenever the neighbors differ at all | Not built. An exact cancellation is still wrong. |
 | A thread that samples each millisecond | Not built. Up to 75 us, and 1,000 wake-ups a second in the daemon and for each converter. |
-| **The kernel's limit by default, and the neighbors only with a declared slew** | A million packets: none wrong or refused; median half width 2.2 us, p99 6.2 us. With 10 ppm declared, 0.34 and 0.73 us, as before. |
+| The kernel's limit by default, and the neighbors only with a declared slew (cc1ff84) | A million packets: none wrong or refused; median half width 2.2 us, p99 6.2 us. With 10 ppm declared, 0.34 and 0.73 us, as before. It refused 99% of the history's times, so the documented `restamp` of a capture no longer worked. |
+| **The kernel's limit within 100 us of a sample; elsewhere the neighbors, with a factor of 104 instead of 4** | Wrong only if the slews cancel within 2%, instead of 50%. A steady clock keeps its width. A declared slew, or the kernel's, covers exact cancellation too. |
 
-The default keeps a sample every 50 us, because the margin is proportional to the spacing. It refuses 99% of
-the history's times, and `restamp` then names the option.
+The default keeps a sample every 50 us, because the margin is proportional to the spacing.
 
 The converter also polled the step timer once a millisecond and refused for 250 ms, although it accepts timestamps
 of 10 s. It now polls in each call, which takes 0.72 us instead of 0.34 us, and refuses for 10 s. The refusals in

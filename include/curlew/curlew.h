@@ -76,8 +76,7 @@ CURLEW_EXPORT int curlew_create_converter(curlew_clock* clock, curlew_converter*
 CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
 
 /* Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between two
- * conversions, which narrows the stamps. By default, any slew that the kernel permits is assumed.
- */
+ * conversions. By default, the limit is inferred from the recent frequency. */
 CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t max_slew_ppm);
 
 /* Returns 0 and the stamp of the instant, in the last 10 s, at which the system clock showed

@@ -20,8 +20,7 @@ class CURLEW_EXPORT SystemTimeConverter {
   ~SystemTimeConverter();
 
   /// Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between
-  /// two conversions. By default, any slew that the kernel permits is assumed, which widens an
-  /// answer by 15% of the timestamp's distance from the nearest conversion.
+  /// two conversions. By default, the limit is inferred from the recent frequency.
   void declare_max_slew(std::uint32_t max_slew_ppm) noexcept;
 
   /// Returns the answer for the instant, in the last 10 s, at which the system clock showed

@@ -22,9 +22,9 @@ class SystemTimeConverter:
         weakref.finalize(self, library.curlew_close_converter, self._handle).atexit = False
 
     def declare_max_slew(self, max_slew_ppm: int) -> None:
-        """Declares how fast the system clock can be slewed, which narrows the stamps.
+        """Declares how fast the system clock can be slewed.
 
-        By default, any slew that the kernel permits is assumed.
+        By default, the limit is inferred from the recent frequency.
         """
         if not 0 <= max_slew_ppm < 2**32:
             raise ValueError(f"max_slew_ppm must be from 0 to 2**32 - 1, got {max_slew_ppm}")

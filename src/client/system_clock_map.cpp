@@ -17,6 +17,12 @@ constexpr std::size_t kNeighborCount = 4;
 /// A declared slew is raised by this multiple of the largest difference from a neighbor's rate,
 /// which covers most violations of the declaration. See journal/system-time-conversion.md.
 constexpr double kVariationFactor = 4;
+/// Without a declaration, these take its place: a constant, and a multiple of the differences that
+/// exceed their measurement error. Two opposite slews must then cancel within 2% to go unnoticed.
+constexpr double kMinRateVariation = 10e-6;
+constexpr double kUndeclaredVariationFactor = 100;
+/// This close to a sample, the kernel's limit costs at most 15 us, so nothing else is assumed.
+constexpr double kMaxProvedDistanceNs = 100e3;
 /// The kernel's limit on a lasting frequency correction.
 constexpr double kMaxFrequencyCorrection = 500e-6;
 
@@ -115,8 +121,9 @@ std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time
   const double max_rate_error =
       kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_);
   const double rate_variation =
-      max_slew_fraction_ ? estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns)
-                         : max_rate_error;
+      max_slew_fraction_ || near_ns > kMaxProvedDistanceNs
+          ? estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns)
+          : max_rate_error;
   // The brackets hide a step of up to their width.
   const double margin_ticks = std::min(max_rate_error * near_ns, rate_variation * far_ns) +
                               sum_bracket_ticks(before, *after);
@@ -142,6 +149,7 @@ bool SystemClockMap::is_stepped(const ClockSample& before, const ClockSample& af
 double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after_index,
                                                double ticks_per_ns) const {
   std::optional<double> max_difference;
+  double certain_difference = 0;
   double measurement_error = kMaxFrequencyCorrection * nominal_ticks_per_ns_;
   const std::size_t end_index = std::min(after_index + kNeighborCount + 1, run.samples.size());
   for (std::size_t index = after_index - std::min(after_index - 1, kNeighborCount);
@@ -153,11 +161,14 @@ double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after
       const double elapsed_ns = get_elapsed_ns(before, after);
       const double difference = get_elapsed_ticks(before, after) / elapsed_ns - ticks_per_ns;
       max_difference = std::max(max_difference.value_or(0), std::abs(difference));
-      measurement_error =
-          std::min(measurement_error, sum_bracket_ticks(before, after) / elapsed_ns);
+      const double error = sum_bracket_ticks(before, after) / elapsed_ns;
+      measurement_error = std::min(measurement_error, error);
+      certain_difference = std::max(certain_difference, std::abs(difference) - error);
     }
   }
-  return max_slew_fraction_.value_or(kMaxSlewFraction) * nominal_ticks_per_ns_ + measurement_error +
+  return max_slew_fraction_.value_or(kMinRateVariation) * nominal_ticks_per_ns_ +
+         measurement_error +
+         (max_slew_fraction_ ? 0 : kUndeclaredVariationFactor * certain_difference) +
          kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
 }
 

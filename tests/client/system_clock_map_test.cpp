@@ -64,10 +64,7 @@ class SystemClockMapTest : public testing::Test {
 
   double draw_uniform() { return std::uniform_real_distribution<double>()(generator_); }
   double draw_sign() { return draw_uniform() < 0.5 ? -1 : 1; }
-  void SetUp() override {
-    map.declare_max_slew(10);
-    take_sample();
-  }
+  void SetUp() override { take_sample(); }
 
   double slew_rate = 0;
   std::int64_t step_ns = 0;
@@ -79,7 +76,15 @@ class SystemClockMapTest : public testing::Test {
   double monotonic_ns_ = 0;
 };
 
-TEST_F(SystemClockMapTest, SteadyClockGivesANarrowRangeAtAnySampleRate) {
+TEST_F(SystemClockMapTest, SamplesOfTheHistoryGiveANarrowRangeWithoutADeclaration) {
+  run_intervals(500, 1e9);
+  for (const Event& event : run_intervals(1'000, 1e9)) {
+    ASSERT_LT(measure_range_ns(event).value(), 26'000);
+  }
+}
+
+TEST_F(SystemClockMapTest, DeclaredSlewGivesANarrowRangeAtAnySampleRate) {
+  map.declare_max_slew(10);
   for (const double interval_ns : {1e4, 1e6, 1e9}) {
     run_intervals(500, interval_ns);
     for (const Event& event : run_intervals(1'000, interval_ns)) {
@@ -138,13 +143,14 @@ TEST_F(SystemClockMapTest, HoldsAnEventBetweenTwoSlewsThatCancel) {
       if (is_declared) {
         map.declare_max_slew(slew_ppm);
       }
-      run_intervals(10, 1e8);
+      run_intervals(10, 1e9);
       slew_rate = draw_sign() * slew_ppm * 1e-6;
-      const Event event = advance_time(5e7);
-      slew_rate = -slew_rate;
-      run_intervals(1, 5e7);
+      const Event event = advance_time(5e8);
+      // An exact cancellation leaves no trace in the samples.
+      slew_rate *= is_declared ? -1 : -0.97;
+      run_intervals(1, 5e8);
       slew_rate = 0;
-      run_intervals(10, 1e8);
+      run_intervals(10, 1e9);
       EXPECT_TRUE(measure_range_ns(event));
     }
   }
@@ -204,7 +210,7 @@ TEST(SystemTimeConverterTest, ConvertsOnlyPastTimesAfterItsCreation) {
   EXPECT_TRUE(early_converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
 }
 
-TEST(SystemTimeConverterTest, OnlyADeclarationLocatesATimeFarFromEverySample) {
+TEST(SystemTimeConverterTest, KernelSlewLimitCannotLocateATimeFarFromEverySample) {
   const TemporaryDirectory directory;
   TestPage page(directory.get_path());
   page.publish_time();
@@ -213,6 +219,7 @@ TEST(SystemTimeConverterTest, OnlyADeclarationLocatesATimeFarFromEverySample) {
   std::this_thread::sleep_for(std::chrono::milliseconds{10});
   const std::int64_t time_ns = read_posix_clock_ns(CLOCK_REALTIME);
   std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  converter.declare_max_slew(150'000);
   EXPECT_EQ(converter.convert_system_time(time_ns).status, ClockStatus::kUnsynchronized);
   converter.declare_max_slew(10);
   EXPECT_TRUE(converter.convert_system_time(time_ns).has_time());

@@ -59,8 +59,9 @@ def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path
             daemon.wait(timeout=60)
 
     text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
-    arguments = ["restamp", "--max-slew-ppm=10", "--state-dir", host.state_directory, "-"]
-    result = run_program("curlewctl", *arguments, input=text)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
     assert result.returncode == 0, result.stderr
     rows = [row for row in csv.DictReader(result.stdout.splitlines()) if row["time_ns"]]
     assert rows

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
@@ -91,23 +90,10 @@ Result<SystemTimeRestamper> load_system_times(const RestampOptions& options,
   return restamper;
 }
 
-Result<> print_system_times(const RestampOptions& options, const RestampTable& table,
+Result<> print_system_times(const RestampTable& table,
                             const std::function<Reading(UnixTime)>& convert_time) {
-  std::atomic<bool> needs_declaration = false;
-  const std::size_t unknown_count = table.print_rows([&](std::int64_t time_ns) {
-    const Reading reading = convert_time(UnixTime{Duration{time_ns}});
-    if (!options.max_slew_ppm && !needs_declaration &&
-        reading.status == ClockStatus::kUnsynchronized) {
-      needs_declaration = true;
-    }
-    return reading;
-  });
-  if (needs_declaration) {
-    fmt::print(stderr,
-               "warning: the history samples the system clock once a second, so most system times "
-               "are unsynchronized unless you limit its slews; pass --max-slew-ppm 10 for a "
-               "chronyd with \"maxslewrate 10\"\n");
-  }
+  const std::size_t unknown_count = table.print_rows(
+      [&](std::int64_t time_ns) { return convert_time(UnixTime{Duration{time_ns}}); });
   if (unknown_count != 0) {
     return make_failure(
         "{} of {} system times have no unique record in the history: they are from the last 10 s, "
@@ -135,7 +121,7 @@ Result<> restamp_csv(const RestampOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const RestampTable table,
                           RestampTable::read_csv(reader, kSystemTimeColumn));
   CURLEW_ASSIGN_OR_RETURN(const SystemTimeRestamper restamper, load_system_times(options, table));
-  return print_system_times(options, table,
+  return print_system_times(table,
                             [&](UnixTime time) { return restamper.convert_system_time(time); });
 }
 
@@ -184,7 +170,7 @@ Result<> restamp_capture(const RestampOptions& options, CaptureReader& reader) {
                                           table.get_row_count(), convert_time));
   }
   std::vector<std::string> messages;
-  if (const Result<> printed = print_system_times(options, table, convert_time); !printed) {
+  if (const Result<> printed = print_system_times(table, convert_time); !printed) {
     messages.push_back(printed.error().message);
   }
   if (unconverted_count != 0) {
@@ -225,7 +211,7 @@ void add_restamp_command(Command& program) {
   command
       .add_option(
           "--max-slew-ppm", options.max_slew_ppm,
-          "Your limit on slews of the system clock; without it, few system times get a bound")
+          "Limit on slews of the system clock (default: inferred from its recorded frequency)")
       .set_value_name("PPM");
   add_state_directory_option(command, options.state_directory);
   command
