@@ -40,9 +40,7 @@ struct FixedWidthFormat {
   /// Whether write_number() writes the size of its type. The encoder then sizes its output first.
   static constexpr bool kHasFixedWidth = true;
 
-  static void write_number(auto& writer, StoredNumber auto value) {
-    writer.write_number(value);
-  }
+  static void write_number(auto& writer, StoredNumber auto value) { writer.write_number(value); }
 
   template <StoredNumber Value>
   static void read_number(ByteReader& reader, Value& value) {
