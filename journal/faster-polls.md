@@ -55,11 +55,11 @@ congestion, after 30 minutes of warmup; 80 scored hosts, the rest as background;
 | --- | --- | --- | --- |
 | 4,000, 1.5 | 35.3 / 70.3 / 1.1 | As fixed | As fixed |
 | 16,000, 1.5 | 38.2 / 87.1 / 1.1 | 40.2 / 78.2 / 4,160 | As fixed |
-| 40,000, 1.5 | 44.8 / 95.4 / 1.1 | 49.2 / 79.3 / 23,808 | As fixed |
-| 100,000, 1.5 | 54.5 / 98.0 / 1.1 | 53.7 / 82.2 / 34,650 | 54.7 / 98.1 / 1.1 |
-| 4,000, 3 | 50.8 / 96.3 / 1.1 | 47.9 / 90.5 / 597 | 52.5 / 96.4 / 1.2 |
-| 16,000, 5 | 63.2 / 99.0 / 1.1 | 94.8 / 99.9 / 816 | 89.8 / 100 / 1.6 |
-| 16,000, 10 | 65.7 / 99.1 / 1.0 | 99.5 / 100 / 1.5 | 99.0 / 100 / 1.4 |
+| 40,000, 1.5 | 44.8 / 95.4 / 1.1 | 49.2 / 79.3 / 23,808 | 44.7 / 95.4 / 1.1 |
+| 100,000, 1.5 | 54.5 / 98.0 / 1.1 | 53.7 / 82.2 / 34,650 | 54.8 / 98.1 / 1.1 |
+| 4,000, 3 | 50.8 / 96.3 / 1.1 | 47.9 / 90.5 / 597 | 51.7 / 96.1 / 1.5 |
+| 16,000, 5 | 63.2 / 99.0 / 1.1 | 94.8 / 99.9 / 816 | 96.7 / 100 / 3.5 |
+| 16,000, 10 | 65.7 / 99.1 / 1.0 | 99.5 / 100 / 1.5 | 99.5 / 100 / 1.4 |
 | 100,000, 2 | 61.5 / 98.8 / 1.1 | 67.7 / 91.2 / 50,838 | The same: a miss |
 
 What failed on the way:
@@ -68,7 +68,7 @@ What failed on the way:
   hosts overload servers with five times the needed capacity.
 - Correlated network queues resemble load. On `busy-queues`, whose servers are idle, the request rate fell from 5.3 to
   3.7 and the share within 50 us from 99.86% to 99.48%. So the estimate rises slowly, and servers within 6 us are
-  exempt, which causes the miss above. With 25 us servers that scenario still falls from 99.80% to 99.69%.
+  exempt, which causes the miss above. With 25 us servers that scenario still loses about 0.1 points.
 - A host that starts behind a TCP queue on the kernel network answered within 50 us 16% of the time. It now discards
   its samples when a faster round trip shows that they were all queued. That gave 96%, and noise in two minutes of
   samples still held one path in six to 4 to 6 polls, so `download` fell to 98.7%. The estimate now discounts one standard

@@ -15,9 +15,10 @@ constexpr double kRelaxationFactor = 20;
 
 /// The poll rate of the caller's hosts is measured over this many poll intervals.
 constexpr int kRateWindowPollCount = 4;
-/// Jitter and the compensation of a burst keep the average share of sent polls above this.
-constexpr double kMaxSlowShare = 0.85;
-constexpr double kSentShareWeight = 0.25;
+/// The share of sent polls is an average over the windows of at least this many hosts. It counts
+/// as 1 if jitter could have moved the missing polls out of them.
+constexpr double kSentShareHostCount = 16;
+constexpr double kMaxSlowShare = 0.97;
 
 /// Returns 1 + the index of the last active event that satisfies `selects_host`, or 0.
 template <typename Predicate>
@@ -76,6 +77,9 @@ void ServerQueue::start_second(ScenarioTime second) {
   }
   // The requests that leave in this second's window were sent during the previous second.
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
+    // The first holds leave a second without requests, which is no lower rate.
+    has_lockstep_changed_ = true;
+    sent_share_ = 1;
     count_background_hosts();
   }
   const double lockstep_rate = poll_rate_ * (sent_share_ < kMaxSlowShare ? sent_share_ : 1);
@@ -103,8 +107,10 @@ void ServerQueue::update_poll_rate(ScenarioTime time) {
   const double nominal_count = window_s / to_seconds(scenario_->poll_interval);
   // Jitter alone can move one poll into the window.
   poll_rate_ = (poll_count > nominal_count + 1 ? poll_count : nominal_count) / window_s;
-  sent_share_ +=
-      kSentShareWeight * (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
+  if (!std::exchange(has_lockstep_changed_, false)) {
+    sent_share_ += std::min(caller_client_count_ / kSentShareHostCount, 1.0) *
+                   (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
+  }
 }
 
 void ServerQueue::count_background_hosts() {

@@ -74,6 +74,8 @@ class ServerQueue {
   double poll_rate_;
   /// Moving average of the caller's requests per host and poll interval, up to 1.
   double sent_share_ = 1;
+  /// Since rate_window_start_.
+  bool has_lockstep_changed_ = false;
   /// The caller's hosts that poll this server, and their requests since rate_window_start_.
   double caller_client_count_ = 0;
   double caller_request_count_ = 0;
