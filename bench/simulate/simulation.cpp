@@ -138,9 +138,10 @@ class SimulatedFleet {
     // Under poll_lockstep, a shorter epoch can hold the requests of a whole second.
     const Duration length =
         std::max<Duration>(resolved_epoch.end - resolved_epoch.start, std::chrono::seconds{1});
-    return std::min(length * static_cast<std::int64_t>(request_limit) /
-                        std::max<std::int64_t>(queues_.get_request_count(), 1),
-                    kMaxEpochLength);
+    return std::min(
+        length * static_cast<std::int64_t>(request_limit) /
+            static_cast<std::int64_t>(std::max<std::size_t>(queues_.get_request_count(), 1)),
+        kMaxEpochLength);
   }
 
   [[nodiscard]] bool is_load_mispredicted() const {
