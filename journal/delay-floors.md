@@ -193,3 +193,4 @@ The two runs of 10,000 were made before this change, and only their coverage fai
 Two remain. Scenario 7546 of seed 8802 (declared, five servers, two liars) is up to 270 us outside for
 50 s. Scenario 9634 of seed 8801 has four servers, a detour and a 2 ms two-way sawtooth with a 49 s period.
 Seed 61764 of the independent search (declared, f = 0) was 37 us outside before this change.
+[Drains and slopes](drains-and-slopes.md) has the causes, and the changes that replaced these two rules.
