@@ -14,7 +14,7 @@ def apply_availability_fault(fault: Fault, server_index: int, exchanges: Exchang
     random = np.random.default_rng([fault.seed, fault.seed % 2 * server_index])
     elapsed_s = exchanges.send_s - fault.start_s
     match fault.kind:
-        case "outage":
+        case "outage" | "restart":
             exchanges.is_lost[:] = True
         case "random_loss":
             exchanges.is_lost |= random.uniform(0.1, 0.95) > random.random(len(elapsed_s))

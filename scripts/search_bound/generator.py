@@ -152,7 +152,7 @@ def draw_fault_cycle(random: Generator, sites: list[int], last_s: float) -> list
 def draw_faults_during_detour(random: Generator, sites: list[int], last_s: float) -> list[Fault]:
     """Adds one long detour of most paths, so that floors decide the bound during other faults."""
     indexes = list(range(len(sites)))
-    servers = draw_subset(random, indexes, len(sites) - draw_element(random, (0, 0, 1, 2)))
+    servers = draw_subset(random, indexes, max(1, len(sites) - draw_element(random, (0, 0, 1, 2))))
     start_s = float(round(random.uniform(0.05, 0.5) * last_s))
     size_s, weights = draw_log_uniform(random, 500e-6, 6e-3), draw_weights(random)
     detour = Fault("detour", servers, start_s, last_s, draw_seed(random), size_s, weights)
@@ -188,6 +188,20 @@ def draw_lies(
             start_s = end_s + LIAR_SEPARATION_S
 
 
+def draw_restarts(
+    random: Generator, servers: list[int], faults: list[Fault], last_s: float
+) -> Iterator[Fault]:
+    """Yields restarts, mostly near a change. One without downtime or a stale save is a reload."""
+    changes_s = [0, *(time_s for fault in faults for time_s in (fault.start_s, fault.end_s))]
+    for _ in range(int(draw_log_uniform(random, 1, 12))):
+        near_change_s = draw_element(random, changes_s) + random.uniform(-30, 30)
+        start_s = round(near_change_s if random.random() < 0.6 else random.uniform(0, last_s), 1)
+        downtime_s = draw_element(random, (0, draw_log_uniform(random, 0.1, 40)))
+        age_s = draw_element(random, (0, random.uniform(0, 10), draw_log_uniform(random, 1, 300)))
+        if age_s < start_s < last_s - downtime_s:
+            yield Fault("restart", servers, start_s, start_s + downtime_s, 0, round(age_s, 1))
+
+
 def falsify_declaration(random: Generator, server: Server) -> Server:
     """Declares too much in one direction. The sum may remain below the round-trip time."""
     forward_s, reverse_s = server.declared_delays_s
@@ -199,9 +213,9 @@ def falsify_declaration(random: Generator, server: Server) -> Server:
 def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
     """Returns the scenario of `seed`. `has_declarations` changes none of its other fields."""
     random = np.random.default_rng(seed)
-    server_count = draw_element(random, (3, 4, 5, 6, 6, 6, 6, 7, 8, 9))
+    server_count = draw_element(random, (1, 2, 3, 4, 5, 6, 6, 6, 6, 6, 6, 6, 7, 8, 9))
     max_liars = (server_count - 1) // 2
-    tolerated_liars = max_liars if random.random() < 0.75 else int(random.integers(max_liars))
+    tolerated_liars = max_liars if random.random() < 0.75 else int(random.random() * max_liars)
     site_count = draw_element(random, (1, 2, 3, 3, 3, server_count))
     sites = [index % site_count for index in range(server_count)]
     servers = list(draw_servers(random, sites))
@@ -215,8 +229,15 @@ def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
     false_count = int(random.integers(tolerated_liars + 1)) if random.random() < 0.3 else 0
     for index in indexes[:false_count]:
         servers[index] = falsify_declaration(random, servers[index])
-    if random.random() < 0.65:
+    if random.random() < 0.3:
+        # While all tolerated liars exclude true time, one honest path's wrong floor decides.
+        liars = sorted(indexes[false_count:tolerated_liars])
+        size_s = draw_log_uniform(random, 100e-6, 1) * draw_element(random, (-1, 1))
+        faults.append(Fault("lie_offset", liars, 0, last_s, 0, size_s))
+    elif random.random() < 0.7:
         faults += draw_lies(random, indexes[false_count:], tolerated_liars - false_count, last_s)
+    if random.random() < 0.5:
+        faults += list(draw_restarts(random, sorted(indexes), faults, last_s))
     return Scenario(
         seed=seed,
         duration_s=last_s + RECOVERY_S,

@@ -31,7 +31,7 @@ class Fault:
     start_s: float
     end_s: float
     seed: int
-    # Signed for a lie, otherwise positive.
+    # Signed for a lie, otherwise positive. For a restart, the age of the save at `start_s`.
     size_s: float = 0
     # The factors of a delay in the forward and the reverse direction.
     weights: Sequence[float] = (0, 0)

@@ -135,6 +135,12 @@ def build_trace(scenario: Scenario) -> Trace:
         )
         clean_arrivals_s.append(arrival_s[is_clean])
 
+    for fault in scenario.faults:
+        if fault.kind == "restart":
+            times_s = np.array([fault.start_s - fault.size_s, fault.end_s])
+            row_format = "restart,,%d,,,%d," + scenario.has_declarations * ",,"
+            rows.append(row_format % tuple(read_counter(oscillator, times_s)))
+
     query_s = np.sort(np.concatenate(queries_s))
     query_format = "query,,,,,%d," + scenario.has_declarations * ",,"
     rows += map(query_format.__mod__, read_counter(oscillator, query_s).tolist())

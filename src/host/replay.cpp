@@ -1,6 +1,8 @@
 #include "host/replay.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
 #include "client/page_reader.h"
 #include "host/timekeeper.h"
@@ -30,14 +32,21 @@ class DuplicateFilter {
 /// A timekeeper on a private page, whose 1 GHz counter starts at zero.
 class ReplayHost {
  public:
-  explicit ReplayHost(const HostSettings& settings)
-      : timekeeper_(settings, make_resume_plan(settings.counter_identity, {}, now_), {},
-                    page_writer_, observer_, alarms_, now_) {}
+  explicit ReplayHost(HostSettings settings) : settings_(std::move(settings)) {
+    settings_.counter_identity.boot_id = "replay";
+    start_timekeeper({});
+  }
+
+  void schedule_restart(CounterTime save_counter, CounterTime counter) {
+    const auto saved = std::make_shared<LoadedCalibrations>();
+    events_.emplace(save_counter, [this, saved] { *saved = save_calibration(); });
+    events_.emplace(counter, [this, saved] { start_timekeeper(*saved); });
+  }
 
   void add_exchange(const Exchange& exchange) {
     if (duplicate_filters_[exchange.server_index].admit_exchange(exchange)) {
       run_until(exchange.counter_receive);
-      timekeeper_.add_exchange(exchange, 0);
+      timekeeper_->add_exchange(exchange, 0);
     }
   }
 
@@ -48,30 +57,55 @@ class ReplayHost {
 
   HostStatus get_status() const {
     HostStatus status;
-    timekeeper_.fill_status(now_, status);
+    timekeeper_->fill_status(now_, status);
     return status;
   }
 
  private:
+  LoadedCalibrations save_calibration() {
+    Calibration calibration{.counter_identity = settings_.counter_identity};
+    Bytes bytes;
+    timekeeper_->save_state(calibration, bytes);
+    return {.generations = {decode_calibration(bytes).value()}};
+  }
+
+  void start_timekeeper(const LoadedCalibrations& calibrations) {
+    StateIndexes state_indexes(settings_.servers.size());
+    std::iota(state_indexes.begin(), state_indexes.end(), std::size_t{0});
+    timekeeper_.emplace(settings_, make_resume_plan(settings_.counter_identity, calibrations, now_),
+                        state_indexes, page_writer_, observer_, alarms_, now_);
+  }
+
   void run_until(CounterTime counter) {
-    while (timekeeper_.get_next_timer() < counter) {
-      set_counter(timekeeper_.get_next_timer());
-      timekeeper_.handle_timer();
+    while (!events_.empty() && events_.begin()->first <= counter) {
+      const auto event = events_.extract(events_.begin());
+      run_timers_until(event.key());
+      event.mapped()();
+    }
+    run_timers_until(counter);
+  }
+
+  void run_timers_until(CounterTime counter) {
+    while (timekeeper_->get_next_timer() < counter) {
+      set_counter(timekeeper_->get_next_timer());
+      timekeeper_->handle_timer();
     }
     set_counter(counter);
   }
 
   void set_counter(CounterTime counter) {
     now_ = counter.time_since_epoch().count();
-    std::ignore = timekeeper_.advance_counter(now_);
+    std::ignore = timekeeper_->advance_counter(now_);
   }
 
+  HostSettings settings_;
+  std::multimap<CounterTime, std::function<void()>> events_;
   ClockPage page_;
   CounterTicks now_ = 0;
   PageWriter page_writer_{page_, CounterDescription{}, [this] { return now_; }};
   HostObserver observer_;
   AlarmSet alarms_{observer_};
-  Timekeeper timekeeper_;
+  std::optional<Timekeeper> timekeeper_;
   std::array<DuplicateFilter, kMaxServerCount> duplicate_filters_;
 };
 
@@ -87,6 +121,9 @@ void replay_trace(const Trace& trace, const ReplayOptions& options,
   const auto to_host_counter = [&trace](CounterTime counter) {
     return CounterTime{counter - trace.min_counter + kStartLead};
   };
+  for (const TraceRestart& restart : trace.restarts) {
+    host.schedule_restart(to_host_counter(restart.save_counter), to_host_counter(restart.counter));
+  }
   auto next_exchange = trace.exchanges.begin();
   for (const CounterTime query : trace.queries) {
     for (; next_exchange != trace.exchanges.end() && next_exchange->counter_receive <= query;

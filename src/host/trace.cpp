@@ -59,8 +59,12 @@ class TraceParser {
     if (kind == "exchange") {
       return parse_exchange();
     }
+    if (kind == "restart") {
+      return parse_restart();
+    }
     if (kind != "query") {
-      return make_error(kKind, fmt::format(R"(expected "exchange" or "query", got "{}")", kind));
+      return make_error(
+          kKind, fmt::format(R"(expected "exchange", "query" or "restart", got "{}")", kind));
     }
     CURLEW_ASSIGN_OR_RETURN(trace_.queries.emplace_back(), parse_counter(kCounterReceive));
     return {};
@@ -75,11 +79,7 @@ class TraceParser {
     CURLEW_ASSIGN_OR_RETURN(exchange.counter_receive, parse_counter(kCounterReceive));
     CURLEW_ASSIGN_OR_RETURN(exchange.root_distance, parse_nanoseconds<Duration>(kRootDistance));
     // No server can cause these two errors, so they show a fault in the trace's producer.
-    if (exchange.counter_receive < exchange.counter_send) {
-      return make_error(kCounterReceive,
-                        fmt::format("must not be less than counter_send ({}), got {}",
-                                    get_field(kCounterSend), get_field(kCounterReceive)));
-    }
+    CURLEW_RETURN_IF_ERROR(check_counter_order(exchange.counter_send, exchange.counter_receive));
     if (exchange.root_distance < Duration::zero()) {
       return make_error(kRootDistance,
                         fmt::format("must not be negative, got {}", get_field(kRootDistance)));
@@ -89,6 +89,22 @@ class TraceParser {
     }
     CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.forward, parse_min_delay(kMinForwardDelay));
     CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.reverse, parse_min_delay(kMinReverseDelay));
+    return {};
+  }
+
+  Result<> parse_restart() {
+    TraceRestart& restart = trace_.restarts.emplace_back();
+    CURLEW_ASSIGN_OR_RETURN(restart.save_counter, parse_counter(kCounterSend));
+    CURLEW_ASSIGN_OR_RETURN(restart.counter, parse_counter(kCounterReceive));
+    return check_counter_order(restart.save_counter, restart.counter);
+  }
+
+  Result<> check_counter_order(CounterTime counter_send, CounterTime counter_receive) const {
+    if (counter_receive < counter_send) {
+      return make_error(kCounterReceive,
+                        fmt::format("must not be less than counter_send ({}), got {}",
+                                    get_field(kCounterSend), get_field(kCounterReceive)));
+    }
     return {};
   }
 
@@ -179,6 +195,7 @@ void sort_trace(Trace& trace) {
     std::ranges::sort(trace.exchanges, {}, get_key);
   }
   std::ranges::sort(trace.queries);
+  std::ranges::sort(trace.restarts);
 }
 
 }  // namespace

@@ -14,6 +14,14 @@ inline constexpr auto kTraceColumnNames = std::to_array<std::string_view>(
     {"kind", "server", "counter_send", "server_receive_ns", "server_transmit_ns", "counter_receive",
      "root_distance_ns", "min_forward_delay_ns", "min_reverse_delay_ns"});
 
+/// A new daemon starts at `counter`, from the calibration that was saved at `save_counter`.
+struct TraceRestart {
+  CounterTime counter;
+  CounterTime save_counter;
+
+  auto operator<=>(const TraceRestart&) const = default;
+};
+
 /// The rows of a trace, in an order that does not depend on their order in the file. Counter values
 /// may be negative, and span less than 2^61 ns. Server times and root distances are unchecked.
 struct Trace {
@@ -23,6 +31,8 @@ struct Trace {
   std::vector<Exchange> exchanges;
   /// Sorted.
   std::vector<CounterTime> queries;
+  /// Sorted.
+  std::vector<TraceRestart> restarts;
   CounterTime min_counter = CounterTime::max();
 };
 

@@ -172,6 +172,20 @@ def test_tolerated_liars_sets_the_quorum() -> None:
     assert "at most 2 for the trace's 6 servers, got 3" in results[2].stderr
 
 
+def test_restart_resumes_from_the_save_that_it_names() -> None:
+    detour_rows = make_rows(range(60, 400))
+    for row in detour_rows:
+        row[5] += 3_000_000
+
+    def replay_restart(save_second: int) -> str:
+        save, start = (COUNTER_ORIGIN + second * SECOND for second in (save_second, 125))
+        rows = [*make_rows(range(60)), *detour_rows, ["restart", "", save, "", "", start, ""]]
+        return replay_and_check(rows)[-1]["status"]
+
+    # Only the later save has the detour's floors.
+    assert (replay_restart(50), replay_restart(120)) == ("unsynchronized", "synchronized")
+
+
 def test_trace_without_exchanges() -> None:
     assert replay_and_check([]) == []
     assert replay_and_check([make_query(0)])[0]["status"] == "unsynchronized"
@@ -180,7 +194,8 @@ def test_trace_without_exchanges() -> None:
 @pytest.mark.parametrize(
     ("row", "expected_message"),
     [
-        ("sample,a1,1,2,3,4,5", '3: kind: expected "exchange" or "query", got "sample"'),
+        ("sample,a1,1,2,3,4,5", '3: kind: expected "exchange", "query" or "restart", got "sample"'),
+        ("restart,,9,,,4,", "3: counter_receive: must not be less than counter_send"),
         ("exchange,,1,2,3,4,5", "3: server: "),
         ("exchange,a1,1,1.8E+18,3,4,5", "3: server_receive_ns: expected a 64-bit integer"),
         ("exchange,a1,9,2,3,4,5", "3: counter_receive: must not be less than counter_send"),
