@@ -77,4 +77,9 @@ A later round read `src/` for state that outlives its evidence, and then reprodu
 | A container mounts the page file, which is deleted between two daemons | Time went back by 8 us between readers | Fixed |
 | A mounted runtime directory is renamed between two daemons | The same, by 10 us | Open |
 | Both directories are deleted under a paused daemon, and a second one starts | The same, by 13 to 19 us | Open |
+| Round trips disprove more than f declarations that a longer route had hidden | The audit graded answers `proved` that were 300 us wrong | Fixed; see below |
 | A detour with saved floors changes direction while the daemon is down | No wrong answer | Hosts `floors` and `floors-old-disk` |
+
+The audit now contradicts all of the time in which more than f disproved declarations were in use. That also
+affects right answers from before a circuit got shorter, because both cases have the same timestamps. A fixed
+lookback, as for other contradictions, would keep those, but also grade a wrong split `proved` for its whole life.

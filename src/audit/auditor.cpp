@@ -89,7 +89,11 @@ void Auditor::add_block(const HistoryBlock& block) {
   report_.host.machine_id = block.counter_identity.machine_id;
   report_.host.host_name = block.host_name;
   const UnixTime end_time = grader_.estimate_time(block.end_counter);
-  const Period period = requested_period_.intersect_with({begin_time.value_or(end_time), end_time});
+  const Period block_period{begin_time.value_or(end_time), end_time};
+  for (const Period& period : declaration_tracker_.add_block(block, block_period)) {
+    grader_.mark_contradicted_period(period);
+  }
+  const Period period = requested_period_.intersect_with(block_period);
   if (period.is_empty()) {
     return;
   }

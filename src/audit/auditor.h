@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "audit/audit_report.h"
+#include "audit/declaration_tracker.h"
 #include "audit/span_grader.h"
 #include "common/result.h"
 
@@ -51,6 +52,7 @@ class Auditor {
   AuditSettings settings_;
   Period requested_period_;
   SpanGrader grader_;
+  DeclarationTracker declaration_tracker_;
   AuditReport report_;
   /// The rejections that the next block may continue, by server index.
   std::map<std::size_t, ServerRejection> open_rejections_;

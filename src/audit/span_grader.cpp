@@ -115,12 +115,15 @@ void SpanGrader::mark_contradiction() {
   }
   const double lookback_ns = to_nanoseconds(kDetectionDelay) +
                              static_cast<double>(max_fresh_ticks_) * reference_ns_per_tick_;
-  const Period period = requested_period_.intersect_with(
+  mark_contradicted_period(
       {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns), *last_period_end_});
-  if (!period.is_empty()) {
-    timeline_.add_period({period, Grade::kContradicted});
-  }
   last_fresh_time_.reset();
+}
+
+void SpanGrader::mark_contradicted_period(const Period& period) {
+  if (const Period part = requested_period_.intersect_with(period); !part.is_empty()) {
+    timeline_.add_period({part, Grade::kContradicted});
+  }
 }
 
 UnixTime SpanGrader::estimate_time(CounterTicks counter) const {

@@ -29,6 +29,7 @@ class SpanGrader {
   /// Marks the answers that a violation of the fault model, detected in the last span, puts in
   /// doubt.
   void mark_contradiction();
+  void mark_contradicted_period(const Period& period);
 
   /// Maps a counter value near the last span to UTC, also where the host was unsynchronized.
   [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const;

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "audit/auditor.h"
@@ -246,6 +247,54 @@ TEST_F(RecordedHistoryTest, AnswersOfAnOscillatorPastItsEnvelopeAreContradicted)
   }
   run_for(2min);
   EXPECT_GT(audit_wrong_answers(), 30s);
+}
+
+/// Each path's reverse delay is below its declaration, which its forward delay hides at first.
+class FalseDeclarationTest : public RecordedHistoryTest {
+ public:
+  void declare_false_delays(std::size_t server_count) {
+    expected_error.reset();
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      addresses[index] = fmt::format("192.0.2.{}:123", index);
+      servers[index].forward_delay = 920us;
+      servers[index].reverse_delay = 100us;
+      settings.servers[index].min_delays.reverse = index < server_count ? 500us : 0us;
+    }
+    settings.use_route_floors = false;
+    flush_history();
+    reboot_machine(1min);
+    start_host();
+    run_for(10min);
+  }
+
+  void disprove_declaration(std::size_t server_index) {
+    servers[server_index].forward_delay = 100us;
+    run_for(5min);
+  }
+};
+
+TEST_F(FalseDeclarationTest, ToleratedDisproofsContradictNothing) {
+  declare_false_delays(2);
+  disprove_declaration(0);
+  disprove_declaration(1);
+  const AuditReport report = audit_history({});
+  EXPECT_EQ(std::ranges::count_if(report.host.servers, &ServerSummary::is_declaration_disproved),
+            2);
+  EXPECT_EQ(get_duration(report, Grade::kContradicted), 0s);
+}
+
+TEST_F(FalseDeclarationTest, ThirdDisproofContradictsTheAnswersThatRestedOnAllThree) {
+  declare_false_delays(3);
+  const UnixTime first_disproof_time = true_time;
+  for (const std::size_t server_index : {0, 1, 2}) {
+    disprove_declaration(server_index);
+    kill_host();
+    start_host();
+  }
+  EXPECT_NEAR(to_seconds(audit_wrong_answers()), to_seconds(10min + 3min), 15);
+  const AuditReport earlier_report =
+      audit_history({.begin = first_disproof_time - 2min, .end = first_disproof_time - 1min});
+  EXPECT_EQ(get_duration(earlier_report, Grade::kContradicted), 1min);
 }
 
 TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRestamped) {
