@@ -78,6 +78,7 @@ A later round read `src/` for state that outlives its evidence, and then reprodu
 | A mounted runtime directory is renamed between two daemons | The same, by 10 us | Open |
 | Both directories are deleted under a paused daemon, and a second one starts | The same, by 13 to 19 us | Open |
 | Round trips disprove more than f declarations that a longer route had hidden | The audit graded answers `proved` that were 300 us wrong | Fixed; see below |
+| Three servers drift 260 us away, and two of them return | The liar and two near servers excluded the points between the wrong bound and true time, so it never recovered | Fixed: the vote keeps excluded points inside its hull |
 | A detour with saved floors changes direction while the daemon is down | No wrong answer | Hosts `floors` and `floors-old-disk` |
 
 The audit now contradicts all of the time in which more than f disproved declarations were in use. That also

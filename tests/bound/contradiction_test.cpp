@@ -54,6 +54,29 @@ TEST_F(ContradictionTest, ThreeLiarsThatAnswerFirstAtStartAreNotFollowed) {
   EXPECT_EQ(estimator.get_contradiction_count(), 1);
 }
 
+TEST_F(ContradictionTest, OneRemainingLiarCannotKeepAWrongBound) {
+  checks_coverage = false;
+  for (const std::size_t index : {0, 1}) {
+    paths[index].forward_delay = paths[index].reverse_delay = 10us;
+  }
+  run_for(200s, [&] {
+    for (const std::size_t index : {2, 3, 4}) {
+      paths[index].server_error += 1300ns;
+    }
+  });
+  update_bound();
+  ASSERT_GT(bound.value().earliest, true_time);
+  run_for(200s, [&] {
+    for (const std::size_t index : {3, 4}) {
+      paths[index].server_error -= 1300ns;
+    }
+  });
+  // The liar and the two near servers exclude the points between the bound and true time.
+  run_for(1min);
+  checks_coverage = true;
+  EXPECT_EQ(run_for(1min), 0);
+}
+
 TEST_F(ContradictionTest, PairsThatAlternateWithinLiarWindowAreCounted) {
   set_liars({0, 1});
   EXPECT_EQ(run_for(30s), 0);

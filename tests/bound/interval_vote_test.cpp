@@ -66,13 +66,17 @@ TEST(IntervalVoteTest, EqualsPointByPointDefinition) {
   check_property([] {
     const Election election = draw_election(false);
     std::optional<Range> expected;
-    for (int point = election.prior.low; point <= election.prior.high; ++point) {
+    bool has_survivor = false;
+    for (int point = -kMaxMagnitude; point <= kMaxMagnitude; ++point) {
       const std::size_t exclusion_count = std::ranges::count_if(
           election.all, [point](const Range& interval) { return !interval.contains(point); });
       if (exclusion_count <= get_tolerated_liar_count(election.server_count)) {
         expected = Range{expected ? expected->low : point, point};
+        has_survivor |= election.prior.contains(point);
       }
     }
+    expected =
+        has_survivor ? std::optional(expected->intersect_with(election.prior)) : std::nullopt;
     RC_ASSERT(find_hull(election.server_count, election.all, election.prior) == expected);
   });
 }

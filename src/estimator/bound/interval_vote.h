@@ -21,8 +21,9 @@ class IntervalVote {
   /// Call at most once for each server.
   void add_interval(const Interval<Value>& interval) { intervals_[interval_count_++] = interval; }
 
-  /// Returns the hull of the points of `prior` that at most the tolerated number of liars exclude,
-  /// or std::nullopt if there is no such point.
+  /// Returns the part of `prior` inside the hull of the points that at most the tolerated number of
+  /// liars exclude, or std::nullopt if `prior` has no such point. Excluded points inside the hull
+  /// stay, because otherwise one liar could keep a wrong prior from ever growing back to true time.
   [[nodiscard]] std::optional<Interval<Value>> find_hull(const Interval<Value>& prior) const {
     if (interval_count_ <= tolerated_liar_count_) {
       return prior;
@@ -33,20 +34,19 @@ class IntervalVote {
         (has_common_point() || (is_survivor(limits.low) && is_survivor(limits.high)))) {
       return limits;
     }
-    // Each end of the hull is an end of some interval, after clipping to `prior`.
+    // Each end of the hull is an end of some interval.
     Interval<Value> hull{prior.high, prior.low};
-    bool has_survivor = false;
+    bool has_survivor = is_survivor(prior.low);
     for (const Interval<Value>& interval : get_intervals()) {
-      const Interval<Value> clipped = interval.intersect_with(prior);
-      if (clipped.low <= hull.low && is_survivor(clipped.low)) {
-        hull.low = clipped.low;
-        has_survivor = true;
+      if (is_survivor(interval.low)) {
+        hull.low = std::min(hull.low, interval.low);
+        has_survivor |= prior.contains(interval.low);
       }
-      if (clipped.high > hull.high && is_survivor(clipped.high)) {
-        hull.high = clipped.high;
+      if (interval.high > hull.high && is_survivor(interval.high)) {
+        hull.high = interval.high;
       }
     }
-    return has_survivor ? std::optional(hull) : std::nullopt;
+    return has_survivor ? std::optional(hull.intersect_with(prior)) : std::nullopt;
   }
 
   /// Returns the largest number of intervals that have a point in common.
