@@ -48,6 +48,11 @@ planned request. Background hosts follow the simulated hosts' poll rate, 4 s lat
 the 3,370 hosts a swell of 3,410, and 148 once background hosts also stopped their extra requests behind
 a backlog.
 
+Slower polls in lockstep start 32 s after the event, when epochs were already long, so skipped polls occupied the
+servers for 20 s more. `storm-short` (declared, 400 hosts, seed 464) had a bound within 50 us for 95.6% of probes, against
+97.4% in `live`. The lag of the background hosts was a wrong guess: removing it left the gap. Epochs now grow by a
+sixteenth while over 80% of requests wait, which gives 97.1%.
+
 ## Epoch length
 
 4,000 hosts, the first 20 minutes of storm, one thread, CPU seconds of three runs on a loaded machine:

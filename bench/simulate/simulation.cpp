@@ -36,6 +36,9 @@ constexpr Duration kFeedbackEpochLength = std::chrono::milliseconds{250};
 constexpr double kMaxMispredictedShare = 0.01;
 /// Above this load, faster polls can saturate a server within a second of an event.
 constexpr double kSaturableLoad = 0.1;
+/// Above this load, hosts may halve their rate long after an event, so epochs grow slowly.
+constexpr double kSaturatedLoad = 0.8;
+constexpr int kSaturatedGrowthDivisor = 16;
 
 /// With fewer, synchronization costs more than the thread gains.
 constexpr std::size_t kMinHostsPerThread = 8;
@@ -120,9 +123,12 @@ class SimulatedFleet {
         pool_, [&](std::size_t host_index, std::size_t request_index, Duration wait) {
           hosts_[host_index - host_range_.first]->get_network().set_queue_wait(request_index, wait);
         });
+    const int growth_divisor =
+        queues_.get_delayed_share() > kSaturatedLoad ? kSaturatedGrowthDivisor : 1;
     epoch_length_ = is_load_mispredicted()
                         ? std::clamp(epoch_length_ / 4, kMinEpochLength, kFeedbackEpochLength)
-                        : std::min(2 * epoch_length_, compute_length_limit(next_epoch));
+                        : std::min(epoch_length_ + epoch_length_ / growth_divisor,
+                                   compute_length_limit(next_epoch));
     if (*event_times_.upper_bound(next_epoch.start) <= next_epoch.end) {
       epoch_length_ = std::min(epoch_length_, queues_.get_delayed_share() > kSaturableLoad
                                                   ? kMinEpochLength
