@@ -72,7 +72,8 @@ What failed on the way:
 - A host that starts behind a TCP queue on the kernel network answered within 50 us 16% of the time. It now discards
   its samples when a faster round trip shows that they were all queued. That gave 96%, and noise in two minutes of
   samples still held one path in six to 4 to 6 polls, so `download` fell to 98.7%. The estimate now discounts one standard
-  error, and a server whose residence times show that it usually sleeps is exempt.
+  error, and a server whose residence times show that it usually sleeps is exempt. With a threshold of 80% of
+  replies, a start behind the queue still gave 92.7% to 100% in three runs, so the threshold is 50%.
 - The start-up burst of a fleet overloads such servers by itself, and passed for a network queue.
 
 ## Storm

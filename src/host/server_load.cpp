@@ -11,9 +11,9 @@ constexpr double kMaxLoad = 0.6;
 
 /// Of one exchange in a moving average.
 constexpr double kShareWeight = 1.0 / 16;
-/// A busy server answers many requests at once. An idle one usually has to wake up first.
+/// A busy server has steady residence times. An idle one usually has to wake up first.
 constexpr double kServiceTimesPerWakeup = 1.25;
-constexpr double kMinIdleWakeupShare = 0.8;
+constexpr double kMinIdleWakeupShare = 0.5;
 
 /// Two delays match within a quarter of the service time, but at least within this jitter.
 constexpr double kJitterNs = 2e3;
