@@ -83,3 +83,27 @@ These failed at a4d7f44, and are now tests in `scenarios/regressions/search`.
 
 Single faults on six servers with symmetric paths and a mild oscillator showed little about
 the estimate. Its largest avoidable errors needed successive liars or an oscillator at its limit.
+
+## Second round
+
+Another model added slowly draining bursts, time slots, window-limited flows, pause frames and five lies, from the
+manual alone. After reading the estimator, it added restarts, permanent liars and hosts with one or two servers.
+Seeds therefore give other scenarios than above.
+
+| Estimator | Generator | Seeds | Coverage violations |
+| --- | --- | --- | --- |
+| c48d51e | New delays and lies | 2,000,000 to 2,005,999 | 0 / 0 |
+| c48d51e | And restarts, and few servers | 2,010,000 to 2,013,999 | 0 / 0 |
+| 65d6508, cc1ff84 | And permanent liars | 24,000 from 2,020,000 and 2,040,000 | 1 / 4 |
+| 55526c8, which charges a drain at once | The same | 2,060,000 to 2,071,999 | 0 / 1 |
+| d514d05 | The same | 2,080,000 to 2,088,999 | 0 / 0 |
+
+The worst was 1.4 ms outside the bound without a liar: a detour during the slow drain of a 29 ms queue. Narrower
+distributions on six servers found more: 5 in 24,000 traces with two permanent liars, and 6 in 12,000 with a
+detour near a drain. The guess that a restart loses state on which floors depend found nothing: 4,000 traces with a
+reload every 4 to 60 s had no violation.
+
+`--excess-lie` checks the 3-minute window. In 5,000 such traces on six servers, 29 were still wrong after it. 26 had a
+detour, and were up to 2 ms outside the bound, some until the detour ended. The likely cause is that the wrong bound
+confirms the floors that the lie changed. The other three were at most 25 us outside, with an oscillator at the
+edge of its envelope.

@@ -27,6 +27,10 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("--count", type=int, default=1000, help="the number of seeds")
     search.add_argument("--jobs", type=int, help="the number of processes; default: all cores")
     search.add_argument("--output-dir", type=Path, help="receives each scenario with a finding")
+    # Off by default, because floors are known to fail it; see journal/independent-search.md.
+    search.add_argument(
+        "--excess-lie", action="store_true", help="check the recovery from too many liars"
+    )
     check = commands.add_parser("check", help="check one scenario")
     minimize = commands.add_parser("minimize", help="print a simpler scenario that breaks a rule")
     trace = commands.add_parser("trace", help="print a scenario's input for curlewctl replay")
@@ -50,9 +54,9 @@ def read_scenario(path: Path) -> Scenario:
     return scenario
 
 
-def check_seed(curlewctl: Path, seed: int) -> dict[str, Outcome]:
+def check_seed(curlewctl: Path, has_excess_lie: bool, seed: int) -> dict[str, Outcome]:
     return {
-        variant: check_scenario(curlewctl, draw_scenario(seed, has_declarations))
+        variant: check_scenario(curlewctl, draw_scenario(seed, has_declarations, has_excess_lie))
         for variant, has_declarations in VARIANTS.items()
     }
 
@@ -79,14 +83,18 @@ def search_seeds(arguments: argparse.Namespace) -> set[str]:
     if arguments.output_dir:
         arguments.output_dir.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        results = executor.map(partial(check_seed, arguments.curlewctl), seeds)
+        results = executor.map(
+            partial(check_seed, arguments.curlewctl, arguments.excess_lie), seeds
+        )
         for seed, outcomes in zip(seeds, results, strict=True):
             for variant, outcome in outcomes.items():
                 print_findings(f"{seed}-{variant}", outcome)
                 query_counts[variant].update(outcome.query_counts)
                 trace_counts[variant].update(outcome.findings.keys())
                 if outcome.findings and arguments.output_dir:
-                    text = encode_scenario(draw_scenario(seed, VARIANTS[variant]))
+                    text = encode_scenario(
+                        draw_scenario(seed, VARIANTS[variant], arguments.excess_lie)
+                    )
                     (arguments.output_dir / f"{seed}-{variant}.json").write_text(text)
     for variant, counts in trace_counts.items():
         print(f"{variant}: {format_shares(query_counts[variant])}")

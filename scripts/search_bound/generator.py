@@ -188,6 +188,15 @@ def draw_lies(
             start_s = end_s + LIAR_SEPARATION_S
 
 
+def draw_excess_lie(random: Generator, servers: list[int], last_s: float) -> Fault:
+    """Returns an early lie of any number of servers, which must have no lasting effect."""
+    liars = draw_subset(random, servers, int(random.integers(1, len(servers) + 1)))
+    start_s, end_s = np.sort(random.choice(int(last_s / 2), 2, replace=False)).tolist()
+    size_s = draw_log_uniform(random, 30e-6, 3e-3) * draw_element(random, (-1, 1))
+    kind = draw_element(random, ("lie_offset", draw_element(random, LIES)))
+    return draw_ramps(random, Fault(kind, liars, start_s, end_s, draw_seed(random), size_s))
+
+
 def draw_restarts(
     random: Generator, servers: list[int], faults: list[Fault], last_s: float
 ) -> Iterator[Fault]:
@@ -210,7 +219,7 @@ def falsify_declaration(random: Generator, server: Server) -> Server:
     return replace(server, declared_delays_s=(share * total_s, (1 - share) * total_s))
 
 
-def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
+def draw_scenario(seed: int, has_declarations: bool, has_excess_lie: bool = False) -> Scenario:
     """Returns the scenario of `seed`. `has_declarations` changes none of its other fields."""
     random = np.random.default_rng(seed)
     server_count = draw_element(random, (1, 2, 3, 4, 5, 6, 6, 6, 6, 6, 6, 6, 7, 8, 9))
@@ -238,6 +247,10 @@ def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
         faults += draw_lies(random, indexes[false_count:], tolerated_liars - false_count, last_s)
     if random.random() < 0.5:
         faults += list(draw_restarts(random, sorted(indexes), faults, last_s))
+    fault_model_start_s = 0.0
+    if has_excess_lie:
+        faults.append(draw_excess_lie(random, indexes, last_s))
+        fault_model_start_s = faults[-1].end_s + LIAR_SEPARATION_S
     return Scenario(
         seed=seed,
         duration_s=last_s + RECOVERY_S,
@@ -247,4 +260,5 @@ def draw_scenario(seed: int, has_declarations: bool) -> Scenario:
         oscillator=draw_element(random, OSCILLATORS),
         servers=servers,
         faults=sorted(faults, key=lambda fault: fault.start_s),
+        fault_model_start_s=fault_model_start_s,
     )

@@ -68,7 +68,8 @@ def check_answers(trace: Trace, rows: list[str]) -> Outcome:
         ("order", np.maximum.accumulate(time_ns) - time_ns, "ns"),
         ("limit", np.max(limit_excesses_ns, axis=0), "ns"),
     ):
-        record_finding(rule, is_answered & ~(excess <= 0), excess, unit)
+        is_checked = is_answered & (trace.is_inside_fault_model | (rule in ("order", "limit")))
+        record_finding(rule, is_checked & ~(excess <= 0), excess, unit)
     is_avoidable_miss = trace.has_clean_majority & ~is_accurate
     is_final = trace.query_s > trace.query_s[-1] - RECOVERY_CHECK_S
     record_finding("accuracy", is_avoidable_miss & is_answered, error_ns, "ns")

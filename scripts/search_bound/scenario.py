@@ -63,6 +63,8 @@ class Scenario:
     oscillator: str
     servers: list[Server]
     faults: list[Fault]
+    # Until this time, the liar window may hold too many liars, so answers may be wrong.
+    fault_model_start_s: float = 0
 
 
 @dataclass

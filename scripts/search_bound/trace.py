@@ -34,6 +34,7 @@ class Trace:
     true_rate_ppb: Floats
     # Whether most servers have given recent clean exchanges for CLEAN_MAJORITY_DURATION_S.
     has_clean_majority: Mask
+    is_inside_fault_model: Mask
 
 
 def round_to_ns(times_s: Floats) -> Integers:
@@ -155,4 +156,5 @@ def build_trace(scenario: Scenario) -> Trace:
         true_time_ns=EPOCH_NS + round_to_ns(query_s),
         true_rate_ppb=1e9 * oscillator.compute_rates(query_s),
         has_clean_majority=~has_recent_event(minority_s, query_s, CLEAN_MAJORITY_DURATION_S),
+        is_inside_fault_model=query_s >= scenario.fault_model_start_s,
     )
