@@ -73,7 +73,9 @@ What failed on the way:
   its samples when a faster round trip shows that they were all queued. That gave 96%, and noise in two minutes of
   samples still held one path in six to 4 to 6 polls, so `download` fell to 98.7%. The estimate now discounts one standard
   error, and a server whose residence times show that it usually sleeps is exempt. With a threshold of 80% of
-  replies, a start behind the queue still gave 92.7% to 100% in three runs, so the threshold is 50%.
+  replies, a start behind the queue still gave 92.7% to 100% in three runs, and 50% did no better. The exemption
+  applied only up to a service time of 60 us. Side by side (two runs of 130 s each), that gave 89.4% and 100%, the earlier
+  evidence of capacity 90.8% and 95.8%, and an exemption at any service time 99.3% and 100%.
 - The start-up burst of a fleet overloads such servers by itself, and passed for a network queue.
 
 ## Storm

@@ -97,9 +97,7 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
 }
 
 int ServerLoadEstimator::get_max_poll_count() const {
-  const bool is_idle =
-      wakeup_share_ >= kMinIdleWakeupShare && service_time_ns_ <= kMaxUnmeasuredServiceTimeNs;
-  return is_idle ? to_poll_count(0) : max_poll_count_;
+  return wakeup_share_ >= kMinIdleWakeupShare ? to_poll_count(0) : max_poll_count_;
 }
 
 void ServerLoadEstimator::update_late_share(double round_trip_ns) {

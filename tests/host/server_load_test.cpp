@@ -76,10 +76,10 @@ TEST_P(ServerLoadTest, StandingQueueFromTheStartIsRecognizedByItsFirstDip) {
   EXPECT_EQ(add_exchanges(30, 2.0 / 3) > 1, GetParam() <= 60us);
 }
 
-TEST_P(ServerLoadTest, ForwardNoiseIsNotTheLoadOfAFastServerThatUsuallySleeps) {
+TEST_P(ServerLoadTest, ForwardNoiseIsNotTheLoadOfAServerThatUsuallySleeps) {
   wakeup_delay = 80us;
   add_exchanges(600, 2.0 / 3);
-  EXPECT_EQ(estimator.get_max_poll_count() >= 8, GetParam() <= 60us);
+  EXPECT_GE(estimator.get_max_poll_count(), 8);
 }
 
 TEST_P(ServerLoadTest, LimitFollowsTheLoad) {
