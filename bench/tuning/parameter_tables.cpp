@@ -31,6 +31,7 @@ std::span<const NamedParameter> list_parameters() {
       {"rise_factor", &Parameters::rise_factor},
       {"rise_block_count", &Parameters::rise_block_count},
       {"residual_scale", &Parameters::residual_scale},
+      {"prediction_scale", &Parameters::prediction_scale},
       {"correlation_factor", &Parameters::correlation_factor},
       {"midpoint_weight", &Parameters::midpoint_weight},
       {"suspicion_share", &Parameters::suspicion_share},
@@ -55,6 +56,7 @@ std::span<const NamedParameter> list_parameters() {
       {"asymmetry_share", &Parameters::asymmetry_share},
       {"age_error_share", &Parameters::age_error_share},
       {"outlier_density_per_us", &Parameters::outlier_density_per_us},
+      {"min_error_factor", &Parameters::min_error_factor},
       {"agreement_factor", &Parameters::agreement_factor},
       {"history_time_s", &Parameters::history_time_s},
       {"history_weight", &Parameters::history_weight},
@@ -80,6 +82,7 @@ std::span<const Ablation> list_ablations() {
       {"division of the latest queueing", &Parameters::age_error_factor, 0},
       {"hidden queues", &Parameters::hidden_queue_factor, 0},
       {"unconfirmed round trips", &Parameters::unconfirmed_share, 0},
+      {"limit on a server's precision", &Parameters::min_error_factor, 0},
       {"accepted offsets", &Parameters::history_weight, 0},
   });
   return kAblations;

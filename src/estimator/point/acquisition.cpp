@@ -233,9 +233,9 @@ double confirm_first_offset(double offset_us, OffsetRange range,
   }
   std::ranges::sort(offsets_us, {}, &UncertainValue::error);
   const double honest_error_us = offsets_us[liar_count].error;
-  Consensus consensus(parameters.outlier_density_per_us);
+  Consensus consensus(parameters.outlier_density_per_us, honest_error_us);
   for (const UncertainValue& path_us : offsets_us) {
-    consensus.add_voter({}, path_us, std::min(1.0, path_us.error / honest_error_us));
+    consensus.add_voter(path_us);
   }
   const double majority_us = consensus.find_value(range.min_us, range.max_us).value;
   return std::abs(majority_us - offset_us) > kMaxErrorCount * honest_error_us ? majority_us

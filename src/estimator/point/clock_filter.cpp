@@ -12,7 +12,7 @@ using ModelValues = std::array<double, ClockFilter::kModelCount>;
 constexpr ModelValues kInitialProbabilities{0.8, 0.15, 0.05};
 constexpr double kInitialCurvatureErrorPpmPerS = 0.003;
 /// A gap is crossed in steps that are short against the time constants and the transition rates.
-constexpr double kMaxStepS = 6;
+constexpr double kMaxStepS = 11;
 constexpr double kMaxStepCount = 256;
 
 /// Returns the share of a quantity that decays in `ratio` time constants, to first order.
@@ -46,7 +46,7 @@ void ClockFilter::advance_time(double time_s, double baseline_slope_ppm) {
 
 Trajectory ClockFilter::predict_trajectory(double time_s, double baseline_slope_ppm) const {
   // The decay of the curvature is negligible for a few steps.
-  if (time_s - trajectory_.time_s < 3 * kMaxStepS) {
+  if (time_s - trajectory_.time_s < 2 * kMaxStepS) {
     return trajectory_;
   }
   ClockFilter advanced = *this;

@@ -9,12 +9,16 @@ namespace curlew::point {
 
 void Consensus::add_voter(UncertainValue primary, UncertainValue alternative,
                           double alternative_weight) {
-  if (primary.is_known()) {
-    options_[option_count_++] = {primary.value, 1 / primary.error, 1, !alternative.is_known()};
-  }
-  if (alternative.is_known()) {
-    options_[option_count_++] = {alternative.value, 1 / alternative.error, alternative_weight,
-                                 true};
+  add_option(primary, 1, !alternative.is_known());
+  add_option(alternative, alternative_weight, true);
+}
+
+void Consensus::add_option(UncertainValue value, double weight, bool is_last_of_voter) {
+  if (value.is_known()) {
+    const double inverse_error = 1 / value.error;
+    options_[option_count_++] = {value.value, inverse_error,
+                                 weight * select_min(inverse_error, max_inverse_error_),
+                                 is_last_of_voter};
   }
 }
 

@@ -12,8 +12,12 @@ namespace curlew::point {
 /// voter is an outlier or has a heavy-tailed error, so a minority cannot win by claiming precision.
 class Consensus {
  public:
-  /// `outlier_density` is the probability density of an outlier's value.
-  explicit Consensus(double outlier_density) : outlier_density_(outlier_density) {}
+  /// `outlier_density` is the probability density of an outlier's value. A voter with an error
+  /// below `min_error` supports a value no more than one with that error, but keeps its weight in
+  /// the average.
+  explicit Consensus(double outlier_density, double min_error = 0)
+      : outlier_density_(outlier_density),
+        max_inverse_error_(min_error > 0 ? 1 / min_error : kInfinity) {}
 
   /// The voter supports `primary`, or `alternative` with the relative `alternative_weight`.
   void add_voter(UncertainValue primary, UncertainValue alternative = {},
@@ -27,22 +31,24 @@ class Consensus {
   struct Option {
     double value;
     double inverse_error;
-    double weight;
+    double peak_density;
     bool is_last_of_voter;
 
     [[nodiscard]] double get_closeness(double candidate) const {
-      return 1 / (1 + square((candidate - value) * inverse_error) / 5);
+      return 5 / (5 + square((candidate - value) * inverse_error));
     }
     /// Student's t with 5 degrees of freedom, up to a constant factor.
     [[nodiscard]] double get_density(double closeness) const {
-      return weight * inverse_error * closeness * square(closeness);
+      return peak_density * closeness * square(closeness);
     }
   };
 
+  void add_option(UncertainValue value, double weight, bool is_last_of_voter);
   [[nodiscard]] double compute_likelihood(double candidate) const;
   [[nodiscard]] UncertainValue average_near(double candidate) const;
 
   double outlier_density_;
+  double max_inverse_error_;
   std::size_t option_count_ = 0;
   /// Two options for each server, and a prior.
   std::array<Option, 2 * kMaxServerCount + 1> options_;

@@ -126,8 +126,8 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
   const Parameters& parameters = *parameters_;
   WeightedResidual sum;
   const auto get_weight = [&](const WeightedResidual& residual, double variance_us2) {
-    const double scale_us2 =
-        square(parameters.residual_scale) * (variance_us2 + square(expected_us.error));
+    const double scale_us2 = square(parameters.residual_scale) * variance_us2 +
+                             square(parameters.prediction_scale * expected_us.error);
     const double distance_us2 = square(residual.residual_us - expected_us.value);
     return square(scale_us2) / (variance_us2 * square(scale_us2 + distance_us2));
   };

@@ -1,6 +1,7 @@
 #include "estimator/point/offset_vote.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "estimator/point/consensus.h"
@@ -62,6 +63,18 @@ void follow_local_clock(std::span<PathOffset> paths, std::size_t liar_count,
   }
 }
 
+/// Returns the smallest error that cannot be a liar's.
+double find_honest_error_us(std::span<const PathOffset> paths, std::size_t liar_count) {
+  // Beyond this, a server's vote would count little more than an outlier's.
+  constexpr double kMaxErrorUs = 100;
+  std::array<double, kMaxServerCount> errors_us;
+  const auto end = std::ranges::transform(paths, errors_us.begin(), [](const PathOffset& path) {
+                     return path.current_us.error;
+                   }).out;
+  std::sort(errors_us.begin(), end);
+  return std::min(kMaxErrorUs, errors_us[liar_count]);
+}
+
 }  // namespace
 
 UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_count,
@@ -72,7 +85,8 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_coun
   const bool has_clock_moved = std::ranges::count_if(paths, [&](const PathOffset& path) {
                                  return has_moved(path, parameters);
                                }) > static_cast<std::ptrdiff_t>(liar_count);
-  Consensus consensus(parameters.outlier_density_per_us);
+  Consensus consensus(parameters.outlier_density_per_us,
+                      parameters.min_error_factor * find_honest_error_us(paths, liar_count));
   for (PathOffset& path : paths) {
     if (has_clock_moved || !path.accepted_us) {
       path.accepted_us.reset();
@@ -85,7 +99,10 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_coun
     if (path.is_outvoted) {
       consensus.add_voter(earlier_us);
     } else {
-      consensus.add_voter(path.current_us, earlier_us, parameters.history_weight);
+      // A short history may hold only the queueing of the start.
+      const double filled_share =
+          std::min(1.0, path.accepted_duration_s / parameters.history_time_s);
+      consensus.add_voter(path.current_us, earlier_us, filled_share * parameters.history_weight);
     }
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);

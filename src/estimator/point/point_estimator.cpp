@@ -22,6 +22,9 @@ constexpr std::size_t kMaxAcquisitionSampleCount = 256;
 constexpr double kMaxGapS = 120;
 /// Acquisition uses no older exchanges, unless slow polls make it need them.
 constexpr double kMaxAcquisitionAgeS = 60;
+/// At the start of a run, a clean exchange can still move the offset far, so blocks are shorter.
+constexpr double kShortBlockPeriodS = 90;
+constexpr double kShortBlockShare = 0.6;
 
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
@@ -138,8 +141,11 @@ void PointEstimator::add_exchange(const Exchange& exchange, const RouteChange& r
 void PointEstimator::track_exchange(const RoutedExchange& routed) {
   const std::size_t index = routed.exchange.server_index;
   const double time_s = origin_->get_time_s(routed.exchange.counter_receive);
+  const double block_duration_s =
+      parameters_->block_duration_s *
+      (time_s - run_start_s_ < kShortBlockPeriodS ? kShortBlockShare : 1);
   // With slow polls, a block lasts until a server answers for the second time.
-  if (time_s - block_start_s_ >= parameters_->block_duration_s && !open_blocks_[index].is_empty()) {
+  if (time_s - block_start_s_ >= block_duration_s && !open_blocks_[index].is_empty()) {
     close_block();
   }
   const Sample sample = make_sample(routed, *origin_, clock_.get_trajectory());
@@ -178,7 +184,9 @@ void PointEstimator::close_block() {
     }
     stores_[index].add_block(block);
   }
-  offset_us_ = find_offset(stores_, offsets_, range_, drift_variance_us2_, elapsed_s).value;
+  offset_us_ =
+      find_offset(stores_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
+          .value;
 
   if (block_end_s_ >= next_baseline_time_s_) {
     discard_ended_shortcuts(stores_, offsets_, liar_count_, block_end_s_, *parameters_);
@@ -190,9 +198,9 @@ void PointEstimator::close_block() {
 }
 
 UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores,
+                                           std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s) {
-  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
   for (std::size_t index = 0; index < stores.size(); ++index) {
     offsets[index].current_us =
         estimate_path_offset(stores[index].get_blocks(), drift_variance_us2,
@@ -284,9 +292,10 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
       samples[routed.exchange.server_index].push_back(sample);
     }
   }
+  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
   const UncertainValue slope_ppm =
-      acquire_slope(samples, server_errors_.update_errors_us(), get_prior_slope(downtime_s),
-                    min_slope_ppm, max_slope_ppm, liar_count_, *parameters_);
+      acquire_slope(samples, server_errors_us, get_prior_slope(downtime_s), min_slope_ppm,
+                    max_slope_ppm, liar_count_, *parameters_);
   set_rate(slope_ppm);
 
   // The stored exchanges are still valid for a clock that continues the earlier one.
@@ -308,7 +317,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   std::vector<PathOffset> offsets = offsets_;
   range_ = get_offset_range(bound, origin, phase_us.value);
   range_time_s_ = origin.time_s;
-  offset_us_ = find_offset(stores, offsets, range_, drift_variance_us2, 0).value;
+  offset_us_ = find_offset(stores, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
   if (!origin_) {
     offset_us_ = confirm_first_offset(offset_us_, range_, offsets, samples, blocks, liar_count_,
                                       *parameters_);

@@ -78,6 +78,7 @@ class PointEstimator {
   void close_block();
   void check_local_rate(const Bound& bound);
   [[nodiscard]] UncertainValue find_offset(std::span<const ExchangeStore> stores,
+                                           std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
   [[nodiscard]] Estimate track_estimate(const Bound& bound);

@@ -13,10 +13,12 @@ constexpr double kMinSilenceS = 40;
 /// These span about half a minute.
 constexpr std::ptrdiff_t kRecentBlockCount = 4;
 
-/// Returns the smallest change of the offset since `start_s` that the exchanges permit.
-double find_proven_drift_us(std::span<const ExchangeStore> stores, double start_s,
-                            std::size_t liar_count) {
+/// Returns the smallest change of the offset since `start_s` that the exchanges permit. Its
+/// error is the smallest size of that change, which is known even if the paths differ on its sign.
+UncertainValue find_proven_drift_us(std::span<const ExchangeStore> stores, double start_s,
+                                    std::size_t liar_count) {
   ErrorVote vote;
+  ErrorVote size_vote;
   for (std::size_t index = 0; index < stores.size(); ++index) {
     const std::span<const Block> blocks = stores[index].get_blocks();
     const auto later = std::ranges::upper_bound(blocks, start_s, {}, &Block::time_s);
@@ -31,8 +33,9 @@ double find_proven_drift_us(std::span<const ExchangeStore> stores, double start_
         (earlier.round_trip_us + recent.round_trip_us) / 2 - stores[index].find_min_round_trip_us();
     const double change_us = recent.get_offset_us() - earlier.get_offset_us();
     vote.add_interval({queueing_error_us + change_us, queueing_error_us - change_us});
+    size_vote.add_interval({kInfinity, queueing_error_us - std::abs(change_us)});
   }
-  return vote.find_advance_us(liar_count);
+  return {vote.find_advance_us(liar_count), size_vote.find_advance_us(liar_count)};
 }
 
 }  // namespace
@@ -49,11 +52,11 @@ void correct_silent_offsets(std::span<const ExchangeStore> stores, std::span<Pat
     if (!offset.current_us.is_known() || time_s - last_time_s < kMinSilenceS) {
       continue;
     }
-    const double drift_us = find_proven_drift_us(stores, last_time_s, liar_count);
+    const auto [drift_us, error_us] = find_proven_drift_us(stores, last_time_s, liar_count);
     offset.current_us = {offset.current_us.value + drift_us,
-                         std::max(offset.current_us.error, std::abs(drift_us))};
+                         std::max(offset.current_us.error, error_us)};
     if (offset.accepted_us) {
-      offset.accepted_us->error = std::max(offset.accepted_us->error, std::abs(drift_us));
+      offset.accepted_us->error = std::max(offset.accepted_us->error, error_us);
     }
   }
 }
