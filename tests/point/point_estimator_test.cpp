@@ -183,6 +183,23 @@ TEST_F(PointEstimatorTest, ForgetsAFakedShorterRouteThatOnlyTheOtherNearServerRe
   EXPECT_LT(run_for(10min), 2);
 }
 
+TEST_F(PointEstimatorTest, ForgetsShorterRoutesThatSuccessiveLiarsFaked) {
+  add_delay_to_all_paths(20us, 20us);
+  paths[2].forward_delay -= 60us;
+  paths[4].forward_delay -= 60us;
+  run_for(1min);
+  paths[2].forward_delay += 60us;
+  paths[4].forward_delay += 60us;
+  paths[2].is_reachable = paths[4].is_reachable = false;
+  run_for(4min);
+  paths[0].forward_delay -= 24us;
+  run_for(15min);
+  paths[0].forward_delay += 24us;
+  paths[2].is_reachable = paths[4].is_reachable = true;
+  run_for(7min);
+  EXPECT_LT(run_for(10min), 2);
+}
+
 TEST_F(PointEstimatorTest, KeepsTheShorterRouteWhenNearLiarsAgreeWithADetour) {
   run_for(10min);
   run_for(5min, [&] { shift_near_servers(400ns); });

@@ -118,7 +118,7 @@ struct Parameters {
   double outlier_density_per_us = 1.5e-5;
   /// In choosing between groups of servers, no error counts as less than this multiple of the
   /// smallest one that cannot be a liar's.
-  double min_error_factor = 3;
+  double min_error_factor = 1;
   /// An offset agrees with another within this many standard errors.
   double agreement_factor = 7.1;
   /// A server's accepted offsets are averaged over this time. The average has this weight beside

@@ -43,10 +43,13 @@ void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::span<const Pa
             offsets[other_index].accepted_us.value_or(offsets[other_index].current_us));
       }
     }
-    if (ExchangeStore& store = stores[index]; lengthened_count <= liar_count) {
-      store.discard_shortcut(store.find_min_round_trip_us() + rises_us[index],
-                             is_refuted(offsets[index].current_us.value, store.get_blocks().back(),
-                                        others.find_value()));
+    ExchangeStore& store = stores[index];
+    const bool is_route_refuted =
+        is_refuted(offsets[index].current_us.value, store.get_blocks().back(), others.find_value());
+    // Successive liars can leave faked routes on more than `liar_count` paths.
+    if (lengthened_count <= liar_count ||
+        (is_route_refuted && 2 * lengthened_count <= stores.size() && liar_count > 0)) {
+      store.discard_shortcut(store.find_min_round_trip_us() + rises_us[index], is_route_refuted);
     }
   }
 }
