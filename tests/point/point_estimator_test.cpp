@@ -146,6 +146,11 @@ TEST_F(PointEstimatorTest, FindsTheBaselineUnderMillisecondsOfJitterAndTwoDrifti
   EXPECT_GT(get_diagnostics().baseline_span, 115min);
 }
 
+TEST(BaselineTest, CorrectsOnlyAnUncertainLocalSlope) {
+  EXPECT_NEAR(find_slope_correction_ppm({10.5, 2}, 10), -0.5, 0.02);
+  EXPECT_NEAR(find_slope_correction_ppm({18, 0.03}, 10), 0, 0.001);
+}
+
 TEST_F(PointEstimatorTest, DoesNotTakeTheRampOfASawtoothQueueForTheRate) {
   const auto draw_delays_us = [&] {
     return std::array{10 * to_seconds(elapsed % 50s), 17 * to_seconds(elapsed % 41s)};

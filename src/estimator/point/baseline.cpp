@@ -95,6 +95,13 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
   return !slope.is_known() || keeps_previous ? previous : Baseline{slope.value, span_s};
 }
 
+double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope_ppm) {
+  constexpr double kTypicalDifferencePpm = 0.3;
+  const double variance_ppm2 = square(slope_ppm.error);
+  return variance_ppm2 / (variance_ppm2 + square(kTypicalDifferencePpm)) *
+         std::clamp(baseline_slope_ppm - slope_ppm.value, -slope_ppm.error, slope_ppm.error);
+}
+
 bool is_clock_following_queue(std::span<const ExchangeStore> stores,
                               std::span<const double> server_errors_us, double start_s,
                               std::size_t liar_count) {

@@ -25,6 +25,10 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
                                                       std::span<const double> server_errors_us,
                                                       double run_start_s);
 
+/// Returns how far to move the local `slope_ppm` toward the baseline: by less than its error, and
+/// hardly at all if it is precise enough to show a change of temperature.
+[[nodiscard]] double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope_ppm);
+
 /// Returns whether the exchanges since `start_s` prove that the local clock has run at a wrong
 /// rate. It does so when it follows a queue that fills slowly and empties at once.
 [[nodiscard]] bool is_clock_following_queue(std::span<const ExchangeStore> stores,

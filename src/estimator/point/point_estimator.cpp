@@ -166,7 +166,10 @@ void PointEstimator::close_block() {
   const double advance_us =
       clock_.close_block(block_end_s_, get_long_term_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
-  set_rate({filter.get_trajectory().slope_ppm, std::sqrt(filter.get_slope_variance_ppm2())});
+  const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
+                                 std::sqrt(filter.get_slope_variance_ppm2())};
+  set_rate(slope_ppm);
+  slope_correction_ppm_ = find_slope_correction_ppm(slope_ppm, get_long_term_slope_ppm());
   drift_variance_us2_ += parameters_->drift_per_s * filter.get_phase_variance_us2() * elapsed_s;
   range_ = {range_.min_us - advance_us, range_.max_us - advance_us};
 
@@ -245,7 +248,7 @@ Estimate PointEstimator::track_estimate(const Bound& bound) {
   const Trajectory trajectory =
       clock_.get_filter().predict_trajectory(range_time_s_, get_long_term_slope_ppm());
   range_ = get_offset_range(bound, *origin_, trajectory.get_phase_us(range_time_s_));
-  const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_));
+  const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_) + slope_correction_ppm_);
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
   check_local_rate(bound);
   return estimate;
@@ -364,6 +367,7 @@ double PointEstimator::get_long_term_slope_ppm() const {
 void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
                                     double slope_error_ppm) {
   is_tracking_ = true;
+  slope_correction_ppm_ = 0;
   origin_ = origin;
   clock_ = LocalClock(*parameters_, liar_count_, std::vector<PathLevels>(stores_.size()),
                       trajectory, slope_error_ppm);

@@ -96,6 +96,8 @@ class PointEstimator {
   std::vector<MinDelays> min_delays_;
   Rate rate_;
   Rate rate_error_;
+  /// Added to the local clock's slope in the served rate.
+  double slope_correction_ppm_ = 0;
   /// Unset until the rate of this run of the counter has settled.
   std::optional<ServedRate> served_rate_;
 
