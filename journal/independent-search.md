@@ -97,6 +97,7 @@ Seeds therefore give other scenarios than above.
 | 65d6508, cc1ff84 | And permanent liars | 24,000 from 2,020,000 and 2,040,000 | 1 / 4 |
 | 55526c8, which charges a drain at once | The same | 2,060,000 to 2,071,999 | 0 / 1 |
 | d514d05 | The same | 2,080,000 to 2,088,999 | 0 / 0 |
+| 1ca412c | The same | 2,100,000 to 2,102,999 | 0 / 1 |
 
 The worst was 1.4 ms outside the bound without a liar: a detour during the slow drain of a 29 ms queue. Narrower
 distributions on six servers found more: 5 in 24,000 traces with two permanent liars, and 6 in 12,000 with a
