@@ -11,7 +11,7 @@ namespace {
 /// The local clock drifts too little to matter within a shorter silence.
 constexpr double kMinSilenceS = 40;
 /// These span about half a minute.
-constexpr std::ptrdiff_t kRecentBlockCount = 4;
+constexpr std::ptrdiff_t kLatestBlockCount = 4;
 
 /// Returns the smallest change of the offset since `start_s` that the exchanges permit. Its
 /// error is the smallest size of that change, which is known even if the paths differ on its sign.
@@ -19,18 +19,18 @@ UncertainValue find_proven_drift_us(std::span<const ExchangeStore> stores, doubl
                                     std::size_t liar_count) {
   ErrorVote vote;
   ErrorVote size_vote;
-  for (std::size_t index = 0; index < stores.size(); ++index) {
-    const std::span<const Block> blocks = stores[index].get_blocks();
+  for (const ExchangeStore& store : stores) {
+    const std::span<const Block> blocks = store.get_blocks();
     const auto later = std::ranges::upper_bound(blocks, start_s, {}, &Block::time_s);
     if (later == blocks.end()) {
       continue;
     }
     const Block& earlier = later == blocks.begin() ? *later : later[-1];
     const Block& recent =
-        *std::ranges::min_element(blocks.end() - std::min(blocks.end() - later, kRecentBlockCount),
+        *std::ranges::min_element(blocks.end() - std::min(blocks.end() - later, kLatestBlockCount),
                                   blocks.end(), {}, &Block::round_trip_us);
     const double queueing_error_us =
-        (earlier.round_trip_us + recent.round_trip_us) / 2 - stores[index].find_min_round_trip_us();
+        (earlier.round_trip_us + recent.round_trip_us) / 2 - store.find_min_round_trip_us();
     const double change_us = recent.get_offset_us() - earlier.get_offset_us();
     vote.add_interval({queueing_error_us + change_us, queueing_error_us - change_us});
     size_vote.add_interval({kInfinity, queueing_error_us - std::abs(change_us)});
