@@ -56,3 +56,10 @@ The p99 rate error on quiet networks rose from 20 to 29 ppb. Under milliseconds 
 
 Both near servers can fake a shorter route from the first start. Its end has the timestamps of a real
 detour, so 11 of 4,000 such directed scenarios stayed 10 to 21 us wrong.
+
+## Known liars
+
+The check on five machines broke promise 2 once, by 0.9 us. Two servers were 60 us ahead and hid up to 100 us of
+delay. The causal layer knew them as self-contradictory, but their few plausible exchanges looked the most precise, and
+held the estimate at the edge of the bound. Such a server now votes only with the offset that was accepted earlier.
+That host's largest error fell from 47 to 7 us, and from 63 to under 8 us in `known_liar_test.cpp`.

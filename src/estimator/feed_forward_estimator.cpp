@@ -23,6 +23,8 @@ class FeedForwardEstimator final : public Estimator {
     const RouteChange route_change = route_trackers_[exchange.server_index].add_exchange(
         exchange, point_estimator_.get_rate(), point_estimator_.get_rate_error());
     bound_estimator_.add_exchange(exchange, route_change);
+    point_estimator_.set_known_liar(exchange.server_index,
+                                    bound_estimator_.is_self_contradictory(exchange.server_index));
     point_estimator_.add_exchange(exchange, route_change);
   }
 

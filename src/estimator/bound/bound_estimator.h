@@ -49,6 +49,11 @@ class BoundEstimator {
     return causal_ ? causal_->get_verdict(server_index) : SourceVerdict::kSilent;
   }
 
+  /// Whether the server's own exchanges of the last kLiarWindow prove that it has lied.
+  [[nodiscard]] bool is_self_contradictory(std::size_t server_index) const {
+    return causal_ && causal_->is_marked(server_index);
+  }
+
   /// Contradictions with no bound in between count once. add_exchange() can raise the count.
   [[nodiscard]] std::uint64_t get_contradiction_count() const { return contradiction_count_; }
 

@@ -37,6 +37,11 @@ class CausalBound {
     return BoundSnapshot{integrator_.get_counter(), *time_, integrator_.get_drift()};
   }
 
+  /// See CausalSource::is_marked().
+  [[nodiscard]] bool is_marked(std::size_t server_index) const {
+    return sources_[server_index].is_marked(get_counter());
+  }
+
   [[nodiscard]] CounterTime get_counter() const { return integrator_.get_counter(); }
 
   /// Returns the counter value until which more agreeing servers are fresh than may lie.

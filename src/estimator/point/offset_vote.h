@@ -19,6 +19,8 @@ struct PathOffset {
   double accepted_drift_variance_us2 = 0;
   double accepted_duration_s = 0;
   bool is_outlier = false;
+  /// See PointEstimator::set_known_liar().
+  bool is_known_liar = false;
 };
 
 void visit_fields(MaybeConst<PathOffset> auto& offset, auto& visitor) {

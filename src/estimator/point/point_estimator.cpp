@@ -206,9 +206,12 @@ UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores
                                            double drift_variance_us2, double elapsed_s) {
   for (std::size_t index = 0; index < stores.size(); ++index) {
     offsets[index].current_us =
-        estimate_path_offset(stores[index].get_blocks(), drift_variance_us2,
-                             server_errors_us[index], min_delays_[index], *parameters_);
-    offsets[index].is_outvoted = is_tracking_ && clock_.get_paths()[index].is_outvoted;
+        offsets[index].is_known_liar
+            ? UncertainValue{}
+            : estimate_path_offset(stores[index].get_blocks(), drift_variance_us2,
+                                   server_errors_us[index], min_delays_[index], *parameters_);
+    offsets[index].is_outvoted =
+        offsets[index].is_known_liar || (is_tracking_ && clock_.get_paths()[index].is_outvoted);
   }
   correct_silent_offsets(stores, offsets, liar_count_);
   return vote_on_offset(offsets, liar_count_, range, drift_variance_us2, elapsed_s, *parameters_);

@@ -43,6 +43,11 @@ class PointEstimator {
   /// Adds the rates, and the verdicts of the vote on the offset, to the bound's `diagnostics`.
   void extend_diagnostics(EstimatorDiagnostics& diagnostics) const;
 
+  /// A known liar votes on the offset only with what was accepted from it before.
+  void set_known_liar(std::size_t server_index, bool is_known_liar) {
+    offsets_[server_index].is_known_liar = is_known_liar;
+  }
+
   /// The latest rate and its likely maximum error.
   [[nodiscard]] Rate get_rate() const { return rate_; }
   [[nodiscard]] Rate get_rate_error() const { return rate_error_; }
