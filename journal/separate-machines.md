@@ -83,6 +83,27 @@ arrived after the next request; a4d7f44 mends that. The third run does not separ
 quieter machine, and its remaining 1.2 points are unexplained. The first run dropped 888 packets in 155
 million exchanges, and missed 99.99% within 50 us by 2,506 unanswered probes just after the mass reboot.
 
+### 40,000 daemons with faster polls on floors
+
+Commit a876f9d, `storm-short-40k --declare 0.94 --seed 4105`, on 80 machines with 8 cores in one site, and
+one more for a single PostgreSQL node and `simulate`. The 43 shards with a server or with rebooting hosts had
+weight 250, and the other 37 had 790. All shards printed the same score, and five promises held.
+
+| | `live` | `simulate` |
+| --- | --- | --- |
+| `bound_within_target`; they must agree to one point | 97.77% | 98.26% |
+| The same in sites a; b; c | 98.64%; 95.60%; 99.42% | 98.95%; 96.45%; 99.73% |
+| `proved_within_target` | 74.87% | 75.04% |
+| `within_target`; the target is 99.99% | 99.9908% | 99.9990% |
+| Error p99.9; largest | 5.8 us; 41.8 us | 6.4 us; 16.4 us |
+| Reboot to 50 us, p99 | 0.40 s | 0.03 s |
+| Server queue swell | 41x | 45x |
+| Exchanges; dropped packets; largest packet lag | 190 million; 4,108; 0.73 s | |
+| Acknowledged batches, all read back | 9,760 | |
+
+All 2,160 misses were unanswered probes, 200 fewer than the target allows. All but one were in the site
+whose hosts reboot. That one, on a host that never restarted, and the largest error are unexplained.
+
 ## Store, site and machine faults
 
 `storm-short` ran on six equal shards with 4 cores each. In this order, the primary's machine was
@@ -134,6 +155,33 @@ its SQLite file was no longer a database. PostgreSQL had no such control.
 The method has two limits. On these disks any `fsync` also persists all renames, so it cannot detect
 a missing directory `fsync`. The kernel keeps its boot ID, so the daemons saw a lost page and not a
 new boot.
+
+## The independent check
+
+Two machines with 8 cores each ran the `servers`, `hosts` and `benches` roles of
+`scripts/check-promises.sh`, with the servers on loopback. Three with 2 cores ran PostgreSQL. The primary was
+cut off from 5 to 50 s. Both host machines lost power at 55 and 102 s, and all three store machines at 82 s.
+The roles drew new seeds for their own faults in each run.
+
+| | a876f9d | b90c430 |
+| --- | --- | --- |
+| Verdict | **failed**: promise 2 | passed |
+| Answers, on 68 hosts | 1.41 billion | 1.40 billion |
+| Periods compared with the control host; `honest_bound` violations | 1,439; **1** | 1,474; 0 |
+| Host faults, with no backward step | 2,298 | 2,322 |
+| Restarts after a reported save, none lost | 787 | 756 |
+| Acknowledged batches in SQLite; in PostgreSQL; none lost | 2,568; 2,145 | 2,675; 2,225 |
+| Largest error under the `short-path` liars | 47.3 us | 6.0 us |
+| Half-second windows with an error over 20 us under them | 911 of 1,190 | 0 of 1,229 |
+
+The violation was an error of 43.3 us, inside its own interval, while the control host's widest bound was
+42.5 us. Two liars that were 60 us ahead and hid up to 100 us of delay each way had pulled the estimate to the
+end of the interval. The daemon logged both as self-contradictory, but the point estimator did not use that
+verdict. The records of two earlier runs have the same errors, up to 45 us. b90c430 removes such servers from
+the offset vote; see [restarts-and-near-liars.md](restarts-and-near-liars.md).
+
+Liars that stay consistent can still move the estimate inside the bound. In the second run, the `drift` liars
+came closest to a violation: 37.8 us against 43.4 us.
 
 ## Other findings
 
