@@ -42,6 +42,10 @@ were chosen, so only its new seeds are evidence for them.
 
 With these, the layer no longer needs to be off for f = 0 or loose for f = 1. It outvotes two paths at any f instead.
 
+The costs above came from replayed traces, which poll once a second. With the host's own faster polls, correlated queues raised
+false alarms, and charging each at once cost 10 to 13 points on three realistic detours (tuned site: 97.6 to 86.3%). Charging only
+after six consecutive falling samples gives 96.2%, with the same failures in the corpus.
+
 ## Tried and dropped
 
 | Option | Result |

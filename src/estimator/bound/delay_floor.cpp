@@ -19,6 +19,7 @@ EdgeChange DelayFloor::add_sample(const DelaySample& sample, double widening_ns,
   edge_widening_ns_ += widening_ns;
   const double drop_ns = edge_.timestamp_ns - sample.timestamp_ns;
   if (drop_ns < 0 && sample.counter - edge_.counter <= kLimitReplacementAge) {
+    drain_.add_miss();
     return {};
   }
   // Since the last hit, the delay has changed by between -drop_ns and max_rise_ns.
@@ -108,7 +109,7 @@ void DelayFloor::settle_exposure(const EdgeChange& own, const EdgeChange& opposi
   exposure_ns_ = std::max(exposure_ns_, std::min(peak_ns_ - round_trip_ns, own.drop_ns - moved_ns));
   if (drain_.is_draining()) {
     exposure_ns_ = std::max(exposure_ns_, drain_.get_fall_ns());
-    const double fall_ns = drain_.get_likely_fall_ns();
+    const double fall_ns = drain_.is_steady() ? drain_.get_likely_fall_ns() : 0;
     charge_exposure(fall_ns);
     peak_ns_ -= fall_ns;
     trough_ns_ -= fall_ns;

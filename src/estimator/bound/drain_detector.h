@@ -23,10 +23,14 @@ class DrainDetector {
     }
     fall_ns_ += std::max(drop_ns, 0.0);
     likely_fall_ns_ = std::max(likely_fall_ns_ + drop_ns - widening_ns / 2, 0.0);
+    falling_run_length_ = excess_ns > 0 ? falling_run_length_ + 1 : 0;
     falling_hit_count_ = std::clamp(falling_hit_count_ + (excess_ns > 0 ? 1 : -0.5), 0.0,
                                     2 * bound::kMinDrainHitCount);
     is_draining_ = falling_hit_count_ >= bound::kMinDrainHitCount && excess_sum_ns_ > step_ns / 2;
   }
+
+  /// A sample was outside the edge.
+  void add_miss() { falling_run_length_ = 0; }
 
   /// Records that `amount_ns` of the fall has left the floor.
   void subtract_fall(double amount_ns) {
@@ -51,6 +55,9 @@ class DrainDetector {
   /// Whether the fall has too many hits to be a few fast packets.
   [[nodiscard]] bool is_draining() const { return is_draining_; }
 
+  /// Whether every recent sample fell, which a fluctuating queue rarely does.
+  [[nodiscard]] bool is_steady() const { return falling_run_length_ >= bound::kMinDrainHitCount; }
+
  private:
   [[nodiscard]] static double add_margin(double fall_ns) {
     return fall_ns + std::min(bound::kMarginPerFall * fall_ns, bound::kMaxFallMarginNs);
@@ -61,6 +68,7 @@ class DrainDetector {
   double likely_fall_ns_ = 0;
   /// Hits with an excess, less half of the others.
   double falling_hit_count_ = 0;
+  int falling_run_length_ = 0;
   bool is_draining_ = false;
 };
 
