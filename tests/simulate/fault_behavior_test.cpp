@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "bench/sim/scenario_file.h"
 #include "bench/simulate/simulation.h"
 #include "support/test_scenario.h"
 
@@ -208,6 +209,16 @@ TEST_F(FaultTest, LeapSecondIsUnsynchronizedForOneSecond) {
 TEST_F(FaultTest, EraRolloverHasNoEffect) {
   run_events("", "2036-02-07T06:18:16Z");
   EXPECT_TRUE(check_probes({kStart, kEnd}, is_accurate));
+}
+
+TEST(RealisticNetworkTest, FloorsOutlastCorrelatedQueuesUnderFastPolls) {
+  const sim::Scenario scenario =
+      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
+                         "/scenarios/realistic/tuned-site-reroute-step.toml")
+          .value();
+  const Score score = score_simulation(sim::scale_scenario(scenario, 18));
+  EXPECT_EQ(score.worst_host_coverage, 1);
+  EXPECT_GT(score.fleet.availability, 0.92);
 }
 
 }  // namespace
