@@ -1,40 +1,97 @@
 # Timing against the first release
 
-f5e9f0d and the later code ran alternately, three times each, on an idle virtual machine with 32 Zen 3
-cores. The later code was ea55f27 for the server and the merge, and d0cb42c for the rest.
+f5e9f0d and the later code ran alternately on idle virtual machines with 32 Zen 3 cores, three times
+each on one machine. Figures are in run order, and a semicolon separates machines. The physical hosts
+are shared; steal time is in core-seconds. b90c430 is a876f9d with one change to the offset vote.
 
-| Figure | f5e9f0d | Later |
+The stamp and the daemon's ratio to `chronyd` are unchanged. `curlew_now` and `Clock::read` cost 1.2 and
+1.4 ns more. The merge takes a quarter less time, and the simulation 1.4 times as much for each exchange.
+
+## Stamp, daemon, server and merge
+
+| Figure | f5e9f0d | a876f9d |
 | --- | --- | --- |
-| `Clock::now`, ns | 26.9, 27.1, 26.7 | 27.4, 27.5, 28.0 |
-| Over an ordered counter read | 1.22, 1.23, 1.21 | 1.25, 1.25, 1.27 |
-| Over `clock_gettime` | 0.99, 0.99, 0.99 | 1.01, 1.02, 1.03 |
-| `curlew_now`, ns | 27.3, 27.3, 27.2 | 28.5, 28.4, 28.8 |
-| `Clock::read`, ns | 33.3, 33.6, 33.0 | 32.5, 32.6, 32.9 |
-| AVX2 conversion, ns | 0.93, 0.93, 0.94 | 0.93, 0.92, 0.93 |
-| Daemon, % of a core over 40 s | 0.108, 0.110, 0.109 | 0.114, 0.109, 0.101 |
-| `chronyd` beside it | 0.126, 0.127, 0.133 | 0.127, 0.125, 0.126 |
-| Server, thousand basic replies a second | 439, 448, 456 | 487, 454, 423 |
-| The same, interleaved | 393, 338, 270 | 317, 317, 306 |
-| Merge of 10^8 binary events, s | 1.74, 1.75, 1.75 | 1.32, 1.26, 1.35 |
-| The same from CSV | 2.93, 2.81, 2.74 | 2.39, 2.33, 2.53 |
-| Its CPU time, s | 38, 37, 37 | 45, 44, 47 |
-| Storm, million exchanges | 689 | 727 |
-| Wall time, s | 19.3, 20.3, 19.9 | 31.5, 31.0, 31.5 |
-| CPU time, s | 588, 613, 607 | 909, 917, 912 |
-| Million exchanges per second and core | 1.12, 1.06, 1.08 | 0.72, 0.73, 0.72 |
-| Memory, MiB | 463, 461, 469 | 1,212, 1,210, 1,224 |
+| `Clock::now`, ns | 27.0, 26.5, 26.5; 27.0, 26.6, 26.2 | 26.8, 29.0, 26.7; 26.6, 26.6, 26.5 |
+| Over an ordered counter read | 1.22, 1.21, 1.20; 1.23, 1.21, 1.19 | 1.21, 1.28, 1.21; 1.21, 1.21, 1.21 |
+| Over `clock_gettime` | 0.99, 0.98, 0.98; 0.99, 0.98, 0.97 | 0.99, 1.003, 0.99; 0.98, 0.98, 0.98 |
+| `curlew_now`, ns | 27.2, 27.4, 27.1; 27.6, 27.1, 27.0 | 28.4, 30.2, 28.1; 28.4, 28.5, 28.4 |
+| `Clock::read`, ns | 33.1, 33.1, 32.9; 33.2, 33.1, 33.0 | 34.4, 41.4, 34.4; 34.5, 34.6, 34.5 |
+| AVX2 conversion, ns | 0.93, 0.98, 0.96; 0.93, 0.92, 0.93 | 0.92, 1.28, 0.92; 0.94, 0.99, 0.98 |
+| Daemon, % of a core over 40 s | 0.117, 0.108, 0.111 | 0.118, 0.135, 0.119 |
+| `chronyd` beside it | 0.138, 0.121, 0.132 | 0.137, 0.146, 0.140 |
+| Datagrams a second, both daemons and their servers | 23.3, 23.3, 23.4 | 23.3, 23.5, 23.2 |
+| Server, thousand basic replies a second | 503, 429, 489; 550, 456, 553 | 437, 415, 419; 477, 581, 596 |
+| `chronyd` under that load | 116, 122, 117 | 110, 90, 89 |
+| Server, interleaved | 313, 361, 358; 353, 429, 387 | 330, 301, 291; 381, 422, 414 |
+| Merge of 10^8 binary events, s | 1.77, 2.25, 1.80 | 1.34, 1.31, 1.62 |
+| Its peak memory, MiB | 209, 208, 210 | 336, 332, 344 |
+| The same from CSV, s | 2.91, 4.44, 2.83 | 2.26, 2.32, 3.46 |
+| Its CPU time, s | 38, 44, 37 | 44, 44, 54 |
+| Steal time during the merges | 0, 34, 0 | 0, 0, 72 |
 
-The runs of d0cb42c waited 27 to 45 core-seconds for the physical host, and those of f5e9f0d 4 to 9.
-Storm at ea55f27 reached 0.78, 0.72 and 0.82. `estimator-speed.md` has its profile.
+Each server and merge figure is the median of three consecutive measurements. On the first machine
+the server seemed 14% slower, and one conversion took 1.28 ns. `chronyd` and `clock_gettime` were
+slower in those runs too, and neither result recurred on the second machine.
 
-Storm with 40,000 hosts was not repeated. Before the first release it took 10.5 times the time and 9.5
+## Storm
+
+| Figure | f5e9f0d | a876f9d; b90c430 |
+| --- | --- | --- |
+| Million exchanges | 689 | 727 |
+| Wall time, s | 22.7, 26.6, 19.3; 19.4, 19.9, 18.3 | 29.2, 30.2, 41.6; 28.6, 28.0, 28.4 |
+| CPU time, s | 637, 658, 590; 591, 609, 561 | 895, 925, 974; 878, 865, 867 |
+| Steal time | 46, 120, 2; 3, 4, 0 | 5, 9, 252; 3, 1, 10 |
+| Million exchanges per second and core | 0.95, 0.81, 1.11; 1.11, 1.08, 1.18 | 0.78, 0.75, 0.55; 0.79, 0.81, 0.80 |
+| Memory, MiB | 463, 468, 465; 464, 468, 458 | 863, 870, 872; 873, 883, 872 |
+
+The manual quotes b90c430. `simulation-cost.md` explains why the target of 1.5 is missed.
+
+## The later code alone
+
+| Figure | Commit | Runs |
+| --- | --- | --- |
+| `convert_system_time()` and a clock read, ns | a876f9d | 777, 734, 731 |
+| Its median half width (p99), us | a876f9d | 2.22 (4.32), 2.22 (4.34), 2.23 (4.25) |
+| The call with a declared slew, ns | a876f9d | 760, 783, 765 |
+| Its median half width (p99), us | a876f9d | 0.31 (0.63), 0.31 (0.59), 0.32 (0.62) |
+| 10^9 events to npy, s | a876f9d | 7.52, 7.04, 6.97 |
+| A 10 ms slice to npy (to CSV), s | a876f9d | 1.41 (1.44), 0.75 (1.00), 0.81 (1.05) |
+| 10^8 events to npy (on tmpfs), s | b90c430 | 0.87 (2.61), 0.95 (2.52), 1.26 (2.95) |
+| The same to CSV (from CSV), s | b90c430 | 1.28 (2.22), 1.27 (2.22), 1.28 (2.22) |
+| `sort -m` (in one pass), s | | 43.8 (6.3), 29.6 (6.1), 30.2 (8.4) |
+| `append_stamp` for 20 s, p99.99, ns | b90c430 | 541, 411, 541 |
+| Fleet audit (with violations), s | b90c430 | 6.3 (17.4), 5.9 (14.5), 5.3 (15.6) |
+| Audit of 60 days (with violations), s | b90c430 | 1.02 (21.0), 1.09 (20.9), 1.00 (26.1) |
+| Restamp of 10^7 counters (with a declared slew), s | b90c430 | 1.94 (2.04), 1.77 (1.80), 1.89 (2.37) |
+| System times, likewise | b90c430 | 2.81 (3.11), 2.63 (2.67), 2.81 (2.61) |
+| Packets, likewise | b90c430 | 4.11 (4.53), 3.89 (3.68), 3.71 (3.93) |
+
+## On an overloaded physical host
+
+A trial of the commands, one run each, had about 2,000 core-seconds of steal time in each run. The
+manual does not use it.
+
+| Figure | f5e9f0d | 1a81efe |
+| --- | --- | --- |
+| `Clock::now` over an ordered counter read | 1.21 | 1.32 |
+| AVX2 conversion, ns | 0.96 | 1.71 |
+| Daemon over `chronyd` | 0.82 | 0.86 |
+| Server over `chronyd` | 1.06 | 1.05 |
+| Storm, million exchanges per second and core | 0.29 | 0.32 |
+| Binary merge (from CSV), s | 11.9 (11.3) | 9.2 (20.0) |
+
+## Earlier measurements
+
+These were not repeated on the commits above.
+
+Before the first release, storm with 40,000 hosts took 10.5 times the time and 9.5
 times the memory of 4,000 hosts.
 
-## The stamp
+### The stamp
 
 A read gained two steps: it tests whether the writer has exited, and it records itself for the stamp
-writer. Together they cost 0.6 ns on Zen 3. Variants of the first were timed alternately in one loop on
-a loaded Zen 5, and none was faster:
+writer. Together they cost 0.6 ns on Zen 3 at d0cb42c, and nothing measurable in the runs above.
+Variants of the first were timed alternately in one loop on a loaded Zen 5, and none was faster:
 
 | Variant | Median ns, three runs |
 | --- | --- |
@@ -46,14 +103,14 @@ a loaded Zen 5, and none was faster:
 One run of the benchmark on that machine, before the record moved ahead of the validation, gave 1.31
 ordered reads and 0.93 of `clock_gettime`. AVX-512 conversion took 0.40 ns there.
 
-## The daemon
+### The daemon
 
 On the loaded Zen 5 the daemon took 0.146% of a core (0.118 to 0.214) and `chronyd` 0.140% (0.109 to
 0.210). 71% of the daemon's samples were in the kernel: 31% under `ppoll`, 25% under `sendmmsg`, 5%
 under `recvmmsg` and 4% under `fsync`. Buffering nonces, or omitting the read that finds the error
 queue empty, would each save about 1% by that profile, and neither was done.
 
-## Other commands
+### Other commands
 
 On the same machine, `curlewctl now` and `status` took 7 ms, a replay of 192,081 rows 145 ms, a report
 on 4,000 hosts 40 ms and `Clock.now()` in Python 0.92 us.
