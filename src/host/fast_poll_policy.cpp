@@ -146,7 +146,8 @@ bool FastPollPolicy::admit_extra_request() {
 
 void FastPollPolicy::update_clean_share(Duration round_trip) {
   if (exchange_count_++ % kBlockSize == 0) {
-    const Duration change = abs(block_min_ - previous_block_min_);
+    const Duration change =
+        previous_block_min_ == Duration::max() ? Duration{} : abs(block_min_ - previous_block_min_);
     const bool is_unsteady = change > kMaxSteadyChange && change < kStepExcess;
     remaining_unsteady_count_ =
         is_unsteady ? kUnsteadyBlockCount : std::max(remaining_unsteady_count_ - 1, 0);
