@@ -31,7 +31,13 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   saved_calibration.format_version = kCalibrationVersion;
   Bytes bytes;
   timekeeper.save_state(saved_calibration, bytes);
-  require_invariant(decode_calibration(bytes) == saved_calibration);
+  const auto decoded = decode_calibration(bytes);
+  require_invariant(decoded.has_value());
+  // save_state() writes the estimator's state only to `bytes`.
+  saved_calibration.estimator_state = decoded->estimator_state;
+  Bytes encoded;
+  encode_calibration(saved_calibration, encoded);
+  require_invariant(decoded == saved_calibration && encoded == bytes);
 }
 
 }  // namespace
