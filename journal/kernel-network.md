@@ -41,3 +41,14 @@ and `both`, but 0.03% in `start-in-upload`, where its median error was 257 us (o
 
 Under one-way CUBIC load the median bound is still 250 to 300 us, so the host is accurate but cannot
 prove it.
+
+## With the server load estimate
+
+| Run | `upload`, `download`, `start-in-upload` (% within 50 us) | Median bounds (us) | chrony's (us) |
+| --- | --- | --- | --- |
+| Alone, at high priority on a busy machine | 99.4, 94.8, 95.0 | 601, 698, 729 | 289, 271, 309 |
+| Beside 4c0b6d0, at normal priority | 100 each, for both | 41, 37, 41 | 47, 51, 60 |
+| Beside 4c0b6d0, at high priority | 100 each, for both | 242, 158, 274; 4c0b6d0: 138, 166, 352 | 132, 122, 219 |
+
+chrony's bounds show that the first run had the fullest queues. 4c0b6d0 did not run beside it, so it is unknown whether
+that miss is new.
