@@ -91,7 +91,6 @@ Bound BoundEstimator::select_served_bound(UnixTime time) const {
   };
   const bool is_declared_and_detoured =
       std::max(errors.low, errors.high) > bound::kMaxDeclaredCausalError && compensated_ &&
-
       std::ranges::any_of(declarations_, is_declared) && compensated_->has_usable_floor();
   const Duration max_error =
       is_declared_and_detoured ? bound::kMaxDeclaredCausalError : bound::kMaxCausalError;
