@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -29,11 +30,22 @@ struct EstimatorSettings {
   OscillatorEnvelope envelope;
   /// Whether the bound may subtract learned one-way delay floors.
   bool use_route_floors = true;
-  /// At most get_tolerated_liar_count(server_count), which is also the default.
+  /// At most get_tolerated_liar_count(get_vote_count()), which is also the default.
   std::optional<std::size_t> tolerated_liars;
+  /// For each server, the index of its vote, numbered from 0 without gaps. Servers with one vote
+  /// are one fault domain, and their limits intersect. If empty, each server has its own vote.
+  std::vector<std::size_t> vote_indexes;
+
+  [[nodiscard]] std::size_t get_vote_index(std::size_t server_index) const {
+    return vote_indexes.empty() ? server_index : vote_indexes[server_index];
+  }
+
+  [[nodiscard]] std::size_t get_vote_count() const {
+    return vote_indexes.empty() ? server_count : std::ranges::max(vote_indexes) + 1;
+  }
 
   [[nodiscard]] std::size_t get_liar_count() const {
-    return tolerated_liars.value_or(get_tolerated_liar_count(server_count));
+    return tolerated_liars.value_or(get_tolerated_liar_count(get_vote_count()));
   }
 };
 
