@@ -158,7 +158,7 @@ WarmHostState SimulatedHost::export_state(Tally& tally) {
   return {disk_.get_image(), disk_snapshots_, last_saved_, condition_.boot_index};
 }
 
-void SimulatedHost::send_packet(std::size_t server_index, ByteView packet) {
+void SimulatedHost::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
   network_.send_request(server_index, packet, now_counter_, now_);
 }
 

@@ -50,7 +50,7 @@ class SimulatedHost final : private HostActions {
   /// The state that ends with the daemon's process.
   struct Daemon;
 
-  void send_packet(std::size_t server_index, ByteView packet) override;
+  void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
   void handle_exchange(const Exchange& exchange) override;
   void handle_alarm(const Alarm& alarm) override;

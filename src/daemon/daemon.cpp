@@ -118,7 +118,7 @@ bool Daemon::shut_down(SteadyTime deadline) {
          is_idle && links_.is_idle() && reload_worker_.is_idle();
 }
 
-void Daemon::send_packet(std::size_t server_index, ByteView packet) {
+void Daemon::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
   links_[server_index].send_request(packet, steady_clock::now());
 }
 

@@ -48,7 +48,7 @@ class Daemon final : private HostActions {
   [[nodiscard]] bool shut_down(SteadyTime deadline);
 
  private:
-  void send_packet(std::size_t server_index, ByteView packet) override;
+  void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
   void handle_exchange(const Exchange& exchange) override;
   void handle_publication(const Segment& segment) override;

@@ -302,7 +302,7 @@ void Host::handle_timer(CounterTicks now) {
       const NtpPacket request = server.association.make_request(now, state.nonce_source);
       ++state.progress.request_count;
       server.fast_poll_policy.record_send_time(counter_time);
-      state.actions.send_packet(server_index, request.get_bytes());
+      state.actions.send_packet(server_index, FlowId{}, request.get_bytes());
     }
     state.poll_scheduler.set_poll_count(server_index, server.get_poll_count(), counter_time);
   }

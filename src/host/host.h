@@ -13,6 +13,7 @@
 #include "host/host_settings.h"
 #include "host/host_status.h"
 #include "host/poll_scheduler.h"
+#include "host/polling/flow_id.h"
 #include "ntp/nonce_source.h"
 
 namespace curlew {
@@ -21,7 +22,7 @@ namespace curlew {
 class HostActions : public HostObserver {
  public:
   /// `packet` is valid during the call only.
-  virtual void send_packet(std::size_t server_index, ByteView packet) = 0;
+  virtual void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) = 0;
 
   /// Asks for CalibrationStore::save_calibration(), followed by Host::handle_save_result(). Until
   /// then, `encoded_calibration` stays valid and the host starts no other save.

@@ -124,7 +124,7 @@ bool HostFixture::was_alarm_raised(AlarmKind kind) const {
   return std::ranges::count(alarms, kind, &Alarm::kind) != 0;
 }
 
-void HostFixture::send_packet(std::size_t server_index, ByteView packet) {
+void HostFixture::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
   TestServer& server = servers[server_index];
   ++server.request_count;
   const UnixTime service_time = true_time + server.draw_forward_delay(random_);

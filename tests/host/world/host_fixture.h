@@ -68,7 +68,7 @@ class HostFixture : public testing::Test, public HostActions {
   [[nodiscard]] bool is_alarm_active(AlarmKind kind) const;
   [[nodiscard]] bool was_alarm_raised(AlarmKind kind) const;
 
-  void send_packet(std::size_t server_index, ByteView packet) override;
+  void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override { pending_save_ = encoded_calibration; }
   void handle_alarm(const Alarm& alarm) override { alarms.push_back(alarm); }
   /// Called with each periodic read of the clock.
