@@ -19,6 +19,8 @@ struct ServerSettings {
   MinDelays min_delays;
   /// The operator's limit on the error of this server while it is healthy; see ServerErrorLimit.
   std::optional<Duration> max_error;
+  /// Servers with the same non-empty group are one fault domain, and have one vote.
+  std::string group;
 };
 
 /// Requests to a server in one poll interval while faster polls narrow the bound.
@@ -50,8 +52,20 @@ struct HostSettings {
     return min_poll_interval.value_or(poll_interval / kDefaultFastPollCount);
   }
 
+  [[nodiscard]] std::vector<std::size_t> get_vote_indexes() const {
+    std::vector<std::size_t> vote_indexes;
+    std::size_t vote_count = 0;
+    for (const ServerSettings& server : servers) {
+      const auto first = std::ranges::find(servers, server.group, &ServerSettings::group);
+      const bool is_new_vote = server.group.empty() || &*first == &server;
+      vote_indexes.push_back(is_new_vote ? vote_count++ : vote_indexes[first - servers.begin()]);
+    }
+    return vote_indexes;
+  }
+
   [[nodiscard]] std::size_t get_liar_count() const {
-    return tolerated_liars.value_or(get_tolerated_liar_count(servers.size()));
+    return tolerated_liars.value_or(
+        get_tolerated_liar_count(std::ranges::max(get_vote_indexes()) + 1));
   }
 };
 

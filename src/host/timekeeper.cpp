@@ -99,7 +99,8 @@ std::unique_ptr<Estimator> Timekeeper::make_estimator(const HostSettings& settin
   return settings.estimator_factory({.server_count = settings.servers.size(),
                                      .envelope = envelope,
                                      .use_route_floors = settings.use_route_floors,
-                                     .tolerated_liars = settings.tolerated_liars});
+                                     .tolerated_liars = settings.tolerated_liars,
+                                     .vote_indexes = settings.get_vote_indexes()});
 }
 
 void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& state_indexes) {
