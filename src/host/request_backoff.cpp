@@ -14,12 +14,14 @@ constexpr Duration kMaxRateInterval = 64s;
 /// list does not remove its vote until the daemon restarts.
 constexpr Duration kMinDenyInterval = 64s;
 constexpr Duration kMaxDenyInterval = 1024s;
-/// The interval falls more slowly than it rises, so that most requests respect a server's limit.
-constexpr int kRepliesPerDecrease = 4;
-/// A limit that returns after a decrease is the server's policy, not an overload. It is retried
-/// after the first of these durations, and from then on after the second.
+/// A limit that returns after a decrease, and that the previous interval ends, is the server's
+/// policy. It is retried after the first of these durations, and from then on after the second.
 constexpr Duration kFirstHoldDuration = 1h;
 constexpr Duration kMaxHoldDuration = 24h;
+/// An interval this long costs the host answers, and its retries cost the server little. It is held
+/// for kLongIntervalHoldCount replies at most.
+constexpr Duration kLongInterval = 12s;
+constexpr int kLongIntervalHoldCount = 4;
 
 /// Unanswered requests before the first pause. The count doubles with the pause, so that an outage
 /// rarely ends while several servers are paused.
@@ -78,16 +80,18 @@ void RequestBackoff::handle_valid_reply() {
     answered_duration_ += std::max(min_interval_, poll_interval_);
     if (min_interval_ == Duration::zero()) {
       limit_count_ = answered_duration_ < kMaxHoldDuration ? limit_count_ : 0;
-    } else if (answered_duration_ >=
-               std::max(hold_duration_, kRepliesPerDecrease * min_interval_)) {
+    } else if (answered_duration_ >= get_hold_duration()) {
       decrease_interval();
     }
   }
 }
 
 void RequestBackoff::handle_rate_limit(Duration min_interval) {
-  if (!std::exchange(is_increasing_, true) && ++limit_count_ > 1) {
-    hold_duration_ = limit_count_ == 2 ? kFirstHoldDuration : kMaxHoldDuration;
+  if (!std::exchange(is_increasing_, true)) {
+    ++limit_count_;
+  } else if (!is_last_request_kissed_) {
+    // The server also refuses the interval that it answered before, as during an overload.
+    limit_count_ = 1;
   }
   increase_interval(min_interval, std::max(kMaxRateInterval, min_interval));
   is_denied_ = false;
@@ -104,7 +108,7 @@ void RequestBackoff::increase_interval(Duration min_interval, Duration max_inter
 
 void RequestBackoff::decrease_interval() {
   min_interval_ = min_interval_ < 4 * poll_interval_ ? Duration::zero() : min_interval_ / 2;
-  answered_duration_ = hold_duration_ = {};
+  answered_duration_ = {};
   is_increasing_ = false;
 }
 
@@ -119,6 +123,16 @@ bool RequestBackoff::end_silence() {
     effective_pause_count_ = pause_exponent_ = 0;
   }
   return false;
+}
+
+Duration RequestBackoff::get_hold_duration() const {
+  if (!is_increasing_ || limit_count_ == 1) {
+    return Duration::zero();
+  }
+  if (min_interval_ >= kLongInterval) {
+    return kLongIntervalHoldCount * min_interval_;
+  }
+  return limit_count_ == 2 ? kFirstHoldDuration : kMaxHoldDuration;
 }
 
 Duration RequestBackoff::get_pause_duration() const {

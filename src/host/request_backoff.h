@@ -34,14 +34,15 @@ class RequestBackoff {
   void decrease_interval();
   /// Returns whether the reply shows a silent rate limit.
   [[nodiscard]] bool end_silence();
+  /// Returns the time with valid replies that the next decrease needs.
+  [[nodiscard]] Duration get_hold_duration() const;
   [[nodiscard]] Duration get_pause_duration() const;
 
   Duration poll_interval_;
   Duration min_interval_{};
   CounterTime last_request_;
-  /// Time with valid replies since the interval last changed, and the time that a decrease needs.
+  /// Time with valid replies since the interval last changed.
   Duration answered_duration_{};
-  Duration hold_duration_{};
   /// How often the server has limited an interval that the host had not just increased.
   int limit_count_ = 0;
   int consecutive_kiss_count_ = 0;

@@ -46,6 +46,18 @@ TEST_F(PollingTest, KissCodesSlowOnlyTheirSenders) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+TEST_F(PollingTest, RepeatedRateEpisodesLeaveNoHold) {
+  for (const Duration gap : {10min, 1min, 2min, 3min, 5min}) {
+    for (int episode = 0; episode < 2; ++episode) {
+      send_kiss_codes(0, "RATE");
+      run_for(70s);
+      servers[0] = {};
+      run_for(episode == 0 ? gap : 8min);
+    }
+    EXPECT_EQ(get_status().servers[0].poll_interval, 1s) << to_seconds(gap);
+  }
+}
+
 // NTPsec's default limit is a score of 1 request a second, averaged with a time constant of 20 s.
 TEST_F(PollingTest, AverageRateLimitIsRarelyExceeded) {
   std::array<double, 2> scores{};
