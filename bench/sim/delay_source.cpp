@@ -7,16 +7,13 @@
 #include <optional>
 #include <vector>
 
-#include "bench/sim/fault_schedule.h"
 #include "bench/sim/random_process.h"
 
 namespace curlew::sim {
 namespace {
 
 struct SourceContext {
-  const Scenario& scenario;
   const Event& event;
-  std::size_t host_index;
   /// The same for all paths in the event's scope, and for both directions.
   Random parameters;
   /// The same for all packets that cross the scope in one physical direction.
@@ -49,8 +46,8 @@ class CorrelatedQueueSource final : public DelaySource {
         scale_ns_(draw_nanoseconds(context.parameters, queue.scale)),
         spread_(queue.spread) {}
 
-  double draw_delay_ns(ScenarioTime time, Random& random) override {
-    const double excess_load = load_.get_value(time) - threshold_;
+  double draw_delay_ns(const PacketContext& packet, Random& random) override {
+    const double excess_load = load_.get_value(packet.departure_time) - threshold_;
     return excess_load > 0
                ? scale_ns_ * excess_load * std::max(0.0, 1 + spread_ * random.draw_gaussian())
                : 0;
@@ -73,8 +70,8 @@ class TcpFlowSource final : public DelaySource {
         min_fill_(flow.min_fill),
         phase_(context.queue.draw_uniform()) {}
 
-  double draw_delay_ns(ScenarioTime time, Random& /*random*/) override {
-    const double cycles = to_seconds(time) / period_s_ + phase_;
+  double draw_delay_ns(const PacketContext& packet, Random& /*random*/) override {
+    const double cycles = to_seconds(packet.departure_time) / period_s_ + phase_;
     return buffer_ns_ * std::lerp(min_fill_, 1.0, cycles - std::floor(cycles));
   }
 
@@ -95,22 +92,15 @@ class MultipathSource final : public DelaySource {
     if (multipath.rehash_interval) {
       rehashes_.emplace(context.flow.derive_stream(1), *multipath.rehash_interval);
     }
-    for (const HostFault& fault : build_fault_schedule(context.scenario, context.host_index)) {
-      if (fault.kind == HostFaultKind::kStart) {
-        restart_times_.push_back(fault.time);
-      }
-    }
   }
 
-  double draw_delay_ns(ScenarioTime time, Random& random) override {
+  double draw_delay_ns(const PacketContext& packet, Random& random) override {
     if (balancing_ == Balancing::kPacket) {
       return member_delays_ns_[random.draw_index(member_delays_ns_.size())];
     }
-    // A restarted daemon has new source ports.
     Random hash =
-        flow_hash_
-            .derive_stream(std::ranges::upper_bound(restart_times_, time) - restart_times_.begin())
-            .derive_stream(rehashes_ ? rehashes_->find_next_index(time) : 0);
+        flow_hash_.derive_stream(packet.source_port)
+            .derive_stream(rehashes_ ? rehashes_->find_next_index(packet.departure_time) : 0);
     return member_delays_ns_[hash.draw_index(member_delays_ns_.size())];
   }
 
@@ -119,7 +109,6 @@ class MultipathSource final : public DelaySource {
   Random flow_hash_;
   std::vector<double> member_delays_ns_{0};
   std::optional<ChangeProcess> rehashes_;
-  std::vector<ScenarioTime> restart_times_;
 };
 
 class LatencySource final : public DelaySource {
@@ -127,11 +116,15 @@ class LatencySource final : public DelaySource {
   LatencySource(const Latency& latency, SourceContext& context)
       : latency_(latency),
         event_(context.event),
-        delay_ns_(draw_nanoseconds(context.parameters, latency.delay)) {}
+        delay_ns_(draw_nanoseconds(context.parameters, latency.delay)),
+        awake_delay_ns_(latency.is_wakeup()
+                            ? std::min(delay_ns_, to_nanoseconds(latency.awake_delay))
+                            : delay_ns_) {}
 
-  double draw_delay_ns(ScenarioTime time, Random& random) override {
+  double draw_delay_ns(const PacketContext& packet, Random& random) override {
     double probability = latency_.probability;
     if (latency_.decay_time) {
+      const ScenarioTime time = packet.departure_time;
       const ScenarioTime start =
           event_.get_occurrence(event_.count_started_occurrences(time) - 1).start;
       probability *= std::exp(-to_seconds(time - start) / to_seconds(*latency_.decay_time));
@@ -139,7 +132,8 @@ class LatencySource final : public DelaySource {
     if (!random.draw_bernoulli(probability)) {
       return 0;
     }
-    const double delay_ns = delay_ns_ * draw_factor(random);
+    const double delay_ns =
+        (packet.is_host_awake ? awake_delay_ns_ : delay_ns_) * draw_factor(random);
     return latency_.buffer && delay_ns > to_nanoseconds(*latency_.buffer)
                ? std::numeric_limits<double>::infinity()
                : delay_ns;
@@ -163,6 +157,7 @@ class LatencySource final : public DelaySource {
   const Latency& latency_;
   const Event& event_;
   double delay_ns_;
+  double awake_delay_ns_;
 };
 
 /// Identifies the group of paths that share a queue or a parameter.
@@ -207,9 +202,7 @@ std::unique_ptr<DelaySource> make_delay_source(const Scenario& scenario, const E
   const Random scope_stream = event_stream.derive_stream(key.index).derive_stream(key.subindex);
   const bool is_reverse = direction == Direction::kReverse;
   const std::size_t physical_direction = is_reverse != key.is_mirrored ? 1 : 0;
-  SourceContext context{.scenario = scenario,
-                        .event = event,
-                        .host_index = host_index,
+  SourceContext context{.event = event,
                         .parameters = scope_stream.derive_stream(2),
                         .queue = scope_stream.derive_stream(physical_direction),
                         .flow = scope_stream.derive_stream(3 + physical_direction)

@@ -106,6 +106,16 @@ struct Latency {
   double probability = 1;
   std::optional<Duration> decay_time;
   std::optional<Duration> buffer;
+  /// The measured 15 us of an idle host less the measured 12.6 us that a second packet saves.
+  Duration awake_delay{2'400};
+
+  /// Whether the packet waits in the host, between its NIC and its software timestamp.
+  [[nodiscard]] bool is_in_host() const { return placement.scope == DelayScope::kHost && !buffer; }
+  /// Whether `awake_delay` applies. The other distributions model interrupt coalescing.
+  [[nodiscard]] bool is_wakeup() const {
+    return is_in_host() && (distribution == LatencyDistribution::kLognormal ||
+                            distribution == LatencyDistribution::kGaussian);
+  }
 };
 
 struct Loss {
@@ -251,6 +261,10 @@ struct Event {
   /// Whether the effect delays, drops or repeats packets.
   [[nodiscard]] bool is_network_effect() const {
     return has_kind<RouteChange, Congestion, Loss, Duplicate>() || find_placement() != nullptr;
+  }
+  /// Whether the effect is a queue that packets with priority skip.
+  [[nodiscard]] bool is_shared_queue() const {
+    return has_kind<Congestion, CorrelatedQueue, TcpFlow>();
   }
   [[nodiscard]] bool requires_duration() const {
     return has_kind<Restart, Pause, Freeze, Suspend>();

@@ -19,6 +19,7 @@ NetworkPath::NetworkPath(const Scenario& scenario, std::size_t host_index, std::
     : random_(scenario.seed, RandomStream::kPath, host_index, server_index),
       timeline_(scenario, [&](const Event& event) {
         return (event.is_network_effect() || event.has_kind<PollLockstep>()) &&
+               !(event.is_shared_queue() && scenario.has_priority()) &&
                scenario.is_path_selected(event, host_index, server_index);
       }) {
   const std::size_t site_index = scenario.get_site_index(host_index);
@@ -38,14 +39,16 @@ void NetworkPath::build_extension(const Scenario& scenario, const Link& link,
                                   std::size_t host_index, std::size_t server_index) {
   const std::vector server_indexes =
       scenario.get_server_indexes(scenario.get_site_index(host_index));
-  Extension extension{HostLoad(scenario, host_index), link.recording.get(),
+  Extension extension{HostLoad(scenario, host_index), scenario.awake_time, link.recording.get(),
                       static_cast<std::size_t>(std::ranges::find(server_indexes, server_index) -
                                                server_indexes.begin())};
+  bool has_delay_source = false;
   for (const Direction direction : {Direction::kForward, Direction::kReverse}) {
     const auto index = static_cast<std::size_t>(direction);
     for (const Event* event : timeline_.get_events()) {
       if (auto source = make_delay_source(scenario, *event, host_index, server_index, direction)) {
-        extension.delays[index].push_back(
+        has_delay_source = true;
+        extension.delays[index].select_list(*event).push_back(
             {event, event->find_placement()->load, std::move(source)});
       }
     }
@@ -57,9 +60,18 @@ void NetworkPath::build_extension(const Scenario& scenario, const Link& link,
       queue_mean_ns_ = 0;
     }
   }
-  if (link.recording || !extension.delays[0].empty() || !extension.delays[1].empty()) {
+  if (link.recording || has_delay_source) {
     extension_ = std::make_unique<Extension>(std::move(extension));
   }
+}
+
+std::vector<NetworkPath::EventDelay>& NetworkPath::DirectionDelays::select_list(
+    const Event& event) {
+  const auto* latency = std::get_if<Latency>(&event.effect);
+  if (latency != nullptr && latency->is_in_host()) {
+    return host_latency;
+  }
+  return event.has_kind<Multipath>() ? route : base;
 }
 
 void NetworkPath::apply_active_events() {
@@ -78,11 +90,14 @@ void NetworkPath::apply_active_events() {
     }
   }
   for (std::size_t index = 0; extension_ && index < directions_.size(); ++index) {
-    for (EventDelay& delay : extension_->delays[index]) {
-      delay.active_count =
-          std::ranges::count(timeline_.get_active_events(), delay.event, &ActiveEvent::event);
-      directions_[index].has_further_wait |= delay.active_count > 0;
+    DirectionDelays& delays = extension_->delays[index];
+    for (auto* list : {&delays.base, &delays.route, &delays.host_latency}) {
+      for (EventDelay& delay : *list) {
+        delay.active_count =
+            std::ranges::count(timeline_.get_active_events(), delay.event, &ActiveEvent::event);
+      }
     }
+    directions_[index].has_further_wait |= !delays.base.empty();
   }
   // Validation rules this out, except where scaling made disjoint host ranges overlap.
   for (DirectionState& state : directions_) {
@@ -116,12 +131,40 @@ double NetworkPath::draw_further_wait_ns(Direction direction, ScenarioTime time)
     }
     total_ns += to_nanoseconds(*delay - base_directions_[index].min_delay);
   }
-  const LoadSelector other_load =
-      extension_->load.is_busy(time) ? LoadSelector::kIdle : LoadSelector::kBusy;
-  for (const EventDelay& delay : extension_->delays[index]) {
-    for (std::size_t count = delay.load == other_load ? 0 : delay.active_count; count > 0;
-         --count) {
-      total_ns += delay.source->draw_delay_ns(time, random_);
+  return total_ns + draw_event_delays_ns(extension_->delays[index].base, {time});
+}
+
+FlowDelay NetworkPath::draw_extended_flow_delay(Direction direction, TimeSpan transit,
+                                                SourcePort port) {
+  seek_time(transit.start);
+  DirectionDelays& delays = extension_->delays[static_cast<std::size_t>(direction)];
+  PacketContext packet{transit.start, port};
+  const Duration route = round_to_duration(draw_event_delays_ns(delays.route, packet));
+  const ScenarioTime entry_time =
+      direction == Direction::kForward ? transit.start : transit.end + route;
+  TimeSpan& previous = delays.last_host_transit;
+  packet.is_host_awake =
+      entry_time >= previous.start && entry_time - extension_->awake_time < previous.start;
+  ScenarioTime exit_time =
+      entry_time + round_to_duration(draw_event_delays_ns(delays.host_latency, packet));
+  if (packet.is_host_awake) {
+    // The previous packet may still be waiting for the host to wake up.
+    exit_time = std::max(exit_time, previous.end);
+  }
+  previous = {entry_time, exit_time};
+  return {route, exit_time - entry_time};
+}
+
+double NetworkPath::draw_event_delays_ns(const std::vector<EventDelay>& delays,
+                                         const PacketContext& packet) {
+  double total_ns = 0;
+  for (const EventDelay& delay : delays) {
+    if (delay.load != LoadSelector::kAny &&
+        (delay.load == LoadSelector::kBusy) != extension_->load.is_busy(packet.departure_time)) {
+      continue;
+    }
+    for (std::size_t count = delay.active_count; count > 0; --count) {
+      total_ns += delay.source->draw_delay_ns(packet, random_);
     }
   }
   return total_ns;

@@ -14,6 +14,16 @@
 
 namespace curlew::sim {
 
+/// The parts of a packet's delay that depend on its source port and on the host's other packets.
+struct FlowDelay {
+  /// The extra delay of the multipath members.
+  Duration route{};
+  /// The time between the host's NIC and its software timestamp.
+  Duration host_latency{};
+
+  [[nodiscard]] Duration get_total() const { return route + host_latency; }
+};
+
 /// The network between one host and one server. A packet meets the events that are active when it
 /// leaves. Times may come in any order; each draw advances the path's random stream. A `direction`
 /// is kForward or kReverse.
@@ -32,7 +42,16 @@ class NetworkPath {
   }
 
   /// Returns when a packet that leaves at `time` arrives, or kNever if it is lost.
-  ScenarioTime draw_arrival_time(Direction direction, ScenarioTime time) {
+  ScenarioTime draw_arrival_time(Direction direction, ScenarioTime time, SourcePort port = 0) {
+    const ScenarioTime arrival_time = draw_base_arrival_time(direction, time);
+    return arrival_time == kNever
+               ? kNever
+               : arrival_time + draw_flow_delay(direction, {time, arrival_time}, port).get_total();
+  }
+
+  /// Returns the arrival time without the FlowDelay, or kNever. It can be drawn before the host has
+  /// selected the packet's port.
+  ScenarioTime draw_base_arrival_time(Direction direction, ScenarioTime time) {
     seek_time(time);
     const DirectionState& state = directions_[static_cast<std::size_t>(direction)];
     if (!random_.draw_bernoulli(state.delivery_probability)) {
@@ -50,6 +69,12 @@ class NetworkPath {
       }
     }
     return time + state.min_delay + round_to_duration(wait_ns);
+  }
+
+  /// `transit` ends at the packet's base arrival time. The host is awake for a packet that closely
+  /// follows the one of the previous call in that direction.
+  FlowDelay draw_flow_delay(Direction direction, TimeSpan transit, SourcePort port) {
+    return extension_ ? draw_extended_flow_delay(direction, transit, port) : FlowDelay{};
   }
 
   /// Returns how long after a reply that leaves at `time` its duplicate arrives, if it has one.
@@ -86,14 +111,26 @@ class NetworkPath {
     std::size_t active_count = 0;
   };
 
+  /// The DelaySources of one direction.
+  struct DirectionDelays {
+    std::vector<EventDelay> base;
+    std::vector<EventDelay> route;
+    std::vector<EventDelay> host_latency;
+    /// When the previous packet entered and left the host's network stack.
+    TimeSpan last_host_transit{ScenarioTime::min(), ScenarioTime::min()};
+
+    std::vector<EventDelay>& select_list(const Event& event);
+  };
+
   /// The state that only a path with recorded delays or a DelaySource needs.
   struct Extension {
     HostLoad load;
+    Duration awake_time;
     const DelayRecording* recording;
     /// The server's index among those that the host polls.
     std::size_t series_index;
     /// By direction.
-    std::array<std::vector<EventDelay>, 2> delays;
+    std::array<DirectionDelays, 2> delays;
   };
 
   void seek_time(ScenarioTime time) {
@@ -106,6 +143,8 @@ class NetworkPath {
   void apply_active_events();
   void apply_effect(const Effect& effect, Direction direction);
   double draw_further_wait_ns(Direction direction, ScenarioTime time);
+  FlowDelay draw_extended_flow_delay(Direction direction, TimeSpan transit, SourcePort port);
+  double draw_event_delays_ns(const std::vector<EventDelay>& delays, const PacketContext& packet);
   double draw_congestion_wait_ns(Direction direction, ScenarioTime time);
 
   Random random_;

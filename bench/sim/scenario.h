@@ -110,6 +110,9 @@ struct Scenario {
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
   Duration load_interval = std::chrono::minutes{10};
+  Duration awake_time = std::chrono::milliseconds{1};
+  std::size_t dscp = 0;
+  std::optional<std::size_t> priority_dscp;
   OscillatorSettings oscillator;
   std::vector<Site> sites;
   std::vector<Server> servers;
@@ -118,6 +121,7 @@ struct Scenario {
   std::vector<Event> events;
 
   [[nodiscard]] std::size_t get_host_count() const;
+  [[nodiscard]] bool has_priority() const { return dscp == priority_dscp; }
   [[nodiscard]] std::size_t get_site_index(std::size_t host_index) const;
   /// Returns the indexes of the servers that the hosts of a site poll, in file order.
   [[nodiscard]] std::vector<std::size_t> get_server_indexes(std::size_t site_index) const;

@@ -38,11 +38,13 @@ inline constexpr std::size_t kMaxOccurrenceCount = 100'000;
 inline constexpr Duration kMaxTime = std::chrono::days{366};
 inline constexpr Duration kMaxDelay = 1h;
 inline constexpr Duration kMinPollInterval = 100ms;
+inline constexpr Duration kMinFastPollInterval = 10ms;
 inline constexpr Duration kMaxPollInterval = 16s;
 /// NTP timestamps are ambiguous beyond 68 years.
 inline constexpr Duration kMaxStep = std::chrono::days{24'800};
 inline constexpr double kMaxFrequencyPpm = 10'000;
 inline constexpr double kMaxCelsius = 200;
+inline constexpr std::int64_t kMaxDscp = 63;
 
 void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_name("name", scenario.name);
@@ -53,11 +55,14 @@ void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_time("start_time", scenario.start_time);
   visitor.visit_duration("poll_interval", scenario.poll_interval, kMinPollInterval,
                          kMaxPollInterval);
-  visitor.visit_duration("min_poll_interval", scenario.min_poll_interval, kMinPollInterval,
+  visitor.visit_duration("min_poll_interval", scenario.min_poll_interval, kMinFastPollInterval,
                          scenario.poll_interval);
   visitor.visit_integer("tolerated_liars", scenario.tolerated_liars, 0,
                         get_tolerated_liar_count(kMaxServerCount));
   visitor.visit_duration("load_interval", scenario.load_interval, 1s, kMaxTime);
+  visitor.visit_duration("awake_time", scenario.awake_time, 0s, 1s);
+  visitor.visit_integer("dscp", scenario.dscp, 0, kMaxDscp);
+  visitor.visit_integer("priority_dscp", scenario.priority_dscp, 0, kMaxDscp);
 }
 
 void visit_fields(auto& visitor, OscillatorSettings& settings) {
@@ -212,6 +217,9 @@ void visit_fields(auto& visitor, Latency& latency) {
   visitor.visit_number("probability", latency.probability, 0, 1);
   visitor.visit_duration("decay_time", latency.decay_time, 1ms, kMaxTime);
   visitor.visit_duration("buffer", latency.buffer, 0s, kMaxDelay);
+  if (latency.is_wakeup()) {
+    visitor.visit_duration("awake_delay", latency.awake_delay, 0s, 10s);
+  }
 }
 
 void visit_fields(auto& visitor, Loss& loss) {

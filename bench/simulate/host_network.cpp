@@ -45,7 +45,7 @@ void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter
   if (is_extra) {
     const auto previous =
         std::ranges::find(plan_.rbegin(), plan_.rend(), path_index, &Request::path_index);
-    if (previous != plan_.rend() && previous->arrival_time > send_time) {
+    if (previous != plan_.rend() && previous->transit.end > send_time) {
       return;  // A host sends no extra request while a reply is outstanding.
     }
   }
@@ -64,24 +64,32 @@ void HostNetwork::begin_epoch(Tally& tally) {
   }
 }
 
-void HostNetwork::send_request(std::size_t path_index, ByteView packet, CounterTicks send_counter,
-                               sim::ScenarioTime send_time) {
+void HostNetwork::send_request(std::size_t path_index, FlowId flow_id, ByteView packet,
+                               CounterTicks send_counter, sim::ScenarioTime send_time) {
   ++prediction_.sent_count;
   while (next_index_ < plan_.size() && plan_[next_index_].send_counter < send_counter) {
     ++next_index_;
   }
   if (find_planned_time(send_counter) != sim::kNever &&
       plan_[next_index_].path_index == path_index) {
-    deliver_request(plan_[next_index_++], packet);
+    transmit_request(plan_[next_index_++], flow_id, packet);
     return;
   }
   ++unplanned_request_count_;
   Request request(path_index, send_counter, send_time);
   draw_forward_delay(request);
-  if (request.arrival_time < epoch_end_) {
+  if (request.transit.end < epoch_end_) {
     request.queue_wait =
-        queues_.estimate_wait(paths_[path_index].server_index, request.arrival_time);
+        queues_.estimate_wait(paths_[path_index].server_index, request.transit.end);
   }
+  transmit_request(request, flow_id, packet);
+}
+
+void HostNetwork::transmit_request(Request& request, FlowId flow_id, ByteView packet) {
+  Path& path = paths_[request.path_index];
+  request.port = path.ports.open_port(flow_id);
+  request.flow_delay =
+      path.network.draw_flow_delay(sim::Direction::kForward, request.transit, request.port);
   deliver_request(request, packet);
 }
 
@@ -90,7 +98,10 @@ void HostNetwork::remove_next_reply() {
   replies_.pop_back();
 }
 
-void HostNetwork::discard_packets() {
+void HostNetwork::close_sockets() {
+  for (Path& path : paths_) {
+    path.ports.close_ports();
+  }
   replies_.clear();
   deferred_requests_.clear();
 }
@@ -101,27 +112,29 @@ void HostNetwork::draw_forward_delay(Request& request) {
   if (departure_time != request.send_time) {
     request.transmit_counter = counter_.get_ticks(departure_time);
   }
-  request.arrival_time = network.draw_arrival_time(sim::Direction::kForward, departure_time);
+  request.transit = {departure_time,
+                     network.draw_base_arrival_time(sim::Direction::kForward, departure_time)};
 }
 
 void HostNetwork::queue_last_planned_request() {
   const Request& request = plan_.back();
-  if (request.arrival_time < epoch_end_ && plan_.size() <= queues_.get_max_request_count()) {
-    queues_.add_request(worker_index_, paths_[request.path_index].server_index,
-                        request.arrival_time, host_index_, plan_.size() - 1);
+  if (request.transit.end < epoch_end_ && plan_.size() <= queues_.get_max_request_count()) {
+    queues_.add_request(worker_index_, paths_[request.path_index].server_index, request.transit.end,
+                        host_index_, plan_.size() - 1);
   }
 }
 
 [[gnu::flatten]] void HostNetwork::deliver_request(const Request& request, ByteView packet) {
   const sim::ScenarioTime expiry_time = request.send_time + kMaxPacketLifetime;
-  if (request.arrival_time >= epoch_end_) {
-    if (request.arrival_time < expiry_time) {
+  if (request.transit.end >= epoch_end_) {
+    if (request.transit.end < expiry_time) {
       deferred_requests_.push_back({request, Bytes(packet.begin(), packet.end())});
     }
     return;
   }
   Path& path = paths_[request.path_index];
-  const sim::ScenarioTime dequeue_time = request.arrival_time + request.queue_wait;
+  const sim::ScenarioTime dequeue_time =
+      request.transit.end + request.flow_delay.get_total() + request.queue_wait;
   const sim::ScenarioTime reply_time = dequeue_time + path.service_time;
   const NtpPacket* reply = path.server.answer_request(
       packet, {dequeue_time, reply_time},
@@ -129,9 +142,9 @@ void HostNetwork::queue_last_planned_request() {
   if (reply == nullptr) {
     return;
   }
-  tally_->record_queue_wait(path.server_index, request.arrival_time, request.queue_wait);
+  tally_->record_queue_wait(path.server_index, request.transit.end, request.queue_wait);
   const sim::ScenarioTime arrival_time =
-      path.network.draw_arrival_time(sim::Direction::kReverse, reply_time);
+      path.network.draw_arrival_time(sim::Direction::kReverse, reply_time, request.port);
   if (arrival_time < expiry_time) {
     add_reply(request, arrival_time, *reply);
     if (const std::optional<Duration> delay = path.network.draw_duplicate_delay(reply_time)) {
@@ -143,6 +156,7 @@ void HostNetwork::queue_last_planned_request() {
 void HostNetwork::add_reply(const Request& request, sim::ScenarioTime arrival_time,
                             const NtpPacket& packet) {
   IncomingReply& reply = replies_.emplace_back(arrival_time, request.path_index, packet);
+  reply.port = request.port;
   if (request.transmit_counter != request.send_counter) {
     reply.transmit_counter = request.transmit_counter;
   }

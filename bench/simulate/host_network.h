@@ -23,6 +23,7 @@ struct IncomingReply {
   sim::ScenarioTime arrival_time{};
   /// The index among the host's servers.
   std::size_t path_index = 0;
+  sim::SourcePort port = 0;
   /// Set if poll_lockstep delayed the request.
   std::optional<CounterTicks> transmit_counter;
   NtpPacket packet;
@@ -66,17 +67,20 @@ class HostNetwork {
                : sim::kNever;
   }
 
-  void send_request(std::size_t path_index, ByteView packet, CounterTicks send_counter,
-                    sim::ScenarioTime send_time);
+  void send_request(std::size_t path_index, FlowId flow_id, ByteView packet,
+                    CounterTicks send_counter, sim::ScenarioTime send_time);
 
   [[nodiscard]] sim::ScenarioTime get_next_reply_time() const {
     return replies_.empty() ? sim::kNever : replies_.front().arrival_time;
   }
   [[nodiscard]] const IncomingReply& get_next_reply() const { return replies_.front(); }
   void remove_next_reply();
+  [[nodiscard]] bool is_port_open(const IncomingReply& reply) const {
+    return paths_[reply.path_index].ports.is_open(reply.port);
+  }
 
-  /// Drops everything in flight, as closing the sockets does.
-  void discard_packets();
+  /// Also drops everything in flight.
+  void close_sockets();
 
   /// Returns the counts of the epoch before the last begin_plan().
   [[nodiscard]] LoadPrediction get_last_prediction() const { return last_prediction_; }
@@ -91,6 +95,7 @@ class HostNetwork {
     Duration service_time;
     sim::NetworkPath network;
     sim::ServerModel server;
+    sim::SourcePorts ports;
   };
 
   struct Request {
@@ -102,8 +107,12 @@ class HostNetwork {
     sim::ScenarioTime send_time;
     /// The counter when the request leaves the host.
     CounterTicks transmit_counter;
-    sim::ScenarioTime arrival_time{};
+    /// From the departure to the base arrival time, which orders the server's queue.
+    sim::TimeSpan transit;
     Duration queue_wait{};
+    /// Set when the host sends the request.
+    sim::SourcePort port = 0;
+    sim::FlowDelay flow_delay;
   };
 
   /// A sent request that arrives after the current epoch.
@@ -114,6 +123,7 @@ class HostNetwork {
 
   void draw_forward_delay(Request& request);
   void queue_last_planned_request();
+  void transmit_request(Request& request, FlowId flow_id, ByteView packet);
   void deliver_request(const Request& request, ByteView packet);
   void add_reply(const Request& request, sim::ScenarioTime arrival_time, const NtpPacket& packet);
 

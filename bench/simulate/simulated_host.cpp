@@ -158,8 +158,8 @@ WarmHostState SimulatedHost::export_state(Tally& tally) {
   return {disk_.get_image(), disk_snapshots_, last_saved_, condition_.boot_index};
 }
 
-void SimulatedHost::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
-  network_.send_request(server_index, packet, now_counter_, now_);
+void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
+  network_.send_request(server_index, flow_id, packet, now_counter_, now_);
 }
 
 void SimulatedHost::start_save(ByteView encoded_calibration) {
@@ -201,6 +201,10 @@ sim::ScenarioTime SimulatedHost::find_timer_time() {
 
 void SimulatedHost::receive_reply() {
   const IncomingReply& reply = network_.get_next_reply();
+  if (!network_.is_port_open(reply)) {
+    network_.remove_next_reply();
+    return;
+  }
   if (condition_.is_daemon_running()) {
     daemon_->host.handle_packet(reply.path_index, reply.packet.get_bytes(), now_counter_,
                                 now_counter_, reply.transmit_counter);
@@ -363,7 +367,7 @@ void SimulatedHost::stop_daemon() {
     last_saved_ = observe_calibration(progress.saved_calibration);
   }
   daemon_.reset();
-  network_.discard_packets();
+  network_.close_sockets();
 }
 
 }  // namespace curlew

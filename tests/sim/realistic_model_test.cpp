@@ -104,7 +104,7 @@ TEST(TcpFlowTest, RisesLinearlyInOneDirectionOfEachHost) {
   EXPECT_EQ(directions.size(), 2);
 }
 
-TEST(MultipathTest, SelectsAMemberForEachPacketFlowOrSourcePort) {
+TEST(MultipathTest, SelectsAMemberForEachPacketOrFlow) {
   const auto sample_members = [](const std::string& keys) {
     return sample_waits_us(make_jitterless_scenario(
         "{at = '0s', kind = 'multipath', extra_delay = ['5us', '150us']" + keys + "}"));
@@ -113,13 +113,70 @@ TEST(MultipathTest, SelectsAMemberForEachPacketFlowOrSourcePort) {
   EXPECT_EQ(count_distinct(per_packet), 4);
   EXPECT_NEAR(compute_share_above(per_packet, 0), 0.75, 0.01);
   EXPECT_EQ(count_distinct(sample_members("")), 1);
-  for (const char* keys : {", rehash_interval = '100s'",
-                           "}, {at = '50s', duration = '1s', every = '100s', count = 200, kind = "
-                           "'restart', mode = 'crash'"}) {
-    Series waits_us = sample_members(keys);
-    EXPECT_NEAR(
-        static_cast<double>(std::unique(waits_us.begin(), waits_us.end()) - waits_us.begin()), 150,
-        20);
+  Series waits_us = sample_members(", rehash_interval = '100s'");
+  EXPECT_NEAR(static_cast<double>(std::unique(waits_us.begin(), waits_us.end()) - waits_us.begin()),
+              150, 20);
+}
+
+TEST(MultipathTest, EachDirectionHashesTheSourcePortSeparately) {
+  const Scenario scenario =
+      make_jitterless_scenario("{at = '0s', kind = 'multipath', extra_delay = ['5us', '150us']}");
+  NetworkPath path(scenario, 0, 0);
+  const auto get_routes = [&](SourcePort port, ScenarioTime time) {
+    return std::pair{path.draw_flow_delay(kForward, {time, time}, port).route,
+                     path.draw_flow_delay(kReverse, {time, time}, port).route};
+  };
+  std::set<std::pair<Duration, Duration>> routes;
+  for (SourcePort port = 0; port < 200; ++port) {
+    EXPECT_EQ(get_routes(port, 1s), get_routes(port, 1h));
+    routes.insert(get_routes(port, 1s));
+  }
+  EXPECT_EQ(routes.size(), 16);
+}
+
+TEST(SourcePortsTest, KeepsThePortsOfTheMostRecentlyUsedFlows) {
+  SourcePorts ports;
+  for (FlowId flow_id = 0; flow_id < kMaxFlowCount; ++flow_id) {
+    EXPECT_EQ(ports.open_port(flow_id), flow_id);
+  }
+  EXPECT_EQ(ports.open_port(0), 0);
+  EXPECT_EQ(ports.open_port(100), kMaxFlowCount);
+  EXPECT_TRUE(ports.is_open(0));
+  EXPECT_FALSE(ports.is_open(1));
+  EXPECT_EQ(ports.open_port(1), kMaxFlowCount + 1);
+  ports.close_ports();
+  EXPECT_EQ(ports.open_port(1), kMaxFlowCount + 2);
+}
+
+TEST(PriorityTest, MatchingMarkSkipsSharedQueuesAndKeepsOtherDelays) {
+  Scenario scenario = make_jitterless_scenario(
+      "{at = '0s', kind = 'congestion', standing = '1ms'},"
+      "{at = '0s', kind = 'correlated_queue', scale = '1ms'},"
+      "{at = '0s', kind = 'tcp_flow', buffer = '1ms', period = '9s'},"
+      "{at = '0s', kind = 'latency', delay = '7us'}");
+  scenario.priority_dscp = 46;
+  EXPECT_GT(compute_mean(sample_waits_us(scenario)), 1600);
+  scenario.dscp = 46;
+  EXPECT_EQ(compute_mean(sample_waits_us(scenario)), 7);
+}
+
+TEST(LatencyTest, PacketThatCloselyFollowsAnotherFindsTheHostAwake) {
+  const auto get_second_latency = [](std::string_view keys, Direction direction, Duration gap) {
+    const Scenario scenario = make_jitterless_scenario(
+        fmt::format("{{at = '0s', kind = 'latency', delay = '100us'{}}}", keys));
+    NetworkPath path(scenario, 0, 0);
+    path.draw_arrival_time(direction, 1s);
+    return path.draw_arrival_time(direction, 1s + gap) - 1s - gap -
+           path.get_min_delay(direction, 1s);
+  };
+  for (const Direction direction : {kForward, kReverse}) {
+    EXPECT_EQ(get_second_latency("", direction, 30us), 70us);
+    EXPECT_EQ(get_second_latency("", direction, 999us), 2400ns);
+    EXPECT_EQ(get_second_latency("", direction, 1ms), 100us);
+    EXPECT_EQ(get_second_latency(", awake_delay = '9us'", direction, 500us), 9us);
+    for (const char* keys : {", distribution = 'timer'", ", scope = 'path'", ", buffer = '1ms'"}) {
+      EXPECT_EQ(get_second_latency(keys, direction, 500us), 100us) << keys;
+    }
   }
 }
 
