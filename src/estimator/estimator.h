@@ -12,6 +12,7 @@
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
+#include "estimator/path_summary.h"
 
 namespace curlew {
 
@@ -88,6 +89,11 @@ class Estimator {
   [[nodiscard]] virtual bool restore_state(ByteReader& reader, const RestoreContext& context) = 0;
 
   [[nodiscard]] virtual EstimatorDiagnostics get_diagnostics(CounterTime now) const = 0;
+
+  /// Cheap enough for the packet path. An estimator that keeps no blocks returns an empty summary.
+  [[nodiscard]] virtual PathSummary get_path_summary(std::size_t /*server_index*/) const {
+    return {};
+  }
 };
 
 using EstimatorFactory = std::function<std::unique_ptr<Estimator>(const EstimatorSettings&)>;

@@ -20,10 +20,10 @@ constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
 enum class SavedLayers : std::uint8_t { kNone, kCausal, kCausalAndCompensated };
 
 /// Whether enough of the configured servers voted on the saved bound to include an honest one.
-bool has_saved_quorum(const RestoreContext& context, std::size_t liar_count) {
+bool has_saved_quorum(const RestoreContext& context, const VoteMap& votes) {
   const auto& indexes = context.saved_server_indexes;
-  const std::size_t new_server_count = std::count(indexes.begin(), indexes.end(), std::nullopt);
-  return indexes.size() - new_server_count > liar_count;
+  return votes.has_quorum(
+      [&](std::size_t index) { return index < indexes.size() && indexes[index]; });
 }
 
 }  // namespace
@@ -168,7 +168,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     return false;
   }
   if (context.is_same_boot && causal.counter <= context.now &&
-      has_saved_quorum(context, settings_.get_liar_count())) {
+      has_saved_quorum(context, VoteMap(settings_))) {
     causal_.emplace(settings_, causal);
     if (settings_.use_route_floors) {
       compensated_ = std::move(compensated);

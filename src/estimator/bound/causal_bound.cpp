@@ -13,7 +13,7 @@ constexpr TimeInterval kUnboundedTime{UnixTime::min(), UnixTime::max()};
 
 CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime counter,
                          Duration full_quorum_timeout)
-    : liar_count_(settings.get_liar_count()),
+    : votes_(settings),
       integrator_(settings.envelope, counter),
       sources_(settings.server_count),
       full_quorum_timeout_(full_quorum_timeout) {}
@@ -30,11 +30,23 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
     first_exchange_counter_ = exchange.counter_receive;
   }
   const CounterTime now = std::max(exchange.counter_receive, get_counter());
-  const auto is_marked = [now](const CausalSource& source) { return source.is_marked(now); };
   CausalSource& source = sources_[exchange.server_index];
   source.add_exchange(exchange, integrator_);
-  return !is_marked(source) ||
-         static_cast<std::size_t>(std::ranges::count_if(sources_, is_marked)) <= liar_count_;
+  return !source.is_marked(now) ||
+         !votes_.has_quorum([&](std::size_t index) { return sources_[index].is_marked(now); });
+}
+
+std::array<TimeInterval, kMaxServerCount> CausalBound::intersect_groups() const {
+  std::array<TimeInterval, kMaxServerCount> groups;
+  std::fill_n(groups.begin(), votes_.get_vote_count(), kUnboundedTime);
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    if (const auto interval =
+            sources_[index].get_interval(get_counter(), integrator_.get_integral())) {
+      TimeInterval& group = groups[votes_.get_vote_index(index)];
+      group = group.intersect_with(*interval);
+    }
+  }
+  return groups;
 }
 
 bool CausalBound::update_limits(CounterTime now) {
@@ -42,16 +54,16 @@ bool CausalBound::update_limits(CounterTime now) {
       time_ ? time_->advance_by(integrator_.get_increment(now)) : kUnboundedTime;
   integrator_.advance_to(now);
 
-  IntervalVote<UnixTime> vote(liar_count_);
-  std::size_t retraction_count = 0;
-  for (const CausalSource& source : sources_) {
-    retraction_count += source.has_retracted(now) ? 1 : 0;
-    if (const auto interval = source.get_interval(now, integrator_.get_integral())) {
-      vote.add_interval(*interval);
+  IntervalVote<UnixTime> vote(votes_.get_liar_count());
+  const std::array<TimeInterval, kMaxServerCount> groups = intersect_groups();
+  for (const TimeInterval& group : std::span(groups).first(votes_.get_vote_count())) {
+    if (group != kUnboundedTime && !group.is_empty()) {
+      vote.add_interval(group);
     }
   }
-  const bool is_prior_in_doubt =
-      retraction_count > liar_count_ && vote.count_max_agreement() >= sources_.size() - liar_count_;
+  const bool is_prior_in_doubt = votes_.has_quorum([&](std::size_t index) {
+    return sources_[index].has_retracted(now);
+  }) && vote.count_max_agreement() >= votes_.get_vote_count() - votes_.get_liar_count();
   if (is_prior_in_doubt) {
     std::ranges::for_each(sources_, &CausalSource::clear_retraction);
   }
@@ -71,20 +83,22 @@ bool CausalBound::update_limits(CounterTime now) {
 }
 
 CounterTime CausalBound::get_fresh_until() const {
-  // Insertion into a descending list of the latest deadlines, without data-dependent branches.
-  std::array<CounterTime, get_tolerated_liar_count(kMaxServerCount) + 1> deadlines{};
+  std::array<CounterTime, kMaxServerCount> deadlines{};
   for (std::size_t index = 0; index < sources_.size(); ++index) {
-    if (!is_agreeing_[index]) {
-      continue;
-    }
-    CounterTime deadline = sources_[index].get_fresh_until();
-    for (std::size_t rank = 0; rank <= liar_count_; ++rank) {
-      const CounterTime stored = deadlines[rank];
-      deadlines[rank] = std::max(stored, deadline);
+    CounterTime& deadline = deadlines[votes_.get_vote_index(index)];
+    deadline =
+        is_agreeing_[index] ? select_max(deadline, sources_[index].get_fresh_until()) : deadline;
+  }
+  // Insertion into a descending list of the latest deadlines, without data-dependent branches.
+  std::array<CounterTime, get_tolerated_liar_count(kMaxServerCount) + 1> latest{};
+  for (CounterTime deadline : std::span(deadlines).first(votes_.get_vote_count())) {
+    for (std::size_t rank = 0; rank <= votes_.get_liar_count(); ++rank) {
+      const CounterTime stored = latest[rank];
+      latest[rank] = std::max(stored, deadline);
       deadline = std::min(stored, deadline);
     }
   }
-  return deadlines[liar_count_];
+  return latest[votes_.get_liar_count()];
 }
 
 BoundTerms CausalBound::get_terms(CounterTime now) const {
@@ -110,7 +124,7 @@ BoundTerms CausalBound::get_terms(CounterTime now) const {
     }
   }
   const Duration half_width = time_->advance_by(integrator_.get_increment(now)).get_width() / 2;
-  if (voter_count <= liar_count_) {
+  if (voter_count <= votes_.get_liar_count()) {
     return {.rate_uncertainty = half_width};
   }
   const Duration growth =
@@ -142,7 +156,8 @@ std::size_t CausalBound::get_acquisition_quorum() const {
   // from being followed because the liars answered first.
   const bool has_timed_out =
       first_exchange_counter_ && get_counter() - *first_exchange_counter_ >= full_quorum_timeout_;
-  return has_timed_out ? liar_count_ + 1 : sources_.size() - liar_count_;
+  return has_timed_out ? votes_.get_liar_count() + 1
+                       : votes_.get_vote_count() - votes_.get_liar_count();
 }
 
 }  // namespace curlew

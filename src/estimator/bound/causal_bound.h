@@ -7,6 +7,7 @@
 #include "estimator/bound/bound_history.h"
 #include "estimator/bound/causal_source.h"
 #include "estimator/bound/saved_state.h"
+#include "estimator/vote_map.h"
 
 namespace curlew {
 
@@ -60,10 +61,12 @@ class CausalBound {
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
 
  private:
+  /// A group whose servers have no time in common has lied, and is silent.
+  [[nodiscard]] std::array<TimeInterval, kMaxServerCount> intersect_groups() const;
   void update_verdicts(const TimeInterval& bound);
   [[nodiscard]] std::size_t get_acquisition_quorum() const;
 
-  std::size_t liar_count_;
+  VoteMap votes_;
   DriftIntegrator integrator_;
   std::optional<TimeInterval> time_;
   std::vector<CausalSource> sources_;
