@@ -20,7 +20,9 @@ namespace {
 /// The kernel's PROC_TIME_INIT_INO.
 constexpr ino_t kInitialNamespaceInode = 0xefff'fffa;
 
-constexpr const char* kNamespacePath = "/proc/self/ns/time";
+/// /proc/self describes the main thread, which has no namespaces once it has exited.
+constexpr const char* kThreadPath = "/proc/thread-self";
+constexpr const char* kNamespacePath = "/proc/thread-self/ns/time";
 
 std::atomic<bool> is_offset_pinned = false;
 /// Unless it is pinned, the offset is valid while read_clock_difference_ns() returns the cached
@@ -29,13 +31,30 @@ std::atomic<std::int64_t> cached_offset_ns = 0;
 std::atomic<std::int64_t> cached_difference_ns = INT64_MIN;
 
 bool lacks_kernel_support() {
-  return ::access(kNamespacePath, F_OK) != 0 && errno == ENOENT &&
-         ::access("/proc/self", F_OK) == 0;
+  return ::access(kNamespacePath, F_OK) != 0 && errno == ENOENT && ::access(kThreadPath, F_OK) == 0;
+}
+
+/// Opens /proc/TID/timens_offsets. The directory /proc/thread-self, or PID/task/TID, lacks that
+/// file.
+int open_offset_file() {
+  std::array<char, 32> link{};
+  const ssize_t byte_count = ::readlink(kThreadPath, link.data(), link.size());
+  if (byte_count <= 0) {
+    return -1;
+  }
+  const std::string_view target(link.data(), byte_count);
+  std::array<char, 64> path{};
+  char* end = path.data();
+  for (const std::string_view part : std::initializer_list<std::string_view>{
+           "/proc/", target.substr(target.rfind('/') + 1), "/timens_offsets"}) {
+    end = std::ranges::copy(part, end).out;
+  }
+  return ::open(path.data(), O_RDONLY | O_CLOEXEC);
 }
 
 /// Parses the first line of timens_offsets, "monotonic SECONDS NANOSECONDS".
 std::optional<std::int64_t> read_offset_file() {
-  const int descriptor = ::open("/proc/self/timens_offsets", O_RDONLY | O_CLOEXEC);
+  const int descriptor = open_offset_file();
   if (descriptor < 0) {
     return std::nullopt;
   }
@@ -80,7 +99,7 @@ std::optional<std::int64_t> read_offset_from_proc() {
   }
   // The file describes the namespace of future children, which differs after unshare(2).
   struct stat child_namespace {};
-  if (::stat("/proc/self/ns/time_for_children", &child_namespace) != 0 ||
+  if (::stat("/proc/thread-self/ns/time_for_children", &child_namespace) != 0 ||
       child_namespace.st_ino != own_namespace.st_ino) {
     return std::nullopt;
   }

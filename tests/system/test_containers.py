@@ -34,6 +34,18 @@ else:
     assert stamp.earliest_ns <= after_ns and before_ns <= stamp.latest_ns
 """
 
+READ_AFTER_MAIN_THREAD_EXIT = """
+import ctypes, os, sys, threading, time, curlew
+def read_time():
+    while os.path.exists("/proc/self/ns/time"):
+        time.sleep(0.001)
+    clock = curlew.Clock(sys.argv[1])
+    print(time.time_ns(), *(clock.now() or ()), time.time_ns(), flush=True)
+    os._exit(0)
+threading.Thread(target=read_time).start()
+ctypes.CDLL(None).pthread_exit(None)
+"""
+
 requires_time_namespace = pytest.mark.skipif(
     run_program("/usr/bin/unshare", "--time", "true").returncode != 0,
     reason="this user may not create a time namespace",
@@ -92,6 +104,22 @@ def test_open_clock_stays_right_after_entering_a_time_namespace(tmp_path: Path) 
                         cwd=SOURCE_DIRECTORY / "python",
                     )
                     assert result.returncode == 0, (method, offset, result.stderr)
+
+
+@requires_time_namespace
+def test_reader_in_a_time_namespace_is_right_after_its_main_thread_exits(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
+        with host.start_daemon():
+            host.wait_for_rate()
+            result = run_program(
+                *make_time_prefix(1),
+                *(sys.executable, "-c", READ_AFTER_MAIN_THREAD_EXIT, host.runtime_directory),
+                cwd=SOURCE_DIRECTORY / "python",
+            )
+    before_ns, _, earliest_ns, latest_ns, after_ns = map(int, result.stdout.split())
+    assert earliest_ns <= after_ns
+    assert before_ns <= latest_ns
 
 
 @requires_mount_namespace
