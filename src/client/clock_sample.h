@@ -44,6 +44,9 @@ template <typename ReadCounter, typename ReadValue>
   return best;
 }
 
+/// A clock's time in nanoseconds, read between two readings of the counter.
+using ClockReading = BracketedValue<std::int64_t>;
+
 /// A reading of the system clock between two readings of the counter.
 struct ClockSample {
   CounterRange counter;
@@ -51,16 +54,35 @@ struct ClockSample {
   /// CLOCK_MONOTONIC, read in the same bracket. It follows the system clock's slews, not its steps.
   std::int64_t monotonic_time_ns = 0;
 
+  [[nodiscard]] ClockReading get_system_reading() const { return {counter, system_time_ns}; }
+
   bool operator==(const ClockSample&) const = default;
 };
 
-/// Returns limits on the counter at an event that had the system time `event_time_ns` and happened
-/// between two samples. It extrapolates from both samples at `ticks_per_ns`, and widens the result
-/// by `margin_ticks`. Any step or slew of the system clock in one direction only widens the range,
-/// and the range never extends beyond the samples.
-[[nodiscard]] CounterRange locate_event(std::int64_t event_time_ns, const ClockSample& before,
-                                        const ClockSample& after, double ticks_per_ns,
-                                        double margin_ticks);
+/// The kernel slews by up to 10% through the tick length, or 12.5% in its phase-locked loop. A
+/// nanosecond of the system clock then differs from a nominal one by less than this fraction.
+inline constexpr double kMaxSlewFraction = 0.15;
+/// The largest declared limit on slews that is tighter than the kernel's own.
+inline constexpr std::uint32_t kMaxSlewPpm = 150'000;
+
+/// How far a range is extended toward earlier and later counter values.
+struct CounterMargins {
+  double earlier_ticks = 0;
+  double later_ticks = 0;
+};
+
+/// Returns limits on the counter at an event that had the time `event_time_ns` and happened between
+/// two readings of the same clock. It extrapolates from both readings at `ticks_per_ns`, and widens
+/// the result by `margins`. Any step or slew of the clock in one direction only widens the range,
+/// and the range never extends beyond the readings.
+[[nodiscard]] CounterRange locate_event(std::int64_t event_time_ns, const ClockReading& before,
+                                        const ClockReading& after, double ticks_per_ns,
+                                        const CounterMargins& margins);
+
+/// Returns whether the clock's mean frequency between two readings may have been within the
+/// fraction `max_rate_error` of the frequency that `ticks_per_ns` implies.
+[[nodiscard]] bool is_mean_rate_within(const ClockReading& before, const ClockReading& after,
+                                       double ticks_per_ns, double max_rate_error);
 
 /// Makes the CLOCK_REALTIME timerfd `descriptor` readable at the next step of the system clock or
 /// resume of the machine.

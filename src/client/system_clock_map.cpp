@@ -9,9 +9,6 @@ namespace {
 /// The spacing of the samples that are kept. With a declared slew, it suffices to measure a rate.
 constexpr std::int64_t kSampleSpacingNs = 1'000'000;
 constexpr std::int64_t kUndeclaredSampleSpacingNs = 50'000;
-/// The kernel slews by up to 10% through the tick length, or 12.5% in its phase-locked loop. A
-/// system nanosecond then differs from a nominal one by less than this fraction.
-constexpr double kMaxSlewFraction = 0.15;
 /// The intervals on each side of an event that show how steady the system clock's frequency is.
 constexpr std::size_t kNeighborCount = 4;
 /// A declared slew is raised by this multiple of the largest difference from a neighbor's rate,
@@ -127,7 +124,9 @@ std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time
   // The brackets hide a step of up to their width.
   const double margin_ticks = std::min(max_rate_error * near_ns, rate_variation * far_ns) +
                               sum_bracket_ticks(before, *after);
-  CounterRange range = locate_event(time_ns, before, *after, ticks_per_ns, margin_ticks);
+  CounterRange range =
+      locate_event(time_ns, before.get_system_reading(), after->get_system_reading(), ticks_per_ns,
+                   {margin_ticks, margin_ticks});
   range.latest += static_cast<std::uint64_t>(
       std::ceil(resolution_ns * nominal_ticks_per_ns_ * (1 + kMaxSlewFraction)));
   return range;

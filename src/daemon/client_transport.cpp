@@ -34,7 +34,7 @@ class KernelTransport final : public ClientTransport {
     request_.assign(bytes.begin(), bytes.end());
     send_batch_.add_datagram(bytes, server_address_, {.request_timestamp = true});
     sample_before_send_ = clocks_.take_sample();
-    counter_send_ = sample_before_send_.counter.latest;
+    counter_send_ = sample_before_send_.reading.counter.latest;
     if (send_batch_.send_datagrams(socket_) != 0) {
       return false;
     }
@@ -53,20 +53,11 @@ class KernelTransport final : public ClientTransport {
     const ReceivedDatagram& datagram = datagrams.front();
     return ReceivedReply{
         .bytes = datagram.bytes,
-        .counter_receive = convert_timestamp(datagram).latest,
+        .counter_receive = clocks_.locate_packet(datagram.kernel_time, sample_before_send_).latest,
         .counter_send = is_reply_to(datagram.bytes, request_) ? counter_send_ : std::nullopt};
   }
 
  private:
-  [[nodiscard]] CounterRange convert_timestamp(const ReceivedDatagram& datagram) const {
-    const ClockSample now = clocks_.take_sample();
-    if (!datagram.kernel_time) {
-      return {sample_before_send_.counter.latest, now.counter.earliest};
-    }
-    return convert_kernel_time(*datagram.kernel_time, sample_before_send_, now,
-                               clocks_.ticks_per_second);
-  }
-
   void read_transmit_timestamps() {
     while (true) {
       const auto datagrams = receive_batch_.receive_transmit_timestamps(socket_);
@@ -76,7 +67,8 @@ class KernelTransport final : public ClientTransport {
       const ByteView frame = datagrams.front().bytes;
       if (std::ranges::equal(frame.last(std::min(frame.size(), request_.size())), request_)) {
         // Stacked devices can each report the request. The reply is later than all of them.
-        counter_send_ = convert_timestamp(datagrams.front()).earliest;
+        counter_send_ =
+            clocks_.locate_packet(datagrams.front().kernel_time, sample_before_send_).earliest;
       }
     }
   }
@@ -88,7 +80,7 @@ class KernelTransport final : public ClientTransport {
   SendBatch send_batch_{1};
   // These describe the latest request.
   Bytes request_;
-  ClockSample sample_before_send_;
+  TransportSample sample_before_send_;
   std::optional<std::uint64_t> counter_send_;
 };
 

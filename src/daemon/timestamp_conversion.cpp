@@ -1,39 +1,81 @@
 #include "daemon/timestamp_conversion.h"
 
+#include <sys/timerfd.h>
+#include <unistd.h>
+
 #include <algorithm>
-#include <cmath>
+#include <cerrno>
+#include <memory>
+
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {
 
-// The system clock's frequency correction can change sign between the samples. This is its range
-// relative to the counter: the kernel's 500 ppm, and 500 ppm for the counter's nominal frequency.
+// The system clock's lasting frequency error relative to the counter: the kernel's 500 ppm, and
+// 500 ppm for the counter's nominal frequency.
 constexpr double kMaxRelativeRate = 1e-3;
+// A clock that runs fast shortens its nanosecond by less than a slow one lengthens it.
+constexpr double kMaxShorteningFraction = kMaxSlewFraction / (1 + 2 * kMaxSlewFraction);
 
 }  // namespace
 
-ClockSample TransportClocks::take_sample() const {
-  const auto [counter, system_time] = read_bracketed(read_counter, read_system_time, 1);
-  return {counter, system_time.time_since_epoch().count()};
+std::function<std::uint64_t()> make_step_counter() {
+  struct StepCounter {
+    FileDescriptor timer;
+    std::uint64_t step_count = 0;
+  };
+  const auto counter = std::make_shared<StepCounter>(StepCounter{adopt_descriptor(
+      ::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")});
+  arm_step_timer(counter->timer.get());
+  return [counter] {
+    // After a step, one read fails with ECANCELED, and the timer stays armed.
+    std::uint64_t expiry_count = 0;
+    if (::read(counter->timer.get(), &expiry_count, sizeof expiry_count) >= 0 || errno != EAGAIN) {
+      ++counter->step_count;
+    }
+    return counter->step_count;
+  };
 }
 
-CounterRange convert_kernel_time(UnixTime kernel_time, const ClockSample& before,
-                                 const ClockSample& after, double ticks_per_second) {
+ClockReading TransportClocks::read_system_clock_bracketed() const {
+  return read_bracketed(
+      read_counter, [this] { return read_system_time().time_since_epoch().count(); }, 1);
+}
+
+TransportSample TransportClocks::take_sample() const {
+  const std::uint64_t step_count = count_clock_steps();
+  return {read_system_clock_bracketed(), step_count};
+}
+
+CounterRange TransportClocks::locate_packet(std::optional<UnixTime> kernel_time,
+                                            const TransportSample& before) const {
+  const ClockReading after = read_system_clock_bracketed();
+  if (!kernel_time || count_clock_steps() != before.step_count) {
+    return {before.reading.counter.latest, after.counter.earliest};
+  }
+  return convert_kernel_time(*kernel_time, before.reading, after, ticks_per_second,
+                             get_max_slew_ppm());
+}
+
+CounterRange convert_kernel_time(UnixTime kernel_time, const ClockReading& before,
+                                 const ClockReading& after, double ticks_per_second,
+                                 std::optional<std::uint32_t> max_slew_ppm) {
   const std::int64_t time_ns = kernel_time.time_since_epoch().count();
   const double ticks_per_ns = ticks_per_second * 1e-9;
   // After a step or a fast slew, a second one may have undone a part of it.
-  const double elapsed_ticks =
-      static_cast<double>(after.system_time_ns - before.system_time_ns) * ticks_per_ns;
-  const CounterRange window{before.counter.earliest, after.counter.latest};
-  if (std::abs(static_cast<double>(window.get_width()) - elapsed_ticks) >
-      kMaxRelativeRate * elapsed_ticks + ticks_per_ns +
-          static_cast<double>(before.counter.get_width() + after.counter.get_width())) {
-    return window;
+  if (!is_mean_rate_within(before, after, ticks_per_ns, kMaxRelativeRate)) {
+    return {before.counter.earliest, after.counter.latest};
   }
-  const auto nearest_sample_ns = static_cast<double>(std::min(
-      std::abs(time_ns - before.system_time_ns), std::abs(after.system_time_ns - time_ns)));
+  // The frequency may change from one end of the declared range to the other.
+  const double declared_fraction = kMaxRelativeRate + 2e-6 * max_slew_ppm.value_or(kMaxSlewPpm);
+  const double lengthening = std::min(declared_fraction, kMaxSlewFraction);
+  const double shortening = std::min(declared_fraction, kMaxShorteningFraction);
+  const double ticks_since = static_cast<double>(std::abs(time_ns - before.value)) * ticks_per_ns;
+  const double ticks_until = static_cast<double>(std::abs(after.value - time_ns)) * ticks_per_ns;
   return locate_event(time_ns, before, after, ticks_per_ns,
-                      kMaxRelativeRate * nearest_sample_ns * ticks_per_ns);
+                      {std::min(shortening * ticks_since, lengthening * ticks_until),
+                       std::min(lengthening * ticks_since, shortening * ticks_until)});
 }
 
 }  // namespace curlew
