@@ -74,10 +74,12 @@ NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSourc
     header.origin = previous_exchange_->server_receive;
     header.receive = generate_nonzero_nonce(nonce_source, header.transmit);
   }
-  requests_[++request_count_ % kRequestWindowSize] = {.transmit_nonce = header.transmit,
-                                                      .receive_nonce = header.receive,
-                                                      .origin = header.origin,
-                                                      .counter_send = counter_send};
+  ++request_count_;
+  requests_[request_count_ % kRequestWindowSize] = {.transmit_nonce = header.transmit,
+                                                    .receive_nonce = header.receive,
+                                                    .origin = header.origin,
+                                                    .counter_send = counter_send,
+                                                    .index = request_count_};
   NtpPacket packet;
   encode_header(header, packet);
   if (use_fine_root_distance_ && extension_fallback_.select_next_request()) {
@@ -149,7 +151,9 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
                  .reference_id = header->reference_id,
                  .leap = header->leap,
-                 .stratum = header->stratum};
+                 .stratum = header->stratum,
+                 .request_index = request->index,
+                 .answered_request_index = request->index};
   read_root_distance(*header, trailer->fine_root_field, measurement);
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
     return ReplyStatus::kInvalidTimestamp;
@@ -192,6 +196,7 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   measurement.counter_send = completed->measurement.counter_send;
   measurement.server_receive = completed->measurement.server_receive;
   measurement.counter_receive = completed->measurement.counter_receive;
+  measurement.request_index = completed->measurement.request_index;
   measurement.leap = completed->measurement.leap;
   measurement.root_distance =
       std::max(measurement.root_distance, completed->measurement.root_distance);

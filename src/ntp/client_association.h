@@ -46,11 +46,15 @@ struct Measurement {
   /// Whether the server's time comes from a chrony feed. `root_distance` then includes the feed's
   /// error, and no declaration may reduce it.
   bool is_fed_by_curlew = false;
+  /// The value of get_request_count() just after this exchange's request was made.
+  std::uint64_t request_index = 0;
+  /// That of the request which the reply answers. In interleaved mode it is a later one.
+  std::uint64_t answered_request_index = 0;
 };
 
 struct ReplyResult {
   ReplyStatus status = ReplyStatus::kMalformed;
-  /// Valid if `status` is kMeasured.
+  /// Valid if `status` is kMeasured. Its `answered_request_index` is also valid for kDeferred.
   Measurement measurement;
 };
 
@@ -90,6 +94,7 @@ class ClientAssociation {
     /// The server's receive timestamp of the exchange that an interleaved reply completes.
     NtpTimestamp origin = 0;
     std::uint64_t counter_send = 0;
+    std::uint64_t index = 0;
     bool is_answered = false;
   };
 

@@ -40,6 +40,8 @@ TEST_F(InterleavedModeTest, CompletesThePreviousExchangeWithTheKernelTimestamp) 
   EXPECT_EQ(measurement.server_receive, kStartTime + 10us);
   EXPECT_EQ(measurement.server_transmit, kStartTime + 11us + kSendLatency);
   EXPECT_EQ(measurement.counter_receive, 12'000U);
+  EXPECT_EQ(measurement.request_index, 3U);
+  EXPECT_EQ(measurement.answered_request_index, 4U);
 }
 
 TEST_F(InterleavedModeTest, MeasuresAtOnceWithABasicServer) {
