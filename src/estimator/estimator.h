@@ -51,7 +51,7 @@ struct EstimatorSettings {
 };
 
 /// The format version of the calibration file, which includes the estimator's state.
-inline constexpr std::uint32_t kCalibrationVersion = 2;
+inline constexpr std::uint32_t kCalibrationVersion = 3;
 
 /// How saved state relates to the running host.
 struct RestoreContext {
