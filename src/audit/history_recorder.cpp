@@ -102,7 +102,7 @@ void HistoryRecorder::record_servers(const HostStatus& status,
         {.name = server.name,
          .address = addresses[index],
          .declarations = {settings_.servers[index].min_delays, settings_.servers[index].max_error},
-         .is_declaration_disproved = server.diagnostics.is_declaration_disproved,
+         .is_declaration_disproved = server.declaration_state == DeclarationState::kDisproved,
          .stratum = server.stratum,
          .reference_id = server.reference_id});
   }

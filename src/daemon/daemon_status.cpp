@@ -64,7 +64,7 @@ void visit_appended_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor)
           status.host.advice);
   for (auto& server : status.host.servers) {
     visitor(server.reference_id, server.root_distance, server.min_delays.forward,
-            server.min_delays.reverse, server.diagnostics.is_declaration_disproved);
+            server.min_delays.reverse, server.declaration_state);
   }
 }
 
@@ -83,6 +83,7 @@ struct StatusFormat : FixedWidthFormat {
   static bool is_defined(ServerVerdict verdict) {
     return static_cast<std::size_t>(verdict) < kServerVerdictCount;
   }
+  static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
   static bool is_defined(SourceVerdict verdict) {
     return verdict <= SourceVerdict::kSelfContradictory;
   }

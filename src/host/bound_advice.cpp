@@ -125,12 +125,11 @@ std::string advise_on_status(const HostStatus& status) {
   for (const ServerStatus& server : status.servers) {
     const bool is_voting =
         server.verdict == ServerVerdict::kAccepted || server.verdict == ServerVerdict::kOutlier;
-    paths.push_back({.name = server.name,
-                     .min_round_trip = is_voting ? server.diagnostics.min_round_trip : std::nullopt,
-                     .root_distance = server.root_distance,
-                     .min_delays = server.diagnostics.is_declaration_disproved
-                                       ? MinDelays{}
-                                       : server.min_delays});
+    paths.push_back(
+        {.name = server.name,
+         .min_round_trip = is_voting ? server.diagnostics.min_round_trip : std::nullopt,
+         .root_distance = server.root_distance,
+         .min_delays = server.is_declaration_ignored() ? MinDelays{} : server.min_delays});
   }
   const std::string advice = advise_on_bound(paths, status.tolerated_liar_count);
   return advice.empty() ? "the settings suffice: wait for the rate to be learned, or reduce "

@@ -13,7 +13,8 @@ bool is_wider(const OscillatorEnvelope& current, const OscillatorEnvelope& previ
 }
 
 bool implies_declarations(const ServerSettings& current, const SavedServer& previous) {
-  const MinDelays used = previous.is_declaration_disproved ? MinDelays{} : previous.min_delays;
+  const MinDelays used =
+      previous.declaration_state == DeclarationState::kTrusted ? previous.min_delays : MinDelays{};
   return current.min_delays.forward >= used.forward && current.min_delays.reverse >= used.reverse &&
          current.max_error.value_or(Duration::max()) <=
              previous.max_error.value_or(Duration::max());

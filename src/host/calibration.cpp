@@ -19,7 +19,7 @@ void visit_fields(MaybeConst<OscillatorEnvelope> auto& envelope, auto& visitor) 
 void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
   visitor(server.path.name, server.path.address, server.healthy_root_distance,
           server.min_delays.forward, server.min_delays.reverse, server.max_error,
-          server.is_declaration_disproved);
+          server.declaration_state);
 }
 
 namespace {
@@ -27,6 +27,10 @@ namespace {
 constexpr std::uint64_t kMagic = 0x4c43'5745'4c52'5543;  // "CURLEWCL"
 constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
+
+struct SavedServerFormat : FixedWidthFormat {
+  static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
+};
 
 void write_time(ByteWriter& writer, auto time) {
   writer.write_number(time.time_since_epoch().count());
@@ -74,7 +78,7 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
     if (version == 1) {
       server.path.name = reader.read_string();
     } else {
-      FieldDecoder{reader}(server);
+      FieldDecoder<SavedServerFormat>{reader}(server);
       reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{});
     }
   }

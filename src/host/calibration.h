@@ -11,6 +11,7 @@
 #include "common/units.h"
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
+#include "host/declaration_state.h"
 #include "host/path_registry.h"
 
 namespace curlew {
@@ -53,7 +54,7 @@ struct SavedServer {
   std::optional<Duration> healthy_root_distance;
   MinDelays min_delays;
   std::optional<Duration> max_error;
-  bool is_declaration_disproved = false;
+  DeclarationState declaration_state = DeclarationState::kTrusted;
 
   bool operator==(const SavedServer&) const = default;
 };

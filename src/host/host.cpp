@@ -98,6 +98,9 @@ struct Host::State {
       save_scheduler.request_early_save();
     }
     was_route_compensated = timekeeper.is_route_compensated();
+    if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
+      record_declarations();
+    }
   }
 
   /// Returns false if the timekeeper drops the measurement.
@@ -114,8 +117,7 @@ struct Host::State {
                             .server_transmit = measurement.server_transmit,
                             .counter_receive = scale.to_counter_time(measurement.counter_receive),
                             .root_distance = *server.root_distance,
-                            .min_delays = server.settings.min_delays,
-                            .is_declaration_disproved = server.is_declaration_disproved};
+                            .min_delays = server.settings.min_delays};
     // A reply that waited in the socket during a long pause is too old to vote.
     if (now - exchange.counter_send > kLiarWindow) {
       return false;
@@ -134,8 +136,8 @@ struct Host::State {
 
   void confirm_path(std::size_t server_index) {
     if (const auto state_indexes = paths.confirm_path(servers.get_path_keys(), server_index)) {
-      record_disproofs(timekeeper.get_sources());
       timekeeper.reconfigure(settings, *state_indexes);
+      restore_declarations();
       confirmed_paths.reset();
     }
     confirmed_paths.set(server_index);
@@ -162,24 +164,28 @@ struct Host::State {
     }
   }
 
-  /// Call before the estimator is replaced, because its successor may see only slow round trips.
-  void record_disproofs(std::span<const SourceDiagnostics> sources) {
-    for (std::size_t index = 0; index < sources.size(); ++index) {
-      if (sources[index].is_declaration_disproved &&
-          !std::exchange(servers.get_server(index).is_declaration_disproved, true)) {
-        save_scheduler.request_early_save();
-      }
+  /// Call after the timekeeper is created or reconfigured, and after a change of address.
+  void restore_declarations() {
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      const ServerState& server = servers.get_server(index);
+      timekeeper.get_declaration_monitor().restore_state(index, server.settings.min_delays,
+                                                         server.declaration_state);
     }
   }
 
-  void review_sources(CounterTime now) {
-    next_review = now + kReviewInterval;
-    const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
-    servers.review_verdicts(sources, now);
-    record_disproofs(sources);
+  void record_declarations() {
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      servers.get_server(index).declaration_state =
+          timekeeper.get_declaration_monitor().get_state(index);
+    }
+    save_scheduler.request_early_save();
+    update_declaration_alarm();
+  }
+
+  void update_declaration_alarm() {
     std::vector<std::string_view> names;
     for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
-      if (servers.get_server(index).is_declaration_disproved) {
+      if (servers.get_server(index).declaration_state != DeclarationState::kTrusted) {
         names.emplace_back(settings.servers[index].name);
       }
     }
@@ -187,10 +193,16 @@ struct Host::State {
       alarms.clear_alarm(AlarmKind::kDeclarationDisproved);
     } else {
       alarms.raise_alarm(AlarmKind::kDeclarationDisproved,
-                         fmt::format("a round trip was shorter than the declared minimum delays, "
-                                     "which are now ignored, for {}",
+                         fmt::format("measurements contradict the declared minimum delays, which "
+                                     "are now ignored, for {}",
                                      fmt::join(names, ", ")));
     }
+  }
+
+  void review_sources(CounterTime now) {
+    next_review = now + kReviewInterval;
+    servers.review_verdicts(timekeeper.get_sources(), now);
+    update_declaration_alarm();
   }
 
   bool start_save() {
@@ -253,6 +265,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
            CounterTicks now) {
   const ResumePlan plan = make_resume_plan(settings.counter_identity, calibrations, now);
   state_ = std::make_unique<State>(settings, plan, page_writer, nonce_source, actions, now);
+  state_->restore_declarations();
 
   Calibration& calibration = state_->calibration;
   calibration.counter_identity = settings.counter_identity;
@@ -360,7 +373,6 @@ void Host::handle_save_result(const Result<>& result, CounterTicks now) {
 
 bool Host::request_save(CounterTicks now) {
   state_->advance_counter(now);
-  state_->record_disproofs(state_->timekeeper.get_sources());
   return state_->start_save();
 }
 
@@ -386,13 +398,13 @@ void Host::set_server_address(std::size_t server_index, const std::string& addre
   if (state_->servers.set_address(server_index, address)) {
     state_->confirmed_paths.reset();
     state_->has_new_address = true;
+    state_->restore_declarations();
   }
 }
 
 void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
-  state.record_disproofs(state.timekeeper.get_sources());
   const std::vector<SavedServer> saved_servers = state.servers.save_servers(state.paths.get_keys());
   state.paths = restore_paths(saved_servers, state.settings.get_liar_count(), settings);
   state.inherited_assumptions = {saved_servers, state.settings.get_liar_count(),
@@ -402,6 +414,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   state.confirmed_paths.reset();
   state.next_review = counter_time + kFirstReviewDelay;
   state.timekeeper.reconfigure(settings, state.paths.assign_paths(state.servers.get_path_keys()));
+  state.restore_declarations();
   state.check_inherited_assumptions();
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval,
                           settings.get_min_poll_interval(), settings.seed, counter_time};

@@ -11,6 +11,7 @@
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
+#include "host/declaration_state.h"
 #include "ntp/reply_status.h"
 
 namespace curlew {
@@ -28,7 +29,7 @@ enum class AlarmKind : std::uint8_t {
   kCalibrationRejected,  ///< A state file was unreadable, corrupt or from another machine.
   kOperatorConsent,      ///< The operator accepted a time jump. It ends at once.
   kImplausibleTime,  ///< The first estimate has an implausible date, or too few servers support it.
-  kDeclarationDisproved,  ///< A round trip was shorter than a path's declared minimum delays.
+  kDeclarationDisproved,  ///< The host ignores a path's declared minimum delays.
 };
 inline constexpr std::size_t kAlarmKindCount = 11;
 
@@ -105,6 +106,13 @@ struct ServerStatus {
   /// Of the last exchange, after `max_error`.
   std::optional<Duration> root_distance;
   MinDelays min_delays;
+  DeclarationState declaration_state = DeclarationState::kTrusted;
+  /// If a change of route disproved `min_delays`, a time before that change.
+  std::optional<UnixTime> route_change_time;
+
+  [[nodiscard]] bool is_declaration_ignored() const {
+    return declaration_state != DeclarationState::kTrusted;
+  }
 };
 
 struct CalibrationSummary {

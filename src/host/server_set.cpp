@@ -62,7 +62,8 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       old_servers.erase(old_server);
       server.settings = server_settings;
       server.association.discard_requests();
-      server.is_duplicate = server.is_declaration_disproved = false;
+      server.is_duplicate = false;
+      server.declaration_state = DeclarationState::kTrusted;
       server.fast_poll_policy = {};
       server.exchange_count_at_reload = server.exchange_count;
       server.identity.clear();
@@ -149,22 +150,25 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const PathKey> paths)
   for (std::size_t index = 0; index < paths.size(); ++index) {
     const ServerState& server = servers_[index];
     // A disproof needs a key even while the estimator has no state for the path.
-    const PathKey path = paths[index] == PathKey{} && server.is_declaration_disproved
-                             ? PathKey{server.settings.name}
-                             : paths[index];
+    const PathKey path =
+        paths[index] == PathKey{} && server.declaration_state != DeclarationState::kTrusted
+            ? PathKey{server.settings.name}
+            : paths[index];
     saved_servers.push_back({path, find_healthy_distance(path), server.settings.min_delays,
-                             server.settings.max_error, server.is_declaration_disproved});
+                             server.settings.max_error, server.declaration_state});
   }
   return saved_servers;
 }
 
 void ServerSet::restore_disproof(ServerState& server) const {
-  server.is_declaration_disproved |=
-      std::ranges::any_of(saved_servers_, [&server](const SavedServer& saved) {
-        return saved.is_declaration_disproved && saved.min_delays == server.settings.min_delays &&
-               (saved.path.name == server.settings.name ||
-                (!server.address.empty() && saved.path.address == server.address));
-      });
+  for (const SavedServer& saved : saved_servers_) {
+    if (server.declaration_state == DeclarationState::kTrusted &&
+        saved.min_delays == server.settings.min_delays &&
+        (saved.path.name == server.settings.name ||
+         (!server.address.empty() && saved.path.address == server.address))) {
+      server.declaration_state = saved.declaration_state;
+    }
+  }
 }
 
 std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) const {
@@ -208,6 +212,7 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   const ServerState& server = servers_[server_index];
   status.name = server.settings.name;
   status.min_delays = server.settings.min_delays;
+  status.declaration_state = server.declaration_state;
   status.root_distance = server.root_distance;
   status.verdict = find_verdict(server, status.diagnostics.verdict, now);
   status.reason = get_description(status.verdict);

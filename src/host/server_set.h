@@ -36,8 +36,9 @@ struct ServerState {
   bool is_duplicate = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
-  /// Lasts until `settings.min_delays` changes, also across restarts.
-  bool is_declaration_disproved = false;
+  /// Of `settings.min_delays`. It is a copy of the timekeeper's, which outlasts reloads and
+  /// restarts.
+  DeclarationState declaration_state = DeclarationState::kTrusted;
   ClientAssociation association;
   ServerSettings settings;
   /// Of the last measurement, after `error_limit`.

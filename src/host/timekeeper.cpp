@@ -21,6 +21,8 @@ constexpr Duration kUpdateTimeout = 1500ms;
 constexpr Duration kAcquisitionDuration = 20s;
 /// Added to a wait for the estimate to pass some time, so that its whole interval has passed it.
 constexpr Duration kWaitMargin{2 * kMaxBoundNs};
+/// Between reviews of suspect declarations, and from a contradiction to the first one.
+constexpr Duration kDeclarationReviewInterval = 5s;
 /// The limit that Exchange states.
 constexpr Duration kMaxRootDistance = 16s;
 
@@ -52,7 +54,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
       plausibility_guard_(settings.system_time, now_),
       leap_tracker_(tolerated_liar_count_,
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
-  estimator_ = make_estimator(settings);
+  create_estimator(settings);
   if (plan.calibration != nullptr && plan.is_same_oscillator) {
     ByteReader reader(plan.calibration->estimator_state);
     has_restored_estimator_ =
@@ -93,14 +95,15 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
   }
 }
 
-std::unique_ptr<Estimator> Timekeeper::make_estimator(const HostSettings& settings) const {
-  OscillatorEnvelope envelope = settings.envelope;
-  envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
-  return settings.estimator_factory({.server_count = settings.servers.size(),
-                                     .envelope = envelope,
-                                     .use_route_floors = settings.use_route_floors,
-                                     .tolerated_liars = settings.tolerated_liars,
-                                     .vote_indexes = settings.get_vote_indexes()});
+void Timekeeper::create_estimator(const HostSettings& settings) {
+  EstimatorSettings estimator_settings{.server_count = settings.servers.size(),
+                                       .envelope = settings.envelope,
+                                       .use_route_floors = settings.use_route_floors,
+                                       .tolerated_liars = settings.tolerated_liars,
+                                       .vote_indexes = settings.get_vote_indexes()};
+  estimator_settings.envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
+  estimator_ = settings.estimator_factory(estimator_settings);
+  declaration_monitor_ = DeclarationMonitor(std::move(estimator_settings));
 }
 
 void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& state_indexes) {
@@ -109,7 +112,7 @@ void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& s
   Bytes state;
   ByteWriter writer(state);
   estimator_->save_state(writer);
-  estimator_ = make_estimator(settings);
+  create_estimator(settings);
   ByteReader reader(state);
   has_restored_estimator_ = estimator_->restore_state(
       reader, {.is_same_boot = true, .now = now_, .saved_server_indexes = state_indexes});
@@ -126,6 +129,11 @@ void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& s
 }
 
 void Timekeeper::withdraw_bound() {
+  declaration_monitor_.forget_proved_bound();
+  start_withdrawal();
+}
+
+void Timekeeper::start_withdrawal() {
   discard_bound();
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   withdrawal_deadline_ =
@@ -135,6 +143,7 @@ void Timekeeper::withdraw_bound() {
 
 void Timekeeper::reacquire_bound() {
   if ((publisher_.get_segment().flags & kRouteCompensatedFlag) == 0) {
+    declaration_monitor_.forget_proved_bound();
     discard_bound();
     has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
     withdrawal_deadline_ = withdrawal_deadline_.value_or(CounterTime::max());
@@ -177,18 +186,20 @@ bool Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
   if (!offset) {
     return false;
   }
-  std::optional<Exchange> shifted_exchange;
-  if (*offset != Duration::zero()) {
-    shifted_exchange = exchange;
-    shifted_exchange->server_receive += *offset;
-    shifted_exchange->server_transmit += *offset;
-    if (!is_in_range(*shifted_exchange)) {
-      return false;
-    }
+  Exchange continuous_exchange = exchange;
+  continuous_exchange.server_receive += *offset;
+  continuous_exchange.server_transmit += *offset;
+  if (*offset != Duration::zero() && !is_in_range(continuous_exchange)) {
+    return false;
   }
-  const Exchange& continuous_exchange = shifted_exchange ? *shifted_exchange : exchange;
+  // The exchange that costs a path its declaration still has it, so that a replay does the same.
+  Exchange observed_exchange = exchange;
+  if (declaration_monitor_.is_ignored(exchange.server_index, exchange.min_delays)) {
+    observed_exchange.min_delays = {};
+  }
+  check_declaration(continuous_exchange);
   estimator_->add_exchange(continuous_exchange);
-  observer_.handle_exchange(exchange);
+  observer_.handle_exchange(observed_exchange);
   if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
     update_page();
   }
@@ -200,6 +211,8 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
   now_ticks_ = now;
   withhold_time(ServiceLimit::kCommitWait);
   estimator_->handle_counter_discontinuity();
+  declaration_monitor_.forget_proved_bound();
+  declaration_review_counter_ = {};
   resumed_rate_.reset();
   leap_tracker_.handle_counter_discontinuity();
   jump_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
@@ -259,6 +272,12 @@ void Timekeeper::update_page() {
     handle_missing_estimate();
     return;
   }
+  if (!estimate->bound.route_compensated) {
+    declaration_monitor_.record_proved_bound(estimate->bound);
+  }
+  if (now_ >= declaration_review_counter_) {
+    review_declarations();
+  }
   if (resumed_rate_ && !resumed_rate_->has_expired(now_)) {
     estimate->rate = resumed_rate_->limit_rate(*estimate);
   }
@@ -270,6 +289,7 @@ void Timekeeper::update_page() {
   if (!leap_tracker_.update_state(*estimate, now_)) {
     // The host's own bound would side with the servers that ignore a leap second.
     estimator_->handle_counter_discontinuity();
+    declaration_monitor_.forget_proved_bound();
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
@@ -394,7 +414,41 @@ void Timekeeper::schedule_update(Duration delay) {
 void Timekeeper::check_contradictions(const EstimatorDiagnostics& diagnostics) {
   if (diagnostics.contradiction_count != contradiction_count_) {
     contradiction_count_ = diagnostics.contradiction_count;
-    alarms_.raise_alarm(AlarmKind::kContradiction, get_description(ServiceLimit::kContradiction));
+    handle_contradiction();
+  }
+}
+
+void Timekeeper::handle_contradiction() {
+  declaration_monitor_.handle_contradiction(now_);
+  declaration_review_counter_ = now_ + kDeclarationReviewInterval;
+  alarms_.raise_alarm(AlarmKind::kContradiction, get_description(ServiceLimit::kContradiction));
+}
+
+/// Leaves only usable minimum delays in `exchange`.
+void Timekeeper::check_declaration(Exchange& exchange) {
+  switch (declaration_monitor_.check_exchange(exchange)) {
+    case DeclarationAction::kNone:
+      break;
+    case DeclarationAction::kWithdrawBound:
+      // The monitor keeps the old bound, to date the disproofs that follow.
+      start_withdrawal();
+      exchange_deadline_ = now_;
+      break;
+    case DeclarationAction::kReportContradiction:
+      ++earlier_contradiction_count_;
+      handle_contradiction();
+      discard_bound();
+      withhold_time(ServiceLimit::kContradiction);
+      exchange_deadline_ = now_;
+      break;
+  }
+  exchange.min_delays = declaration_monitor_.get_usable_delays(exchange.server_index);
+}
+
+void Timekeeper::review_declarations() {
+  declaration_review_counter_ = now_ + kDeclarationReviewInterval;
+  if (declaration_monitor_.has_suspect_path()) {
+    declaration_monitor_.review_suspect_paths(get_sources());
   }
 }
 

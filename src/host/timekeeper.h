@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "host/alarm_set.h"
+#include "host/declaration_monitor.h"
 #include "host/jump_guard.h"
 #include "host/leap_tracker.h"
 #include "host/page_publisher.h"
@@ -36,8 +37,8 @@ class Timekeeper {
     return true;
   }
 
-  /// `exchange` has UTC server times, and `leap_direction` is as in LeapState. Returns false if it
-  /// is dropped, because a value is out of range or ambiguous.
+  /// `exchange` has UTC server times and the declared minimum delays, and `leap_direction` is as in
+  /// LeapState. Returns false if it is dropped, because a value is out of range or ambiguous.
   bool add_exchange(const Exchange& exchange, int leap_direction);
 
   /// Returns CounterTime::max() if only an exchange can change the page.
@@ -50,7 +51,8 @@ class Timekeeper {
   }
 
   /// Replaces the estimator with one for `settings`, which continues from the paths in
-  /// `state_indexes`. The page keeps its segment until the new estimator has a better one.
+  /// `state_indexes`. The page keeps its segment until the new estimator has a better one. The
+  /// caller must restore the states of the declarations.
   void reconfigure(const HostSettings& settings, const StateIndexes& state_indexes);
 
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
@@ -71,6 +73,7 @@ class Timekeeper {
   /// Writes the fields of `status` that describe time, and each server's diagnostics and offset.
   void fill_status(CounterTicks now, HostStatus& status) const;
 
+  [[nodiscard]] DeclarationMonitor& get_declaration_monitor() { return declaration_monitor_; }
   [[nodiscard]] const CounterScale& get_scale() const { return scale_; }
   [[nodiscard]] CounterTime get_counter_time() const { return now_; }
   [[nodiscard]] CounterTicks get_counter_ticks() const { return now_ticks_; }
@@ -89,11 +92,15 @@ class Timekeeper {
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<Estimator> make_estimator(const HostSettings& settings) const;
+  void create_estimator(const HostSettings& settings);
+  void check_declaration(Exchange& exchange);
+  void review_declarations();
+  void handle_contradiction();
   void update_page();
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
   void discard_bound();
+  void start_withdrawal();
   void withhold_time(ServiceLimit limit);
   void schedule_update(Duration delay);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
@@ -123,6 +130,9 @@ class Timekeeper {
   CounterTime exchange_deadline_;
   CounterTime timer_deadline_;
   std::unique_ptr<Estimator> estimator_;
+  DeclarationMonitor declaration_monitor_{EstimatorSettings{}};
+  /// The next review of suspect declarations.
+  CounterTime declaration_review_counter_;
   HostObserver& observer_;
   /// The servers whose latest exchange lies outside the published bound.
   std::bitset<kMaxServerCount> disagreeing_servers_;
@@ -142,7 +152,7 @@ class Timekeeper {
   TimeAnchor last_estimate_;
   CounterTime acquisition_end_;
   std::uint64_t contradiction_count_ = 0;
-  /// Of the estimators that reconfigure() replaced.
+  /// Of the estimators that reconfigure() replaced, and of `declaration_monitor_`.
   std::uint64_t earlier_contradiction_count_ = 0;
   std::size_t tolerated_liar_count_;
   AlarmSet& alarms_;

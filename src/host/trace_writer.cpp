@@ -15,7 +15,6 @@ void append_trace_header(std::string& output) {
 
 void append_trace_exchange(std::string& output, std::string_view server_name,
                            const Exchange& exchange) {
-  const MinDelays delays = exchange.is_declaration_disproved ? MinDelays{} : exchange.min_delays;
   output += "exchange,";
   append_csv_field(output, server_name);
   fmt::format_to(std::back_inserter(output), ",{},{},{},{},{},{},{}\n",
@@ -23,7 +22,8 @@ void append_trace_exchange(std::string& output, std::string_view server_name,
                  exchange.server_receive.time_since_epoch().count(),
                  exchange.server_transmit.time_since_epoch().count(),
                  exchange.counter_receive.time_since_epoch().count(),
-                 exchange.root_distance.count(), delays.forward.count(), delays.reverse.count());
+                 exchange.root_distance.count(), exchange.min_delays.forward.count(),
+                 exchange.min_delays.reverse.count());
 }
 
 void append_trace_query(std::string& output, CounterTime counter) {

@@ -32,9 +32,9 @@ TEST(StatusFileTest, UnsynchronizedHostShowsItsAdviceRatesAndDeclarations) {
   status.update_time = read_host_monotonic_clock();
   status.host.advice = "declare min_delay for a";
   status.host.baseline_rate = Rate{1234};
-  status.host.servers = {{.diagnostics = {.is_declaration_disproved = true},
-                          .poll_interval = 250ms,
-                          .min_delays = {1ms, 2ms}}};
+  status.host.servers = {{.poll_interval = 250ms,
+                          .min_delays = {1ms, 2ms},
+                          .declaration_state = DeclarationState::kSuspect}};
   status.links.resize(1);
   const TemporaryDirectory directory;
   StatusWriter writer;

@@ -96,7 +96,7 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
           {"root_distance_ns", make_json(server.root_distance)},
           {"min_forward_delay_ns", make_json(server.min_delays.forward)},
           {"min_reverse_delay_ns", make_json(server.min_delays.reverse)},
-          {"declaration_disproved", server.diagnostics.is_declaration_disproved},
+          {"declaration_disproved", server.is_declaration_ignored()},
           {"poll_interval_ns", make_json(server.poll_interval)},
           {"last_exchange_age_ns", make_json(server.last_exchange_age)},
           {"request_count", server.request_count},

@@ -56,7 +56,7 @@ void add_server_metrics(const ServerStatus& server, MetricList& list) {
                   server.root_distance, labels);
   list.add_sample("server_declaration_disproved",
                   "Whether a round trip was below the declared minimum delays.",
-                  server.diagnostics.is_declaration_disproved, labels);
+                  server.is_declaration_ignored(), labels);
   list.add_sample("server_poll_interval_seconds", "Current mean time between requests.",
                   server.poll_interval, labels);
   list.add_sample("server_requests_total", "Requests made.", server.request_count, labels);

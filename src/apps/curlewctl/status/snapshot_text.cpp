@@ -123,7 +123,7 @@ std::string format_declaration(const ServerStatus& server) {
     return kUnknown;
   }
   return format_rounded(server.min_delays.forward + server.min_delays.reverse) +
-         (server.diagnostics.is_declaration_disproved ? " (disproved)" : "");
+         (server.is_declaration_ignored() ? " (disproved)" : "");
 }
 
 std::string describe_problem(const ServerStatus& server, const LinkStatus& link) {

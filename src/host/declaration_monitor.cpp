@@ -1,0 +1,227 @@
+#include "host/declaration_monitor.h"
+
+#include <algorithm>
+#include <bitset>
+#include <cmath>
+
+#include "estimator/bound/fault_model.h"
+
+namespace curlew {
+namespace {
+
+/// A round trip this far below all earlier ones is a change of route. A smaller decrease is an
+/// exchange with less queueing on the same route.
+constexpr Duration kMinRouteStep = std::chrono::microseconds{20};
+/// Exchanges that establish a route, so that a later one can differ from it.
+constexpr std::uint64_t kMinRouteExchangeCount = 8;
+/// Servers that limit time to a wider interval cannot tell how a round trip is split.
+constexpr Duration kMaxConfirmingWidth = std::chrono::microseconds{200};
+/// Queueing and rate uncertainty widen a path's limits. Beyond this much, they can hide a false
+/// split.
+constexpr Duration kMaxConfirmedExcess = std::chrono::microseconds{60};
+/// An older bound excludes nothing, and its extrapolation could overflow.
+constexpr Duration kMaxProvedBoundAge = std::chrono::hours{1};
+
+bool is_recent(const std::optional<CounterTime>& counter, CounterTime now) {
+  return counter && now - *counter <= kLiarWindow;
+}
+
+}  // namespace
+
+DeclarationMonitor::DeclarationMonitor(EstimatorSettings settings)
+    : settings_(std::move(settings)), paths_(settings_.server_count) {}
+
+bool DeclarationMonitor::exceeds_liar_count(const auto& predicate) const {
+  std::bitset<kMaxServerCount> votes;
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    if (predicate(index)) {
+      votes.set(settings_.get_vote_index(index));
+    }
+  }
+  return votes.count() > settings_.get_liar_count();
+}
+
+void DeclarationMonitor::restore_state(std::size_t server_index, const MinDelays& min_delays,
+                                       DeclarationState state) {
+  Path& path = paths_[server_index];
+  if (path.min_delays != min_delays) {
+    path = {.min_delays = min_delays};
+  }
+  path.state = state;
+  has_declaration_ |= min_delays != MinDelays{};
+}
+
+DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
+  Path& path = paths_[exchange.server_index];
+  if (path.min_delays != exchange.min_delays) [[unlikely]] {
+    restore_state(exchange.server_index, exchange.min_delays, DeclarationState::kTrusted);
+  }
+  if (!has_declaration_) {
+    return DeclarationAction::kNone;
+  }
+  const CounterTime now = exchange.counter_receive;
+  const Duration round_trip = get_max_round_trip(exchange);
+  const bool has_conflict = compare_with_bound(exchange, round_trip);
+  ++path.exchange_count;
+  path.server_error = get_max_honest_error(exchange);
+  path.last_counter = exchange.counter_send;
+  path.min_round_trip = std::min(path.min_round_trip, round_trip);
+  if (path.state == DeclarationState::kDisproved) {
+    return DeclarationAction::kNone;
+  }
+  if (round_trip < path.min_delays.forward + path.min_delays.reverse) [[unlikely]] {
+    set_state(path, DeclarationState::kDisproved);
+    const auto is_disproved = [this](std::size_t index) {
+      return paths_[index].state == DeclarationState::kDisproved;
+    };
+    return exceeds_liar_count(is_disproved) ? DeclarationAction::kWithdrawBound
+                                            : DeclarationAction::kNone;
+  }
+  // A declaration that has been ignored since the bound was acquired contradicts nothing.
+  if (!has_conflict || (path.state == DeclarationState::kSuspect && !path.conflict_counter)) {
+    return DeclarationAction::kNone;
+  }
+  path.conflict_counter = now;
+  set_state(path, DeclarationState::kSuspect);
+  const auto has_recent_conflict = [&](std::size_t index) {
+    return is_recent(paths_[index].conflict_counter, now);
+  };
+  return exceeds_liar_count(has_recent_conflict) ? DeclarationAction::kReportContradiction
+                                                 : DeclarationAction::kNone;
+}
+
+bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {
+  const CounterTime now = exchange.counter_receive;
+  if (!proved_bound_ || now - proved_bound_->counter > kMaxProvedBoundAge) {
+    return false;
+  }
+  const Duration server_error = get_max_honest_error(exchange);
+  const Duration max_forward_delay =
+      exchange.server_receive + server_error - get_proved_interval(exchange.counter_send).low;
+  const Duration max_reverse_delay =
+      get_proved_interval(now).high - (exchange.server_transmit - server_error);
+  Path& path = paths_[exchange.server_index];
+  // A negative delay is the fault of the server or of the bound, which may always have been wrong.
+  if (const Duration distance = -std::min(max_forward_delay, max_reverse_delay);
+      distance > Duration::zero()) {
+    if (distance > round_trip) {
+      path.jump_counter = now;
+    }
+    path.step.reset();
+    return false;
+  }
+  const bool has_conflict =
+      max_forward_delay < path.min_delays.forward || max_reverse_delay < path.min_delays.reverse;
+  if (path.state == DeclarationState::kTrusted && path.exchange_count >= kMinRouteExchangeCount &&
+      (has_conflict || round_trip <= path.min_round_trip - kMinRouteStep) &&
+      !(path.step && is_recent(path.step->counter, now)) &&
+      now - path.last_counter <= kMaxProvedBoundAge) {
+    path.step = {now, get_proved_interval(path.last_counter).low};
+  }
+  return has_conflict;
+}
+
+void DeclarationMonitor::handle_contradiction(CounterTime now) {
+  const bool is_jump = exceeds_liar_count(
+      [&](std::size_t index) { return is_recent(paths_[index].jump_counter, now); });
+  for (Path& path : paths_) {
+    if (!is_jump && path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
+      set_state(path, DeclarationState::kSuspect);
+    }
+  }
+  forget_proved_bound();
+}
+
+void DeclarationMonitor::forget_proved_bound() {
+  proved_bound_.reset();
+  for (Path& path : paths_) {
+    path.conflict_counter.reset();
+    path.jump_counter.reset();
+  }
+}
+
+bool DeclarationMonitor::has_suspect_path() const {
+  return std::ranges::count(paths_, DeclarationState::kSuspect, &Path::state) != 0;
+}
+
+void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics> sources) {
+  // The estimator has the limits of an ignored path without its declaration.
+  TimeInterval common{UnixTime::min(), UnixTime::max()};
+  std::vector<std::optional<TimeInterval>> declared_intervals(paths_.size());
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    const SourceDiagnostics& source = sources[index];
+    if (!source.earliest || !source.latest || source.verdict == SourceVerdict::kFalseticker) {
+      continue;
+    }
+    common = common.intersect_with({*source.earliest, *source.latest});
+    if (const Path& path = paths_[index]; path.state != DeclarationState::kTrusted) {
+      declared_intervals[index] = {*source.earliest + path.min_delays.reverse,
+                                   *source.latest - path.min_delays.forward};
+    }
+  }
+  if (common.is_empty()) {
+    return;
+  }
+  const auto is_excluded = [&](std::size_t index) {
+    return declared_intervals[index] && !declared_intervals[index]->overlaps_with(common);
+  };
+  const bool is_disproof = exceeds_liar_count(is_excluded);
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    Path& path = paths_[index];
+    if (path.state != DeclarationState::kSuspect || !declared_intervals[index]) {
+      continue;
+    }
+    const Duration path_width =
+        *sources[index].latest - *sources[index].earliest - 2 * path.server_error;
+    if (is_disproof && is_excluded(index)) {
+      set_state(path, DeclarationState::kDisproved);
+    } else if (common.get_width() <= kMaxConfirmingWidth &&
+               path_width - kMaxConfirmedExcess <= path.min_round_trip &&
+               declared_intervals[index]->contains(common.low + common.get_width() / 2)) {
+      set_state(path, DeclarationState::kTrusted);
+    }
+  }
+}
+
+std::optional<UnixTime> DeclarationMonitor::get_route_change_time(std::size_t server_index) const {
+  const Path& path = paths_[server_index];
+  return path.state == DeclarationState::kDisproved && path.step ? std::optional{path.step->time}
+                                                                 : std::nullopt;
+}
+
+TimeInterval DeclarationMonitor::get_proved_interval(CounterTime counter) const {
+  const Bound& bound = *proved_bound_;
+  const Duration elapsed = counter - bound.counter;
+  const double seconds = to_seconds(elapsed);
+  // A counter that is fast by `rate` overstates the elapsed time.
+  const auto get_gain_ns = [seconds](Rate rate) {
+    return -seconds * rate.ppb / (1 + rate.ppb * 1e-9);
+  };
+  const auto [min_gain_ns, max_gain_ns] =
+      std::minmax({get_gain_ns(bound.min_rate), get_gain_ns(bound.max_rate)});
+  const double margin_ns = bound.rate_change_limit_ppb_per_s * seconds * seconds / 2 + 1;
+  return {bound.earliest + elapsed + round_to_duration(min_gain_ns - margin_ns),
+          bound.latest + elapsed + round_to_duration(max_gain_ns + margin_ns)};
+}
+
+Duration DeclarationMonitor::get_max_round_trip(const Exchange& exchange) const {
+  const Duration elapsed = exchange.counter_receive - exchange.counter_send;
+  const double max_slowdown = settings_.envelope.max_nominal_error.ppb * 1e-9;
+  const Duration max_elapsed =
+      elapsed + round_to_duration(to_nanoseconds(elapsed) * max_slowdown / (1 - max_slowdown));
+  const Duration residence = exchange.server_transmit - exchange.server_receive;
+  // A residence time that exceeds the whole exchange is a fault of the server, not of the path.
+  return residence <= max_elapsed ? max_elapsed - residence : max_elapsed;
+}
+
+void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
+  // Only a recent step explains the loss of a declaration.
+  if (state == DeclarationState::kTrusted ||
+      (path.state == DeclarationState::kTrusted && path.step &&
+       !is_recent(path.step->counter, path.last_counter))) {
+    path.step.reset();
+  }
+  has_state_change_ |= std::exchange(path.state, state) != state;
+}
+
+}  // namespace curlew

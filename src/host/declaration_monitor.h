@@ -1,0 +1,115 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "estimator/bound/interval.h"
+#include "estimator/estimator.h"
+#include "host/declaration_state.h"
+
+namespace curlew {
+
+/// What the host must do before it passes a checked exchange to the estimator.
+enum class DeclarationAction : std::uint8_t {
+  kNone,
+  /// More declarations are disproved than servers may lie, so the bound may rest on them.
+  kWithdrawBound,
+  /// More paths exclude the proved bound than servers may lie.
+  kReportContradiction,
+};
+
+/// Decides which declared minimum delays the estimator may use; see journal/declarations.md.
+///
+/// Ignoring a declaration only widens a path's limits, so no liar can make an answer wrong through
+/// this class. A liar can cost its own path the declaration, and no other path.
+class DeclarationMonitor {
+ public:
+  /// Trusts every declaration.
+  explicit DeclarationMonitor(EstimatorSettings settings);
+
+  /// Sets a state that an earlier monitor found for `min_delays`.
+  void restore_state(std::size_t server_index, const MinDelays& min_delays, DeclarationState state);
+
+  /// `bound` must rest on causal limits alone.
+  void record_proved_bound(const Bound& bound) { proved_bound_ = bound; }
+
+  /// `exchange` has the declared delays, and times on the scale of the bound. If it contradicts
+  /// them, get_usable_delays() returns zero from this call on.
+  [[nodiscard]] DeclarationAction check_exchange(const Exchange& exchange);
+
+  /// Makes every declaration suspect, unless the servers moved too far for any to be the cause.
+  void handle_contradiction(CounterTime now);
+
+  /// Call when the counter or the time scale is discontinuous, or the bound is withdrawn.
+  void forget_proved_bound();
+
+  [[nodiscard]] bool has_suspect_path() const;
+
+  /// Confirms or disproves suspect declarations. `sources` are the estimator's, while it has a
+  /// bound.
+  void review_suspect_paths(std::span<const SourceDiagnostics> sources);
+
+  [[nodiscard]] DeclarationState get_state(std::size_t server_index) const {
+    return paths_[server_index].state;
+  }
+
+  [[nodiscard]] bool is_ignored(std::size_t server_index, const MinDelays& min_delays) const {
+    const Path& path = paths_[server_index];
+    return path.state != DeclarationState::kTrusted && path.min_delays == min_delays;
+  }
+
+  [[nodiscard]] MinDelays get_usable_delays(std::size_t server_index) const {
+    const Path& path = paths_[server_index];
+    return path.state == DeclarationState::kTrusted ? path.min_delays : MinDelays{};
+  }
+
+  /// For a declaration that became false when its route changed, returns a time before that change.
+  [[nodiscard]] std::optional<UnixTime> get_route_change_time(std::size_t server_index) const;
+
+  /// Returns whether any state has changed since the last call.
+  [[nodiscard]] bool take_state_change() { return std::exchange(has_state_change_, false); }
+
+ private:
+  struct RouteStep {
+    CounterTime counter;
+    /// The earliest possible time of the last exchange on the old route.
+    UnixTime time;
+  };
+
+  struct Path {
+    MinDelays min_delays;
+    DeclarationState state = DeclarationState::kTrusted;
+    std::uint64_t exchange_count = 0;
+    CounterTime last_counter;
+    /// Of the last exchange.
+    Duration server_error{};
+    Duration min_round_trip = Duration::max();
+    std::optional<RouteStep> step;
+    /// The last exchange that excluded the proved bound only because of `min_delays`.
+    std::optional<CounterTime> conflict_counter;
+    /// The last exchange that was further from the proved bound than its own round trip.
+    std::optional<CounterTime> jump_counter;
+  };
+
+  /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
+  [[nodiscard]] TimeInterval get_proved_interval(CounterTime counter) const;
+  /// Returns the longest time that `exchange` can have spent on the network.
+  [[nodiscard]] Duration get_max_round_trip(const Exchange& exchange) const;
+  /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
+  bool compare_with_bound(const Exchange& exchange, Duration round_trip);
+  void set_state(Path& path, DeclarationState state);
+  /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
+  [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;
+
+  EstimatorSettings settings_;
+  std::vector<Path> paths_;
+  std::optional<Bound> proved_bound_;
+  bool has_declaration_ = false;
+  bool has_state_change_ = false;
+};
+
+}  // namespace curlew

@@ -1,0 +1,180 @@
+// Routes that stop matching their declared minimum delays, and faults that look the same.
+
+#include <gmock/gmock.h>
+
+#include "host/declaration_monitor.h"
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr DeclarationState kTrusted = DeclarationState::kTrusted;
+constexpr DeclarationState kSuspect = DeclarationState::kSuspect;
+constexpr DeclarationState kDisproved = DeclarationState::kDisproved;
+
+/// Two near servers, and four with 400 us each way, of which 380 us are declared.
+class DeclaredRouteTest : public HostFixture {
+ protected:
+  DeclaredRouteTest() {
+    set_one_way_delay(20us);
+    declare_remote_paths(2);
+  }
+
+  void declare_remote_paths(std::size_t first_index) {
+    set_delays(first_index, 400us, 400us);
+    for (ServerSettings& server : std::span(settings.servers).subspan(first_index)) {
+      server.min_delays = {380us, 380us};
+    }
+  }
+
+  void set_delays(std::size_t first_index, Duration forward_delay, Duration reverse_delay) {
+    for (TestServer& server : std::span(servers).subspan(first_index)) {
+      server.forward_delay = forward_delay;
+      server.reverse_delay = reverse_delay;
+    }
+  }
+
+  [[nodiscard]] std::vector<DeclarationState> get_states() const {
+    std::vector<DeclarationState> states;
+    for (const ServerStatus& server : get_status().servers) {
+      states.push_back(server.declaration_state);
+    }
+    return states;
+  }
+};
+
+TEST_F(DeclaredRouteTest, OneDirectionDisprovesASharedCircuitBeforeAnyWrongAnswer) {
+  synchronize_host();
+  const UnixTime change_time = get_utc();
+  set_delays(2, 100us, 700us);
+  run_for(5min);
+  EXPECT_THAT(get_states(),
+              ElementsAre(kTrusted, kTrusted, kDisproved, kDisproved, kDisproved, kDisproved));
+  EXPECT_EQ(get_status().contradiction_count, 1U);
+  EXPECT_TRUE(read_clock().has_time());
+  EXPECT_THAT(
+      get_status().servers[2].route_change_time,
+      testing::Optional(testing::AllOf(testing::Le(change_time), testing::Ge(change_time - 3s))));
+}
+
+TEST_F(DeclaredRouteTest, DeclarationsStayIgnoredWithoutANearServerAndAcrossAReboot) {
+  declare_remote_paths(0);
+  synchronize_host();
+  set_delays(0, 100us, 700us);
+  run_for(5min);
+  reboot_machine(1min);
+  start_host();
+  run_for(5min);
+  EXPECT_THAT(get_states(), Each(kSuspect));
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_TRUE(read_clock().has_time());
+}
+
+TEST_F(DeclaredRouteTest, TwoChangedPathsDoNotUseUpTheToleranceForLiars) {
+  synchronize_host();
+  set_delays(4, 100us, 700us);
+  run_for(5min);
+  EXPECT_THAT(get_states(),
+              ElementsAre(kTrusted, kTrusted, kTrusted, kTrusted, kSuspect, kSuspect));
+  // These two now agree with the false declarations.
+  set_server_errors(2, -300us);
+  run_for(2min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(DeclaredRouteTest, SuccessiveLiarsGetTheirDeclarationsBack) {
+  synchronize_host();
+  for (const std::size_t first_index : {2, 4}) {
+    servers[first_index].server_error = servers[first_index + 1].server_error = 200us;
+    run_for(1min);
+    EXPECT_EQ(get_states()[first_index], kSuspect);
+    set_server_errors(6, 0us);
+    run_for(4min);
+    EXPECT_THAT(get_states(), Each(kTrusted));
+  }
+  EXPECT_EQ(get_status().contradiction_count, 0U);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_LT(read_clock().get_bound_ns(), 50'000);
+}
+
+TEST_F(DeclaredRouteTest, NearServersConfirmTheDeclarationsAfterAShortFreeze) {
+  synchronize_host();
+  expected_error.reset();
+  freeze_machine(200us);
+  run_for(3s);
+  expected_error = 0s;
+  run_for(1min);
+  EXPECT_THAT(get_states(), Each(kTrusted));
+  EXPECT_EQ(get_status().contradiction_count, 1U);
+  EXPECT_LT(read_clock().get_bound_ns(), 50'000);
+}
+
+TEST_F(DeclaredRouteTest, LongFreezeIsNoEvidenceAgainstTheDeclarations) {
+  declare_remote_paths(0);
+  synchronize_host();
+  expected_error.reset();
+  freeze_machine(1s);
+  run_for(20s);
+  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kDeclarationDisproved));
+}
+
+TEST_F(DeclaredRouteTest, ShorterRouteIsDisprovedFromItsStepOn) {
+  synchronize_host();
+  const UnixTime change_time = get_utc();
+  set_delays(2, 200us, 200us);
+  run_for(10s);
+  set_delays(2, 400us, 400us);
+  run_for(5min);
+  const HostStatus status = get_status();
+  for (const ServerStatus& server : std::span(status.servers).subspan(2)) {
+    EXPECT_EQ(server.declaration_state, kDisproved);
+    EXPECT_GE(server.route_change_time, change_time - 3s);
+  }
+  EXPECT_EQ(get_status().contradiction_count, 0U);
+}
+
+TEST_F(DeclaredRouteTest, ShorterRouteThatExcludesTheBoundShowsAnOlderFault) {
+  declare_remote_paths(0);
+  set_delays(0, 0us, 800us);
+  expected_error.reset();
+  synchronize_host();
+  set_delays(0, 10us, 10us);
+  run_for(3s);
+  expected_error = 0s;
+  run_for(10s);
+  EXPECT_THAT(get_states(), Each(kDisproved));
+  EXPECT_GT(
+      std::ranges::count_if(get_status().servers,
+                            [](const ServerStatus& server) { return !server.route_change_time; }),
+      2);
+}
+
+TEST(DeclarationMonitorTest, ImpossibleResidenceTimeIsNoEvidence) {
+  const auto find_state = [](Duration elapsed, Duration residence) {
+    DeclarationMonitor monitor({.server_count = 1});
+    std::ignore = monitor.check_exchange({.server_transmit = UnixTime{residence},
+                                          .counter_receive = CounterTime{elapsed},
+                                          .min_delays = {140us, 100us}});
+    return monitor.get_state(0);
+  };
+  EXPECT_EQ(find_state(300us, 5ms), kTrusted);
+  EXPECT_EQ(find_state(300us, 100us), kDisproved);
+  EXPECT_EQ(find_state(200us, 5ms), kDisproved);
+}
+
+TEST(DeclarationMonitorTest, PathsOfOneGroupCountAsOneLiar) {
+  DeclarationMonitor monitor({.server_count = 4, .vote_indexes = {0, 0, 1, 2}});
+  const auto disprove_path = [&](std::size_t index) {
+    return monitor.check_exchange({.server_index = index, .min_delays = {140us, 100us}});
+  };
+  EXPECT_EQ(disprove_path(0), DeclarationAction::kNone);
+  EXPECT_EQ(disprove_path(1), DeclarationAction::kNone);
+  EXPECT_EQ(disprove_path(2), DeclarationAction::kWithdrawBound);
+}
+
+}  // namespace
+}  // namespace curlew
