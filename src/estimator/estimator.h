@@ -91,7 +91,7 @@ class Estimator {
   [[nodiscard]] virtual EstimatorDiagnostics get_diagnostics(CounterTime now) const = 0;
 
   /// Cheap enough for the packet path. An estimator that keeps no blocks returns an empty summary.
-  [[nodiscard]] virtual PathSummary get_path_summary(std::size_t /*server_index*/) const {
+  [[nodiscard]] virtual BlockSummary get_path_summary(std::size_t /*server_index*/) const {
     return {};
   }
 };

@@ -8,7 +8,7 @@ namespace curlew {
 
 /// The latest block of one path's exchanges. A block spans about 7 s, or one poll if that is
 /// longer.
-struct PathSummary {
+struct BlockSummary {
   /// Counts the path's blocks, so a change shows that the other fields are new. Zero before the
   /// first.
   std::size_t block_count = 0;
