@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <system_error>
+#include <utility>
 
 #include "curlew/curlew.h"
 #include "curlew/reading.h"
@@ -17,13 +18,16 @@ using StampWriterOptions = curlew_stamp_file_options;
 /// each thread. The functions have the contracts of their counterparts in curlew.h.
 class StampWriter {
  public:
-  /// Closes the previous file, if any.
+  /// Closes the previous file, if any. If that fails, the new file is still created, and both this
+  /// call and close_file() return the error.
   [[nodiscard]] std::error_code create_file(const std::filesystem::path& path,
                                             const StampWriterOptions& options = {}) noexcept {
+    const int close_error_number = file_ ? curlew_close_stamp_file(file_.release()) : 0;
+    earlier_error_number_ = earlier_error_number_ != 0 ? earlier_error_number_ : close_error_number;
     curlew_stamp_file* file = nullptr;
     const int error_number = curlew_create_stamp_writer(path.c_str(), &options, &file);
     file_.reset(file);
-    return {error_number, std::generic_category()};
+    return {error_number != 0 ? error_number : close_error_number, std::generic_category()};
   }
 
   /// close_file() reports every error again, so it is enough to check that.
@@ -38,12 +42,15 @@ class StampWriter {
 
   /// The destructor also closes the file, but cannot report an error.
   [[nodiscard]] std::error_code close_file() noexcept {
-    return {curlew_close_stamp_file(file_.release()), std::generic_category()};
+    const int error_number = curlew_close_stamp_file(file_.release());
+    return {earlier_error_number_ != 0 ? std::exchange(earlier_error_number_, 0) : error_number,
+            std::generic_category()};
   }
 
  private:
   std::unique_ptr<curlew_stamp_file, int (*)(curlew_stamp_file*)> file_{nullptr,
                                                                         curlew_close_stamp_file};
+  int earlier_error_number_ = 0;  ///< Of the first file that create_file() failed to close.
 };
 
 }  // namespace curlew

@@ -15,6 +15,7 @@ struct StampRecord {
   static constexpr std::uint32_t kEnd = 0xffff'fffe;
 
   /// If unsynchronized, from version 2: the time of the preceding synchronized event.
+  /// In the end record, a StampFileId.
   std::int64_t time_ns = 0;
   std::uint32_t earliest_distance_ns = 0;
   /// If unsynchronized, from version 2: the number of synchronized events so far, modulo 2^32.
@@ -26,6 +27,17 @@ struct StampRecord {
   bool operator==(const StampRecord&) const = default;
 };
 static_assert(sizeof(StampRecord) == 24);
+
+/// Identifies a finished file among those of one boot, whatever its name. Zero in files of 0.2.0.
+struct StampFileId {
+  static constexpr std::uint64_t kMaxOrdinal = (std::uint64_t{1} << 28) - 1;
+  static constexpr std::uint64_t kMaxWriterId = (std::uint64_t{1} << 36) - 1;
+
+  /// One more than the file's rotation number, modulo 2^28; 0 if the writer does not rotate.
+  std::uint64_t ordinal : 28;
+  std::uint64_t writer_id : 36;  ///< Random, and not 0.
+};
+static_assert(sizeof(StampFileId) == sizeof(StampRecord::time_ns));
 
 struct StampFileHeader {
   /// The first byte is invalid in UTF-8, so no CSV file starts with it.

@@ -2,20 +2,22 @@
 
 #include <fcntl.h>
 #include <sys/utsname.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
+#include <random>
 #include <utility>
 
 #include "client/counter_source.h"
+#include "client/stamp_file_name.h"
 #include "curlew/reading.h"
 
 namespace curlew {
 namespace {
-
-constexpr std::size_t kFileNumberDigitCount = 8;
 
 void check_call(bool has_succeeded) {
   if (!has_succeeded) {
@@ -23,11 +25,37 @@ void check_call(bool has_succeeded) {
   }
 }
 
-/// Returns "capture.00000007.stamps" for "capture.stamps" and 7.
-std::filesystem::path insert_file_number(std::filesystem::path path, std::uint64_t file_number) {
-  std::string digits = std::to_string(file_number);
-  digits.insert(0, kFileNumberDigitCount - std::min(digits.size(), kFileNumberDigitCount), '0');
-  return path.replace_extension(digits + path.extension().string());
+std::filesystem::path get_directory(const std::filesystem::path& path) {
+  return path.parent_path() / ".";
+}
+
+/// An extended attribute of the directory holds the next number, so that it survives the archiving
+/// of every file.
+std::string get_number_attribute(const std::filesystem::path& writer_path) {
+  return "user.curlew.next." + writer_path.filename().string();
+}
+
+/// Returns a number above that of every known file of `writer_path`. The file system may lack
+/// extended attributes, and the directory read permission.
+std::uint64_t find_next_file_number(const std::filesystem::path& writer_path) {
+  const std::filesystem::path directory = get_directory(writer_path);
+  std::uint64_t file_number = 0;
+  ::getxattr(directory.c_str(), get_number_attribute(writer_path).c_str(), &file_number,
+             sizeof file_number);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (const auto name = parse_rotated_path(entry->path().filename());
+        name && name->writer_path == writer_path.filename()) {
+      file_number = std::max(file_number, name->file_number + 1);
+    }
+  }
+  return file_number;
+}
+
+std::uint64_t draw_writer_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1, StampFileId::kMaxWriterId)(device);
 }
 
 StampFileMetadata describe_host() {
@@ -39,9 +67,15 @@ StampFileMetadata describe_host() {
   return metadata;
 }
 
-void sync_and_close(int descriptor) {
-  const int error_number = ::fsync(descriptor) == 0 ? 0 : errno;
-  check_call(::close(descriptor) == 0);
+void sync_and_close(int file_descriptor, int directory_descriptor) {
+  int error_number = 0;
+  for (const int descriptor : {file_descriptor, directory_descriptor}) {
+    for (const auto call : {::fsync, ::close}) {
+      if (descriptor >= 0 && call(descriptor) != 0 && error_number == 0) {
+        error_number = errno;
+      }
+    }
+  }
   errno = error_number;
   check_call(error_number == 0);
 }
@@ -49,15 +83,20 @@ void sync_and_close(int descriptor) {
 }  // namespace
 
 StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_options& options)
-    : path_(path), options_(options) {
+    : path_(path), options_(options), writer_id_(draw_writer_id()) {
   if (is_rotating()) {
     path_ = std::filesystem::absolute(path_);  // The working directory may change.
+    next_file_number_ = find_next_file_number(path_);
   }
 }
 
-StampFileSequence::~StampFileSequence() {
-  if (descriptor_ >= 0) {
-    ::close(descriptor_);
+StampFileSequence::~StampFileSequence() { close_descriptors(); }
+
+void StampFileSequence::close_descriptors() {
+  for (int* const descriptor : {&descriptor_, &directory_descriptor_}) {
+    if (*descriptor >= 0) {
+      ::close(std::exchange(*descriptor, -1));
+    }
   }
 }
 
@@ -66,17 +105,17 @@ bool StampFileSequence::is_rotating() const {
 }
 
 void StampFileSequence::open_file() {
-  if (descriptor_ >= 0) {
-    return;
-  }
   metadata_ = describe_host();
+  // A directory without read permission cannot be synced.
+  directory_descriptor_ = ::open(get_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
+  check_call(directory_descriptor_ >= 0 || errno == EACCES);
   std::filesystem::path path;
   do {
-    path = is_rotating() ? insert_file_number(path_, next_file_number_++) : path_;
+    path = is_rotating() ? format_rotated_path({path_, next_file_number_++}) : path_;
     descriptor_ = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
   } while (descriptor_ < 0 && errno == EEXIST && is_rotating());
   check_call(descriptor_ >= 0);
-  file_size_ = event_count_ = 0;
+  event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
   const struct {
@@ -89,6 +128,23 @@ void StampFileSequence::open_file() {
     ::unlink(path.c_str());
     throw;
   }
+  if (is_rotating()) {
+    ::setxattr(get_directory(path_).c_str(), get_number_attribute(path_).c_str(),
+               &next_file_number_, sizeof next_file_number_, 0);
+  }
+}
+
+void StampFileSequence::prepare_write() {
+  ForkArbiter::Claim claim = arbiter_.claim_write();
+  if (claim == ForkArbiter::Claim::kFileFinished && is_rotating()) {
+    close_descriptors();
+    claim = arbiter_.claim_write();
+  }
+  errno = EBUSY;
+  check_call(claim == ForkArbiter::Claim::kGranted);
+  if (descriptor_ < 0) {
+    open_file();
+  }
 }
 
 void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id) {
@@ -97,7 +153,7 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
           ? std::numeric_limits<std::uint64_t>::max()
           : (options_.max_file_size - kMinFileSize) / sizeof(StampRecord) + 1;
   while (!records.empty()) {
-    open_file();
+    prepare_write();
     const auto part = records.first(std::min(records.size(), max_event_count - event_count_));
     StampFileMetadata metadata = metadata_;
     metadata.page_id = page_id;
@@ -122,7 +178,7 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
 
 void StampFileSequence::record_refused_events(std::uint64_t event_count) {
   if (event_count > 0) {
-    open_file();
+    prepare_write();
     StampFileMetadata metadata = metadata_;
     metadata.refused_event_count += event_count;
     update_metadata(metadata);
@@ -133,28 +189,37 @@ void StampFileSequence::rotate_by_age() {
   const std::chrono::nanoseconds age = std::chrono::steady_clock::now() - creation_time_;
   if (options_.max_file_age_ns != 0 && event_count_ > 0 &&
       std::cmp_greater_equal(age.count(), options_.max_file_age_ns)) {
-    finish_file();
+    try_finish_file();
   }
 }
 
 void StampFileSequence::finish_file() {
-  if (descriptor_ < 0) {
-    return;
+  if (!try_finish_file()) {
+    throw std::system_error(EBUSY, std::generic_category());
   }
-  const StampRecord end{.earliest_distance_ns = StampRecord::kEnd,
+}
+
+bool StampFileSequence::try_finish_file() {
+  if (descriptor_ < 0) {
+    return true;
+  }
+  if (const ForkArbiter::Claim claim = arbiter_.claim_finish();
+      claim != ForkArbiter::Claim::kGranted) {
+    close_descriptors();
+    return claim == ForkArbiter::Claim::kFileFinished;
+  }
+  const StampFileId file_id{.ordinal = next_file_number_ & StampFileId::kMaxOrdinal,
+                            .writer_id = writer_id_ & StampFileId::kMaxWriterId};
+  const StampRecord end{.time_ns = std::bit_cast<std::int64_t>(file_id),
+                        .earliest_distance_ns = StampRecord::kEnd,
                         .latest_distance_ns = metadata_.page_id,
                         .event_id = event_count_};
   write_bytes(std::as_bytes(std::span(&end, 1)));
   wait_for_sync();
   // fsync(2) can take seconds, during which new events must still reach the next file.
-  pending_sync_ = std::async([file = descriptor_, directory = path_.parent_path() / "."] {
-    sync_and_close(file);
-    // A directory without read permission cannot be synced.
-    if (const int descriptor = ::open(directory.c_str(), O_RDONLY | O_CLOEXEC); descriptor >= 0) {
-      sync_and_close(descriptor);
-    }
-  });
-  descriptor_ = -1;
+  pending_sync_ = std::async(sync_and_close, descriptor_, directory_descriptor_);
+  descriptor_ = directory_descriptor_ = -1;
+  return true;
 }
 
 void StampFileSequence::wait_for_sync() {
@@ -164,29 +229,19 @@ void StampFileSequence::wait_for_sync() {
 }
 
 void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
-  check_exclusive_use();
   while (!bytes.empty()) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
     check_call(byte_count >= 0);
     bytes = bytes.subspan(byte_count);
-    file_size_ += byte_count;
   }
 }
 
 void StampFileSequence::update_metadata(const StampFileMetadata& metadata) {
   if (metadata != metadata_) {
-    check_exclusive_use();
     errno = EIO;  // For a short write.
     check_call(TEMP_FAILURE_RETRY(::pwrite(descriptor_, &metadata, sizeof metadata,
                                            sizeof(StampFileHeader))) == sizeof metadata);
     metadata_ = metadata;
-  }
-}
-
-void StampFileSequence::check_exclusive_use() const {
-  // A parent and its forked child share the file offset.
-  if (std::cmp_not_equal(::lseek(descriptor_, 0, SEEK_CUR), file_size_)) {
-    throw std::system_error(EBUSY, std::generic_category());
   }
 }
 

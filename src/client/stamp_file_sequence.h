@@ -5,6 +5,7 @@
 #include <future>
 #include <span>
 
+#include "client/fork_arbiter.h"
 #include "client/stamp_file_format.h"
 #include "curlew/curlew.h"
 
@@ -23,7 +24,7 @@ class StampFileSequence {
   StampFileSequence& operator=(const StampFileSequence&) = delete;
   ~StampFileSequence();
 
-  /// Creates the next file unless one is open. A failure leaves no file behind.
+  /// Creates the next file. None may be open. A failure leaves no file behind.
   void open_file();
 
   /// `page_id` describes `records` and all earlier ones.
@@ -44,16 +45,22 @@ class StampFileSequence {
   [[nodiscard]] bool is_rotating() const;
   void write_bytes(std::span<const std::byte> bytes);
   void update_metadata(const StampFileMetadata& metadata);
-  void check_exclusive_use() const;
+  /// Ensures that a file is open and that no other process continues it.
+  void prepare_write();
+  /// Returns false if another process has continued the files.
+  bool try_finish_file();
+  void close_descriptors();
 
   std::filesystem::path path_;
   curlew_stamp_file_options options_;
+  std::uint64_t writer_id_;
   std::uint64_t next_file_number_ = 0;
+  ForkArbiter arbiter_;
   std::future<void> pending_sync_;
 
   // These describe the open file.
   int descriptor_ = -1;
-  std::uint64_t file_size_ = 0;
+  int directory_descriptor_ = -1;
   std::uint64_t event_count_ = 0;
   std::int64_t max_time_ns_ = 0;
   std::chrono::steady_clock::time_point creation_time_;

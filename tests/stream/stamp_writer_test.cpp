@@ -1,6 +1,7 @@
 #include "curlew/stamp_writer.h"
 
 #include <sys/resource.h>
+#include <sys/xattr.h>
 
 #include <csignal>
 #include <fstream>
@@ -162,6 +163,36 @@ TEST_F(StampWriterTest, ReportsABackgroundWriteErrorAndLeavesNoEmptyFile) {
   merge_directory();
   EXPECT_EQ(summary.event_count, 3U);
   EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("truncated"));
+}
+
+TEST_F(StampWriterTest, CreateFileReportsTheErrorOfThePreviousFileAndContinues) {
+  ASSERT_FALSE(writer.create_file(path));
+  append_event(10);
+  writer.append_stamp(Stamp{5, 6, 7}, 0);
+  EXPECT_EQ(writer.create_file(directory.get_path() / "b"), std::errc::invalid_argument);
+  EXPECT_FALSE(append_event(30));
+  EXPECT_FALSE(writer.create_file(directory.get_path() / "c"));
+  EXPECT_EQ(writer.close_file(), std::errc::invalid_argument);
+  EXPECT_EQ(merge_directory(), "10,5,15,10,a.stamps,0\n30,25,35,30,b,0\n");
+}
+
+TEST_F(StampWriterTest, ContinuesAfterTheHighestNumberInTheDirectory) {
+  for (const char* name : {"a.00000007.stamps", "a.00000009.csv", "ab.00000009.stamps"}) {
+    directory.write_file(name, "");
+  }
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 168}));
+  EXPECT_TRUE(exists(directory.get_path() / "a.00000008.stamps"));
+}
+
+TEST_F(StampWriterTest, DoesNotReuseANumberAfterEveryFileWasArchived) {
+  if (::setxattr(directory.get_path().c_str(), "user.test", "", 0, 0) != 0) {
+    GTEST_SKIP() << "the temporary directory has no extended attributes";
+  }
+  for (const char* name : {"a.00000000", "a.00000001"}) {
+    ASSERT_FALSE(writer.create_file(directory.get_path() / "a", {.max_file_size = 168}));
+    ASSERT_FALSE(writer.close_file());
+    EXPECT_TRUE(remove(directory.get_path() / name)) << name;
+  }
 }
 
 TEST_F(StampWriterTest, SliceSeeksPastEventsAndUnsynchronizedRuns) {

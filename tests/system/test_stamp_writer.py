@@ -1,5 +1,6 @@
 """The stamp writer in processes that are killed, exit without closing it, or fork."""
 
+import re
 import signal
 import subprocess
 import sys
@@ -70,6 +71,50 @@ sys.exit("close() succeeded")
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+@pytest.mark.parametrize("continuing_process", ["child", "parent"])
+def test_file_rotates_by_age_after_a_fork(tmp_path: Path, continuing_process: str) -> None:
+    script = f"""
+writer = curlew.StampWriter("aged", max_file_age_ns=100_000_000)
+append_event(1)
+child_id = os.fork()
+if (child_id == 0) == {continuing_process == "child"}:
+    while os.path.getsize("aged.00000000") < 168:
+        time.sleep(0.01)
+    append_event(2)
+    writer.close()
+os._exit(child_id and os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(*tmp_path.glob("aged.*")) == ([1, 2], True)
+
+
+def test_only_one_process_continues_a_finished_rotated_file(tmp_path: Path) -> None:
+    script = """
+writer = curlew.StampWriter("full", max_file_size=168)
+append_event(1)
+if os.fork() == 0:
+    append_event(2)
+    sys.exit()
+os.wait()
+append_event(3)
+try:
+    writer.close()
+except OSError as error:
+    sys.exit(error.errno != errno.EBUSY)
+sys.exit("close() succeeded")
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(*tmp_path.glob("full.*")) == ([1, 2], True)
+
+
+def test_close_syncs_the_directory_of_the_file_after_chdir(tmp_path: Path) -> None:
+    tracer = ["/usr/bin/strace", "--follow-forks", "--decode-fds", "--trace=fsync"]
+    script = PREAMBLE + "os.chdir('/'); writer.close()"
+    result = run_program(*tracer, sys.executable, "-B", "-c", script, cwd=tmp_path, timeout=60)
+    synced_paths = re.findall(r"fsync\(\d+<(.*?)>", result.stderr)
+    assert synced_paths == [str(tmp_path / "stamps"), str(tmp_path)]
 
 
 def test_python_options_reach_the_writer(tmp_path: Path) -> None:
