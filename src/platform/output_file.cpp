@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <random>
 
+#include "platform/recording_guard.h"
+
 namespace curlew {
 
 Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path) {
@@ -20,6 +22,7 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path) 
     CURLEW_ASSIGN_OR_RETURN(output.descriptor_, open_file(path, O_WRONLY));
     return output;
   }
+  CURLEW_RETURN_IF_ERROR(check_not_recording(path));
   // stat(2) has excluded a cycle. The final target need not exist.
   for (std::error_code error; std::filesystem::is_symlink(output.path_, error);) {
     output.path_ = output.path_.parent_path() / std::filesystem::read_symlink(output.path_, error);

@@ -14,6 +14,7 @@ namespace curlew {
 /// and symbolic links are preserved. A device or pipe is written directly.
 class OutputFile {
  public:
+  /// Fails if `path` holds recorded data; see check_not_recording().
   [[nodiscard]] static Result<OutputFile> create_output(const std::filesystem::path& path);
 
   OutputFile(OutputFile&&) noexcept = default;

@@ -1,2 +1,3 @@
-curlew_add_library(curlew_stream curlew_client curlew_platform TBB::tbb
+find_package(ZLIB REQUIRED)
+curlew_add_library(curlew_stream curlew_client curlew_platform TBB::tbb ZLIB::ZLIB
                    nlohmann_json::nlohmann_json)

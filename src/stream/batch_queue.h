@@ -1,12 +1,12 @@
 #pragma once
 
 #include <deque>
-#include <string>
+#include <memory>
 #include <variant>
 
 #include "common/result.h"
-#include "platform/file_descriptor.h"
 #include "stream/event_batch.h"
+#include "stream/scratch_file.h"
 
 namespace curlew {
 
@@ -21,19 +21,16 @@ class BatchQueue {
 
  private:
   struct SpilledBatch {
-    off_t offset;
+    std::uint64_t event_offset;
+    std::uint64_t text_offset;
     std::size_t event_count;
     std::size_t text_size;
   };
 
-  Result<> create_spill_file();
-
   std::size_t max_byte_count_;
   std::size_t byte_count_ = 0;
   std::deque<std::variant<EventBatch, SpilledBatch>> entries_;
-  std::string spill_path_;
-  FileDescriptor spill_file_;
-  off_t spill_size_ = 0;
+  std::unique_ptr<ScratchFile> file_ = std::make_unique<ScratchFile>();
 };
 
 }  // namespace curlew

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 
+#include "client/stamp_file_name.h"
 #include "common/prefetch.h"
 #include "stream/stamp_file_index.h"
 #include "stream/stamp_reader.h"
@@ -28,6 +30,30 @@ class BinaryStampReader final : public StampReader {
       summary.page_id = metadata.page_id;
     }
     summary.refused_event_count = metadata.refused_event_count;
+  }
+
+  Result<FileIdentity> read_identity() override {
+    FileIdentity identity = infer_stamp_file_identity(file_.get_path());
+    std::array<StampRecord, 2> last_records;
+    CURLEW_ASSIGN_OR_RETURN(const std::string suffix, file_.is_seekable()
+                                                          ? file_.read_suffix(sizeof last_records)
+                                                          : std::string());
+    suffix.copy(reinterpret_cast<char*>(last_records.data()), sizeof last_records);
+    const auto& [last_event, end] = last_records;
+    if (end.earliest_distance_ns != StampRecord::kEnd) {
+      return identity;
+    }
+    const std::string boot_key = get_summary().boot_id + get_summary().host_name;
+    const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
+    if (file_id.writer_id != 0) {
+      identity = identify_by_ordinal(file_id.ordinal);
+      identity.writer_key = fmt::format("{} {}", boot_key, std::uint64_t{file_id.writer_id});
+    }
+    // The unsynchronized events of two writers can be equal.
+    if (file_id.writer_id != 0 || (end.event_id > 0 && last_event.is_synchronized())) {
+      identity.fingerprint = boot_key + suffix;
+    }
+    return identity;
   }
 
   Result<> seek_slice(const MergeOptions& options) override {
@@ -74,6 +100,14 @@ class BinaryStampReader final : public StampReader {
   }
 
  private:
+  [[nodiscard]] FileIdentity identify_by_ordinal(std::uint64_t ordinal) const {
+    const auto name = parse_rotated_path(file_.get_path());
+    if (name && ((name->file_number + 1) & StampFileId::kMaxOrdinal) == ordinal) {
+      return {name->writer_path, name->file_number};
+    }
+    return {file_.get_path(), ordinal == 0 ? std::nullopt : std::optional{ordinal - 1}};
+  }
+
   /// An interval that overflows wraps, and then fails validation.
   static Stamp decode_stamp(const StampRecord& record) {
     const auto time_ns = static_cast<std::uint64_t>(record.time_ns);
@@ -149,8 +183,8 @@ class BinaryStampReader final : public StampReader {
       return make_record_error(
           "the header changed during the merge, so uncertain may be wrong; merge again");
     }
-    CURLEW_ASSIGN_OR_RETURN(const std::optional<char> next_byte, file_.peek_byte());
-    if (has_buffered_bytes || next_byte) {
+    CURLEW_ASSIGN_OR_RETURN(const std::string next_bytes, file_.peek_bytes(1));
+    if (has_buffered_bytes || !next_bytes.empty()) {
       return make_record_error("data follows the end record");
     }
     return false;

@@ -16,6 +16,11 @@ Result<InputFile> InputFile::open_input(const std::string& path) {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   file.closes_between_reads_ =
       file.is_reopenable_ && file.descriptor_.get() + kReservedDescriptorCount > limit.rlim_cur;
+  CURLEW_ASSIGN_OR_RETURN(const std::string magic, file.peek_bytes(GzipDecoder::kMagic.size()));
+  if (magic == GzipDecoder::kMagic) {
+    file.peeked_bytes_.clear();
+    file.decoder_ = std::make_unique<GzipDecoder>(path);
+  }
   return file;
 }
 
@@ -56,14 +61,20 @@ Result<> InputFile::prefetch_bytes(std::uint64_t byte_count) {
 }
 
 Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
+  const std::size_t peeked_size = peeked_bytes_.copy(buffer.data(), buffer.size());
+  peeked_bytes_.erase(0, peeked_size);
+  const auto read_raw = [this](std::span<char> bytes) { return read_descriptor(bytes); };
+  const std::span<char> rest = buffer.subspan(peeked_size);
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
+                          decoder_ ? decoder_->read_bytes(rest, read_raw) : read_raw(rest));
+  return peeked_size + size;
+}
+
+Result<std::size_t> InputFile::read_descriptor(std::span<char> buffer) {
   if (!descriptor_.is_open()) {
     CURLEW_RETURN_IF_ERROR(open_descriptor());
   }
   std::span<char> rest = buffer;
-  if (peeked_byte_ && !rest.empty()) {
-    rest[0] = *std::exchange(peeked_byte_, std::nullopt);
-    rest = rest.subspan(1);
-  }
   while (!rest.empty()) {
     const ssize_t byte_count = is_reopenable_
                                    ? ::pread(descriptor_.get(), rest.data(), rest.size(), offset_)
@@ -84,13 +95,20 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
   return buffer.size() - rest.size();
 }
 
-Result<std::optional<char>> InputFile::peek_byte() {
-  char byte = 0;
-  CURLEW_ASSIGN_OR_RETURN(const std::size_t byte_count, read_bytes({&byte, 1}));
-  if (byte_count == 1) {
-    peeked_byte_ = byte;
-  }
-  return peeked_byte_;
+Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t size, read_bytes(bytes));
+  bytes.resize(size);
+  peeked_bytes_.insert(0, bytes);
+  return bytes;
+}
+
+Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
+  std::string bytes(std::min(byte_count, size_), '\0');
+  const off_t previous_offset = std::exchange(offset_, static_cast<off_t>(size_ - bytes.size()));
+  const Result<std::size_t> size = read_descriptor(bytes);
+  offset_ = previous_offset;
+  return size.map([&](std::size_t read_size) { return bytes.substr(0, read_size); });
 }
 
 }  // namespace curlew

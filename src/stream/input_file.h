@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -9,11 +10,12 @@
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
+#include "stream/gzip_decoder.h"
 
 namespace curlew {
 
-/// A reader of a file or pipe. Near RLIMIT_NOFILE, it closes a regular file between reads, so the
-/// number of inputs is independent of that limit.
+/// A reader of a file or pipe, which may be compressed with gzip. Near RLIMIT_NOFILE, it closes a
+/// regular file between reads, so the number of inputs is independent of that limit.
 class InputFile {
  public:
   using Identity = std::pair<dev_t, ino_t>;
@@ -33,7 +35,7 @@ class InputFile {
   /// Requires is_seekable().
   void seek_offset(std::uint64_t offset) {
     offset_ = static_cast<off_t>(offset);
-    peeked_byte_.reset();
+    peeked_bytes_.clear();
   }
 
   /// Replaces the kernel's readahead, which can far exceed a slice, by prefetch_bytes().
@@ -41,11 +43,14 @@ class InputFile {
   /// Starts to load `byte_count` bytes from the current offset into the page cache.
   [[nodiscard]] Result<> prefetch_bytes(std::uint64_t byte_count);
 
-  /// Returns the next byte without consuming it, or std::nullopt at the end.
-  [[nodiscard]] Result<std::optional<char>> peek_byte();
+  /// Returns the next `byte_count` bytes, or fewer at the end, without consuming them.
+  [[nodiscard]] Result<std::string> peek_bytes(std::size_t byte_count);
+
+  /// Returns the last `byte_count` bytes, or all of a shorter file. Requires is_seekable().
+  [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
-  [[nodiscard]] bool is_seekable() const { return is_reopenable_; }
+  [[nodiscard]] bool is_seekable() const { return is_reopenable_ && !decoder_; }
   /// Returns the size of a seekable file when it was last opened.
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   [[nodiscard]] Identity get_identity() const { return *identity_; }
@@ -54,6 +59,7 @@ class InputFile {
   explicit InputFile(std::string path) : path_(std::move(path)) {}
 
   Result<> open_descriptor();
+  Result<std::size_t> read_descriptor(std::span<char> buffer);
 
   std::string path_;
   FileDescriptor descriptor_;
@@ -63,7 +69,8 @@ class InputFile {
   bool has_readahead_ = true;
   std::uint64_t size_ = 0;
   off_t offset_ = 0;
-  std::optional<char> peeked_byte_;
+  std::string peeked_bytes_;
+  std::unique_ptr<GzipDecoder> decoder_;
 };
 
 }  // namespace curlew

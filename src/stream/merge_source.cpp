@@ -3,15 +3,13 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "stream/input_sorter.h"
 
 namespace curlew {
 namespace {
 
-/// Limits the memory that one implausible time can take, unless the user asks for more. It holds
-/// one second at 2 million events a second.
-constexpr std::size_t kMaxReorderByteCount = std::size_t{80} << 20;
 /// The least that is read at a time once events follow the slice.
 constexpr std::size_t kMinSkipByteCount = std::size_t{8} << 10;
 
@@ -53,8 +51,13 @@ std::vector<std::size_t> divide_buffer(std::span<const MergeSource> sources,
 
 }  // namespace
 
-MergeSource::MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options)
-    : reader_(std::move(reader)), needs_seek_(options.slice != TimeSlice{}), options_(options) {}
+MergeSource::MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
+                         std::size_t max_reorder_byte_count, ScratchFile& scratch_file)
+    : reader_(std::move(reader)),
+      spilled_runs_(scratch_file),
+      max_reorder_byte_count_(max_reorder_byte_count),
+      needs_seek_(options.slice != TimeSlice{}),
+      options_(options) {}
 
 void MergeSource::compact_buffer(std::size_t additional_byte_count) {
   auto& events = buffer_.events;
@@ -80,26 +83,72 @@ void MergeSource::compact_buffer(std::size_t additional_byte_count) {
   }
 }
 
-Result<bool> MergeSource::read_events(std::size_t byte_count) {
-  if (std::exchange(needs_seek_, false)) {
-    CURLEW_RETURN_IF_ERROR(reader_->seek_slice(options_));
-  }
+void MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   SourceSummary& summary = reader_->get_summary();
-  const std::size_t previous_count = buffer_.events.size();
+  const std::size_t previous_count = batch.events.size();
   const std::uint64_t previous_reordered_count = summary.reordered_count;
-  Result<bool> has_more = reader_->read_events(buffer_, buffer_.get_byte_count() + byte_count);
+  const Result<> seek_result =
+      std::exchange(needs_seek_, false) ? reader_->seek_slice(options_) : Result<>{};
+  const Result<bool> has_more = seek_result.and_then(
+      [&] { return reader_->read_events(batch, batch.get_byte_count() + byte_count); });
+  has_reader_ended_ = !has_more.value_or(false);
+  if (!has_more) {
+    summary.defect = has_more.error().message;
+  }
   if (summary.reordered_count > previous_reordered_count) {
     const auto& earliest_after_ns = outside_ends_.earliest_after_ns;
-    for (StampedEvent& event : std::span(buffer_.events).subspan(previous_count)) {
+    for (StampedEvent& event : std::span(batch.events).subspan(previous_count)) {
       const bool is_late = event.stamp.time_ns < merged_time_ns_;
       summary.requires_max_disorder |= is_late;
       // The sort cannot see the events that were removed for following the slice.
       event.is_uncertain |=
           is_late || (earliest_after_ns && *earliest_after_ns <= event.stamp.latest_ns);
     }
-    sort_input_events(buffer_);
+    sort_input_events(batch);
   }
-  return has_more;
+}
+
+Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
+  // Long runs keep their number low. Only one for each thread is in memory.
+  constexpr std::size_t kRunsPerBuffer = 256;
+  if (!spilled_runs_.has_event_until(get_complete_time_ns())) {
+    EventBatch run;
+    read_events(run, options_.buffer_byte_count / kRunsPerBuffer + 1);
+    CURLEW_RETURN_IF_ERROR(spilled_runs_.add_run(run.events, run));
+    // More disorder than expected can put events before settled ones.
+    const std::int64_t settled_time_ns =
+        buffer_.events.empty() ? settled_time_ns_ : buffer_.events.back().get_time_ns();
+    if (spilled_runs_.has_event_until(settled_time_ns)) {
+      CURLEW_RETURN_IF_ERROR(spilled_runs_.take_events(
+          settled_time_ns, std::numeric_limits<std::size_t>::max(), buffer_));
+    }
+  }
+  return spilled_runs_.take_events(get_complete_time_ns(), byte_count, buffer_);
+}
+
+Result<> MergeSource::spill_unsettled_events() {
+  auto& events = buffer_.events;
+  const auto unsettled = std::span(events).subspan(consumed_count_ + settled_count_);
+  if (unsettled.empty() || unsettled.front().get_time_ns() <= get_complete_time_ns()) {
+    return {};  // Only the reserve for undeclared disorder waits, which is part of the share.
+  }
+  const std::size_t text_size =
+      buffer_.text.empty() ? 0 : buffer_.text.size() - unsettled[0].payload;
+  if (unsettled.size_bytes() + text_size > max_reorder_byte_count_) {
+    CURLEW_RETURN_IF_ERROR(spilled_runs_.add_run(unsettled, buffer_));
+    events.resize(events.size() - unsettled.size());
+    buffer_.text.resize(buffer_.text.size() - text_size);
+    compact_buffer(0);
+  }
+  return {};
+}
+
+std::int64_t MergeSource::get_complete_time_ns() const {
+  const std::uint64_t requested_ns = options_.max_disorder.value_or(Duration{}).count();
+  const std::uint64_t disorder_ns = std::max(
+      reader_->get_declared_disorder_ns().value_or(requested_ns), get_summary().max_disorder_ns);
+  return has_reader_ended_ ? TimeSlice::kMaxNs
+                           : subtract_saturating(reader_->get_max_time_ns(), disorder_ns);
 }
 
 bool MergeSource::remove_events_outside_slice() {
@@ -132,19 +181,13 @@ bool MergeSource::remove_events_outside_slice() {
 
 void MergeSource::settle_events() {
   auto events = std::span(buffer_.events).subspan(consumed_count_);
-  if (has_unread_input_) {
-    const std::optional<std::uint64_t> declared_ns = reader_->get_declared_disorder_ns();
-    const std::uint64_t requested_ns = options_.max_disorder.value_or(Duration{}).count();
-    const bool is_full = buffer_.get_byte_count() > kMaxReorderByteCount;
-    const std::uint64_t disorder_ns =
-        is_full ? requested_ns
-                : std::max(declared_ns.value_or(requested_ns), get_summary().max_disorder_ns);
-    if (!declared_ns || is_full) {
+  if (has_unread_input_ && spilled_runs_.is_empty()) {
+    if (!reader_->get_declared_disorder_ns()) {
       // A quarter stays behind, for more disorder than the input has shown so far.
       events = events.first(events.size() - events.size() / 4);
     }
-    if (disorder_ns > 0) {
-      const std::int64_t limit_ns = subtract_saturating(reader_->get_max_time_ns(), disorder_ns);
+    if (const std::int64_t limit_ns = get_complete_time_ns();
+        !events.empty() && events.back().get_time_ns() > limit_ns) {
       events = {events.begin(),
                 std::ranges::upper_bound(events, limit_ns, {}, &StampedEvent::get_time_ns)};
     }
@@ -156,16 +199,18 @@ void MergeSource::settle_events() {
   }
 }
 
-void MergeSource::extend_buffer(std::size_t byte_count) {
+Result<> MergeSource::extend_buffer(std::size_t byte_count) {
   for (bool needs_more = true; needs_more && has_unread_input_;) {
     compact_buffer(byte_count);
-    const Result<bool> has_more = read_events(byte_count);
-    has_unread_input_ = has_more.value_or(false);
-    if (!has_more) {
-      reader_->get_summary().defect = has_more.error().message;
+    if (spilled_runs_.is_empty()) {
+      read_events(buffer_, byte_count);
+    } else {
+      CURLEW_RETURN_IF_ERROR(read_through_spilled_runs(byte_count));
     }
+    has_unread_input_ = !has_reader_ended_ || !spilled_runs_.is_empty();
     const bool is_past_slice = remove_events_outside_slice();
     settle_events();
+    CURLEW_RETURN_IF_ERROR(spill_unsettled_events());
     needs_more = is_past_slice || settled_count_ == 0;
     // Geometric growth keeps the cost of sorting a growing buffer proportional to its final size.
     byte_count =
@@ -175,6 +220,7 @@ void MergeSource::extend_buffer(std::size_t byte_count) {
   if (!has_unread_input_) {
     compact_buffer(0);
   }
+  return {};
 }
 
 void MergeSource::consume_events(std::size_t event_count) {
@@ -186,7 +232,7 @@ void MergeSource::consume_events(std::size_t event_count) {
   }
 }
 
-void refill_sources(std::span<MergeSource> sources, std::size_t byte_count) {
+Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count) {
   const std::vector<std::size_t> shares = divide_buffer(sources, byte_count);
   std::size_t buffered_size = 0;
   for (const MergeSource& source : sources) {
@@ -207,12 +253,19 @@ void refill_sources(std::span<MergeSource> sources, std::size_t byte_count) {
   // Inputs that were busy earlier may still hold their shares.
   const std::size_t available_size =
       std::min(total_deficit, 2 * byte_count - std::min(buffered_size, 2 * byte_count));
+  std::mutex failure_mutex;
+  Result<> failure;
   tbb::parallel_for(std::size_t{0}, sources.size(), [&](std::size_t index) {
     if (const std::size_t deficit = get_deficit(index); deficit > 0) {
-      sources[index].extend_buffer(
+      const Result<> result = sources[index].extend_buffer(
           std::max(deficit * available_size / total_deficit, std::min(deficit, min_size)));
+      if (!result) {
+        const std::scoped_lock lock(failure_mutex);
+        failure = result;
+      }
     }
   });
+  return failure;
 }
 
 }  // namespace curlew

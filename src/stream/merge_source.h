@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "stream/spilled_runs.h"
 #include "stream/stamp_reader.h"
 
 namespace curlew {
@@ -16,11 +17,14 @@ class MergeSource {
     std::optional<std::int64_t> earliest_after_ns;
   };
 
-  MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options);
+  /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`, which
+  /// must outlive the source.
+  MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
+              std::size_t max_reorder_byte_count, ScratchFile& scratch_file);
 
   /// Decodes about `byte_count` further bytes of events, and more until one is settled. A defect
-  /// ends the input.
-  void extend_buffer(std::size_t byte_count);
+  /// ends the input. Fails only if the scratch file does.
+  [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
 
   /// Removes the first `event_count` settled events.
   void consume_events(std::size_t event_count);
@@ -54,7 +58,12 @@ class MergeSource {
   void set_merged_time_ns(std::int64_t time_ns) { merged_time_ns_ = time_ns; }
 
  private:
-  Result<bool> read_events(std::size_t byte_count);
+  /// Appends about `byte_count` bytes of events to `batch`, which stays sorted.
+  void read_events(EventBatch& batch, std::size_t byte_count);
+  Result<> read_through_spilled_runs(std::size_t byte_count);
+  Result<> spill_unsettled_events();
+  /// Returns the time up to which the disorder permits no unread event.
+  [[nodiscard]] std::int64_t get_complete_time_ns() const;
   /// Returns whether an event followed the slice.
   bool remove_events_outside_slice();
   void settle_events();
@@ -62,6 +71,8 @@ class MergeSource {
 
   std::unique_ptr<StampReader> reader_;
   EventBatch buffer_;
+  SpilledRuns spilled_runs_;  ///< Unless it is empty, it has every unsettled event.
+  std::size_t max_reorder_byte_count_;
   std::size_t consumed_count_ = 0;
   std::size_t settled_count_ = 0;
   std::size_t last_consumed_count_ = 1;
@@ -69,7 +80,8 @@ class MergeSource {
   std::int64_t settled_time_ns_ = TimeSlice::kMinNs;
   std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
   std::uint64_t lookahead_ns_ = 0;
-  bool has_unread_input_ = true;
+  bool has_unread_input_ = true;  ///< In the reader or in `spilled_runs_`.
+  bool has_reader_ended_ = false;
   bool needs_seek_;
   OutsideEnds outside_ends_;
   MergeOptions options_;
@@ -77,6 +89,6 @@ class MergeSource {
 
 /// Refills `sources` in parallel, so that each has a settled event or has ended. They share about
 /// `byte_count` bytes in proportion to their recent event rates.
-void refill_sources(std::span<MergeSource> sources, std::size_t byte_count);
+[[nodiscard]] Result<> refill_sources(std::span<MergeSource> sources, std::size_t byte_count);
 
 }  // namespace curlew

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "common/json.h"
 
 namespace curlew {
@@ -24,6 +26,33 @@ Json convert_to_nullable(const std::string& text) { return text.empty() ? Json()
 
 Json join_messages(const std::vector<std::string>& messages) {
   return convert_to_nullable(fmt::to_string(fmt::join(messages, "; ")));
+}
+
+/// The sums over the files of one source.
+struct SourceTotals {
+  SourceSummary sums;  ///< Its texts are those of the last file that has them.
+  std::vector<std::string> paths;
+  std::vector<std::string> errors;
+  std::vector<std::string> warnings;
+};
+
+std::vector<SourceTotals> sum_by_source(const MergeSummary& summary) {
+  std::vector<SourceTotals> sources;
+  for (const SourceSummary& file : summary.sources) {
+    sources.resize(file.source_index + 1);
+    auto& [sums, paths, errors, warnings] = sources.back();
+    sums.source = file.source;
+    sums.host_name = file.host_name.empty() ? sums.host_name : file.host_name;
+    sums.boot_id = file.boot_id.empty() ? sums.boot_id : file.boot_id;
+    sums.event_count += file.event_count;
+    sums.unsynchronized_count += file.unsynchronized_count;
+    sums.reordered_count += file.reordered_count;
+    sums.refused_event_count += file.refused_event_count;
+    paths.push_back(file.name);
+    std::ranges::move(list_errors(file), std::back_inserter(errors));
+    std::ranges::move(list_warnings(file), std::back_inserter(warnings));
+  }
+  return sources;
 }
 
 }  // namespace
@@ -53,38 +82,40 @@ std::string format_summary_json(const MergeSummary& summary) {
             {"uncertain_count", summary.uncertain_count},
             {"unsynchronized_count", summary.unsynchronized_count},
             {"certain_separation_ns", summary.certain_separation_ns}};
-  for (const SourceSummary& source : summary.sources) {
-    json["sources"].push_back({{"source", source.name},
+  for (const auto& [source, paths, errors, warnings] : sum_by_source(summary)) {
+    json["sources"].push_back({{"source", source.source},
+                               {"files", paths},
                                {"host", convert_to_nullable(source.host_name)},
                                {"boot_id", convert_to_nullable(source.boot_id)},
                                {"event_count", source.event_count},
                                {"unsynchronized_count", source.unsynchronized_count},
                                {"reordered_count", source.reordered_count},
                                {"refused_event_count", source.refused_event_count},
-                               {"defect", join_messages(list_errors(source))},
-                               {"warning", join_messages(list_warnings(source))}});
+                               {"defect", join_messages(errors)},
+                               {"warning", join_messages(warnings)}});
   }
   return format_json(json);
 }
 
 std::string format_summary_text(const MergeSummary& summary) {
+  const std::vector<SourceTotals> sources = sum_by_source(summary);
   std::string text = fmt::format(
       "Merged {} events from {} sources: {} uncertain, {} unsynchronized.\n", summary.event_count,
-      summary.sources.size(), summary.uncertain_count, summary.unsynchronized_count);
+      sources.size(), summary.uncertain_count, summary.unsynchronized_count);
   if (summary.event_count > summary.unsynchronized_count) {
     text += fmt::format("Events with a separation of more than {} ns are certainly ordered.\n",
                         summary.certain_separation_ns);
   }
   std::string error_text;
-  for (const SourceSummary& source : summary.sources) {
+  for (const auto& [source, paths, errors, warnings] : sources) {
     if (source.unsynchronized_count > 0) {
-      text += fmt::format("{}: {} of {} events are unsynchronized\n", source.name,
+      text += fmt::format("{}: {} of {} events are unsynchronized\n", source.source,
                           source.unsynchronized_count, source.event_count);
     }
-    for (const std::string& warning : list_warnings(source)) {
+    for (const std::string& warning : warnings) {
       text += fmt::format("warning: {}\n", warning);
     }
-    for (const std::string& error : list_errors(source)) {
+    for (const std::string& error : errors) {
       error_text += fmt::format("error: {}\n", error);
     }
   }

@@ -7,6 +7,7 @@
 
 namespace curlew {
 
+/// Describes one input file.
 struct SourceSummary {
   std::uint64_t event_count = 0;  ///< In the slice, like `unsynchronized_count`.
   std::uint64_t unsynchronized_count = 0;
@@ -16,7 +17,10 @@ struct SourceSummary {
   std::uint64_t reordered_count = 0;  ///< Events whose time is below that of an earlier event.
   std::uint64_t max_disorder_ns = 0;
 
-  std::string name;
+  std::string name;  ///< The file's path.
+  /// The writer, which all its files share, and the index of its name among the sorted ones.
+  std::string source;
+  std::uint32_t source_index = 0;
   std::string host_name;  ///< Empty if the file does not record it, like `boot_id`.
   std::string boot_id;
   std::uint32_t page_id = 0;  ///< Nonzero if the stamps are monotonic reads of one clock page.
@@ -36,7 +40,7 @@ struct MergeSummary {
   std::uint64_t unsynchronized_count = 0;
   /// Any two events whose times differ by more than this are in true order.
   std::uint64_t certain_separation_ns = 0;
-  std::vector<SourceSummary> sources;
+  std::vector<SourceSummary> sources;  ///< Sorted by `source_index`.
 };
 
 /// Returns the ways in which `source` makes the output incomplete or wrong.

@@ -19,7 +19,7 @@ RowLayout make_row_layout(const MergeSource& source, std::size_t carried_column_
     layout.commas_before_event_id = *column + 1;
     layout.tail.append(carried_column_count - *column - 1, ',');
   }
-  append_csv_field(layout.tail, source.get_summary().name);
+  append_csv_field(layout.tail, source.get_summary().source);
   layout.tail += ',';
   return layout;
 }

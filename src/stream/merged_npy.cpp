@@ -25,8 +25,17 @@ std::string format_npy_header(std::uint64_t event_count) {
                                  kRecordType, event_count));
 }
 
-BatchEncoder make_npy_encoder() {
-  return [](EventBatch& batch, std::vector<char>& /*buffer*/) {
+BatchEncoder make_npy_encoder(const StampMerger& merger) {
+  std::vector<std::uint32_t> source_indices;
+  for (const MergeSource& file : merger.get_sources()) {
+    source_indices.push_back(file.get_summary().source_index);
+  }
+  return [source_indices](EventBatch& batch, std::vector<char>& /*buffer*/) {
+    if (source_indices.back() + 1 != source_indices.size()) {
+      for (StampedEvent& event : batch.events) {
+        event.source_index = source_indices[event.source_index];
+      }
+    }
     if (batch.may_have_unsynchronized_events) {
       for (StampedEvent& event : batch.events) {
         event.stamp = event.is_synchronized ? event.stamp : Stamp{kNotATime, kNotATime, kNotATime};

@@ -17,7 +17,7 @@ using BatchEncoder = std::function<std::string_view(EventBatch& batch, std::vect
 /// Returns the header of a NumPy array file. Its size does not depend on `event_count`.
 [[nodiscard]] std::string format_npy_header(std::uint64_t event_count);
 /// Requires MergeOptions::carries_only_event_ids.
-[[nodiscard]] BatchEncoder make_npy_encoder();
+[[nodiscard]] BatchEncoder make_npy_encoder(const StampMerger& merger);
 
 /// Encodes the rest of the stream, and passes the pieces to `write_bytes` in order, one call at a
 /// time. Stops at the first error.

@@ -5,6 +5,7 @@
 
 #include "common/duration_text.h"
 #include "stream/merge_round.h"
+#include "stream/source_identity.h"
 
 namespace curlew {
 namespace {
@@ -34,10 +35,10 @@ std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
 
 }  // namespace
 
-StampMerger::StampMerger(std::unique_ptr<CarriedColumns> columns, std::vector<MergeSource> sources,
+StampMerger::StampMerger(std::unique_ptr<SharedState> shared, std::vector<MergeSource> sources,
                          const MergeOptions& options)
     : buffer_byte_count_(choose_buffer_byte_count(sources, options)),
-      columns_(std::move(columns)),
+      shared_(std::move(shared)),
       sources_(std::move(sources)),
       marker_(identify_clocks(sources_), options.buffer_byte_count * 3 / 2),
       lookahead_ns_(options.max_bound.value_or(Duration{kMaxBoundNs}).count()) {}
@@ -50,18 +51,24 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   CURLEW_RETURN_IF_ERROR(check_not_negative("--max-bound", options.max_bound.value_or(Duration{})));
   CURLEW_RETURN_IF_ERROR(
       check_not_negative("--max-disorder", options.max_disorder.value_or(Duration{})));
-  auto columns = std::make_unique<CarriedColumns>();
-  std::vector<MergeSource> sources;
+  auto shared = std::make_unique<SharedState>();
+  std::vector<std::unique_ptr<StampReader>> readers;
   std::map<InputFile::Identity, std::string_view> opened_paths;
   for (const std::string& path : paths) {
     CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(path));
     if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
       return make_input_error("{}: the file is already an input, as {}", path, entry->second);
     }
-    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), *columns, options));
-    sources.emplace_back(std::move(reader), options);
+    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns, options));
+    readers.push_back(std::move(reader));
   }
-  return StampMerger(std::move(columns), std::move(sources), options);
+  CURLEW_RETURN_IF_ERROR(identify_sources(readers));
+  std::vector<MergeSource> sources;
+  for (std::unique_ptr<StampReader>& reader : readers) {
+    sources.emplace_back(std::move(reader), options, options.buffer_byte_count / paths.size(),
+                         shared->scratch_file);
+  }
+  return StampMerger(std::move(shared), std::move(sources), options);
 }
 
 Result<std::optional<EventBatch>> StampMerger::read_batch() {
@@ -75,7 +82,7 @@ Result<std::optional<EventBatch>> StampMerger::read_batch() {
 }
 
 Result<> StampMerger::merge_next_round() {
-  refill_sources(sources_, buffer_byte_count_);
+  CURLEW_RETURN_IF_ERROR(refill_sources(sources_, buffer_byte_count_));
   std::uint64_t lookahead_ns = lookahead_ns_.value_or(0);
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     lookahead_ns = std::max(lookahead_ns, sources_[index].get_lookahead_ns());

@@ -14,9 +14,9 @@
 
 namespace curlew {
 
-/// Merges stamp files into one stream, ordered by time, then source index, then input order. The
-/// source index is the index into `paths`. An input with a defect contributes the
-/// events before the defect: check list_errors().
+/// Merges stamp files into one stream, ordered by time, then source name, then input order.
+/// StampedEvent::source_index is an index into get_sources(), which has one element for each file.
+/// An input with a defect contributes the events before the defect: check list_errors().
 class StampMerger {
  public:
   [[nodiscard]] static Result<StampMerger> open_files(std::span<const std::string> paths,
@@ -29,18 +29,24 @@ class StampMerger {
   /// Complete once read_batch() has returned std::nullopt.
   [[nodiscard]] MergeSummary get_summary() const;
 
-  [[nodiscard]] const CarriedColumns& get_carried_columns() const { return *columns_; }
+  [[nodiscard]] const CarriedColumns& get_carried_columns() const { return shared_->columns; }
   [[nodiscard]] std::span<const MergeSource> get_sources() const { return sources_; }
 
  private:
-  StampMerger(std::unique_ptr<CarriedColumns> columns, std::vector<MergeSource> sources,
+  /// What the sources refer to.
+  struct SharedState {
+    CarriedColumns columns;
+    ScratchFile scratch_file;
+  };
+
+  StampMerger(std::unique_ptr<SharedState> shared, std::vector<MergeSource> sources,
               const MergeOptions& options);
 
   Result<> merge_next_round();
   [[nodiscard]] Result<> check_consistency() const;
 
   std::size_t buffer_byte_count_;
-  std::unique_ptr<CarriedColumns> columns_;
+  std::unique_ptr<SharedState> shared_;
   std::vector<MergeSource> sources_;
   OverlapMarker marker_;
   std::optional<std::uint64_t> lookahead_ns_;  ///< Empty once every source has ended.

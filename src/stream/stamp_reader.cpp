@@ -1,6 +1,7 @@
 #include "stream/stamp_reader.h"
 
 #include "client/stamp_file_format.h"
+#include "client/stamp_file_name.h"
 
 namespace curlew {
 namespace {
@@ -10,6 +11,10 @@ constexpr char kNpyFirstByte = '\x93';
 class DefectiveReader final : public StampReader {
  public:
   explicit DefectiveReader(std::string defect) : defect_(std::move(defect)) {}
+
+  Result<FileIdentity> read_identity() override {
+    return infer_stamp_file_identity(get_summary().name);
+  }
 
   Result<bool> read_events(EventBatch& /*batch*/, std::size_t /*byte_count*/) override {
     return make_input_error("{}", defect_);
@@ -21,11 +26,12 @@ class DefectiveReader final : public StampReader {
 
 Result<std::unique_ptr<StampReader>> select_reader(InputFile file, CarriedColumns& columns,
                                                    const MergeOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(const std::optional<char> first_byte, file.peek_byte());
-  if (first_byte.value_or('\0') == '\0') {
-    return make_defective_reader(
-        fmt::format("{}: byte 0: the file {}", file.get_path(),
-                    first_byte ? "starts with a zero byte, as after a power loss" : "is empty"));
+  CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(1));
+  const char first_byte = prefix.empty() ? '\0' : prefix[0];
+  if (first_byte == '\0') {
+    return make_defective_reader(fmt::format(
+        "{}: byte 0: the file {}", file.get_path(),
+        prefix.empty() ? "is empty" : "starts with a zero byte, as after a power loss"));
   }
   if (first_byte == kNpyFirstByte) {
     return make_input_error(
@@ -49,6 +55,16 @@ void StampReader::append_unsynchronized(EventBatch& batch, std::int64_t sort_key
 std::string StampReader::describe_rejection(Stamp stamp) {
   return fmt::format("{} is not between earliest_ns {} and latest_ns {}", stamp.time_ns,
                      stamp.earliest_ns, stamp.latest_ns);
+}
+
+FileIdentity infer_stamp_file_identity(const std::string& path) {
+  // Eight digits without a leading zero are more likely a date than a rotation number.
+  constexpr std::uint64_t kMaxInferredNumber = 9'999'999;
+  const auto name =
+      parse_rotated_path(path.ends_with(".gz") ? path.substr(0, path.size() - 3) : path);
+  return name && name->file_number <= kMaxInferredNumber
+             ? FileIdentity{name->writer_path, name->file_number}
+             : FileIdentity{path};
 }
 
 std::unique_ptr<StampReader> make_defective_reader(std::string defect) {

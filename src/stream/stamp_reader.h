@@ -14,6 +14,14 @@
 
 namespace curlew {
 
+/// What an input tells about its origin.
+struct FileIdentity {
+  std::string source;                        ///< The name of its writer in the output.
+  std::optional<std::uint64_t> file_number;  ///< In a rotated series.
+  std::string writer_key;   ///< Equal exactly for the files of one StampWriter. May be empty.
+  std::string fingerprint;  ///< Equal for copies; with a `writer_key`, for them only. May be empty.
+};
+
 /// Decodes and validates the events of one input.
 class StampReader {
  public:
@@ -21,6 +29,9 @@ class StampReader {
   StampReader(const StampReader&) = delete;
   StampReader& operator=(const StampReader&) = delete;
   virtual ~StampReader() = default;
+
+  /// Precedes any seek or read. Readers may run it in parallel.
+  [[nodiscard]] virtual Result<FileIdentity> read_identity() { return FileIdentity{summary_.name}; }
 
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
@@ -80,6 +91,9 @@ class StampReader {
   std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
 };
+
+/// Returns what the name of a stamp file without a StampFileId tells.
+[[nodiscard]] FileIdentity infer_stamp_file_identity(const std::string& path);
 
 /// Returns a reader whose first read fails with `defect`.
 [[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);

@@ -10,16 +10,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const TemporaryDirectory directory;
   const std::string path = directory.write_file("input", view_as_text({data, size}));
   for (const TimeSlice slice : {TimeSlice{}, TimeSlice{800, 1'800'000'000'000'000'500}}) {
-    const MergeOptions options{.slice = slice, .carries_only_event_ids = size % 2 == 0};
+    const MergeOptions options{
+        .buffer_byte_count = 40'000, .slice = slice, .carries_only_event_ids = size % 2 == 0};
     CarriedColumns columns;
     auto reader = open_stamps(InputFile::open_input(path).value(), columns, options);
-    if (!reader) {
+    if (!reader || !(*reader)->read_identity()) {
       break;
     }
-    MergeSource source(std::move(*reader), options);
+    ScratchFile scratch_file;
+    MergeSource source(std::move(*reader), options, 400, scratch_file);
     std::uint64_t event_count = 0;
     while (source.has_unread_input()) {
-      source.extend_buffer(200);
+      require_invariant(source.extend_buffer(200).has_value());
       const auto events = source.get_events();
       require_invariant(std::ranges::is_sorted(events, {}, &StampedEvent::get_time_ns));
       require_invariant(events.empty() || (events.front().get_time_ns() >= slice.first_ns &&

@@ -139,7 +139,7 @@ TEST_F(MergeDefinitionTest, HoldsAtEveryBufferSize) {
     const std::string expected = start_trial(trial);
     ASSERT_EQ(merge_files(), expected) << "trial " << trial;
     const Duration max_disorder = trial % 4 >= 2 ? kMaxDisorder : Duration{};
-    for (const std::size_t buffer_byte_count : {1, 3000}) {
+    for (const std::size_t buffer_byte_count : {1, 3000, 40'000}) {
       ASSERT_EQ(merge_files({Duration{4096}, buffer_byte_count, max_disorder}), expected)
           << "trial " << trial;
       ASSERT_EQ(summary.event_count, events.size());

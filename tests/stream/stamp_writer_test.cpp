@@ -123,10 +123,13 @@ TEST_F(StampWriterTest, RotatesBySizeAndContinuesAfterARestart) {
   append_event(13);
   ASSERT_FALSE(writer.close_file());
   EXPECT_EQ(merge_directory(),
-            "10,5,15,10,a.00000000.stamps,1\n"
-            "11,6,16,11,a.00000000.stamps,1\n"
-            ",,,12,a.00000001.stamps,1\n"
-            "13,8,18,13,a.00000002.stamps,1\n");
+            "10,5,15,10,a.stamps,1\n"
+            "11,6,16,11,a.stamps,1\n"
+            ",,,12,a.stamps,1\n"
+            "13,8,18,13,a.stamps,1\n");
+  EXPECT_THAT(paths, testing::ElementsAre(testing::EndsWith("/a.00000000.stamps"),
+                                          testing::EndsWith("/a.00000001.stamps"),
+                                          testing::EndsWith("/a.00000002.stamps")));
   EXPECT_EQ(std::filesystem::file_size(paths[0]), 192U);
   EXPECT_THAT(summary.sources, testing::Each(testing::Field(&SourceSummary::defect, "")));
 }

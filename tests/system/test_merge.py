@@ -1,7 +1,10 @@
 """Tests the command line of curlewctl merge."""
 
 import csv
+import gzip
 import json
+import os
+import sys
 import subprocess
 from pathlib import Path
 
@@ -99,3 +102,110 @@ def test_refuses_bad_options(tmp_path: Path, options: list[str], expected_messag
     result = run_program("curlewctl", "merge", "a", *options, cwd=tmp_path)
     assert (result.returncode, result.stdout) == (2, "")
     assert expected_message in result.stderr
+
+
+def write_rotated_stamps(path: Path, *times_ns: int) -> list[Path]:
+    """Returns the files of the directory of `path`, of which this writes one for each time."""
+    script = f"""
+import curlew
+with curlew.StampWriter({str(path)!r}, max_file_size=168) as writer:
+    for time_ns in {times_ns}:
+        writer.append_stamp(curlew.Stamp(time_ns, time_ns, time_ns), time_ns)
+"""
+    path.parent.mkdir(exist_ok=True)
+    result = run_program(sys.executable, "-B", "-c", script, cwd=SOURCE_DIRECTORY / "python")
+    assert result.returncode == 0, result.stderr
+    return sorted(path.parent.iterdir())
+
+
+def erase_file_id(path: Path) -> None:
+    """Makes `path` a file of release 0.2.0."""
+    contents = path.read_bytes()
+    path.write_bytes(contents[:-24] + bytes(8) + contents[-16:])
+
+
+def test_source_is_the_writer_in_every_output(tmp_path: Path) -> None:
+    paths = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 3, 5, 7)
+    (tmp_path / "archive").mkdir()
+    paths[0] = paths[0].rename(tmp_path / "archive" / paths[0].name)
+    paths[1] = paths[1].rename(tmp_path / "live/renamed")
+    erase_file_id(paths[3])
+    paths += write_rotated_stamps(tmp_path / "other/feed", 2, 4)
+    sources = [str(tmp_path / "archive/feed.stamps"), str(tmp_path / "other/feed")]
+    result = run_program("curlewctl", "merge", "--json", *paths)
+    rows = csv.DictReader(result.stdout.splitlines())
+    assert [sources.index(row["source"]) for row in rows] == [0, 1, 0, 1, 0, 0]
+    assert [
+        (source["source"], source["files"], source["event_count"], source["warning"])
+        for source in json.loads(result.stderr)["sources"]
+    ] == [
+        (sources[0], list(map(str, paths[:4])), 4, None),
+        (sources[1], list(map(str, paths[4:])), 2, None),
+    ]
+    run_program("curlewctl", "merge", *paths, "-o", tmp_path / "merged.npy")
+    assert np.load(tmp_path / "merged.npy")["source"].tolist() == [0, 1, 0, 1, 0, 0]
+
+
+@pytest.mark.parametrize("has_file_ids", [True, False])
+def test_reports_missing_and_copied_files(tmp_path: Path, has_file_ids: bool) -> None:
+    paths = write_rotated_stamps(tmp_path / "feed.stamps", 1, 2, 3, 4)
+    for path in [] if has_file_ids else paths:
+        erase_file_id(path)
+    result = run_program("curlewctl", "merge", paths[0], paths[3])
+    assert result.returncode == 0
+    assert f"warning: {paths[3]}: the output lacks the events of 2 rotated" in result.stderr
+    (tmp_path / "spare").write_bytes(paths[1].read_bytes())
+    result = run_program("curlewctl", "merge", *paths, tmp_path / "spare")
+    assert f"a copy of the input {paths[1]}" in result.stderr
+    assert (result.returncode, result.stdout == "") == ((2, True) if has_file_ids else (0, False))
+
+
+def test_reads_gzip_files_up_to_a_defect(tmp_path: Path) -> None:
+    stamp_path = write_rotated_stamps(tmp_path / "a", 2)[0]
+    (tmp_path / "a.00000000.gz").write_bytes(gzip.compress(stamp_path.read_bytes()))
+    members = gzip.compress(f"{HEADER}1,1,1\n".encode()) + gzip.compress(b"3,3,3\n")
+    (tmp_path / "b.gz").write_bytes(members[:-1])
+    result = run_program("curlewctl", "merge", "a.00000000.gz", "b.gz", cwd=tmp_path)
+    assert result.stdout.splitlines()[1:] == ["1,1,1,,b.gz,0", "2,2,2,2,a,0", "3,3,3,,b.gz,0"]
+    assert (result.returncode, "b.gz: gzip: the file is truncated" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize(
+    "contents",
+    [
+        (SOURCE_DIRECTORY / "tests/stream/fixtures/stamps-v2.bin").read_bytes(),
+        b"\xef\xbb\xbf\r\nnote,Time_NS,earliest_ns,latest_ns\r\n",
+        b"system_time_ns\n5\n",
+        gzip.compress(HEADER.encode()),
+        b"\xd4\xc3\xb2\xa1" + bytes(20),
+        b"\n\r\r\n" + bytes(24),
+        b"CURLEWHB",
+    ],
+    ids=["stamps", "csv", "restamp input", "gzip", "pcap", "pcapng", "history"],
+)
+def test_output_never_replaces_recorded_data(tmp_path: Path, contents: bytes) -> None:
+    (tmp_path / "a").write_bytes(contents)
+    result = run_program("curlewctl", "merge", "-o", tmp_path / "a", write_times(tmp_path / "b", 1))
+    assert (result.returncode, (tmp_path / "a").read_bytes()) == (2, contents)
+    assert "which the output would overwrite" in result.stderr
+
+
+@pytest.mark.parametrize("options", [["-oout.csv"], ["-oout.npy"], ["-oout", "--no-header"]])
+def test_output_replaces_an_earlier_output(tmp_path: Path, options: list[str]) -> None:
+    outputs = set()
+    for time_ns in (1, 2):
+        write_times(tmp_path / "a", time_ns)
+        assert run_program("curlewctl", "merge", "a", *options, cwd=tmp_path).returncode == 0
+        outputs.add((tmp_path / options[0][2:]).read_bytes())
+    assert len(outputs) == 2
+
+
+def test_disorder_past_the_memory_limit_needs_the_temporary_directory(tmp_path: Path) -> None:
+    """With 1,000 inputs, each may hold about 1,700 events for its disorder."""
+    names = [write_times(tmp_path / f"{index:03}").name for index in range(1000)]
+    write_times(tmp_path / "000", *range(50_000, 0, -1))
+    command = ["curlewctl", "merge", "--max-disorder=1ms", *names]
+    rows = csv.DictReader(run_program(*command, cwd=tmp_path).stdout.splitlines())
+    assert [int(row["time_ns"]) for row in rows] == list(range(1, 50_001))
+    result = run_program(*command, cwd=tmp_path, env={**os.environ, "TMPDIR": "absent"})
+    assert (result.returncode, "temporary file absent/" in result.stderr) == (1, True)

@@ -1,5 +1,3 @@
-#include <fstream>
-
 #include "bench/apps/curlew-bench/commands.h"
 #include "bench/apps/curlew-bench/run_selection.h"
 #include "bench/report/html_report.h"
@@ -14,25 +12,11 @@ struct ReportOptions {
   std::filesystem::path output_path = "curlew-report.html";
 };
 
-bool is_sqlite_file(const std::filesystem::path& path) {
-  constexpr std::string_view kMagic = "SQLite format 3";
-  std::string prefix(kMagic.size(), '\0');
-  if (std::error_code ignored_error; std::filesystem::is_regular_file(path, ignored_error)) {
-    std::ifstream(path).read(prefix.data(), std::ssize(prefix));
-  }
-  return prefix == kMagic;
-}
-
 Result<int> write_report(const ReportOptions& options) {
-  const std::string output_name = options.output_path.string();
-  if (is_sqlite_file(options.output_path)) {
-    return make_input_error("--output: {} is a database, which the report would overwrite",
-                            output_name);
-  }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<ScoredRun> runs,
                           read_selected_runs(options.results_location, options.selection));
   CURLEW_RETURN_IF_ERROR(write_file_atomically(options.output_path, format_html_report(runs)));
-  fmt::print("Wrote {}\n", output_name);
+  fmt::print("Wrote {}\n", options.output_path.string());
   return kExitSuccess;
 }
 

@@ -99,7 +99,7 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
     CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
   }
   CURLEW_RETURN_IF_ERROR(write_merged_events(
-      merger, is_npy ? make_npy_encoder() : make_csv_encoder(merger), write_bytes));
+      merger, is_npy ? make_npy_encoder(merger) : make_csv_encoder(merger), write_bytes));
   if (file && is_npy && !arguments.omits_header) {
     if (::lseek(file->get_descriptor().get(), 0, SEEK_SET) != 0) {
       return make_errno_failure("--output: cannot seek to the header");

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <string>
+
+#include "common/result.h"
+#include "platform/file_descriptor.h"
+
+namespace curlew {
+
+/// An unlinked file in TMPDIR, created at the first append. Thread-safe.
+class ScratchFile {
+ public:
+  /// Returns the offset at which `bytes` were stored.
+  [[nodiscard]] Result<std::uint64_t> append_bytes(std::span<const std::byte> bytes);
+  [[nodiscard]] Result<> read_bytes(std::uint64_t offset, std::span<std::byte> bytes) const;
+  /// Returns the disk space of one append_bytes(), if the file system can.
+  void release_bytes(std::uint64_t offset, std::uint64_t byte_count) const;
+
+ private:
+  Result<std::uint64_t> allocate_range(std::uint64_t byte_count);
+
+  std::mutex mutex_;
+  std::string path_;
+  FileDescriptor descriptor_;
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace curlew

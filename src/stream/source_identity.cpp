@@ -1,0 +1,110 @@
+#include "stream/source_identity.h"
+
+#include <tbb/parallel_for.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <tuple>
+
+namespace curlew {
+namespace {
+
+struct IdentifiedInput {
+  std::unique_ptr<StampReader> reader;
+  FileIdentity identity;
+
+  [[nodiscard]] const std::string& get_path() const { return reader->get_summary().name; }
+  void add_warning(std::string_view cause) const {
+    reader->get_summary().warnings.push_back(fmt::format("{}: {}", get_path(), cause));
+  }
+};
+
+/// Gives one name to a writer whose files were renamed, or moved to several directories.
+void unify_source_names(std::span<IdentifiedInput> inputs) {
+  std::map<std::string, std::string> names_by_writer;
+  std::map<std::string, std::string> replacements;
+  for (const IdentifiedInput& input : inputs) {
+    if (const FileIdentity& identity = input.identity; !identity.writer_key.empty()) {
+      const auto known = replacements.find(identity.source);
+      const std::string& name = known != replacements.end() ? known->second : identity.source;
+      replacements.emplace(identity.source,
+                           names_by_writer.emplace(identity.writer_key, name).first->second);
+    }
+  }
+  for (IdentifiedInput& input : inputs) {
+    if (const auto entry = replacements.find(input.identity.source); entry != replacements.end()) {
+      input.identity.source = entry->second;
+    }
+  }
+}
+
+Result<> check_copies(std::span<const IdentifiedInput> inputs) {
+  std::map<std::string_view, const IdentifiedInput*> originals;
+  for (const IdentifiedInput& input : inputs) {
+    if (input.identity.fingerprint.empty()) {
+      continue;
+    }
+    const auto [entry, is_new] = originals.emplace(input.identity.fingerprint, &input);
+    if (!is_new && !input.identity.writer_key.empty()) {
+      return make_input_error("{}: the file is a copy of the input {}", input.get_path(),
+                              entry->second->get_path());
+    }
+    if (!is_new) {
+      input.add_warning(fmt::format(
+          "the file appears to be a copy of the input {}, so the output has its events twice",
+          entry->second->get_path()));
+    }
+  }
+  return {};
+}
+
+void check_file_number(const IdentifiedInput& previous, const IdentifiedInput& input) {
+  const auto previous_number = previous.identity.file_number;
+  const auto number = input.identity.file_number;
+  if (!previous_number || !number || *number == *previous_number + 1) {
+    return;
+  }
+  input.add_warning(
+      *number == *previous_number
+          ? fmt::format(
+                "the input {} has the same file number, so the output may have events twice",
+                previous.get_path())
+          : fmt::format(
+                "the output lacks the events of {} rotated file(s) between {} and this file",
+                *number - *previous_number - 1, previous.get_path()));
+}
+
+}  // namespace
+
+Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
+  std::vector<Result<FileIdentity>> identities(readers.size());
+  tbb::parallel_for(std::size_t{0}, readers.size(), [&](std::size_t index) {
+    identities[index] = readers[index]->read_identity();
+  });
+  std::vector<IdentifiedInput> inputs;
+  for (std::size_t index = 0; index < readers.size(); ++index) {
+    CURLEW_ASSIGN_OR_RETURN(FileIdentity identity, std::move(identities[index]));
+    inputs.push_back({std::move(readers[index]), std::move(identity)});
+  }
+  unify_source_names(inputs);
+  std::ranges::sort(inputs, {}, [](const IdentifiedInput& input) {
+    return std::tie(input.identity.source, input.identity.file_number, input.get_path());
+  });
+  CURLEW_RETURN_IF_ERROR(check_copies(inputs));
+  std::uint32_t source_index = 0;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (index > 0 && inputs[index - 1].identity.source == inputs[index].identity.source) {
+      check_file_number(inputs[index - 1], inputs[index]);
+    } else if (index > 0) {
+      ++source_index;
+    }
+    inputs[index].reader->get_summary().source = inputs[index].identity.source;
+    inputs[index].reader->get_summary().source_index = source_index;
+  }
+  std::ranges::transform(inputs, readers.begin(),
+                         [](IdentifiedInput& input) { return std::move(input.reader); });
+  return {};
+}
+
+}  // namespace curlew
