@@ -10,6 +10,7 @@
 
 #include "bench/sim/simulated_disk.h"
 #include "host/host.h"
+#include "ntp/interleaved_table.h"
 #include "ntp/server_responder.h"
 #include "support/scripted_network.h"
 
@@ -111,7 +112,8 @@ class HostFixture : public testing::Test, public HostActions {
   std::optional<CalibrationStore> store_;
   SeededNonceSource nonce_source_{1};
   std::mt19937 random_{1};
-  ServerResponder responder_;
+  InterleavedTable interleaved_table_{256};
+  ServerResponder responder_{{}, &interleaved_table_};
   std::deque<Reply> replies_;
   std::optional<ByteView> pending_save_;
 };
