@@ -32,8 +32,8 @@ class BinaryStampReader final : public StampReader {
     summary.refused_event_count = metadata.refused_event_count;
   }
 
-  Result<FileIdentity> read_identity() override {
-    FileIdentity identity = infer_stamp_file_identity(file_.get_path());
+  Result<InputOrigin> read_origin() override {
+    InputOrigin origin = infer_stamp_file_origin(file_.get_path());
     std::array<StampRecord, 2> last_records;
     CURLEW_ASSIGN_OR_RETURN(const std::string suffix, file_.is_seekable()
                                                           ? file_.read_suffix(sizeof last_records)
@@ -41,19 +41,19 @@ class BinaryStampReader final : public StampReader {
     suffix.copy(reinterpret_cast<char*>(last_records.data()), sizeof last_records);
     const auto& [last_event, end] = last_records;
     if (end.earliest_distance_ns != StampRecord::kEnd) {
-      return identity;
+      return origin;
     }
     const std::string boot_key = get_summary().boot_id + get_summary().host_name;
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
     if (file_id.writer_id != 0) {
-      identity = identify_by_ordinal(file_id.ordinal);
-      identity.writer_key = fmt::format("{} {}", boot_key, std::uint64_t{file_id.writer_id});
+      origin = identify_by_ordinal(file_id.ordinal);
+      origin.writer_key = fmt::format("{} {}", boot_key, std::uint64_t{file_id.writer_id});
     }
     // The unsynchronized events of two writers can be equal.
     if (file_id.writer_id != 0 || (end.event_id > 0 && last_event.is_synchronized())) {
-      identity.fingerprint = boot_key + suffix;
+      origin.fingerprint = boot_key + suffix;
     }
-    return identity;
+    return origin;
   }
 
   Result<> seek_slice(const MergeOptions& options) override {
@@ -100,7 +100,7 @@ class BinaryStampReader final : public StampReader {
   }
 
  private:
-  [[nodiscard]] FileIdentity identify_by_ordinal(std::uint64_t ordinal) const {
+  [[nodiscard]] InputOrigin identify_by_ordinal(std::uint64_t ordinal) const {
     const auto name = parse_rotated_path(file_.get_path());
     if (name && ((name->file_number + 1) & StampFileId::kMaxOrdinal) == ordinal) {
       return {name->writer_path, name->file_number};

@@ -12,7 +12,7 @@ namespace {
 
 struct IdentifiedInput {
   std::unique_ptr<StampReader> reader;
-  FileIdentity identity;
+  InputOrigin origin;
 
   [[nodiscard]] const std::string& get_path() const { return reader->get_summary().name; }
   void add_warning(std::string_view cause) const {
@@ -25,16 +25,16 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
   std::map<std::string, std::string> names_by_writer;
   std::map<std::string, std::string> replacements;
   for (const IdentifiedInput& input : inputs) {
-    if (const FileIdentity& identity = input.identity; !identity.writer_key.empty()) {
-      const auto known = replacements.find(identity.source);
-      const std::string& name = known != replacements.end() ? known->second : identity.source;
-      replacements.emplace(identity.source,
-                           names_by_writer.emplace(identity.writer_key, name).first->second);
+    if (const InputOrigin& origin = input.origin; !origin.writer_key.empty()) {
+      const auto known = replacements.find(origin.source);
+      const std::string& name = known != replacements.end() ? known->second : origin.source;
+      replacements.emplace(origin.source,
+                           names_by_writer.emplace(origin.writer_key, name).first->second);
     }
   }
   for (IdentifiedInput& input : inputs) {
-    if (const auto entry = replacements.find(input.identity.source); entry != replacements.end()) {
-      input.identity.source = entry->second;
+    if (const auto entry = replacements.find(input.origin.source); entry != replacements.end()) {
+      input.origin.source = entry->second;
     }
   }
 }
@@ -42,11 +42,11 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
 Result<> check_copies(std::span<const IdentifiedInput> inputs) {
   std::map<std::string_view, const IdentifiedInput*> originals;
   for (const IdentifiedInput& input : inputs) {
-    if (input.identity.fingerprint.empty()) {
+    if (input.origin.fingerprint.empty()) {
       continue;
     }
-    const auto [entry, is_new] = originals.emplace(input.identity.fingerprint, &input);
-    if (!is_new && !input.identity.writer_key.empty()) {
+    const auto [entry, is_new] = originals.emplace(input.origin.fingerprint, &input);
+    if (!is_new && !input.origin.writer_key.empty()) {
       return make_input_error("{}: the file is a copy of the input {}", input.get_path(),
                               entry->second->get_path());
     }
@@ -60,8 +60,8 @@ Result<> check_copies(std::span<const IdentifiedInput> inputs) {
 }
 
 void check_file_number(const IdentifiedInput& previous, const IdentifiedInput& input) {
-  const auto previous_number = previous.identity.file_number;
-  const auto number = input.identity.file_number;
+  const auto previous_number = previous.origin.file_number;
+  const auto number = input.origin.file_number;
   if (!previous_number || !number || *number == *previous_number + 1) {
     return;
   }
@@ -78,28 +78,27 @@ void check_file_number(const IdentifiedInput& previous, const IdentifiedInput& i
 }  // namespace
 
 Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
-  std::vector<Result<FileIdentity>> identities(readers.size());
-  tbb::parallel_for(std::size_t{0}, readers.size(), [&](std::size_t index) {
-    identities[index] = readers[index]->read_identity();
-  });
+  std::vector<Result<InputOrigin>> origins(readers.size());
+  tbb::parallel_for(std::size_t{0}, readers.size(),
+                    [&](std::size_t index) { origins[index] = readers[index]->read_origin(); });
   std::vector<IdentifiedInput> inputs;
   for (std::size_t index = 0; index < readers.size(); ++index) {
-    CURLEW_ASSIGN_OR_RETURN(FileIdentity identity, std::move(identities[index]));
-    inputs.push_back({std::move(readers[index]), std::move(identity)});
+    CURLEW_ASSIGN_OR_RETURN(InputOrigin origin, std::move(origins[index]));
+    inputs.push_back({std::move(readers[index]), std::move(origin)});
   }
   unify_source_names(inputs);
   std::ranges::sort(inputs, {}, [](const IdentifiedInput& input) {
-    return std::tie(input.identity.source, input.identity.file_number, input.get_path());
+    return std::tie(input.origin.source, input.origin.file_number, input.get_path());
   });
   CURLEW_RETURN_IF_ERROR(check_copies(inputs));
   std::uint32_t source_index = 0;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
-    if (index > 0 && inputs[index - 1].identity.source == inputs[index].identity.source) {
+    if (index > 0 && inputs[index - 1].origin.source == inputs[index].origin.source) {
       check_file_number(inputs[index - 1], inputs[index]);
     } else if (index > 0) {
       ++source_index;
     }
-    inputs[index].reader->get_summary().source = inputs[index].identity.source;
+    inputs[index].reader->get_summary().source = inputs[index].origin.source;
     inputs[index].reader->get_summary().source_index = source_index;
   }
   std::ranges::transform(inputs, readers.begin(),

@@ -12,9 +12,7 @@ class DefectiveReader final : public StampReader {
  public:
   explicit DefectiveReader(std::string defect) : defect_(std::move(defect)) {}
 
-  Result<FileIdentity> read_identity() override {
-    return infer_stamp_file_identity(get_summary().name);
-  }
+  Result<InputOrigin> read_origin() override { return infer_stamp_file_origin(get_summary().name); }
 
   Result<bool> read_events(EventBatch& /*batch*/, std::size_t /*byte_count*/) override {
     return make_input_error("{}", defect_);
@@ -57,14 +55,14 @@ std::string StampReader::describe_rejection(Stamp stamp) {
                      stamp.earliest_ns, stamp.latest_ns);
 }
 
-FileIdentity infer_stamp_file_identity(const std::string& path) {
+InputOrigin infer_stamp_file_origin(const std::string& path) {
   // Eight digits without a leading zero are more likely a date than a rotation number.
   constexpr std::uint64_t kMaxInferredNumber = 9'999'999;
   const auto name =
       parse_rotated_path(path.ends_with(".gz") ? path.substr(0, path.size() - 3) : path);
   return name && name->file_number <= kMaxInferredNumber
-             ? FileIdentity{name->writer_path, name->file_number}
-             : FileIdentity{path};
+             ? InputOrigin{name->writer_path, name->file_number}
+             : InputOrigin{path};
 }
 
 std::unique_ptr<StampReader> make_defective_reader(std::string defect) {

@@ -15,7 +15,7 @@
 namespace curlew {
 
 /// What an input tells about its origin.
-struct FileIdentity {
+struct InputOrigin {
   std::string source;                        ///< The name of its writer in the output.
   std::optional<std::uint64_t> file_number;  ///< In a rotated series.
   std::string writer_key;   ///< Equal exactly for the files of one StampWriter. May be empty.
@@ -31,7 +31,7 @@ class StampReader {
   virtual ~StampReader() = default;
 
   /// Precedes any seek or read. Readers may run it in parallel.
-  [[nodiscard]] virtual Result<FileIdentity> read_identity() { return FileIdentity{summary_.name}; }
+  [[nodiscard]] virtual Result<InputOrigin> read_origin() { return InputOrigin{summary_.name}; }
 
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
@@ -93,7 +93,7 @@ class StampReader {
 };
 
 /// Returns what the name of a stamp file without a StampFileId tells.
-[[nodiscard]] FileIdentity infer_stamp_file_identity(const std::string& path);
+[[nodiscard]] InputOrigin infer_stamp_file_origin(const std::string& path);
 
 /// Returns a reader whose first read fails with `defect`.
 [[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);

@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         .buffer_byte_count = 40'000, .slice = slice, .carries_only_event_ids = size % 2 == 0};
     CarriedColumns columns;
     auto reader = open_stamps(InputFile::open_input(path).value(), columns, options);
-    if (!reader || !(*reader)->read_identity()) {
+    if (!reader || !(*reader)->read_origin()) {
       break;
     }
     ScratchFile scratch_file;
