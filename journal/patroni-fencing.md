@@ -70,11 +70,24 @@ primary that was then deposed, and failed each start with "requested timeline 9 
 minimum recovery point". Patroni retries that forever. A node that fails to start now takes a new
 copy, if the sync key names both other nodes.
 
-Of three more runs, with 57 pauses, one showed the same cause with another symptom, which is not
-fixed. The node started before it had the new timeline's history, and waited forever for log records
-that the failover had discarded. The other two nodes acknowledged every batch. A restart should turn
-this into the failure above; that was not tested. The cause is that `pg_rewind` leaves a node
-dependent on its source, so a full copy in place of each rewind is the next option to try.
+Of three more runs, with 57 pauses, one showed the same cause with another symptom. The node started before it had the new timeline's history, and waited forever for log records
+that the failover had discarded. The other two nodes acknowledged every batch.
+
+## A standby that cannot stream
+
+A node that returned with an old disk never caught up once the primary was itself a copy made after
+two later failovers: a copy has neither the earlier timeline histories nor the earlier log. A standby
+that is more than `wal_keep_size` behind, and the interrupted rewind above, end the same way.
+
+| Option | Result |
+| --- | --- |
+| Copy the history files too | Not built. The log segments would still be missing. |
+| Match PostgreSQL's error messages | Not built. It covers the known causes only. |
+| Patroni's `reinitialize` | It deletes the data first. A stalled node may be the last synchronous standby, and so one of two holders of a commit. |
+| **A timeout, then a copy into a second directory** | Covers any cause. The old data stays until the copy is complete and its source has held the leader key throughout. |
+
+The timeout is 20 s, and doubles after each copy, so that a copy with a long log to replay is not
+replaced forever. The interrupted rewind was not reproduced again.
 
 ## Remaining stalls
 

@@ -8,14 +8,17 @@ This file runs as a program of its own, and cannot import from its package.
 """
 
 import logging
+import shutil
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 import patroni.dcs
 import patroni.ha
 from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
+from patroni.postgresql.rewind import Rewind
 from patroni.version import __version__ as patroni_version
 
 # The subclasses override private methods, which another version might never call.
@@ -27,6 +30,9 @@ NO_STANDBY = "no_standby"
 # After one second, a change of standby is left to the next cycle, so that the lease is renewed.
 POLL_COUNT = 20
 POLL_INTERVAL_SECONDS = 0.05
+
+# A standby retries its connection every 5 s.
+STREAMING_TIMEOUT_SECONDS = 20
 
 logger = logging.getLogger(__name__)
 
@@ -155,12 +161,71 @@ class CommitGate:
         )
 
 
+class StandbyRepair:
+    """Replaces the data of a standby that cannot stream from a reachable primary.
+
+    The primary may lack the log segments or timeline histories that the standby needs, and Patroni
+    would retry forever.
+    """
+
+    def __init__(self, postgresql: Any, dcs: FencedEtcd) -> None:
+        self.postgresql = postgresql
+        self.dcs = dcs
+        self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
+        self.leader_revision: str | None = None
+        self.stall_start_time = time.monotonic()
+
+    def is_streaming(self) -> bool:
+        statement = "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'"
+        return not self.postgresql.is_starting() and any(self.postgresql.query(statement))
+
+    def is_copy_due(self, leader: Any) -> bool:
+        """Call it in each cycle in which the node follows `leader`."""
+        now = time.monotonic()
+        if leader.index != self.leader_revision or self.is_streaming():
+            self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
+            self.leader_revision, self.stall_start_time = leader.index, now
+        if now - self.stall_start_time < self.timeout_seconds:
+            return False
+        self.stall_start_time = now
+        login = leader.conn_kwargs(self.postgresql.config.superuser) | {"dbname": "postgres"}
+        return bool(Rewind.check_leader_is_not_in_recovery(login))
+
+    def copy_data(self, leader: Any, target: Path) -> bool:
+        login = leader.conn_kwargs(self.postgresql.config.replication)
+        command = [
+            self.postgresql.pgcommand("pg_basebackup"),
+            *("--checkpoint=fast", f"--pgdata={target}"),
+            f"--dbname={self.postgresql.config.format_dsn(login, include_dbname=True)}",
+        ]
+        environment = self.postgresql.config.write_pgpass(login)
+        return bool(self.postgresql.cancellable.call(command, env=environment) == 0)
+
+    def replace_data(self, leader: Any) -> None:
+        """Keeps the old data until the copy is complete and has every acknowledged commit."""
+        data_directory = Path(self.postgresql.data_dir)
+        copy_directory = data_directory.with_suffix(".copy")
+        shutil.rmtree(copy_directory, ignore_errors=True)
+        # A stopped standby confirms nothing that the copy would lack.
+        if self.postgresql.stop("immediate") and self.copy_data(leader, copy_directory):
+            current_leader = self.dcs.get_cluster().leader
+            if current_leader and current_leader.index == leader.index:
+                self.postgresql.move_data_directory()
+                copy_directory.rename(data_directory)
+                self.postgresql.config.restore_configuration_files()
+                # The copy may need longer than the timeout to replay its log.
+                self.timeout_seconds *= 2
+                self.postgresql.follow(leader)
+        self.stall_start_time = time.monotonic()
+
+
 class FencedHa(patroni.ha.Ha):
     """Lets a standby confirm commits only while the sync key makes it eligible for promotion."""
 
     def __init__(self, daemon: Any) -> None:
         super().__init__(daemon)
         self.commit_gate = self.state_handler.sync_handler = CommitGate(self.state_handler)
+        self.standby_repair = StandbyRepair(self.state_handler, self.dcs)
 
     def list_standby_candidates(self) -> list[str]:
         streaming_names = self.commit_gate.list_streaming_standbys()
@@ -184,6 +249,18 @@ class FencedHa(patroni.ha.Ha):
         if failure and sync_state.sync_standby and not sync_state.matches(self.state_handler.name):
             self.state_handler.move_data_directory()
         return failure
+
+    def follow(self, demote_reason: str, follow_reason: str, refresh: bool = True) -> Any:
+        message = super().follow(demote_reason, follow_reason, refresh)
+        leader = self.cluster.leader
+        is_following = message == follow_reason and not self._async_executor.busy
+        if is_following and leader and leader.conn_url and self.standby_repair.is_copy_due(leader):
+            message = f"copying the data of {leader.name}, because this node cannot stream from it"
+            self._rewind.reset_state()
+            self._async_executor.try_run_async(
+                message, self.standby_repair.replace_data, args=(leader,)
+            )
+        return message
 
     def process_sync_replication(self) -> None:
         if not self.state_handler.is_leader():  # The promotion is still in progress.

@@ -189,3 +189,24 @@ def test_standby_that_cannot_start_is_copied_again(cluster: Cluster) -> None:
     os.kill(int((data_directory / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
     wait_until(data_directory.with_suffix(".failed").exists, "the renamed data directory")
     assert cluster.find_standby("async") == standby
+
+
+def test_standby_whose_log_the_primary_lacks_is_copied_again(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url = cluster.wait_for_url()
+    primary, standby = cluster.find_primary(), cluster.find_standby("async")
+    cluster.kill_node(standby)
+    for _ in range(2):
+        cluster.query_node(primary, "CHECKPOINT; SELECT pg_switch_wal()")
+    with start_recording(tmp_path, "missed", "--results", url) as recording:
+        recording.wait_for_acknowledgements()
+    # A primary that started as a copy has no earlier segments either.
+    ((segment_name,),) = cluster.query_node(primary, "SELECT pg_walfile_name(pg_current_wal_lsn())")
+    for path in (cluster.get_node_directory(primary) / "postgresql/pg_wal").glob("[0-9A-F]" * 24):
+        if path.name < segment_name:
+            path.unlink()
+    cluster.start_node(standby)
+    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
+    assert cluster.find_standby("async") == standby
+    assert "copying the data" in (cluster.get_node_directory(standby) / "patroni.log").read_text()
