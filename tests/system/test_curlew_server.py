@@ -96,7 +96,8 @@ def test_sighup_with_a_closed_log_does_not_stop_the_server() -> None:
         assert server.process.wait(60) == 0
 
 
-def test_metrics_have_the_version_the_error_and_the_counts() -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", "[::1]"])
+def test_metrics_have_the_version_the_error_and_the_counts(host: str) -> None:
     version = run_program("curlew-server", "--version").stdout.split()[1]
     expected_lines = {
         f'curlew_ntp_server_build_info{{version="{version}"}} 1',
@@ -107,7 +108,7 @@ def test_metrics_have_the_version_the_error_and_the_counts() -> None:
     }
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with start_curlew_server(
-        "--local", "--max-error=500ms", "--metrics-listen=127.0.0.1:0"
+        "--local", "--max-error=500ms", f"--metrics-listen={host}:0"
     ) as server:
         url = f"http://{server.process.stdout.readline().split()[-1]}/metrics"
         query_server(server.port)
@@ -117,6 +118,14 @@ def test_metrics_have_the_version_the_error_and_the_counts() -> None:
         )
         server.process.terminate()
         assert server.process.wait(60) == 0
+
+
+def test_metrics_port_in_use_is_reported() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        result = run_program("curlew-server", "--listen=127.0.0.1:0", f"--metrics-listen={address}")
+    assert result.returncode == 1
+    assert f"cannot listen on {address}: Address already in use" in result.stderr
 
 
 def test_declared_error_and_stratum_are_advertised() -> None:
