@@ -1,0 +1,78 @@
+#include "nts/client_pool.h"
+
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/format.h>
+
+namespace curlew {
+namespace {
+
+/// A session is valid only for the name and the certificates with which it was verified.
+std::string make_session_key(const NtsSettings& settings, const SocketAddress& address) {
+  const ByteView certificates = view_as_bytes(settings.trusted_certificates);
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(certificates.data(), certificates.size(), digest.data());
+  return fmt::format(
+      "{} {} {} {} {:02x}", settings.server_name, settings.key_port, address.to_string(),
+      settings.source_address.value_or(SocketAddress{}).to_string(), fmt::join(digest, ""));
+}
+
+}  // namespace
+
+NtsClientPool::NtsClientPool(SessionFile saved) : known_past_time_(saved.known_past_time) {
+  for (SavedSession& entry : saved.sessions) {
+    entries_[entry.key].saved_session = std::move(entry.session);
+  }
+}
+
+std::shared_ptr<NtsClient> NtsClientPool::get_client(const NtsSettings& settings,
+                                                     const SocketAddress& address) {
+  Entry& entry = entries_[make_session_key(settings, address)];
+  if (!entry.client) {
+    entry.client = std::make_shared<NtsClient>(
+        [settings, address] { return establish_keys(settings, address); },
+        std::exchange(entry.saved_session, {}), known_past_time_);
+  }
+  return entry.client;
+}
+
+void NtsClientPool::remove_unused_sessions(SteadyTime now) {
+  for (auto& [key, entry] : entries_) {
+    if (entry.client && (entry.client.use_count() > 1 || !entry.client->get_worker().is_idle())) {
+      entry.last_use_time = now;
+    }
+  }
+  std::erase_if(entries_,
+                [&](const auto& item) { return now - item.second.last_use_time > kIdleTimeout; });
+}
+
+SessionFile NtsClientPool::collect_sessions() const {
+  SessionFile file{.known_past_time = known_past_time_};
+  for (const auto& [key, entry] : entries_) {
+    if (entry.saved_session) {
+      file.sessions.push_back({key, *entry.saved_session});
+    } else if (const NtsSession* const session = entry.client->get_session()) {
+      file.sessions.push_back({key, *session});
+    }
+  }
+  return file;
+}
+
+std::uint64_t NtsClientPool::get_session_count() const {
+  std::uint64_t session_count = 0;
+  for (const auto& [key, entry] : entries_) {
+    session_count += entry.client ? entry.client->get_session_count() : 0;
+  }
+  return session_count;
+}
+
+bool NtsClientPool::is_idle() const {
+  return std::ranges::all_of(entries_, [](const auto& item) {
+    return !item.second.client || item.second.client->get_worker().is_idle();
+  });
+}
+
+}  // namespace curlew

@@ -1,0 +1,148 @@
+#include "nts/nts_client.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+#include "common/time_text.h"
+#include "ntp/packet.h"
+#include "platform/signal_mask.h"
+
+namespace curlew {
+namespace {
+
+/// Returns from 50% to 90% of `duration`, so that the hosts of a fleet act at different times.
+Duration shorten_randomly(Duration duration) {
+  constexpr std::uint32_t kStepCount = 10'000;
+  return duration / kStepCount * (kStepCount / 2 + arc4random_uniform(kStepCount * 4 / 10));
+}
+
+Result<> check_expiry(const CertificateValidity& validity, UnixTime time) {
+  if (time > validity.not_after) {
+    return make_failure("NTS: the server's certificate expired at {}",
+                        format_time(validity.not_after));
+  }
+  return {};
+}
+
+/// The holder of an expired certificate can still state a time of its period, as a liar can.
+Result<> check_reply_time(const NtpHeader& header, const CertificateValidity& validity) {
+  const UnixTime time = from_ntp_timestamp(header.receive);
+  if (time < validity.not_before) {
+    return make_failure("NTS: the server's certificate is not valid before {}",
+                        format_time(validity.not_before));
+  }
+  return check_expiry(validity, std::max(time, from_ntp_timestamp(header.transmit)));
+}
+
+}  // namespace
+
+NtsClient::NtsClient(KeyEstablisher establish_session, std::optional<NtsSession> saved_session,
+                     const UnixTime& known_past_time)
+    : establish_session_(std::move(establish_session)), known_past_time_(known_past_time) {
+  if (saved_session) {
+    protector_.emplace(std::move(*saved_session));
+  }
+}
+
+const NtsSession* NtsClient::prepare_request(SteadyTime now) {
+  if (is_establishing_ && worker_.is_idle()) {
+    finish_key_establishment();
+  }
+  if (unanswered_count_ == 0) {
+    first_unanswered_time_ = now;
+  }
+  const bool is_silent =
+      unanswered_count_ >= kMinUnansweredCount && now - first_unanswered_time_ >= kSilenceTimeout;
+  if ((!protector_ || needs_new_keys_ || is_silent) && !is_establishing_ &&
+      now >= next_attempt_time_) {
+    start_key_establishment(now);
+  }
+  return get_session();
+}
+
+Bytes NtsClient::protect_request(ByteView request) {
+  ++unanswered_count_;
+  return protector_ ? protector_->protect_request(request) : Bytes{};
+}
+
+std::optional<Bytes> NtsClient::verify_reply(ByteView reply) {
+  if (!protector_) {
+    return std::nullopt;
+  }
+  auto [verdict, plain_packet] = protector_->verify_reply(reply);
+  const std::optional<NtpHeader> header = decode_header(plain_packet);
+  if (!header) {
+    const bool is_nak = verdict == PacketProtector::Verdict::kNak;
+    reply_error_ = is_nak ? "NTS: the server rejects the cookie (NAK)"
+                          : "NTS: the replies fail authentication";
+    needs_new_keys_ = needs_new_keys_ || is_nak;
+    return std::nullopt;
+  }
+  // A kiss code or an unsynchronized server states no time.
+  const bool has_time = header->stratum != 0 && header->leap != LeapIndicator::kUnsynchronized;
+  const NtsSession& session = protector_->get_session();
+  const CertificateValidity& validity = session.validity;
+  const Result<> result = check_expiry(validity, known_past_time_).and_then([&] {
+    return has_time ? check_reply_time(*header, validity) : Result<>{};
+  });
+  needs_new_keys_ = !result;
+  if (!result) {
+    reply_error_ = result.error().message;
+    return std::nullopt;
+  }
+  unanswered_count_ = 0;
+  reply_error_.clear();
+  if (has_time) {
+    const UnixTime server_time = from_ntp_timestamp(header->receive);
+    if (!session.renewal_time) {
+      ++session_count_;
+      const Duration lifetime = std::min(validity.not_after - server_time, kMaxSessionAge);
+      protector_->set_renewal_time(server_time + shorten_randomly(lifetime));
+    }
+    needs_new_keys_ = server_time >= session.renewal_time;
+  }
+  if (!needs_new_keys_) {
+    key_error_.clear();
+    retry_interval_ = kMinRetryInterval;
+  }
+  return std::move(plain_packet);
+}
+
+const NtsSession* NtsClient::get_session() const {
+  return protector_ ? &protector_->get_session() : nullptr;
+}
+
+std::string NtsClient::get_error() const {
+  if (unanswered_count_ < kMinUnansweredCount || reply_error_.empty()) {
+    return key_error_;
+  }
+  return key_error_.empty() ? reply_error_ : reply_error_ + "; " + key_error_;
+}
+
+void NtsClient::start_key_establishment(SteadyTime now) {
+  next_attempt_time_ = now + shorten_randomly(retry_interval_);
+  retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+  const Result<> posted = worker_.post_task([this] {
+    std::ignore = block_signals({SIGPIPE});
+    new_session_ = establish_session_();
+  });
+  is_establishing_ = posted.has_value();
+  if (!posted) {
+    key_error_ = "NTS key establishment: " + posted.error().message;
+  }
+}
+
+void NtsClient::finish_key_establishment() {
+  is_establishing_ = false;
+  const Result<> result = new_session_.and_then([this](const NtsSession& session) {
+    return check_expiry(session.validity, known_past_time_);
+  });
+  key_error_ = result ? "" : result.error().message;
+  if (result) {
+    protector_.emplace(std::move(*new_session_));
+    needs_new_keys_ = false;
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,1 @@
+curlew_add_test(nts_test curlew_nts)

@@ -1,0 +1,49 @@
+#include "nts/session_file.h"
+
+#include <gtest/gtest.h>
+
+#include "nts/client_pool.h"
+#include "nts_fixture.h"
+#include "support/temporary_directory.h"
+
+namespace curlew {
+namespace {
+
+const SessionFile kExampleFile{kTestTime, {{"key", make_test_session()}}};
+
+TEST(SessionFileTest, OnlyTheOwnerCanReadTheSavedSessions) {
+  using std::filesystem::perms;
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "sessions";
+  EXPECT_EQ(load_session_file(path).value(), SessionFile{});
+  directory.write_file("sessions.new", "a public file from an interrupted save");
+  ASSERT_TRUE(save_session_file(path, kExampleFile));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_EQ(load_session_file(path).value(), kExampleFile);
+}
+
+TEST(SessionFileTest, RejectsEachDamagedOrTruncatedFile) {
+  const Bytes bytes = encode_session_file(kExampleFile);
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    Bytes damaged = bytes;
+    damaged[index] ^= 1;
+    EXPECT_FALSE(decode_session_file(damaged)) << index;
+    EXPECT_FALSE(decode_session_file(ByteView(bytes).first(index))) << index;
+  }
+}
+
+TEST(NtsClientPoolTest, KeepsASessionWhileItsClientIsInUse) {
+  NtsClientPool pool(kExampleFile);
+  std::shared_ptr<NtsClient> client = pool.get_client({"name"}, make_test_session().ntp_address);
+  EXPECT_EQ(pool.collect_sessions(), kExampleFile);
+  SteadyTime now = std::chrono::steady_clock::now();
+  pool.remove_unused_sessions(now += 2 * NtsClientPool::kIdleTimeout);
+  EXPECT_TRUE(pool.collect_sessions().sessions.empty());
+  EXPECT_EQ(pool.get_client({"name"}, make_test_session().ntp_address), client);
+  client.reset();
+  pool.remove_unused_sessions(now + 2 * NtsClientPool::kIdleTimeout);
+  EXPECT_TRUE(pool.is_empty());
+}
+
+}  // namespace
+}  // namespace curlew
