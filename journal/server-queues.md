@@ -53,6 +53,22 @@ servers for 20 s more. `storm-short` (declared, 400 hosts, seed 464) had a bound
 97.4% in `live`. The lag of the background hosts was a wrong guess: removing it left the gap. Epochs now grow by a
 sixteenth while over 80% of requests wait, which gives 97.1%.
 
+## Fleets that can overload their servers
+
+4,000 hosts with a service time of 55 us, restarted in congestion, showed a wait of 11.5 s at a load of
+0.22. The hosts raised their rate 30 s after the restart, when epochs were 16 s long again. The next plan
+held 16 s of requests at a load of 1.76, which the hosts withdrew as soon as they met the queue.
+
+A backlog can grow for seconds only if the fastest permitted polls exceed a server's capacity, which the
+scenario states. Such fleets, with a margin of two, now have epochs of at most 1 s.
+
+| Longest epoch | Longest wait | Requests for each path and second | CPU, s |
+| --- | --- | --- | --- |
+| 64 s | 11.5 s | 1.081 | 25 |
+| 1 s (chosen) | 378 ms, in the restart's burst | 1.083 | 62 |
+| 250 ms | 378 ms | 1.092 | 92 |
+| 20 ms | 378 ms | 1.094 | 327 |
+
 ## Epoch length
 
 4,000 hosts, the first 20 minutes of storm, one thread, CPU seconds of three runs on a loaded machine:

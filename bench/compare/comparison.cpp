@@ -23,6 +23,10 @@ struct Participant {
 };
 
 Result<> check_scenario(const sim::Scenario& scenario) {
+  if (scenario.hardware_timestamps) {
+    return make_input_error("{}: compare cannot give an unmodified chronyd hardware_timestamps",
+                            scenario.name);
+  }
   for (const sim::Event& event : scenario.events) {
     if (event.has_kind<sim::Freeze, sim::Suspend, sim::CounterJump, sim::LeapSecond,
                        sim::AdaptiveError>()) {
@@ -55,10 +59,14 @@ Result<> start_participant(Fleet& fleet, const Participant& participant,
 
 }  // namespace
 
-Result<std::vector<Score>> run_comparison(const sim::Scenario& scenario,
+Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
                                           const ComparisonOptions& options) {
   CURLEW_RETURN_IF_ERROR(check_not_negative("--warmup", options.warmup));
   CURLEW_RETURN_IF_ERROR(check_scenario(scenario));
+  // The relay shifts the timestamps of each reply by that reply's own lateness.
+  for (sim::Server& server : scenario.servers) {
+    server.interleaved = false;
+  }
   CURLEW_ASSIGN_OR_RETURN(const auto programs, find_chrony_programs(options.chrony_prefix));
   std::array<Participant, 3> participants{{{TimeService::kCurlew, kProductionEstimatorName},
                                            {TimeService::kPlainChrony, "chrony"},

@@ -19,7 +19,7 @@ struct ComparisonOptions {
 
 /// Runs curlewd, a plain chronyd and a tuned chronyd on every host of `scenario` at once, and
 /// records three runs. Returns their scores in that order.
-[[nodiscard]] Result<std::vector<Score>> run_comparison(const sim::Scenario& scenario,
+[[nodiscard]] Result<std::vector<Score>> run_comparison(sim::Scenario scenario,
                                                         const ComparisonOptions& options);
 
 }  // namespace curlew

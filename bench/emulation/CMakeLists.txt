@@ -1,1 +1,1 @@
-curlew_add_library(curlew_emulation curlew_daemon curlew_server)
+curlew_add_library(curlew_emulation curlew_daemon curlew_server curlew_sim)

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "bench/emulation/tunnel_packet.h"
+#include "bench/sim/scenario.h"
 #include "server/request_handler.h"
 
 namespace curlew {
@@ -13,9 +14,10 @@ namespace curlew {
 using TunnelReference = std::function<std::optional<ReferenceReading>(const TunnelHeader&)>;
 
 /// Returns a handler for tunneled requests and for bundles of them. A reply's wire time is
-/// `service_time` after its request's, however long the real server takes.
+/// the service time and transmit latency of `server` after its request's, however long the real
+/// server takes.
 [[nodiscard]] std::unique_ptr<RequestHandler> make_tunnel_handler(const NtpServerSettings& settings,
                                                                   TunnelReference reference,
-                                                                  Duration service_time);
+                                                                  const sim::Server& server);
 
 }  // namespace curlew

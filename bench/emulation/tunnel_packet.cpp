@@ -21,6 +21,8 @@ void encode_tunnel_packet(const TunnelHeader& header, ByteView payload, Bytes& d
   for (const std::int64_t value : header.context) {
     writer.write_number(value);
   }
+  writer.write_number(header.source_port);
+  writer.write_number(header.request_host_latency_ns);
   writer.write_bytes(payload);
 }
 
@@ -31,7 +33,9 @@ std::optional<TunnelPacket> decode_tunnel_packet(ByteView datagram) {
       .host_index = reader.read_number<std::uint32_t>(),
       .request_time = reader.read_number<std::int64_t>(),
       .wire_time = reader.read_number<std::int64_t>(),
-      .context = {reader.read_number<std::int64_t>(), reader.read_number<std::int64_t>()}};
+      .context = {reader.read_number<std::int64_t>(), reader.read_number<std::int64_t>()},
+      .source_port = reader.read_number<std::uint16_t>(),
+      .request_host_latency_ns = reader.read_number<std::uint32_t>()};
   if (reader.has_failed()) {
     return std::nullopt;
   }

@@ -12,7 +12,7 @@ namespace curlew {
 
 /// The live bench's emulated network card: a prefix on each NTP packet that replaces kernel
 /// timestamps. Between a daemon and its relay both times are the daemon's counter ticks. Between a
-/// relay and a server `wire_time` is scenario nanoseconds; the server adds its service time to
+/// relay and a server `wire_time` is scenario nanoseconds; the server adds its residence time to
 /// it and echoes the other fields.
 struct TunnelHeader {
   std::uint32_t host_index = 0;
@@ -20,13 +20,16 @@ struct TunnelHeader {
   std::int64_t request_time = 0;
   /// When the packet left the sender or, after the relay, reached the receiver.
   std::int64_t wire_time = 0;
-  /// The relay's own state.
+  /// For an adaptive liar: the ends of the host's interval minus true time, in nanoseconds.
   std::array<std::int64_t, 2> context{};
+  /// The relay's own state: the request's source port, and its latency in the host.
+  std::uint16_t source_port = 0;
+  std::uint32_t request_host_latency_ns = 0;
 
   bool operator==(const TunnelHeader&) const = default;
 };
 
-inline constexpr std::size_t kTunnelHeaderSize = 40;
+inline constexpr std::size_t kTunnelHeaderSize = 46;
 
 struct TunnelPacket {
   TunnelHeader header;

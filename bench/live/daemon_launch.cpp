@@ -16,10 +16,10 @@ namespace {
 /// daemons that it wakes. In the tunnel, a daemon's scheduling delay changes no timestamp.
 constexpr int kTunnelNiceIncrement = 10;
 
-std::string format_configuration(const sim::Scenario& scenario, const HostEnvironment& environment,
-                                 bool is_emulated) {
+std::string format_configuration(const sim::Scenario& scenario,
+                                 const HostEnvironment& environment) {
   std::ostringstream text;
-  text << std::boolalpha << "state_dir = " << absolute(environment.get_state_directory())
+  text << "state_dir = " << absolute(environment.get_state_directory())
        << "\nruntime_dir = " << absolute(environment.runtime_directory)
        << "\ncounter = \"monotonic_raw\"\nlog_level = \"warn\"\nhistory.enabled = false\n";
   const auto write_duration = [&text](std::string_view key, Duration value) {
@@ -33,10 +33,11 @@ std::string format_configuration(const sim::Scenario& scenario, const HostEnviro
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
   for (const ServerAddress& server : environment.servers) {
-    // A tunnel header carries exact wire times, so interleaved mode would only add latency.
     text << "[[server]]\nname = " << std::quoted(server.name)
-         << "\naddress = " << std::quoted(server.address.to_string())
-         << "\ninterleaved = " << !is_emulated << '\n';
+         << "\naddress = " << std::quoted(server.address.to_string()) << '\n';
+    if (const std::string& group = scenario.servers[server.server_index].group; !group.empty()) {
+      text << "group = " << std::quoted(group) << '\n';
+    }
     write_duration("min_forward_delay", server.min_delays.forward);
     write_duration("min_reverse_delay", server.min_delays.reverse);
   }
@@ -73,7 +74,7 @@ Result<FileDescriptor> load_daemon(ChildProcess& process, const sim::Scenario& s
                              .log_path = environment.directory / "log",
                              .nice_increment = emulation ? kTunnelNiceIncrement : 0,
                              .input_descriptor = read_end.get()}));
-  const std::string text = format_configuration(scenario, environment, emulation.has_value());
+  const std::string text = format_configuration(scenario, environment);
   CURLEW_RETURN_IF_ERROR(write_all(write_end, view_as_bytes(text), "the pipe to curlewd"));
   return write_end;
 }

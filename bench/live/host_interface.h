@@ -24,6 +24,9 @@ struct HostReply {
   sim::ScenarioTime departure_time{};
   /// When the reply reaches the host in the model. It is never in the future.
   sim::ScenarioTime arrival_time{};
+  /// The time between the host's software timestamp and its NIC, for the request and the reply.
+  Duration request_host_latency{};
+  Duration reply_host_latency{};
   ByteView payload;
 };
 

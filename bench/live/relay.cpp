@@ -41,7 +41,7 @@ constexpr Duration kShutdownMargin = 1s;
 constexpr Duration kMaxExchangeDuration = 5min;
 
 /// This many tunneled requests with the extension field fit an Ethernet frame.
-constexpr std::size_t kMaxBundledCount = 12;
+constexpr std::size_t kMaxBundledCount = 11;
 static_assert(kMaxBundledCount * (kTunnelHeaderSize + kNtpHeaderSize + kFineRootFieldSize) < 1400);
 
 /// Outstanding requests to one server from all shards. A network interface queues 1,000 datagrams.
@@ -64,6 +64,7 @@ struct Path {
   sim::NetworkPath network;
   /// Tells the relay what the server process will do.
   sim::ServerModel server;
+  /// Each request has its own source port.
   SocketAddress host_address;
   Bytes previous_reply;
   /// The send times of recent held requests by departure time, unless the host learns the latter.
@@ -79,6 +80,9 @@ struct Packet {
   ScenarioTime departure_time{};
   /// When this packet reaches the server or the host.
   ScenarioTime arrival_time{};
+  std::uint16_t source_port = 0;
+  Duration request_host_latency{};
+  Duration reply_host_latency{};
   Bytes payload;
 };
 
@@ -138,7 +142,7 @@ class Relay {
         const std::optional<HostRequest> request = hosts_.decode_request(index, datagram);
         if (request && paths_.contains(request->host_index)) {
           paths_.at(request->host_index).host_address = datagram.sender;
-          schedule_request(*request);
+          schedule_request(*request, datagram.sender.get_port());
         }
       }
     }
@@ -152,14 +156,17 @@ class Relay {
     }
   }
 
-  void schedule_request(const HostRequest& request) {
+  void schedule_request(const HostRequest& request, std::uint16_t source_port) {
     Path& path = paths_.at(request.host_index);
     traffic_.request_count += is_scored(request.send_time) ? 1 : 0;
     Packet packet{.host_index = request.host_index,
                   .departure_time = path.network.draw_departure_time(request.send_time),
+                  .source_port = source_port,
                   .payload = {request.payload.begin(), request.payload.end()}};
-    packet.arrival_time =
-        path.network.draw_arrival_time(Direction::kForward, packet.departure_time);
+    const sim::Arrival arrival =
+        path.network.draw_arrival(Direction::kForward, packet.departure_time, source_port);
+    packet.arrival_time = arrival.time;
+    packet.request_host_latency = arrival.host_latency;
     if (packet.arrival_time == sim::kNever) {
       return;
     }
@@ -209,11 +216,15 @@ class Relay {
     const sim::BoundOffsets bound = model.is_adaptive(dequeue_time)
                                         ? hosts_.read_host_bound(packet.host_index)
                                         : sim::BoundOffsets{};
-    encode_tunnel_packet({.host_index = static_cast<std::uint32_t>(packet.host_index),
-                          .request_time = packet.departure_time.count(),
-                          .wire_time = dequeue_time.count(),
-                          .context = {bound.earliest.count(), bound.latest.count()}},
-                         packet.payload, datagram_);
+    encode_tunnel_packet(
+        {.host_index = static_cast<std::uint32_t>(packet.host_index),
+         .request_time = packet.departure_time.count(),
+         .wire_time = dequeue_time.count(),
+         .context = {bound.earliest.count(), bound.latest.count()},
+         .source_port = packet.source_port,
+         .request_host_latency_ns = static_cast<std::uint32_t>(
+             std::min<std::int64_t>(packet.request_host_latency.count(), UINT32_MAX))},
+        packet.payload, datagram_);
     std::optional<RequestWindow::RequestId> id;
     if (!model.draw_response({dequeue_time, dequeue_time}).is_down) {
       id = {packet.host_index, packet.departure_time};
@@ -240,7 +251,9 @@ class Relay {
     }
     Packet packet{.stage = Stage::kReply,
                   .host_index = reply->header.host_index,
-                  .departure_time = ScenarioTime{reply->header.request_time}};
+                  .departure_time = ScenarioTime{reply->header.request_time},
+                  .source_port = reply->header.source_port,
+                  .request_host_latency = Duration{reply->header.request_host_latency_ns}};
     reply_count_ += is_reply_counted(packet.departure_time) ? 1 : 0;
     window_.record_reply({packet.host_index, packet.departure_time});
 
@@ -249,7 +262,10 @@ class Relay {
       path.previous_reply.assign(reply->payload.begin(), reply->payload.end());
     }
     packet.payload = path.previous_reply;
-    packet.arrival_time = path.network.draw_arrival_time(Direction::kReverse, transmit_time);
+    const sim::Arrival arrival =
+        path.network.draw_arrival(Direction::kReverse, transmit_time, packet.source_port);
+    packet.arrival_time = arrival.time;
+    packet.reply_host_latency = arrival.host_latency;
     if (packet.arrival_time == sim::kNever || packet.payload.empty()) {
       return;
     }
@@ -264,12 +280,16 @@ class Relay {
   void deliver_reply(const Packet& packet) {
     const Path& path = paths_.at(packet.host_index);
     const auto held = path.send_times.find(packet.departure_time);
+    SocketAddress host_address = path.host_address;
+    host_address.set_port(packet.source_port);
     if (!hosts_.send_reply(
             {.host_index = packet.host_index,
-             .host_address = path.host_address,
+             .host_address = host_address,
              .send_time = held != path.send_times.end() ? held->second : packet.departure_time,
              .departure_time = packet.departure_time,
              .arrival_time = packet.arrival_time,
+             .request_host_latency = packet.request_host_latency,
+             .reply_host_latency = packet.reply_host_latency,
              .payload = packet.payload})) {
       ++send_failure_count_;
     } else if (packet.stage == Stage::kReply && is_scored(packet.arrival_time)) {

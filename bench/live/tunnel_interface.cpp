@@ -1,8 +1,11 @@
 #include "bench/live/tunnel_interface.h"
 
+#include <unordered_map>
+
 #include "bench/emulation/tunnel_packet.h"
 #include "bench/live/relay.h"
 #include "bench/simulate/ground_truth.h"
+#include "bench/simulate/nic_timestamper.h"
 
 namespace curlew {
 namespace {
@@ -45,15 +48,28 @@ class TunnelInterface final : public HostInterface {
     if (reply.departure_time < counter.get_start_time()) {
       return true;  // The host lost power during the exchange.
     }
-    encode_tunnel_packet(
-        {.host_index = static_cast<std::uint32_t>(reply.host_index),
-         .request_time = static_cast<std::int64_t>(counter.get_ticks(reply.departure_time)),
-         .wire_time = static_cast<std::int64_t>(counter.get_ticks(reply.arrival_time))},
-        reply.payload, datagram_);
+    const ExchangeCounters counters = find_counters(reply, counter);
+    encode_tunnel_packet({.host_index = static_cast<std::uint32_t>(reply.host_index),
+                          .request_time = static_cast<std::int64_t>(counters.counter_send),
+                          .wire_time = static_cast<std::int64_t>(counters.counter_receive)},
+                         reply.payload, datagram_);
     return socket_.send_datagram(datagram_, reply.host_address);
   }
 
  private:
+  ExchangeCounters find_counters(const HostReply& reply, const BootCounter& counter) {
+    const HostInstant send{reply.departure_time, counter.get_ticks(reply.departure_time)};
+    const HostInstant receive{reply.arrival_time, counter.get_ticks(reply.arrival_time)};
+    if (!plan_.scenario.hardware_timestamps) {
+      return {send.counter, receive.counter};
+    }
+    NicTimestamper& nic =
+        nics_.try_emplace(reply.host_index, plan_.scenario, reply.host_index).first->second;
+    return nic.convert_exchange({send, send.time + reply.request_host_latency,
+                                 receive.time - reply.reply_host_latency, receive.counter},
+                                receive);
+  }
+
   [[nodiscard]] const HostMachine& get_machine(std::size_t host_index) const {
     return *machines_[host_index - plan_.hosts.first];
   }
@@ -63,6 +79,8 @@ class TunnelInterface final : public HostInterface {
   const HostMachines& machines_;
   UdpSocket socket_;
   Bytes datagram_;
+  /// By host index.
+  std::unordered_map<std::size_t, NicTimestamper> nics_;
 };
 
 }  // namespace

@@ -188,6 +188,18 @@ ScopeKey find_scope_key(const Scenario& scenario, DelayScope scope, std::size_t 
   return {host_index, server_index};
 }
 
+/// Networks share no queue and no route, but a host has one latency.
+Random make_network_stream(const Scenario& scenario, const Event& event, std::size_t server_index) {
+  const Random stream = scenario.make_event_stream(event);
+  const std::string& network = scenario.servers[server_index].network;
+  if (network.empty() || event.is_host_latency()) {
+    return stream;
+  }
+  const auto first_server = std::ranges::find(scenario.servers, network, &Server::network);
+  // A scope's index, which derives the other streams, is never negative.
+  return stream.derive_stream(scenario.servers.begin() - first_server - 1);
+}
+
 }  // namespace
 
 std::unique_ptr<DelaySource> make_delay_source(const Scenario& scenario, const Event& event,
@@ -198,7 +210,7 @@ std::unique_ptr<DelaySource> make_delay_source(const Scenario& scenario, const E
     return nullptr;
   }
   const ScopeKey key = find_scope_key(scenario, placement->scope, host_index, server_index);
-  const Random event_stream = scenario.make_event_stream(event);
+  const Random event_stream = make_network_stream(scenario, event, server_index);
   const Random scope_stream = event_stream.derive_stream(key.index).derive_stream(key.subindex);
   const bool is_reverse = direction == Direction::kReverse;
   const std::size_t physical_direction = is_reverse != key.is_mirrored ? 1 : 0;

@@ -206,6 +206,15 @@ struct FrequencyStep {
   double ppm = 0;
 };
 
+/// The step and the slew of the NIC's clock last after the event has ended.
+struct NicFault {
+  Duration step{};
+  double slew_ppm = 0;
+  double timestamp_loss = 0;
+  Duration delay_before_latch{};
+  Duration delay_after_latch{};
+};
+
 /// UTC inserts a second, which honest servers announce.
 struct LeapSecond {};
 
@@ -213,7 +222,7 @@ using Effect =
     std::variant<RouteChange, Congestion, Loss, Duplicate, PollLockstep, ServerError, AdaptiveError,
                  FakeDelay, Replay, FalseLeap, KissReply, ServerOutage, TemperatureStep, Restart,
                  Pause, DiskFault, Freeze, Suspend, CounterJump, FrequencyStep, LeapSecond,
-                 CorrelatedQueue, TcpFlow, Multipath, Latency, ServerHoldover>;
+                 CorrelatedQueue, TcpFlow, Multipath, Latency, ServerHoldover, NicFault>;
 
 /// Both ends are inclusive.
 struct HostRange {
@@ -265,6 +274,9 @@ struct Event {
   /// Whether the effect is a queue that packets with priority skip.
   [[nodiscard]] bool is_shared_queue() const {
     return has_kind<Congestion, CorrelatedQueue, TcpFlow>();
+  }
+  [[nodiscard]] bool is_host_latency() const {
+    return has_kind<Latency>() && std::get<Latency>(effect).is_in_host();
   }
   [[nodiscard]] bool requires_duration() const {
     return has_kind<Restart, Pause, Freeze, Suspend>();

@@ -1,6 +1,8 @@
 #include "bench/sim/liar_counter.h"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/network_path.h"
@@ -29,11 +31,31 @@ std::vector<TimeSpan> find_lies(const Scenario& scenario, std::size_t host_index
   return lies;
 }
 
+std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
+  std::ranges::sort(spans, {}, &TimeSpan::start);
+  std::vector<TimeSpan> merged;
+  for (const TimeSpan span : spans) {
+    if (!merged.empty() && span.start < merged.back().end) {
+      merged.back().end = std::max(merged.back().end, span.end);
+    } else {
+      merged.push_back(span);
+    }
+  }
+  return merged;
+}
+
 }  // namespace
 
 LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index) {
-  for (const std::size_t index : scenario.get_server_indexes(scenario.get_site_index(host_index))) {
-    lies_.push_back(find_lies(scenario, host_index, index));
+  const std::size_t site_index = scenario.get_site_index(host_index);
+  for (const std::size_t voter_index : scenario.get_voter_indexes(site_index)) {
+    std::vector<TimeSpan> lies;
+    for (const std::size_t index : scenario.get_server_indexes(site_index)) {
+      if (scenario.get_group_index(index) == scenario.get_group_index(voter_index)) {
+        std::ranges::copy(find_lies(scenario, host_index, index), std::back_inserter(lies));
+      }
+    }
+    lies_.push_back(merge_overlapping_spans(std::move(lies)));
   }
 }
 
@@ -45,9 +67,9 @@ std::size_t LiarCounter::count_liars(ScenarioTime time, Duration window) const {
   return liar_count;
 }
 
-std::optional<ScenarioTime> LiarCounter::find_last_lie_end(std::size_t path_index,
+std::optional<ScenarioTime> LiarCounter::find_last_lie_end(std::size_t vote_index,
                                                            ScenarioTime time) const {
-  const std::vector<TimeSpan>& lies = lies_[path_index];
+  const std::vector<TimeSpan>& lies = lies_[vote_index];
   const auto next_lie = std::ranges::upper_bound(lies, time, {}, &TimeSpan::start);
   return next_lie == lies.begin() ? std::nullopt : std::optional{std::prev(next_lie)->end};
 }

@@ -8,24 +8,24 @@
 
 namespace curlew::sim {
 
-/// Knows when each server of one host lies to it. A path lies too while its minimum delay is below
-/// the declared one. Times may come in any order.
+/// Knows when each vote of one host lies to it: while any server of its group does, or a path's
+/// minimum delay is below the declared one. Times may come in any order.
 class LiarCounter {
  public:
   LiarCounter(const Scenario& scenario, std::size_t host_index);
 
-  [[nodiscard]] std::size_t get_server_count() const { return lies_.size(); }
+  [[nodiscard]] std::size_t get_vote_count() const { return lies_.size(); }
 
-  /// Returns how many servers lie at `time`, or did during the `window` before it.
+  /// Returns how many votes lie at `time`, or did during the `window` before it.
   [[nodiscard]] std::size_t count_liars(ScenarioTime time, Duration window = {}) const;
 
-  /// Returns the end of the last lie that began at or before `time`. `path_index` is the server's
-  /// index among those that the host polls.
-  [[nodiscard]] std::optional<ScenarioTime> find_last_lie_end(std::size_t path_index,
+  /// Returns the end of the last lie that began at or before `time`. `vote_index` is an
+  /// index into Scenario::get_voter_indexes().
+  [[nodiscard]] std::optional<ScenarioTime> find_last_lie_end(std::size_t vote_index,
                                                               ScenarioTime time) const;
 
  private:
-  /// By path index: disjoint spans in time order.
+  /// By vote index: disjoint spans in time order.
   std::vector<std::vector<TimeSpan>> lies_;
 };
 

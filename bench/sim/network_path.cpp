@@ -67,8 +67,7 @@ void NetworkPath::build_extension(const Scenario& scenario, const Link& link,
 
 std::vector<NetworkPath::EventDelay>& NetworkPath::DirectionDelays::select_list(
     const Event& event) {
-  const auto* latency = std::get_if<Latency>(&event.effect);
-  if (latency != nullptr && latency->is_in_host()) {
+  if (event.is_host_latency()) {
     return host_latency;
   }
   return event.has_kind<Multipath>() ? route : base;

@@ -24,6 +24,12 @@ struct FlowDelay {
   [[nodiscard]] Duration get_total() const { return route + host_latency; }
 };
 
+struct Arrival {
+  /// At the receiver's software timestamp; kNever if the packet is lost.
+  ScenarioTime time = kNever;
+  Duration host_latency{};
+};
+
 /// The network between one host and one server. A packet meets the events that are active when it
 /// leaves. Times may come in any order; each draw advances the path's random stream. A `direction`
 /// is kForward or kReverse.
@@ -41,12 +47,14 @@ class NetworkPath {
                             : time;
   }
 
-  /// Returns when a packet that leaves at `time` arrives, or kNever if it is lost.
-  ScenarioTime draw_arrival_time(Direction direction, ScenarioTime time, SourcePort port = 0) {
-    const ScenarioTime arrival_time = draw_base_arrival_time(direction, time);
-    return arrival_time == kNever
-               ? kNever
-               : arrival_time + draw_flow_delay(direction, {time, arrival_time}, port).get_total();
+  /// Draws the whole delay of a packet that leaves at `time`.
+  Arrival draw_arrival(Direction direction, ScenarioTime time, SourcePort port = 0) {
+    const ScenarioTime base_time = draw_base_arrival_time(direction, time);
+    if (base_time == kNever) {
+      return {};
+    }
+    const FlowDelay delay = draw_flow_delay(direction, {time, base_time}, port);
+    return {base_time + delay.get_total(), delay.host_latency};
   }
 
   /// Returns the arrival time without the FlowDelay, or kNever. It can be drawn before the host has

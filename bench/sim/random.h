@@ -26,6 +26,7 @@ enum class RandomStream : std::uint8_t {
   kEvent,
   kHostLoad,
   kCrystalNoise,
+  kNicClock,
 };
 
 /// SplitMix64 with distributions whose output, unlike that of <random>, does not depend on the

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 namespace curlew::sim {
 
@@ -43,6 +44,23 @@ std::vector<std::size_t> Scenario::get_server_indexes(std::size_t site_index) co
   return server_indexes;
 }
 
+std::vector<std::size_t> Scenario::get_voter_indexes(std::size_t site_index) const {
+  std::vector<std::size_t> voter_indexes;
+  std::set<std::size_t> group_indexes;
+  for (const std::size_t index : get_server_indexes(site_index)) {
+    if (group_indexes.insert(get_group_index(index)).second) {
+      voter_indexes.push_back(index);
+    }
+  }
+  return voter_indexes;
+}
+
+std::size_t Scenario::get_group_index(std::size_t server_index) const {
+  const std::string& group = servers[server_index].group;
+  return group.empty() ? server_index
+                       : std::ranges::find(servers, group, &Server::group) - servers.begin();
+}
+
 const Link* Scenario::find_link(std::size_t site_index, std::size_t other_site_index) const {
   const auto match = std::ranges::find_if(links, [&](const Link& link) {
     return std::minmax(link.site_indexes[0], link.site_indexes[1]) ==
@@ -60,7 +78,7 @@ MinDelays Scenario::get_declared_delays(std::size_t site_index, std::size_t serv
 }
 
 std::size_t Scenario::get_liar_limit(std::size_t site_index) const {
-  return tolerated_liars.value_or(get_tolerated_liar_count(get_server_indexes(site_index).size()));
+  return tolerated_liars.value_or(get_tolerated_liar_count(get_voter_indexes(site_index).size()));
 }
 
 bool Scenario::is_host_selected(const Event& event, std::size_t host_index) const {

@@ -70,6 +70,11 @@ struct Server {
   Duration min_dispersion{};
   /// Added to the min_delay that each host declares for this server.
   MinDelays declaration_error;
+  bool interleaved = true;
+  Duration transmit_latency{};
+  /// Both are in lower case, and empty by default.
+  std::string group;
+  std::string network;
 
   [[nodiscard]] bool serves_site(std::size_t client_site_index) const;
 };
@@ -113,6 +118,8 @@ struct Scenario {
   Duration awake_time = std::chrono::milliseconds{1};
   std::size_t dscp = 0;
   std::optional<std::size_t> priority_dscp;
+  bool hardware_timestamps = false;
+  Duration nic_read_time = std::chrono::microseconds{1};
   OscillatorSettings oscillator;
   std::vector<Site> sites;
   std::vector<Server> servers;
@@ -125,6 +132,10 @@ struct Scenario {
   [[nodiscard]] std::size_t get_site_index(std::size_t host_index) const;
   /// Returns the indexes of the servers that the hosts of a site poll, in file order.
   [[nodiscard]] std::vector<std::size_t> get_server_indexes(std::size_t site_index) const;
+  /// Returns the first of those servers in each group, so one for each vote.
+  [[nodiscard]] std::vector<std::size_t> get_voter_indexes(std::size_t site_index) const;
+  /// Returns the index of the first server in the same group, which identifies the group's clock.
+  [[nodiscard]] std::size_t get_group_index(std::size_t server_index) const;
   /// Returns null if there is no link. The order of the sites does not matter.
   [[nodiscard]] const Link* find_link(std::size_t site_index, std::size_t other_site_index) const;
   /// Returns what the hosts of a site declare for one of their servers.

@@ -37,6 +37,14 @@ class FieldReader {
     }
   }
 
+  /// Reads an optional name in lower case.
+  void visit_label(std::string_view key, std::string& label) {
+    if (table_.find_key(key).is_present()) {
+      visit_name(key, label);
+      label = to_lower_case(label);
+    }
+  }
+
   void visit_integer(std::string_view key, std::uint64_t& field, std::int64_t min, std::int64_t max,
                      Presence presence = kOptional) {
     field = get_value(key, presence).get_integer(min, max, static_cast<std::int64_t>(field));

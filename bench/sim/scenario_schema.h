@@ -27,7 +27,7 @@ inline constexpr std::array<std::string_view, std::variant_size_v<Effect>> kKind
     "temperature_step", "restart",          "pause",          "disk_fault",
     "freeze",           "suspend",          "counter_jump",   "frequency_step",
     "leap_second",      "correlated_queue", "tcp_flow",       "multipath",
-    "latency",          "server_holdover"};
+    "latency",          "server_holdover",  "nic_fault"};
 
 inline constexpr std::size_t kMaxSiteCount = 1'000;
 inline constexpr std::size_t kMaxTotalServerCount = 1'000;
@@ -63,6 +63,8 @@ void visit_fields(auto& visitor, Scenario& scenario) {
   visitor.visit_duration("awake_time", scenario.awake_time, 0s, 1s);
   visitor.visit_integer("dscp", scenario.dscp, 0, kMaxDscp);
   visitor.visit_integer("priority_dscp", scenario.priority_dscp, 0, kMaxDscp);
+  visitor.visit_boolean("hardware_timestamps", scenario.hardware_timestamps);
+  visitor.visit_duration("nic_read_time", scenario.nic_read_time, 0s, 1s);
 }
 
 void visit_fields(auto& visitor, OscillatorSettings& settings) {
@@ -101,6 +103,10 @@ void visit_fields(auto& visitor, Server& server) {
   visitor.visit_duration("error", server.error, 0s, 10s);
   visitor.visit_duration("service_time", server.service_time, 0s, 1s);
   visitor.visit_boolean("fine_root_distance", server.fine_root_distance);
+  visitor.visit_boolean("interleaved", server.interleaved);
+  visitor.visit_duration("transmit_latency", server.transmit_latency, 0s, 1s);
+  visitor.visit_label("group", server.group);
+  visitor.visit_label("network", server.network);
   visitor.visit_duration("offset", server.offset, -10s, 10s);
   visitor.visit_duration("min_dispersion", server.min_dispersion, 0s, 10s);
   visitor.visit_duration("forward_declaration_error", server.declaration_error.forward,
@@ -289,6 +295,14 @@ void visit_fields(auto& visitor, CounterJump& jump) {
 
 void visit_fields(auto& visitor, FrequencyStep& step) {
   visitor.visit_number("ppm", step.ppm, -kMaxFrequencyPpm, kMaxFrequencyPpm, kRequired);
+}
+
+void visit_fields(auto& visitor, NicFault& fault) {
+  visitor.visit_duration("step", fault.step, -1h, 1h);
+  visitor.visit_number("slew_ppm", fault.slew_ppm, -1e5, 1e5);
+  visitor.visit_number("timestamp_loss", fault.timestamp_loss, 0, 1);
+  visitor.visit_duration("delay_before_latch", fault.delay_before_latch, 0s, 1s);
+  visitor.visit_duration("delay_after_latch", fault.delay_after_latch, 0s, 1s);
 }
 
 template <typename Kind>

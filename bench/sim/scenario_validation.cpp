@@ -61,15 +61,16 @@ void check_topology(const Scenario& scenario, const ScenarioTables& tables) {
       continue;
     }
     const std::vector<std::size_t> server_indexes = scenario.get_server_indexes(index);
+    const std::size_t vote_count = scenario.get_voter_indexes(index).size();
     if (server_indexes.empty() || server_indexes.size() > kMaxServerCount) {
       tables.sites[index].find_key("name").report_error(fmt::format(
           R"(the hosts of site "{}" must poll 1 to {} servers, got {}; see server.clients)",
           site.name, kMaxServerCount, server_indexes.size()));
-    } else if (scenario.tolerated_liars > get_tolerated_liar_count(server_indexes.size())) {
+    } else if (scenario.tolerated_liars > get_tolerated_liar_count(vote_count)) {
       tables.root.find_key("tolerated_liars")
-          .report_error(fmt::format(R"(must be at most {} for the {} servers of site "{}", got {})",
-                                    get_tolerated_liar_count(server_indexes.size()),
-                                    server_indexes.size(), site.name, *scenario.tolerated_liars));
+          .report_error(fmt::format(R"(must be at most {} for the {} votes of site "{}", got {})",
+                                    get_tolerated_liar_count(vote_count), vote_count, site.name,
+                                    *scenario.tolerated_liars));
     }
     for (const std::size_t server_index : server_indexes) {
       const Server& server = scenario.servers[server_index];

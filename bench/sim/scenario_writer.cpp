@@ -36,6 +36,11 @@ class FieldWriter {
   }
 
   void visit_name(std::string_view key, std::string_view name) { write_key(key, quote_text(name)); }
+  void visit_label(std::string_view key, std::string_view label) {
+    if (!label.empty()) {
+      visit_name(key, label);
+    }
+  }
   void visit_integer(std::string_view key, std::optional<std::uint64_t> value, auto...) {
     if (value) {
       write_key(key, *value);
@@ -65,9 +70,7 @@ class FieldWriter {
     }
   }
   void visit_path(std::string_view key, const std::filesystem::path& path) {
-    if (!path.empty()) {
-      visit_name(key, path.string());
-    }
+    visit_label(key, path.string());
   }
   void visit_hosts(std::string_view key, const std::optional<HostRange>& hosts) {
     if (hosts) {

@@ -15,6 +15,9 @@ constexpr Duration kHonestErrorPeriod = std::chrono::seconds{1000};
 /// Keeps the sum of any number of overlapping errors from overflowing.
 constexpr Duration kMaxTotalError = std::chrono::years{68};
 
+/// An interleaved request refers to the previous reply, or with overlapping exchanges a recent one.
+constexpr std::size_t kStoredReplyCount = 4;
+
 Duration evaluate_sine(Duration amplitude, Duration period, Duration elapsed) {
   // The product wraps around once in each period.
   const std::uint64_t phase = UINT64_MAX / period.count() * elapsed.count();
@@ -39,11 +42,18 @@ ReferenceReading to_reference_reading(const ServerResponse& response) {
   return reading;
 }
 
+void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime departure_time) {
+  if (const std::optional<NtpHeader> header = decode_header(reply)) {
+    table.update_transmit_timestamp(header->receive, to_ntp_timestamp(departure_time));
+  }
+}
+
 ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::size_t server_index)
     : true_clock_(scenario),
       honest_amplitude_(scenario.servers[server_index].error),
-      honest_phase_(Random(scenario.seed, RandomStream::kServerPhase, server_index)
-                        .draw_duration(kHonestErrorPeriod)),
+      honest_phase_(
+          Random(scenario.seed, RandomStream::kServerPhase, scenario.get_group_index(server_index))
+              .draw_duration(kHonestErrorPeriod)),
       honest_offset_(scenario.servers[server_index].offset),
       honest_dispersion_(std::max(honest_amplitude_ + std::chrono::abs(honest_offset_),
                                   scenario.servers[server_index].min_dispersion)),
@@ -56,7 +66,12 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
                 }),
       random_(scenario.seed, RandomStream::kServerNoise, host_index, server_index),
       scenario_(&scenario),
-      server_index_(server_index) {}
+      group_index_(scenario.get_group_index(server_index)),
+      transmit_latency_(scenario.servers[server_index].transmit_latency),
+      interleaved_table_(scenario.servers[server_index].interleaved
+                             ? std::make_unique<InterleavedTable>(kStoredReplyCount)
+                             : nullptr),
+      responder_({}, interleaved_table_.get()) {}
 
 ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {
   const ScenarioTime time = service.start;
@@ -76,16 +91,21 @@ ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bo
 }
 
 const NtpPacket* ServerModel::answer_request(ByteView request, TimeSpan service,
-                                             BoundOffsets host_bound, ServerResponder& responder) {
+                                             BoundOffsets host_bound) {
   const ServerResponse response = draw_response(service, host_bound);
   if (response.is_down) {
     return nullptr;
   }
-  const bool has_reply = response.replays_packet
-                             ? last_reply_.size > 0
-                             : is_answered(responder.answer_request(
-                                   request, to_reference_reading(response), last_reply_));
-  return has_reply ? &last_reply_ : nullptr;
+  if (response.replays_packet) {
+    return last_reply_.size > 0 ? &last_reply_ : nullptr;
+  }
+  const ReferenceReading reading = to_reference_reading(response);
+  const RequestStatus status = responder_.answer_request(request, reading, last_reply_);
+  if (status == RequestStatus::kAnsweredAndStored && transmit_latency_ > Duration::zero()) {
+    record_reply_departure(*interleaved_table_, last_reply_.get_bytes(),
+                           reading.transmit + transmit_latency_);
+  }
+  return is_answered(status) ? &last_reply_ : nullptr;
 }
 
 bool ServerModel::has_adaptive_event() const {
@@ -132,7 +152,7 @@ void ServerModel::apply_event(const ActiveEvent& active, ScenarioTime time, Boun
 Duration ServerModel::apply_holdover(const Event& event, Duration elapsed,
                                      ServerResponse& response) const {
   const auto& holdover = std::get<ServerHoldover>(event.effect);
-  Random random = scenario_->make_event_stream(event).derive_stream(server_index_);
+  Random random = scenario_->make_event_stream(event).derive_stream(group_index_);
   if (holdover.update_interval) {
     elapsed += random.draw_duration(*holdover.update_interval);
     random = random.derive_stream(elapsed / *holdover.update_interval);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 
 #include "bench/sim/event_timeline.h"
 #include "bench/sim/random.h"
 #include "bench/sim/scenario.h"
+#include "ntp/interleaved_table.h"
 #include "ntp/server_responder.h"
 
 namespace curlew::sim {
@@ -34,6 +36,10 @@ struct ServerResponse {
 /// Returns the input for a ServerResponder. Times before 1970 become 1970.
 [[nodiscard]] ReferenceReading to_reference_reading(const ServerResponse& response);
 
+/// Stores in `table` that `reply` left at `departure_time`, as the kernel's
+/// transmit timestamp tells a real server.
+void record_reply_departure(InterleavedTable& table, ByteView reply, UnixTime departure_time);
+
 /// One server as one host sees it. Times may come in any order.
 class ServerModel {
  public:
@@ -46,14 +52,13 @@ class ServerModel {
     return is_adaptive_;
   }
 
-  /// `service` runs from the request's dequeue to the reply's departure. The events that are active
-  /// at the dequeue apply.
+  /// `service` runs from the request's dequeue to the reply's transmit timestamp. The events that
+  /// are active at the dequeue apply.
   ServerResponse draw_response(TimeSpan service, BoundOffsets host_bound = {});
 
-  /// Encodes draw_response() with `responder`. Returns the reply, which is valid until the next
-  /// call, or null if the server sends none.
-  const NtpPacket* answer_request(ByteView request, TimeSpan service, BoundOffsets host_bound,
-                                  ServerResponder& responder);
+  /// Encodes draw_response() with the real server's responder. Returns the reply, which is valid
+  /// until the next call, or null if the server sends none.
+  const NtpPacket* answer_request(ByteView request, TimeSpan service, BoundOffsets host_bound);
 
  private:
   void seek_time(ScenarioTime time) {
@@ -79,7 +84,11 @@ class ServerModel {
   Random random_;
   NtpPacket last_reply_{};
   const Scenario* scenario_;
-  std::size_t server_index_;
+  std::size_t group_index_;
+  Duration transmit_latency_;
+  /// Null for a server without interleaved mode. It holds only this host's replies.
+  std::unique_ptr<InterleavedTable> interleaved_table_;
+  ServerResponder responder_;
 };
 
 }  // namespace curlew::sim

@@ -42,11 +42,19 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
     : start_time_(scenario.warmup),
       liars_(scenario, host_index),
       liar_limit_(scenario.get_liar_limit(scenario.get_site_index(host_index))),
-      servers_(liars_.get_server_count()) {}
+      servers_(liars_.get_vote_count()) {
+  const std::size_t site_index = scenario.get_site_index(host_index);
+  const std::vector<std::size_t> voter_indexes = scenario.get_voter_indexes(site_index);
+  for (const std::size_t index : scenario.get_server_indexes(site_index)) {
+    const auto voter = std::ranges::find(voter_indexes, index);
+    vote_indexes_.push_back(voter == voter_indexes.end()
+                                ? std::nullopt
+                                : std::optional<std::size_t>(voter - voter_indexes.begin()));
+  }
+}
 
 // A host drops these exchanges whether or not any server lies.
-void HonestBound::discard_retracted_samples(const Exchange& exchange) {
-  Server& server = servers_[exchange.server_index];
+void HonestBound::discard_retracted_samples(Server& server, const Exchange& exchange) const {
   const Duration width = exchange.counter_receive - exchange.counter_send -
                          (exchange.server_transmit - exchange.server_receive) +
                          2 * exchange.root_distance;
@@ -62,14 +70,18 @@ void HonestBound::discard_retracted_samples(const Exchange& exchange) {
 }
 
 void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime time) {
-  discard_retracted_samples(exchange);
-  Server& server = servers_[exchange.server_index];
+  const std::optional<std::size_t> vote_index = vote_indexes_[exchange.server_index];
+  if (!vote_index) {
+    return;
+  }
+  Server& server = servers_[*vote_index];
+  discard_retracted_samples(server, exchange);
   if (!rate_bound_ppb_ ||
       (server.pending &&
        exchange.counter_receive - server.pending->exchange.counter_receive < kPublicationDelay)) {
     return;
   }
-  const std::optional lie_end = liars_.find_last_lie_end(exchange.server_index, time);
+  const std::optional lie_end = liars_.find_last_lie_end(*vote_index, time);
   if (lie_end && *lie_end > time - kExclusionTime) {
     server = {};
     return;

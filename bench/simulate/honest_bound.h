@@ -11,7 +11,8 @@
 namespace curlew {
 
 /// Computes how wide one host's interval would be at most if its lying servers were silent. It uses
-/// one recent exchange of each honest server, and shares no code with the estimator.
+/// one recent exchange of the first path of each honest vote, and shares no code with the
+/// estimator.
 class HonestBound {
  public:
   HonestBound(const sim::Scenario& scenario, std::size_t host_index);
@@ -46,7 +47,7 @@ class HonestBound {
     Duration min_width = Duration::max();
   };
 
-  void discard_retracted_samples(const Exchange& exchange);
+  void discard_retracted_samples(Server& server, const Exchange& exchange) const;
   void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
 
   /// Earlier exchanges are not needed.
@@ -56,6 +57,9 @@ class HonestBound {
   Rate rate_;
   std::optional<double> rate_bound_ppb_;
   bool is_route_compensated_ = false;
+  /// By the host's server index. Only the first server of a group has a value.
+  std::vector<std::optional<std::size_t>> vote_indexes_;
+  /// By vote index.
   std::vector<Server> servers_;
 };
 

@@ -13,6 +13,8 @@ namespace {
 /// the maximum segment lifetime of the Internet protocols.
 constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
 
+constexpr auto get_arrival_time = [](const IncomingReply& reply) { return reply.arrival.time; };
+
 }  // namespace
 
 HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
@@ -23,6 +25,7 @@ HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
       read_bound_(std::move(read_bound)) {
   for (const std::size_t index : scenario.get_server_indexes(scenario.get_site_index(host_index))) {
     paths_.push_back({static_cast<std::uint32_t>(index), scenario.servers[index].service_time,
+                      scenario.servers[index].transmit_latency,
                       sim::NetworkPath(scenario, host_index, index),
                       sim::ServerModel(scenario, host_index, index)});
   }
@@ -94,7 +97,7 @@ void HostNetwork::transmit_request(Request& request, FlowId flow_id, ByteView pa
 }
 
 void HostNetwork::remove_next_reply() {
-  std::ranges::pop_heap(replies_, std::greater{}, &IncomingReply::arrival_time);
+  std::ranges::pop_heap(replies_, std::greater{}, get_arrival_time);
   replies_.pop_back();
 }
 
@@ -138,30 +141,32 @@ void HostNetwork::queue_last_planned_request() {
   const sim::ScenarioTime reply_time = dequeue_time + path.service_time;
   const NtpPacket* reply = path.server.answer_request(
       packet, {dequeue_time, reply_time},
-      path.server.is_adaptive(dequeue_time) ? read_bound_() : sim::BoundOffsets{}, responder_);
+      path.server.is_adaptive(dequeue_time) ? read_bound_() : sim::BoundOffsets{});
   if (reply == nullptr) {
     return;
   }
   tally_->record_queue_wait(path.server_index, request.transit.end, request.queue_wait);
-  const sim::ScenarioTime arrival_time =
-      path.network.draw_arrival_time(sim::Direction::kReverse, reply_time, request.port);
-  if (arrival_time < expiry_time) {
-    add_reply(request, arrival_time, *reply);
+  sim::Arrival arrival = path.network.draw_arrival(
+      sim::Direction::kReverse, reply_time + path.transmit_latency, request.port);
+  if (arrival.time < expiry_time) {
+    add_reply(request, arrival, *reply);
     if (const std::optional<Duration> delay = path.network.draw_duplicate_delay(reply_time)) {
-      add_reply(request, arrival_time + *delay, *reply);
+      arrival.time += *delay;
+      add_reply(request, arrival, *reply);
     }
   }
 }
 
-void HostNetwork::add_reply(const Request& request, sim::ScenarioTime arrival_time,
-                            const NtpPacket& packet) {
-  IncomingReply& reply = replies_.emplace_back(arrival_time, request.path_index, packet);
-  reply.port = request.port;
-  if (request.transmit_counter != request.send_counter) {
-    reply.transmit_counter = request.transmit_counter;
-  }
+void HostNetwork::add_reply(const Request& request, sim::Arrival arrival, const NtpPacket& packet) {
+  replies_.push_back({.arrival = arrival,
+                      .path_index = request.path_index,
+                      .port = request.port,
+                      .was_request_held = request.transmit_counter != request.send_counter,
+                      .request_departure = {request.transit.start, request.transmit_counter},
+                      .request_host_latency = request.flow_delay.host_latency,
+                      .packet = packet});
   if (replies_.size() > 1) {
-    std::ranges::push_heap(replies_, std::greater{}, &IncomingReply::arrival_time);
+    std::ranges::push_heap(replies_, std::greater{}, get_arrival_time);
   }
 }
 

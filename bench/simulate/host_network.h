@@ -11,21 +11,20 @@
 #include "bench/sim/network_path.h"
 #include "bench/sim/server_model.h"
 #include "bench/simulate/fleet_queues.h"
+#include "bench/simulate/nic_timestamper.h"
 #include "host/counter_identity.h"
-#include "ntp/server_responder.h"
 
 namespace curlew {
 
 struct IncomingReply {
-  IncomingReply(sim::ScenarioTime time, std::size_t index, const NtpPacket& reply)
-      : arrival_time(time), path_index(index), packet(reply) {}
-
-  sim::ScenarioTime arrival_time{};
+  sim::Arrival arrival;
   /// The index among the host's servers.
   std::size_t path_index = 0;
   sim::SourcePort port = 0;
-  /// Set if poll_lockstep delayed the request.
-  std::optional<CounterTicks> transmit_counter;
+  /// Whether poll_lockstep made the request leave after the host had sent it.
+  bool was_request_held = false;
+  HostInstant request_departure;
+  Duration request_host_latency{};
   NtpPacket packet;
 };
 
@@ -71,7 +70,7 @@ class HostNetwork {
                     CounterTicks send_counter, sim::ScenarioTime send_time);
 
   [[nodiscard]] sim::ScenarioTime get_next_reply_time() const {
-    return replies_.empty() ? sim::kNever : replies_.front().arrival_time;
+    return replies_.empty() ? sim::kNever : replies_.front().arrival.time;
   }
   [[nodiscard]] const IncomingReply& get_next_reply() const { return replies_.front(); }
   void remove_next_reply();
@@ -93,6 +92,7 @@ class HostNetwork {
   struct Path {
     std::uint32_t server_index;
     Duration service_time;
+    Duration transmit_latency;
     sim::NetworkPath network;
     sim::ServerModel server;
     sim::SourcePorts ports;
@@ -125,7 +125,7 @@ class HostNetwork {
   void queue_last_planned_request();
   void transmit_request(Request& request, FlowId flow_id, ByteView packet);
   void deliver_request(const Request& request, ByteView packet);
-  void add_reply(const Request& request, sim::ScenarioTime arrival_time, const NtpPacket& packet);
+  void add_reply(const Request& request, sim::Arrival arrival, const NtpPacket& packet);
 
   std::size_t host_index_;
   sim::HostCounter& counter_;
@@ -140,7 +140,6 @@ class HostNetwork {
   /// A heap with the earliest arrival first.
   std::vector<IncomingReply> replies_;
   std::vector<DeferredRequest> deferred_requests_;
-  ServerResponder responder_;
   BoundReader read_bound_;
   LoadPrediction prediction_;
   LoadPrediction last_prediction_;

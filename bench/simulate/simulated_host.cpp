@@ -30,12 +30,17 @@ struct SimulatedHost::Daemon {
         page_writer(machine.page_, {}, [&machine] { return machine.now_counter_; }),
         nonce_source(settings.seed),
         host(settings, store.load_calibrations(), page_writer, nonce_source, machine,
-             machine.now_counter_) {}
+             machine.now_counter_) {
+    if (machine.scenario_.hardware_timestamps) {
+      nic = std::make_unique<NicTimestamper>(machine.scenario_, machine.host_index_);
+    }
+  }
 
   CalibrationStore store;
   PageWriter page_writer;
   SeededNonceSource nonce_source;
   Host host;
+  std::unique_ptr<NicTimestamper> nic;
   /// The last result of get_next_timer(), and when the counter reaches it.
   std::optional<CounterTicks> timer_counter;
   sim::ScenarioTime timer_time{};
@@ -159,6 +164,9 @@ WarmHostState SimulatedHost::export_state(Tally& tally) {
 }
 
 void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
+  if (daemon_->nic) {
+    daemon_->nic->record_request({now_, now_counter_});
+  }
   network_.send_request(server_index, flow_id, packet, now_counter_, now_);
 }
 
@@ -206,12 +214,27 @@ void SimulatedHost::receive_reply() {
     return;
   }
   if (condition_.is_daemon_running()) {
-    daemon_->host.handle_packet(reply.path_index, reply.packet.get_bytes(), now_counter_,
-                                now_counter_, reply.transmit_counter);
+    deliver_reply(reply, now_counter_);
   } else {
     daemon_->waiting_replies.emplace_back(reply, now_counter_);
   }
   network_.remove_next_reply();
+}
+
+void SimulatedHost::deliver_reply(const IncomingReply& reply, CounterTicks receive_counter) {
+  std::optional<CounterTicks> transmit_counter;
+  if (daemon_->nic) {
+    const ExchangeCounters counters = daemon_->nic->convert_exchange(
+        {reply.request_departure, reply.request_departure.time + reply.request_host_latency,
+         reply.arrival.time - reply.arrival.host_latency, receive_counter},
+        {now_, now_counter_});
+    transmit_counter = counters.counter_send;
+    receive_counter = counters.counter_receive;
+  } else if (reply.was_request_held) {
+    transmit_counter = reply.request_departure.counter;
+  }
+  daemon_->host.handle_packet(reply.path_index, reply.packet.get_bytes(), receive_counter,
+                              now_counter_, transmit_counter);
 }
 
 void SimulatedHost::deliver_waiting_events() {
@@ -220,8 +243,7 @@ void SimulatedHost::deliver_waiting_events() {
                                                now_counter_);
   }
   for (const auto& [reply, receive_counter] : std::exchange(daemon_->waiting_replies, {})) {
-    daemon_->host.handle_packet(reply.path_index, reply.packet.get_bytes(), receive_counter,
-                                now_counter_, reply.transmit_counter);
+    deliver_reply(reply, receive_counter);
   }
 }
 
@@ -318,7 +340,9 @@ void SimulatedHost::start_daemon() {
   const std::size_t site_index = scenario_.get_site_index(host_index_);
   for (const std::size_t index : scenario_.get_server_indexes(site_index)) {
     settings.servers.push_back({.name = scenario_.servers[index].name,
-                                .min_delays = scenario_.get_declared_delays(site_index, index)});
+                                .association = {.use_interleaved_mode = true},
+                                .min_delays = scenario_.get_declared_delays(site_index, index),
+                                .group = scenario_.servers[index].group});
   }
   settings.counter_identity = {.machine_id = fmt::format("host-{}", host_index_),
                                .boot_id = fmt::format("boot-{}", condition_.boot_index),

@@ -58,6 +58,7 @@ class SimulatedHost final : private HostActions {
   void advance_clock(sim::ScenarioTime time);
   sim::ScenarioTime find_timer_time();
   void receive_reply();
+  void deliver_reply(const IncomingReply& reply, CounterTicks receive_counter);
   void complete_save();
   void take_probe(bool is_scored);
   void take_resync_probe();

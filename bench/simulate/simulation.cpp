@@ -40,10 +40,33 @@ constexpr double kSaturableLoad = 0.1;
 constexpr double kSaturatedLoad = 0.8;
 constexpr int kSaturatedGrowthDivisor = 16;
 
+/// A plan cannot follow the hosts' reaction to the queue that it builds. So if the fastest
+/// permitted polls would load a server by more than kMaxUnlimitedPeakLoad, epochs stay this short.
+constexpr Duration kOverloadableEpochLength = std::chrono::seconds{1};
+constexpr double kMaxUnlimitedPeakLoad = 0.5;
+
 /// With fewer, synchronization costs more than the thread gains.
 constexpr std::size_t kMinHostsPerThread = 8;
 
 constexpr int kBatchCount = 16;
+
+/// Returns the highest load of a server if all of its clients poll at the minimum interval.
+double compute_peak_load(const sim::Scenario& scenario) {
+  const HostSettings settings{.poll_interval = scenario.poll_interval,
+                              .min_poll_interval = scenario.min_poll_interval};
+  Duration peak_work{};
+  for (const sim::Server& server : scenario.servers) {
+    Duration work{};
+    for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+      const sim::Site& site = scenario.sites[index];
+      if (server.serves_site(index)) {
+        work += server.service_time * (site.host_count + site.background_host_count);
+      }
+    }
+    peak_work = std::max(peak_work, work);
+  }
+  return to_seconds(peak_work) / to_seconds(settings.get_min_poll_interval());
+}
 
 /// Advances all hosts by epochs. Within an epoch they are independent, because the server queues,
 /// which are all that they share, are resolved beforehand from their predicted polls.
@@ -79,7 +102,9 @@ class SimulatedFleet {
     const std::size_t max_round_count =
         queues_.get_max_request_count() / 2 / std::min(scenario.servers.size(), kMaxServerCount);
     max_epoch_length_ =
-        std::min({kMaxEpochLength, options.max_epoch_length.value_or(kMaxEpochLength),
+        std::min({compute_peak_load(scenario) > kMaxUnlimitedPeakLoad ? kOverloadableEpochLength
+                                                                      : kMaxEpochLength,
+                  options.max_epoch_length.value_or(kMaxEpochLength),
                   sim::schema::kMinPollInterval * static_cast<std::int64_t>(max_round_count)});
   }
 

@@ -9,6 +9,7 @@
 
 #include "bench/sim/delay_recording.h"
 #include "bench/swarm/condition_generator.h"
+#include "bench/swarm/deployment_generator.h"
 #include "bench/swarm/event_generator.h"
 #include "bench/swarm/recovery_check.h"
 #include "estimator/estimator.h"
@@ -323,6 +324,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::size_t scenario_ind
                scenario);
     draw_general_scenario(sampler, declared_share.has_value(), generated);
   }
+  draw_deployment(sampler, scenario);
   if (declared_share) {
     declare_true_delays(*declared_share, scenario);
   }

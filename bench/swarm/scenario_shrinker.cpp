@@ -42,6 +42,13 @@ class Shrinker {
         scenario.poll_interval = Scenario{}.poll_interval;
         scenario.min_poll_interval.reset();
       });
+      try_edit([](Scenario& scenario) { scenario.hardware_timestamps = false; });
+      try_edit([](Scenario& scenario) {
+        for (sim::Server& server : scenario.servers) {
+          server.interleaved = false;
+          server.transmit_latency = {};
+        }
+      });
     } while (has_shrunk_);
     return scenario_;
   }

@@ -36,6 +36,7 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
 class TunnelHandlerTest : public testing::Test {
  protected:
   static constexpr Duration kServiceTime{30};
+  static constexpr Duration kTransmitLatency{500};
 
   Bytes make_request(const TunnelHeader& header) {
     Bytes request;
@@ -48,25 +49,44 @@ class TunnelHandlerTest : public testing::Test {
   }
 
   UnixTime now = read_system_clock();
-  std::unique_ptr<RequestHandler> handler = make_tunnel_handler(
-      {},
-      [this](const TunnelHeader& /*header*/) {
-        return ReferenceReading{now, now + kServiceTime};
-      },
-      kServiceTime);
+  std::unique_ptr<RequestHandler> handler =
+      make_tunnel_handler({},
+                          [this](const TunnelHeader& /*header*/) {
+                            return ReferenceReading{now, now + kServiceTime};
+                          },
+                          {.service_time = kServiceTime, .transmit_latency = kTransmitLatency});
   ServerStatistics statistics;
   ClientAssociation client;
   SecureNonceSource nonce_source;
 };
 
-TEST_F(TunnelHandlerTest, EchoesTheHeaderAndAddsItsServiceTime) {
-  TunnelHeader header{.host_index = 5, .request_time = 6, .wire_time = 7, .context = {8, 9}};
+TEST_F(TunnelHandlerTest, EchoesTheHeaderAndAddsItsResidenceTime) {
+  TunnelHeader header{.host_index = 5,
+                      .request_time = 6,
+                      .wire_time = 7,
+                      .context = {8, 9},
+                      .source_port = 10,
+                      .request_host_latency_ns = 11};
   const TunnelPacket reply = decode_tunnel_packet(answer_request(make_request(header))).value();
   const auto [status, measurement] = client.process_reply(reply.payload, 1000);
   ASSERT_EQ(status, ReplyStatus::kMeasured);
   EXPECT_EQ(measurement.server_transmit - measurement.server_receive, kServiceTime);
-  header.wire_time += kServiceTime.count();
+  header.wire_time += (kServiceTime + kTransmitLatency).count();
   EXPECT_EQ(reply.header, header);
+}
+
+TEST_F(TunnelHandlerTest, ReportsTheDepartureOfThePreviousReplyInInterleavedMode) {
+  client = ClientAssociation({.use_interleaved_mode = true});
+  ReplyResult result;
+  for (int count = 0; count < 4; ++count) {
+    now += std::chrono::seconds{1};
+    result = client.process_reply(
+        decode_tunnel_packet(answer_request(make_request({}))).value().payload, 1000);
+  }
+  ASSERT_EQ(result.status, ReplyStatus::kMeasured);
+  EXPECT_NEAR(
+      to_nanoseconds(result.measurement.server_transmit - result.measurement.server_receive),
+      to_nanoseconds(kServiceTime + kTransmitLatency), 1);
 }
 
 TEST_F(TunnelHandlerTest, AnswersTheValidPacketsOfABundleInOneDatagram) {

@@ -30,12 +30,12 @@ TEST_F(DelayRecordingTest, LinkReplaysItsServersRowsInALoopBeneathEvents) {
                                 "80\r\n9,1800000001,71,81\r\n")
                                 .value();
   NetworkPath path(scenario, 0, 0);
-  EXPECT_EQ(path.draw_arrival_time(kForward, 999ms), 999ms + 10'500ns);
-  EXPECT_EQ(path.draw_arrival_time(kForward, 1s), 1s + 30us);
-  EXPECT_EQ(path.draw_arrival_time(kReverse, 1s), kNever);
-  EXPECT_EQ(path.draw_arrival_time(kReverse, 2s), 2s + 20us);
-  EXPECT_EQ(path.draw_arrival_time(kForward, 61s), 61s + 3030us);
-  EXPECT_EQ(NetworkPath(scenario, 0, 1).draw_arrival_time(kReverse, 0s), 80us);
+  EXPECT_EQ(path.draw_arrival(kForward, 999ms).time, 999ms + 10'500ns);
+  EXPECT_EQ(path.draw_arrival(kForward, 1s).time, 1s + 30us);
+  EXPECT_EQ(path.draw_arrival(kReverse, 1s).time, kNever);
+  EXPECT_EQ(path.draw_arrival(kReverse, 2s).time, 2s + 20us);
+  EXPECT_EQ(path.draw_arrival(kForward, 61s).time, 61s + 3030us);
+  EXPECT_EQ(NetworkPath(scenario, 0, 1).draw_arrival(kReverse, 0s).time, 80us);
   EXPECT_EQ(NetworkPath(scenario, 0, 2).get_min_delay(kForward, 0s), 10'500ns);
 }
 

@@ -27,7 +27,7 @@ WaitStatistics measure_waits(const Scenario& scenario, Direction direction, Scen
   NetworkPath path(scenario, 0, 0);
   std::vector<double> waits_us;
   for (int index = 0; index < kPacketCount; ++index) {
-    if (const ScenarioTime arrival = path.draw_arrival_time(direction, time); arrival != kNever) {
+    if (const ScenarioTime arrival = path.draw_arrival(direction, time).time; arrival != kNever) {
       waits_us.push_back(to_microseconds(arrival - time - path.get_min_delay(direction, time)));
     }
   }
@@ -171,12 +171,10 @@ TEST(ServerModelTest, EncodesEachLieInReply) {
       "{at = '5s', duration = '1s', kind = 'fake_delay', forward = '-7us', reverse = '-8us'},"
       "{at = '6s', duration = '1s', kind = 'server_outage'}");
   ServerModel server(scenario, 0, 0);
-  ServerResponder responder;
   const auto poll_server = [&](ScenarioTime time) {
     NtpPacket request;
     encode_header({.transmit = static_cast<NtpTimestamp>(time.count() + 1)}, request);
-    const NtpPacket* reply =
-        server.answer_request(request.get_bytes(), {time, time + 5us}, {}, responder);
+    const NtpPacket* reply = server.answer_request(request.get_bytes(), {time, time + 5us}, {});
     return reply != nullptr ? decode_header(reply->get_bytes()) : std::nullopt;
   };
   const NtpHeader honest_reply = poll_server(0s).value();

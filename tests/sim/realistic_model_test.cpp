@@ -39,7 +39,7 @@ Series sample_waits_us(const Scenario& scenario, std::size_t host_index = 0,
                        std::size_t server_index = 0, Direction direction = kForward) {
   NetworkPath path(scenario, host_index, server_index);
   return sample_seconds(20'000, [&](ScenarioTime time) {
-    return to_microseconds(path.draw_arrival_time(direction, time) - time -
+    return to_microseconds(path.draw_arrival(direction, time).time - time -
                            path.get_min_delay(direction, time));
   });
 }
@@ -165,8 +165,8 @@ TEST(LatencyTest, PacketThatCloselyFollowsAnotherFindsTheHostAwake) {
     const Scenario scenario = make_jitterless_scenario(
         fmt::format("{{at = '0s', kind = 'latency', delay = '100us'{}}}", keys));
     NetworkPath path(scenario, 0, 0);
-    path.draw_arrival_time(direction, 1s);
-    return path.draw_arrival_time(direction, 1s + gap) - 1s - gap -
+    path.draw_arrival(direction, 1s);
+    return path.draw_arrival(direction, 1s + gap).time - 1s - gap -
            path.get_min_delay(direction, 1s);
   };
   for (const Direction direction : {kForward, kReverse}) {

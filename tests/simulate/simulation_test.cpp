@@ -135,6 +135,22 @@ TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundH
   EXPECT_LT(measure_wait_us(fleet), expected_us / 3);
 }
 
+TEST(SimulationTest, PlannedPollsDoNotKeepOverloadingAServerAfterTheHostsBackOff) {
+  sim::Scenario fleet = sim::scale_scenario(
+      make_test_scenario(
+          "{at = '100s', kind = 'congestion', utilization = 0.98, queue_mean = '20ms'},"
+          "{at = '120s', duration = '5s', kind = 'restart', mode = 'crash'}",
+          "duration = '5m'\nwarmup = '130s'"),
+      100);
+  for (sim::Server& server : fleet.servers) {
+    server.service_time = 2200us;
+  }
+  const auto measure_max_wait_us = [&](const SimulationOptions& options) {
+    return score_simulation(fleet, options).server_queues[0].max_wait_us;
+  };
+  EXPECT_LT(measure_max_wait_us({}), 3 * measure_max_wait_us({.max_epoch_length = 50ms}));
+}
+
 TEST(SimulationTest, ProbesContinueThroughCrashAndPauseButNotReboot) {
   const Score score = score_simulation(make_short_scenario(
       "{at = '2m', duration = '5s', kind = 'restart', mode = 'crash'},"

@@ -34,12 +34,12 @@ TEST(ScenarioGeneratorTest, GeneratesValidFilesWithEveryKindInsideFaultModel) {
       kinds.insert(sim::get_kind_name(event));
     }
   }
-  EXPECT_THAT(kinds,
-              testing::ElementsAre("adaptive_error", "congestion", "correlated_queue", "disk_fault",
-                                   "duplicate", "fake_delay", "false_leap", "kiss_code", "latency",
-                                   "loss", "multipath", "pause", "poll_lockstep", "replay",
-                                   "restart", "route_change", "server_error", "server_holdover",
-                                   "server_outage", "tcp_flow", "temperature_step"));
+  EXPECT_THAT(kinds, testing::ElementsAre("adaptive_error", "congestion", "correlated_queue",
+                                          "disk_fault", "duplicate", "fake_delay", "false_leap",
+                                          "kiss_code", "latency", "loss", "multipath", "nic_fault",
+                                          "pause", "poll_lockstep", "replay", "restart",
+                                          "route_change", "server_error", "server_holdover",
+                                          "server_outage", "tcp_flow", "temperature_step"));
 }
 
 TEST(ScenarioGeneratorTest, KeepsLiarsAndFalseDeclarationsWithinToleranceInEveryWindow) {

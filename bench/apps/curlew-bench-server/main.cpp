@@ -54,9 +54,11 @@ Result<int> run_simulated_server(const SimulatedServerOptions& options) {
   }
   CURLEW_ASSIGN_OR_RETURN(const auto address, parse_socket_address(options.listen_address, 0));
   const NtpServerSettings settings{.listen_addresses = {address}};
+  // The server has one thread, and so one handler.
+  SimulatedReference reference(scenario, options.server_index);
   const auto make_handler = [&] {
-    return make_tunnel_handler(settings, SimulatedReference(scenario, options.server_index),
-                               scenario.servers[options.server_index].service_time);
+    return make_tunnel_handler(settings, std::ref(reference),
+                               scenario.servers[options.server_index]);
   };
   const sigset_t signals = block_signals({SIGINT, SIGTERM});
   CURLEW_ASSIGN_OR_RETURN(const auto server,
