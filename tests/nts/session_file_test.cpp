@@ -9,7 +9,7 @@
 namespace curlew {
 namespace {
 
-const SessionFile kExampleFile{kTestTime, {{"key", make_test_session()}}};
+const SessionFile example_file{kTestTime, {{"key", make_test_session()}}};
 
 TEST(SessionFileTest, OnlyTheOwnerCanReadTheSavedSessions) {
   using std::filesystem::perms;
@@ -17,13 +17,13 @@ TEST(SessionFileTest, OnlyTheOwnerCanReadTheSavedSessions) {
   const std::filesystem::path path = directory.get_path() / "sessions";
   EXPECT_EQ(load_session_file(path).value(), SessionFile{});
   directory.write_file("sessions.new", "a public file from an interrupted save");
-  ASSERT_TRUE(save_session_file(path, kExampleFile));
+  ASSERT_TRUE(save_session_file(path, example_file));
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
-  EXPECT_EQ(load_session_file(path).value(), kExampleFile);
+  EXPECT_EQ(load_session_file(path).value(), example_file);
 }
 
 TEST(SessionFileTest, RejectsEachDamagedOrTruncatedFile) {
-  const Bytes bytes = encode_session_file(kExampleFile);
+  const Bytes bytes = encode_session_file(example_file);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     Bytes damaged = bytes;
     damaged[index] ^= 1;
@@ -33,9 +33,9 @@ TEST(SessionFileTest, RejectsEachDamagedOrTruncatedFile) {
 }
 
 TEST(NtsClientPoolTest, KeepsASessionWhileItsClientIsInUse) {
-  NtsClientPool pool(kExampleFile);
+  NtsClientPool pool(example_file);
   std::shared_ptr<NtsClient> client = pool.get_client({"name"}, make_test_session().ntp_address);
-  EXPECT_EQ(pool.collect_sessions(), kExampleFile);
+  EXPECT_EQ(pool.collect_sessions(), example_file);
   SteadyTime now = std::chrono::steady_clock::now();
   pool.remove_unused_sessions(now += 2 * NtsClientPool::kIdleTimeout);
   EXPECT_TRUE(pool.collect_sessions().sessions.empty());
