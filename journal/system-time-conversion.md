@@ -52,10 +52,41 @@ steady neighbors. No unprivileged interface reports a past slew, and `adjtimex` 
 | The kernel's limit whenever the neighbors differ at all | Not built. An exact cancellation is still wrong. |
 | A thread that samples each millisecond | Not built. Up to 75 us, and 1,000 wake-ups a second in the daemon and for each converter. |
 | The kernel's limit by default, and the neighbors only with a declared slew (cc1ff84) | A million packets: none wrong or refused; median half width 2.2 us, p99 6.2 us. With 10 ppm declared, 0.34 and 0.73 us, as before. It refused 99% of the history's times, so the documented `restamp` of a capture no longer worked. |
-| **The kernel's limit within 100 us of a sample; elsewhere the neighbors, with a factor of 104 instead of 4** | Wrong only if the slews cancel within 2%, instead of 50%. A steady clock keeps its width. A declared slew, or the kernel's, covers exact cancellation too. |
+| The kernel's limit within 100 us of a sample; elsewhere the neighbors, with a factor of 104 instead of 4 (release 0.2.0) | Wrong only if the slews cancel within 2%, instead of 50%. A steady clock keeps its width. A declared slew, or the kernel's, covers exact cancellation too. |
 
 The default keeps a sample every 50 us, because the margin is proportional to the spacing.
 
 The converter also polled the step timer once a millisecond and refused for 250 ms, although it accepts timestamps
 of 10 s. It now polls in each call, which takes 0.72 us instead of 0.34 us, and refuses for 10 s. The refusals in
 the table above predate that. The history now also keeps the kernel's report of a step that its samples miss.
+
+## No inferred limit
+
+The inferred limit of 0.2.0 was wrong by 40 ms under two real opposite slews, and by 725 us under a real chronyd. Its
+test had been changed to a cancellation of 97% to let it pass. The rule is deleted, and the test cancels exactly again.
+The default is the kernel's limit, as in cc1ff84. What made that unusable was that each call of `restamp` needed an
+option; now the daemon records `max_slew_ppm` with its samples.
+
+Prompt conversion is unchanged, because it already used the kernel's limit: a million packets had a median half width
+of 2.3 us and a p99 of 4.6 us, and none was wrong or refused.
+
+The daemon's own exchanges had the same fault twice. Their margin was 1,000 ppm, and a step that was undone before the
+reply was read made `now()` 379 us wrong. They now use the kernel's limit, or the declared one, and read the kernel's
+step notification before the request and after each timestamp.
+
+The limit of 15% covers each of the kernel's two fast mechanisms: 10% through the tick length and 12.5% in the
+phase-locked loop. Both at their maximum in one direction would give 22.6%, twice the 11% beyond which the kernel
+warns of overflows in its own timekeeping. A mean rate beyond 15% is refused as a step.
+
+## Batches
+
+A single call costs a clock sample and a `poll()`. A batch takes them once. The figures are CPU time on a loaded machine,
+for batches of 2,000 ascending times.
+
+| Step | Million a second |
+| --- | --- |
+| Single calls | 1.1 |
+| One sample, the interval's margins computed once, and three `convert_counters()` for each 256 times | 24 |
+| The extrapolation's offsets computed once too, and the rest inlined | 30 |
+| One pass that combines the three results, in place of three | 31 to 34 |
+| The same on a page with an ordinary bound. The benchmark's bound of 1 ns had selected the scalar kernel. | 42 to 64 |

@@ -101,6 +101,29 @@ void print_call_cost(SystemTimeConverter& converter) {
              (std::chrono::steady_clock::now() - start_time) / kCallCount / 1ns);
 }
 
+/// Converts the timestamps of a host with 2 million packets a second, a batch each millisecond.
+void print_batch_rate(SystemTimeConverter& converter) {
+  constexpr std::size_t kBatchLength = 2'000;
+  constexpr std::int64_t kPacketSpacingNs = 500;
+  constexpr int kBatchCount = 1'000;
+  std::vector<std::int64_t> times_ns(kBatchLength);
+  std::vector<Stamp> stamps(kBatchLength);
+  std::vector<ClockStatus> statuses(kBatchLength);
+  std::int64_t time_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  std::int64_t cpu_time_ns = 0;
+  std::size_t refused_count = 0;
+  for (int batch_index = 0; batch_index < kBatchCount; ++batch_index) {
+    std::ranges::generate(times_ns, [&] { return time_ns += kPacketSpacingNs; });
+    while (read_posix_clock_ns(CLOCK_REALTIME) < time_ns) {
+    }
+    cpu_time_ns -= read_posix_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+    refused_count += converter.convert_system_times(times_ns, stamps, statuses);
+    cpu_time_ns += read_posix_clock_ns(CLOCK_THREAD_CPUTIME_ID);
+  }
+  fmt::print("convert_system_times(): {:.0f} million a second (target 20), {} refused\n",
+             1e3 * kBatchCount * kBatchLength / static_cast<double>(cpu_time_ns), refused_count);
+}
+
 Result<int> run_benchmark(std::uint64_t packet_count, std::optional<std::uint32_t> max_slew_ppm) {
   const TemporaryDirectory directory;
   TestPage page(directory.get_path());
@@ -142,6 +165,9 @@ Result<int> run_benchmark(std::uint64_t packet_count, std::optional<std::uint32_
   const std::size_t wrong_count =
       print_accuracy("convert_system_time()", records, &PacketRecord::converted);
   print_call_cost(converter);
+  // The vector kernels need a bound of more than a few nanoseconds, as every real page has.
+  page.publish_time();
+  print_batch_rate(converter);
   return wrong_count == 0 ? kExitSuccess : kExitFailure;
 }
 

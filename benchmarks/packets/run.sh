@@ -6,3 +6,4 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 build/bin/packet_timestamp_benchmark
+build/bin/packet_timestamp_benchmark --max-slew-ppm 10

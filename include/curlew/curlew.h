@@ -76,7 +76,8 @@ CURLEW_EXPORT int curlew_create_converter(curlew_clock* clock, curlew_converter*
 CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
 
 /* Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between two
- * conversions. By default, the limit is inferred from the recent frequency. */
+ * conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 15% of the
+ * time to the nearest conversion. */
 CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t max_slew_ppm);
 
 /* Returns 0 and the stamp of the instant, in the last 10 s, at which the system clock showed
@@ -84,6 +85,14 @@ CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t
  * struct timespec and 1000 for a struct timeval. */
 CURLEW_EXPORT int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
                                              uint32_t resolution_ns, curlew_stamp* stamp);
+
+/* As curlew_convert_system_time() for `count` times, with one system call in all. It is fastest for
+ * ascending times. statuses[i] is an enum curlew_status; stamps[i] is zeroed if there is no answer.
+ * Returns the number of times without an answer. */
+CURLEW_EXPORT size_t curlew_convert_system_times(curlew_converter* converter,
+                                                 const int64_t* system_times_ns, size_t count,
+                                                 uint32_t resolution_ns, curlew_stamp* stamps,
+                                                 uint8_t* statuses);
 
 /* A binary file of stamps for `curlewctl merge`, used by one thread at a time. A background thread
  * writes the buffered events every 20 ms; exit() and fork() write them too. After fork(), one of

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "curlew/clock.h"
 
@@ -20,7 +22,8 @@ class CURLEW_EXPORT SystemTimeConverter {
   ~SystemTimeConverter();
 
   /// Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between
-  /// two conversions. By default, the limit is inferred from the recent frequency.
+  /// two conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 15%
+  /// of the time to the nearest conversion.
   void declare_max_slew(std::uint32_t max_slew_ppm) noexcept;
 
   /// Returns the answer for the instant, in the last 10 s, at which the system clock showed
@@ -30,6 +33,13 @@ class CURLEW_EXPORT SystemTimeConverter {
   /// its creation, or in the 10 s after a step of the system clock.
   [[nodiscard]] Reading convert_system_time(std::int64_t system_time_ns,
                                             std::uint32_t resolution_ns = 1) noexcept;
+
+  /// As convert_system_time() for each element, with one system call in all. It is fastest for
+  /// ascending `system_times_ns`. `stamps` and `statuses` must be at least as long. Returns the
+  /// number of elements without a time, whose stamps are zeroed.
+  std::size_t convert_system_times(std::span<const std::int64_t> system_times_ns,
+                                   std::span<Stamp> stamps, std::span<ClockStatus> statuses,
+                                   std::uint32_t resolution_ns = 1) noexcept;
 
  private:
   class Sampler;

@@ -54,6 +54,11 @@ declare_function("curlew_close_converter", None, c_void_p)
 declare_function(
     "curlew_convert_system_time", c_int, c_void_p, ctypes.c_int64, ctypes.c_uint32, POINTER(CStamp)
 )
+declare_function(
+    "curlew_convert_system_times",
+    c_size_t,
+    *(c_void_p, c_void_p, c_size_t, ctypes.c_uint32, c_void_p, c_void_p),
+)
 declare_function("curlew_read_counter", c_uint64, c_void_p)
 declare_function(
     "curlew_convert_counters", c_size_t, c_void_p, c_void_p, c_size_t, POINTER(CStamp), c_void_p

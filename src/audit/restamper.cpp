@@ -1,6 +1,7 @@
 #include "audit/restamper.h"
 
 #include <algorithm>
+#include <atomic>
 #include <limits>
 
 namespace curlew {
@@ -102,13 +103,33 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
     return boot.clock_map.may_contain(time_ns);
   };
   const auto boot = std::ranges::find_if(boots_, is_candidate);
-  if (boot != boots_.end() && std::none_of(boot + 1, boots_.end(), is_candidate)) {
-    if (const auto range = boot->clock_map.find_counter_range(time_ns, resolution_ns)) {
-      return convert_counter_range(
-          *range, [&](CounterTicks counter) { return boot->restamper.convert_counter(counter); });
-    }
+  const std::optional<SampleInterval> interval =
+      boot != boots_.end() && std::none_of(boot + 1, boots_.end(), is_candidate)
+          ? boot->clock_map.find_interval(time_ns, resolution_ns)
+          : std::nullopt;
+  if (!interval) {
+    return {.status = ClockStatus::kUnknown};
   }
-  return {.status = ClockStatus::kUnknown};
+  const auto convert_counter = [&](CounterTicks counter) {
+    return boot->restamper.convert_counter(counter);
+  };
+  const CounterRange range = interval->locate_time(time_ns);
+  const Reading reading = convert_counter_range(range, convert_counter);
+  const std::atomic_ref needs_declared_slew(needs_declared_slew_);
+  if (!reading.has_time() && !interval->declared_rate_variation && !needs_declared_slew &&
+      convert_counter(range.get_midpoint()).has_time()) {
+    needs_declared_slew = true;
+  }
+  return reading;
+}
+
+std::optional<std::string_view> SystemTimeRestamper::get_slew_warning() const {
+  if (!std::atomic_ref(needs_declared_slew_)) {
+    return std::nullopt;
+  }
+  return "system times have no bounded time because no limit on slews of the system clock is "
+         "declared. Set max_slew_ppm in curlewd.toml, or pass --max-slew-ppm for a history that "
+         "was recorded without it: 10 for a chronyd with \"maxslewrate 10\"";
 }
 
 }  // namespace curlew

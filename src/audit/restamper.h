@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "audit/history_block.h"
@@ -46,7 +47,8 @@ class Restamper {
 class SystemTimeRestamper {
  public:
   /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
-  /// `max_slew_ppm` is as for SystemTimeConverter::declare_max_slew().
+  /// `max_slew_ppm` is as for SystemTimeConverter::declare_max_slew(), and overrides the recorded
+  /// one.
   SystemTimeRestamper(UnixTime min_time, UnixTime max_time,
                       std::optional<std::uint32_t> max_slew_ppm)
       : min_time_(min_time), max_time_(max_time), max_slew_ppm_(max_slew_ppm) {}
@@ -57,6 +59,9 @@ class SystemTimeRestamper {
   /// `time` was rounded down to a multiple of `resolution_ns`. Returns the status kUnknown if no
   /// block covers it, or if the system clock may have shown it more than once.
   [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns = 1) const;
+
+  /// Returns advice for the user if a conversion so far had no answer for lack of a declared slew.
+  [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;
 
  private:
   struct Boot {
@@ -69,6 +74,8 @@ class SystemTimeRestamper {
   UnixTime max_time_;
   std::optional<std::uint32_t> max_slew_ppm_;
   std::vector<Boot> boots_;
+  /// Accessed through std::atomic_ref, because threads convert at the same time.
+  mutable bool needs_declared_slew_ = false;
 };
 
 }  // namespace curlew

@@ -81,3 +81,11 @@ int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_
   *stamp = {reading.time_ns, reading.earliest_ns, reading.latest_ns};
   return reading.has_time() ? 0 : static_cast<int>(reading.status);
 }
+
+size_t curlew_convert_system_times(curlew_converter* converter, const int64_t* system_times_ns,
+                                   size_t count, uint32_t resolution_ns, curlew_stamp* stamps,
+                                   uint8_t* statuses) {
+  return converter->convert_system_times({system_times_ns, count}, {stamps, count},
+                                         {reinterpret_cast<curlew::ClockStatus*>(statuses), count},
+                                         resolution_ns);
+}

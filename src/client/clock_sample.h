@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace curlew {
@@ -71,13 +72,39 @@ struct CounterMargins {
   double later_ticks = 0;
 };
 
-/// Returns limits on the counter at an event that had the time `event_time_ns` and happened between
-/// two readings of the same clock. It extrapolates from both readings at `ticks_per_ns`, and widens
-/// the result by `margins`. Any step or slew of the clock in one direction only widens the range,
-/// and the range never extends beyond the readings.
-[[nodiscard]] CounterRange locate_event(std::int64_t event_time_ns, const ClockReading& before,
-                                        const ClockReading& after, double ticks_per_ns,
-                                        const CounterMargins& margins);
+/// Locates events that happened between two readings of the clock that timed them, by extrapolation
+/// from both readings at `ticks_per_ns`. Any step or slew of that clock in one direction only
+/// widens a range, and a range never extends beyond the readings.
+class EventLocator {
+ public:
+  EventLocator() = default;
+  EventLocator(const ClockReading& before, const ClockReading& after, double ticks_per_ns);
+
+  /// Returns limits on the counter at the event, widened by `margins`.
+  [[nodiscard]] CounterRange locate_event(std::int64_t event_time_ns,
+                                          const CounterMargins& margins) const {
+    const double ticks = static_cast<double>(event_time_ns - start_time_ns_) * ticks_per_ns_;
+    const double earliest = ticks + earliest_offset_ - margins.earlier_ticks;
+    const double latest = ticks + latest_offset_ + margins.later_ticks;
+    // Both extrapolations miss the window on the same side only after two opposite steps. After a
+    // reset of the counter, the reversed window makes the association drop the exchange.
+    if (latest < 0 || earliest > window_ticks_ || window_ticks_ < 0) [[unlikely]] {
+      return window_;
+    }
+    // The conversions round down.
+    return {window_.earliest + static_cast<std::int64_t>(std::max(earliest, 0.0)),
+            window_.earliest + static_cast<std::int64_t>(std::min(latest + 1, window_ticks_))};
+  }
+
+ private:
+  CounterRange window_;
+  double window_ticks_ = 0;
+  std::int64_t start_time_ns_ = 0;
+  double ticks_per_ns_ = 0;
+  /// Limits on the ticks from the start of the window to `start_time_ns_`.
+  double earliest_offset_ = 0;
+  double latest_offset_ = 0;
+};
 
 /// Returns whether the clock's mean frequency between two readings may have been within the
 /// fraction `max_rate_error` of the frequency that `ticks_per_ns` implies.

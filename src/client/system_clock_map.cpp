@@ -6,20 +6,16 @@
 namespace curlew {
 namespace {
 
-/// The spacing of the samples that are kept. With a declared slew, it suffices to measure a rate.
-constexpr std::int64_t kSampleSpacingNs = 1'000'000;
-constexpr std::int64_t kUndeclaredSampleSpacingNs = 50'000;
+/// The spacing of the samples that are kept. Under a tight declaration, it suffices to measure a
+/// rate. Otherwise the margin is proportional to the spacing.
+constexpr std::int64_t kSparseSpacingNs = 1'000'000;
+constexpr std::int64_t kDenseSpacingNs = 50'000;
+constexpr std::uint32_t kMaxSparseSlewPpm = 1'000;
 /// The intervals on each side of an event that show how steady the system clock's frequency is.
 constexpr std::size_t kNeighborCount = 4;
 /// A declared slew is raised by this multiple of the largest difference from a neighbor's rate,
 /// which covers most violations of the declaration. See journal/system-time-conversion.md.
 constexpr double kVariationFactor = 4;
-/// Without a declaration, these take its place: a constant, and a multiple of the differences that
-/// exceed their measurement error. Two opposite slews must then cancel within 2% to go unnoticed.
-constexpr double kMinRateVariation = 10e-6;
-constexpr double kUndeclaredVariationFactor = 100;
-/// This close to a sample, the kernel's limit costs at most 15 us, so nothing else is assumed.
-constexpr double kMaxProvedDistanceNs = 100e3;
 /// The kernel's limit on a lasting frequency correction.
 constexpr double kMaxFrequencyCorrection = 500e-6;
 
@@ -38,7 +34,9 @@ double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
 
 }  // namespace
 
-bool SystemClockMap::add_sample(const ClockSample& sample, bool is_step_reported) {
+bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_reported,
+                                std::optional<std::uint32_t> max_slew_ppm) {
+  DeclaredSample sample{clock_sample, max_slew_ppm.value_or(kUndeclared)};
   if (runs_.empty()) {
     runs_.push_back({sample.system_time_ns, sample.system_time_ns, {sample}});
     return false;
@@ -57,10 +55,11 @@ bool SystemClockMap::add_sample(const ClockSample& sample, bool is_step_reported
     return false;
   }
   const std::int64_t spacing_ns =
-      max_slew_fraction_ ? kSampleSpacingNs : kUndeclaredSampleSpacingNs;
+      max_slew_ppm_.value_or(kUndeclared) <= kMaxSparseSlewPpm ? kSparseSpacingNs : kDenseSpacingNs;
   if (run.samples.size() > 1 &&
       previous.system_time_ns - run.samples.end()[-2].system_time_ns < spacing_ns &&
       sample.system_time_ns - previous.system_time_ns < spacing_ns) {
+    sample.max_slew_ppm = std::max(sample.max_slew_ppm, run.samples.back().max_slew_ppm);
     run.samples.back() = sample;
   } else {
     run.samples.push_back(sample);
@@ -90,14 +89,22 @@ bool SystemClockMap::may_contain(std::int64_t time_ns) const {
   });
 }
 
-std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time_ns,
-                                                               std::uint32_t resolution_ns) const {
-  const auto is_candidate = [&](const Run& run) {
-    return run.min_time_ns - resolution_ns <= time_ns && time_ns <= run.max_time_ns;
-  };
-  const auto run = std::ranges::find_if(runs_, is_candidate);
-  if (run == runs_.end() || std::any_of(run + 1, runs_.end(), is_candidate) ||
-      run->samples.size() < 2 || time_ns < run->samples.front().system_time_ns ||
+std::optional<SampleInterval> SystemClockMap::find_interval(std::int64_t time_ns,
+                                                            std::uint32_t resolution_ns) const {
+  const Run* run = nullptr;
+  // The times around `time_ns` that no other run may have shown.
+  std::int64_t min_time_ns = INT64_MIN;
+  std::int64_t max_time_ns = INT64_MAX;
+  for (const Run& candidate : runs_) {
+    if (candidate.max_time_ns < time_ns) {
+      min_time_ns = std::max(min_time_ns, candidate.max_time_ns + 1);
+    } else if (time_ns < candidate.min_time_ns - resolution_ns) {
+      max_time_ns = std::min(max_time_ns, candidate.min_time_ns - resolution_ns - 1);
+    } else if (std::exchange(run, &candidate) != nullptr) {
+      return std::nullopt;
+    }
+  }
+  if (run == nullptr || run->samples.size() < 2 || time_ns < run->samples.front().system_time_ns ||
       time_ns > run->samples.back().system_time_ns) {
     return std::nullopt;
   }
@@ -110,26 +117,33 @@ std::optional<CounterRange> SystemClockMap::find_counter_range(std::int64_t time
   const auto after =
       std::ranges::lower_bound(run->samples.end() - static_cast<std::ptrdiff_t>(distance),
                                run->samples.end(), time_ns, {}, &ClockSample::system_time_ns);
-  const ClockSample& before = after[-1];
-  const double ticks_per_ns = get_elapsed_ticks(before, *after) / get_elapsed_ns(before, *after);
-  const auto [near_ns, far_ns] =
-      std::minmax({static_cast<double>(time_ns - before.system_time_ns),
-                   static_cast<double>(after->system_time_ns - time_ns)});
-  const double max_rate_error =
-      kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_);
-  const double rate_variation =
-      max_slew_fraction_ || near_ns > kMaxProvedDistanceNs
-          ? estimate_rate_variation(*run, after - run->samples.begin(), ticks_per_ns)
-          : max_rate_error;
-  // The brackets hide a step of up to their width.
-  const double margin_ticks = std::min(max_rate_error * near_ns, rate_variation * far_ns) +
-                              sum_bracket_ticks(before, *after);
-  CounterRange range =
-      locate_event(time_ns, before.get_system_reading(), after->get_system_reading(), ticks_per_ns,
-                   {margin_ticks, margin_ticks});
-  range.latest += static_cast<std::uint64_t>(
+  SampleInterval interval = make_interval(*run, after - run->samples.begin());
+  interval.min_time_ns = std::max(min_time_ns, std::min(time_ns, interval.start_time_ns + 1));
+  interval.max_time_ns = std::min(max_time_ns, interval.end_time_ns);
+  interval.resolution_ticks = static_cast<std::uint64_t>(
       std::ceil(resolution_ns * nominal_ticks_per_ns_ * (1 + kMaxSlewFraction)));
-  return range;
+  return interval;
+}
+
+SampleInterval SystemClockMap::make_interval(const Run& run, std::size_t after_index) const {
+  const DeclaredSample& before = run.samples[after_index - 1];
+  const DeclaredSample& after = run.samples[after_index];
+  const double ticks_per_ns = get_elapsed_ticks(before, after) / get_elapsed_ns(before, after);
+  SampleInterval interval{
+      .start_time_ns = before.system_time_ns,
+      .end_time_ns = after.system_time_ns,
+      .locator = {before.get_system_reading(), after.get_system_reading(), ticks_per_ns},
+      .max_rate_error =
+          kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_),
+      .bracket_ticks = sum_bracket_ticks(before, after)};
+  const std::uint32_t max_slew_ppm =
+      max_slew_ppm_.value_or(std::max(before.max_slew_ppm, after.max_slew_ppm));
+  if (max_slew_ppm < kMaxSlewPpm) {
+    const double slew_fraction = max_slew_ppm * 1e-6;
+    interval.declared_rate_variation = slew_fraction / (1 - slew_fraction) * nominal_ticks_per_ns_ +
+                                       measure_rate_variation(run, after_index, ticks_per_ns);
+  }
+  return interval;
 }
 
 bool SystemClockMap::is_stepped(const ClockSample& before, const ClockSample& after) const {
@@ -143,12 +157,11 @@ bool SystemClockMap::is_stepped(const ClockSample& before, const ClockSample& af
          std::abs(elapsed_ns - counter_ns) > kMaxSlewFraction * elapsed_ns + tolerance_ns;
 }
 
-/// Returns the assumed limit, in ticks per nanosecond, on the difference between the rate and its
-/// mean `ticks_per_ns` in the interval that ends at the sample `after_index`.
-double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after_index,
-                                               double ticks_per_ns) const {
+/// Returns what is added to a declared slew, in ticks per nanosecond, for the interval that ends at
+/// the sample `after_index` and has the mean `ticks_per_ns`.
+double SystemClockMap::measure_rate_variation(const Run& run, std::size_t after_index,
+                                              double ticks_per_ns) const {
   std::optional<double> max_difference;
-  double certain_difference = 0;
   double measurement_error = kMaxFrequencyCorrection * nominal_ticks_per_ns_;
   const std::size_t end_index = std::min(after_index + kNeighborCount + 1, run.samples.size());
   for (std::size_t index = after_index - std::min(after_index - 1, kNeighborCount);
@@ -156,18 +169,15 @@ double SystemClockMap::estimate_rate_variation(const Run& run, std::size_t after
     const ClockSample& before = run.samples[index - 1];
     const ClockSample& after = run.samples[index];
     // The brackets dominate the rate of a short interval.
-    if (index != after_index && after.system_time_ns - before.system_time_ns >= kSampleSpacingNs) {
+    if (index != after_index && after.system_time_ns - before.system_time_ns >= kSparseSpacingNs) {
       const double elapsed_ns = get_elapsed_ns(before, after);
       const double difference = get_elapsed_ticks(before, after) / elapsed_ns - ticks_per_ns;
       max_difference = std::max(max_difference.value_or(0), std::abs(difference));
-      const double error = sum_bracket_ticks(before, after) / elapsed_ns;
-      measurement_error = std::min(measurement_error, error);
-      certain_difference = std::max(certain_difference, std::abs(difference) - error);
+      measurement_error =
+          std::min(measurement_error, sum_bracket_ticks(before, after) / elapsed_ns);
     }
   }
-  return max_slew_fraction_.value_or(kMinRateVariation) * nominal_ticks_per_ns_ +
-         measurement_error +
-         (max_slew_fraction_ ? 0 : kUndeclaredVariationFactor * certain_difference) +
+  return measurement_error +
          kVariationFactor * max_difference.value_or(std::abs(ticks_per_ns - nominal_ticks_per_ns_));
 }
 

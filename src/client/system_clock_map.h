@@ -26,6 +26,40 @@ template <typename ReadCounter>
   return {counter, times.first, times.second};
 }
 
+/// Locates the system times between two consecutive samples.
+struct SampleInterval {
+  /// The system clock showed these times only once, and only in this interval.
+  std::int64_t min_time_ns = 0;
+  std::int64_t max_time_ns = -1;
+  /// The system times of the two samples.
+  std::int64_t start_time_ns = 0;
+  std::int64_t end_time_ns = 0;
+  EventLocator locator;
+  /// Two limits on the difference of the rate from its mean, in ticks per nanosecond: the kernel's
+  /// and the declared one.
+  double max_rate_error = 0;
+  std::optional<double> declared_rate_variation;
+  /// The samples' brackets hide a step of up to their width.
+  double bracket_ticks = 0;
+  std::uint64_t resolution_ticks = 0;
+
+  [[nodiscard]] bool contains(std::int64_t time_ns) const {
+    return min_time_ns <= time_ns && time_ns <= max_time_ns;
+  }
+
+  /// Returns limits on the counter at an event whose system time the interval contains.
+  [[nodiscard]] CounterRange locate_time(std::int64_t time_ns) const {
+    const auto since_ns = static_cast<double>(time_ns - start_time_ns);
+    const auto until_ns = static_cast<double>(end_time_ns - time_ns);
+    const double margin_ticks =
+        bracket_ticks +
+        std::min(max_rate_error * std::min(since_ns, until_ns),
+                 declared_rate_variation.value_or(max_rate_error) * std::max(since_ns, until_ns));
+    const CounterRange range = locator.locate_event(time_ns, {margin_ticks, margin_ticks});
+    return {range.earliest, range.latest + resolution_ticks};
+  }
+};
+
 /// Finds the counter values at which the system clock showed a time, from samples of one boot.
 /// docs/reference/system-time.md states the method and its assumptions. It does no I/O.
 class SystemClockMap {
@@ -34,13 +68,15 @@ class SystemClockMap {
   explicit SystemClockMap(std::uint64_t ticks_per_second)
       : nominal_ticks_per_ns_(static_cast<double>(ticks_per_second) * 1e-9) {}
 
-  /// See SystemTimeConverter::declare_max_slew().
-  void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_fraction_ = max_slew_ppm * 1e-6; }
+  /// See SystemTimeConverter::declare_max_slew(). It overrides the limits of all samples.
+  void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_ppm_ = max_slew_ppm; }
 
   /// Samples are added in the order in which they were taken, and their times are in [0, 2^62).
   /// Returns whether either clock was stepped since the previous sample. `is_step_reported` is the
-  /// kernel's notification, which also covers a step that was undone.
-  bool add_sample(const ClockSample& sample, bool is_step_reported = false);
+  /// kernel's notification, which also covers a step that was undone. `max_slew_ppm` is the
+  /// declaration at the time of the sample; an interval has the larger one of its two samples.
+  bool add_sample(const ClockSample& sample, bool is_step_reported = false,
+                  std::optional<std::uint32_t> max_slew_ppm = std::nullopt);
 
   /// Frees the samples that no event after `monotonic_time_ns` needs.
   void discard_before(std::int64_t monotonic_time_ns);
@@ -48,27 +84,35 @@ class SystemClockMap {
   /// Returns whether the system clock may have shown `time_ns` between the first and last samples.
   [[nodiscard]] bool may_contain(std::int64_t time_ns) const;
 
-  /// Returns limits on the counter at an event with a system time in [time_ns, time_ns +
-  /// resolution_ns). Returns std::nullopt if no samples surround it, or if the system clock may
-  /// have shown that time more than once.
-  [[nodiscard]] std::optional<CounterRange> find_counter_range(std::int64_t time_ns,
-                                                               std::uint32_t resolution_ns) const;
+  /// Returns the interval of an event with a system time in [time_ns, time_ns + resolution_ns).
+  /// Returns std::nullopt if no samples surround it, or if the system clock may have shown that
+  /// time more than once. The result also serves the other times that it contains.
+  [[nodiscard]] std::optional<SampleInterval> find_interval(std::int64_t time_ns,
+                                                            std::uint32_t resolution_ns) const;
 
  private:
+  /// Is larger than any declared limit.
+  static constexpr std::uint32_t kUndeclared = UINT32_MAX;
+
+  struct DeclaredSample : ClockSample {
+    std::uint32_t max_slew_ppm = kUndeclared;
+  };
+
   /// Samples with no step between them.
   struct Run {
     /// Limits on the system times that the clock showed between the surrounding steps.
     std::int64_t min_time_ns = 0;
     std::int64_t max_time_ns = 0;
-    std::deque<ClockSample> samples;
+    std::deque<DeclaredSample> samples;
   };
 
   [[nodiscard]] bool is_stepped(const ClockSample& before, const ClockSample& after) const;
-  [[nodiscard]] double estimate_rate_variation(const Run& run, std::size_t after_index,
-                                               double ticks_per_ns) const;
+  [[nodiscard]] SampleInterval make_interval(const Run& run, std::size_t after_index) const;
+  [[nodiscard]] double measure_rate_variation(const Run& run, std::size_t after_index,
+                                              double ticks_per_ns) const;
 
   double nominal_ticks_per_ns_;
-  std::optional<double> max_slew_fraction_;
+  std::optional<std::uint32_t> max_slew_ppm_;
   std::deque<Run> runs_;
 };
 

@@ -4,6 +4,8 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <system_error>
 
 #include "client/system_clock_map.h"
@@ -45,6 +47,95 @@ class StepTimer {
   int descriptor_;
 };
 
+/// Converts system times in chunks, whose arrays take 19 KB and so stay in the first-level cache.
+class ChunkConverter {
+ public:
+  ChunkConverter(const Clock& clock, const SystemClockMap* map, std::uint32_t resolution_ns)
+      : clock_(clock), map_(map), resolution_ns_(resolution_ns) {}
+
+  /// Starts a chunk with a prefix of `times_ns`. Returns its length, which is 0 if the map is null
+  /// or cannot locate the first time.
+  std::size_t locate_times(std::span<const std::int64_t> times_ns) {
+    const std::size_t max_length = map_ != nullptr ? std::min(times_ns.size(), kMaxLength) : 0;
+    // The copy stays in registers.
+    SampleInterval interval = interval_;
+    std::size_t index = 0;
+    for (; index < max_length; ++index) {
+      if (!interval.contains(times_ns[index])) [[unlikely]] {
+        const std::optional<SampleInterval> next =
+            map_->find_interval(times_ns[index], resolution_ns_);
+        if (!next) {
+          break;
+        }
+        interval = interval_ = *next;
+      }
+      const CounterRange range = interval.locate_time(times_ns[index]);
+      midpoints_[index] = range.get_midpoint();
+      earliest_.counters[index] = range.earliest;
+      latest_.counters[index] = range.latest;
+    }
+    return index;
+  }
+
+  /// As convert_counter_range() for each time of the chunk, which is as long as `stamps`. Returns
+  /// the number of them without an answer.
+  std::size_t convert_ranges(std::span<Stamp> stamps, std::span<ClockStatus> statuses) {
+    const std::size_t length = stamps.size();
+    std::size_t failure_count =
+        clock_.convert_counters({midpoints_.data(), length}, stamps, statuses);
+    for (RangeEnds* ends : {&earliest_, &latest_}) {
+      failure_count +=
+          clock_.convert_counters({ends->counters.data(), length}, ends->stamps, ends->statuses);
+    }
+    std::size_t unanswered_count = 0;
+    for (std::size_t index = 0; index < length; ++index) {
+      Stamp& stamp = stamps[index];
+      const Stamp& first = earliest_.stamps[index];
+      const Stamp& last = latest_.stamps[index];
+      stamp.earliest_ns = std::min({stamp.earliest_ns, first.earliest_ns, last.earliest_ns});
+      stamp.latest_ns = std::max({stamp.latest_ns, first.latest_ns, last.latest_ns});
+      const bool is_too_wide = std::max(stamp.latest_ns - stamp.time_ns,
+                                        stamp.time_ns - stamp.earliest_ns) > kMaxBoundNs;
+      if (failure_count != 0 || is_too_wide) [[unlikely]] {
+        for (const ClockStatus status :
+             {statuses[index], earliest_.statuses[index], latest_.statuses[index],
+              is_too_wide ? ClockStatus::kUnsynchronized : statuses[index]}) {
+          if (status >= ClockStatus::kUnsynchronized) {
+            stamp = {};
+            statuses[index] = status;
+            ++unanswered_count;
+            break;
+          }
+        }
+      }
+    }
+    return unanswered_count;
+  }
+
+ private:
+  static constexpr std::size_t kMaxLength = 256;
+
+  /// One end of each counter range.
+  struct RangeEnds {
+    std::array<std::uint64_t, kMaxLength> counters;
+    std::array<Stamp, kMaxLength> stamps;
+    std::array<ClockStatus, kMaxLength> statuses;
+  };
+
+  const Clock& clock_;
+  const SystemClockMap* map_;
+  std::uint32_t resolution_ns_;
+  SampleInterval interval_;
+  std::array<std::uint64_t, kMaxLength> midpoints_;
+  RangeEnds earliest_;
+  RangeEnds latest_;
+};
+
+/// Returns the status of a time that no samples locate.
+ClockStatus get_unlocated_status(const Clock& clock) {
+  return clock.read().has_time() ? ClockStatus::kUnknown : ClockStatus::kUnsynchronized;
+}
+
 }  // namespace
 
 class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
@@ -79,6 +170,15 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
     return now_ns >= holdoff_end_ns_ ? &*map_ : nullptr;
   }
 
+  /// Without memory or a descriptor, returns nullptr, and the next call repeats the update.
+  const SystemClockMap* try_update_map(const Clock& clock) noexcept {
+    try {
+      return update_map(clock);
+    } catch (const std::exception&) {
+      return nullptr;
+    }
+  }
+
  private:
   StepTimer step_timer_;
   std::optional<SystemClockMap> map_;
@@ -104,18 +204,38 @@ void SystemTimeConverter::declare_max_slew(std::uint32_t max_slew_ppm) noexcept 
 
 Reading SystemTimeConverter::convert_system_time(std::int64_t system_time_ns,
                                                  std::uint32_t resolution_ns) noexcept {
-  try {
-    if (const SystemClockMap* map = sampler_->update_map(*clock_)) {
-      if (const auto range = map->find_counter_range(system_time_ns, resolution_ns)) {
-        return convert_counter_range(
-            *range, [this](std::uint64_t counter) { return clock_->convert_counter(counter); });
-      }
+  if (const SystemClockMap* map = sampler_->try_update_map(*clock_)) {
+    if (const auto interval = map->find_interval(system_time_ns, resolution_ns)) {
+      return convert_counter_range(
+          interval->locate_time(system_time_ns),
+          [this](std::uint64_t counter) { return clock_->convert_counter(counter); });
     }
-  } catch (const std::exception&) {
-    // Without memory or a descriptor, the next call repeats the update.
   }
-  return {.status =
-              clock_->read().has_time() ? ClockStatus::kUnknown : ClockStatus::kUnsynchronized};
+  return {.status = get_unlocated_status(*clock_)};
+}
+
+std::size_t SystemTimeConverter::convert_system_times(std::span<const std::int64_t> system_times_ns,
+                                                      std::span<Stamp> stamps,
+                                                      std::span<ClockStatus> statuses,
+                                                      std::uint32_t resolution_ns) noexcept {
+  ChunkConverter chunk(*clock_, sampler_->try_update_map(*clock_), resolution_ns);
+  std::optional<ClockStatus> unlocated_status;
+  std::size_t unanswered_count = 0;
+  for (std::size_t index = 0; index < system_times_ns.size();) {
+    if (const std::size_t count = chunk.locate_times(system_times_ns.subspan(index)); count != 0) {
+      unanswered_count +=
+          chunk.convert_ranges(stamps.subspan(index, count), statuses.subspan(index));
+      index += count;
+      continue;
+    }
+    if (!unlocated_status) {
+      unlocated_status = get_unlocated_status(*clock_);
+    }
+    stamps[index] = {};
+    statuses[index++] = *unlocated_status;
+    ++unanswered_count;
+  }
+  return unanswered_count;
 }
 
 }  // namespace curlew

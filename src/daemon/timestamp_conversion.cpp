@@ -73,9 +73,9 @@ CounterRange convert_kernel_time(UnixTime kernel_time, const ClockReading& befor
   const double shortening = std::min(declared_fraction, kMaxShorteningFraction);
   const double ticks_since = static_cast<double>(std::abs(time_ns - before.value)) * ticks_per_ns;
   const double ticks_until = static_cast<double>(std::abs(after.value - time_ns)) * ticks_per_ns;
-  return locate_event(time_ns, before, after, ticks_per_ns,
-                      {std::min(shortening * ticks_since, lengthening * ticks_until),
-                       std::min(lengthening * ticks_since, shortening * ticks_until)});
+  return EventLocator(before, after, ticks_per_ns)
+      .locate_event(time_ns, {std::min(shortening * ticks_since, lengthening * ticks_until),
+                              std::min(lengthening * ticks_since, shortening * ticks_until)});
 }
 
 }  // namespace curlew

@@ -39,7 +39,7 @@ struct TransportClocks {
                                            const TransportSample& before) const;
 };
 
-/// Calls locate_event() with the margins for an exchange, which is too short to measure a rate.
+/// Uses an EventLocator with the margins for an exchange, which is too short to measure a rate.
 /// They cover slews of up to `max_slew_ppm`, or else the kernel's fastest.
 [[nodiscard]] CounterRange convert_kernel_time(UnixTime kernel_time, const ClockReading& before,
                                                const ClockReading& after, double ticks_per_second,

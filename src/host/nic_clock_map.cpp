@@ -44,7 +44,8 @@ std::optional<CounterRange> NicClockMap::locate_timestamp(std::int64_t nic_time_
   // The timestamp and the reading are each truncated to a nanosecond.
   const double margin_ticks =
       (nearest_reading_ns * kMaxNicRateError / (1 - kMaxNicRateError) + 1) * ticks_per_ns_;
-  return locate_event(nic_time_ns, before, after, ticks_per_ns_, {margin_ticks, margin_ticks});
+  return EventLocator(before, after, ticks_per_ns_)
+      .locate_event(nic_time_ns, {margin_ticks, margin_ticks});
 }
 
 ExchangeCounters apply_hardware_timestamps(const ExchangeCounters& software,

@@ -35,19 +35,21 @@ class SystemClockMapTest : public testing::Test {
     const std::int64_t system_time_ns = advance_time(10 + 100 * draw_uniform()).system_time_ns;
     advance_time(10 + 100 * draw_uniform());
     const std::int64_t monotonic_ns = std::llround(monotonic_ns_);
-    map.add_sample({{earliest, advance_time(10).counter}, system_time_ns, monotonic_ns});
+    map.add_sample({{earliest, advance_time(10).counter}, system_time_ns, monotonic_ns}, false,
+                   recorded_slew_ppm);
   }
 
   /// Returns the width of the range, after checking that it holds `event`.
   std::optional<double> measure_range_ns(const Event& event, std::uint32_t resolution_ns = 1) {
-    const auto range =
-        map.find_counter_range(event.system_time_ns / resolution_ns * resolution_ns, resolution_ns);
-    if (!range) {
+    const std::int64_t time_ns = event.system_time_ns / resolution_ns * resolution_ns;
+    const std::optional<SampleInterval> interval = map.find_interval(time_ns, resolution_ns);
+    if (!interval) {
       return std::nullopt;
     }
-    EXPECT_LE(range->earliest, event.counter);
-    EXPECT_GE(range->latest, event.counter);
-    return static_cast<double>(range->get_width()) / 2.5;
+    const CounterRange range = interval->locate_time(time_ns);
+    EXPECT_LE(range.earliest, event.counter);
+    EXPECT_GE(range.latest, event.counter);
+    return static_cast<double>(range.get_width()) / 2.5;
   }
 
   /// Returns an event at a random time in each of `interval_count` sampled intervals.
@@ -64,10 +66,14 @@ class SystemClockMapTest : public testing::Test {
 
   double draw_uniform() { return std::uniform_real_distribution<double>()(generator_); }
   double draw_sign() { return draw_uniform() < 0.5 ? -1 : 1; }
-  void SetUp() override { take_sample(); }
+  void SetUp() override {
+    map.declare_max_slew(10);
+    take_sample();
+  }
 
   double slew_rate = 0;
   std::int64_t step_ns = 0;
+  std::optional<std::uint32_t> recorded_slew_ppm;
   SystemClockMap map{2'500'000'000};
 
  private:
@@ -76,15 +82,41 @@ class SystemClockMapTest : public testing::Test {
   double monotonic_ns_ = 0;
 };
 
-TEST_F(SystemClockMapTest, SamplesOfTheHistoryGiveANarrowRangeWithoutADeclaration) {
-  run_intervals(500, 1e9);
-  for (const Event& event : run_intervals(1'000, 1e9)) {
+TEST_F(SystemClockMapTest, RecordedDeclarationNarrowsOnlyTheIntervalsThatHadIt) {
+  map = SystemClockMap(2'500'000'000);
+  run_intervals(10, 1e9);
+  recorded_slew_ppm = 10;
+  const auto run_interval = [this] {
+    const Event event = advance_time(5e8);
+    run_intervals(1, 5e8);
+    return event;
+  };
+  const Event partly_declared_event = run_interval();
+  const std::vector<Event> declared_events = run_intervals(1'000, 1e9);
+  recorded_slew_ppm = 1'000;
+  const Event raised_event = run_interval();
+  for (const Event& event : declared_events) {
     ASSERT_LT(measure_range_ns(event).value(), 26'000);
+  }
+  EXPECT_GT(measure_range_ns(partly_declared_event).value(), 140e6);
+  EXPECT_GT(measure_range_ns(raised_event).value(), 1e6);
+}
+
+TEST_F(SystemClockMapTest, IntervalContainsNoTimeThatTheClockShowedTwice) {
+  run_intervals(100, 1e6);
+  step_ns = -10'500'000;
+  const std::int64_t end_ns = run_intervals(100, 1e6).back().system_time_ns;
+  for (std::int64_t time_ns = kTestEpochNs; time_ns < end_ns; time_ns += 100'000) {
+    if (const auto interval = map.find_interval(time_ns, 1'000)) {
+      for (const std::int64_t limit_ns : {interval->min_time_ns, interval->max_time_ns}) {
+        ASSERT_EQ(map.find_interval(limit_ns, 1'000).value().locate_time(limit_ns),
+                  interval->locate_time(limit_ns));
+      }
+    }
   }
 }
 
-TEST_F(SystemClockMapTest, DeclaredSlewGivesANarrowRangeAtAnySampleRate) {
-  map.declare_max_slew(10);
+TEST_F(SystemClockMapTest, SteadyClockGivesANarrowRangeAtAnySampleRate) {
   for (const double interval_ns : {1e4, 1e6, 1e9}) {
     run_intervals(500, interval_ns);
     for (const Event& event : run_intervals(1'000, interval_ns)) {
@@ -143,14 +175,13 @@ TEST_F(SystemClockMapTest, HoldsAnEventBetweenTwoSlewsThatCancel) {
       if (is_declared) {
         map.declare_max_slew(slew_ppm);
       }
-      run_intervals(10, 1e9);
+      run_intervals(10, 1e8);
       slew_rate = draw_sign() * slew_ppm * 1e-6;
-      const Event event = advance_time(5e8);
-      // An exact cancellation leaves no trace in the samples.
-      slew_rate *= is_declared ? -1 : -0.97;
-      run_intervals(1, 5e8);
+      const Event event = advance_time(5e7);
+      slew_rate = -slew_rate;
+      run_intervals(1, 5e7);
       slew_rate = 0;
-      run_intervals(10, 1e9);
+      run_intervals(10, 1e8);
       EXPECT_TRUE(measure_range_ns(event));
     }
   }
@@ -210,7 +241,7 @@ TEST(SystemTimeConverterTest, ConvertsOnlyPastTimesAfterItsCreation) {
   EXPECT_TRUE(early_converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
 }
 
-TEST(SystemTimeConverterTest, KernelSlewLimitCannotLocateATimeFarFromEverySample) {
+TEST(SystemTimeConverterTest, OnlyADeclarationLocatesATimeFarFromEverySample) {
   const TemporaryDirectory directory;
   TestPage page(directory.get_path());
   page.publish_time();
@@ -219,10 +250,53 @@ TEST(SystemTimeConverterTest, KernelSlewLimitCannotLocateATimeFarFromEverySample
   std::this_thread::sleep_for(std::chrono::milliseconds{10});
   const std::int64_t time_ns = read_posix_clock_ns(CLOCK_REALTIME);
   std::this_thread::sleep_for(std::chrono::milliseconds{10});
-  converter.declare_max_slew(150'000);
   EXPECT_EQ(converter.convert_system_time(time_ns).status, ClockStatus::kUnsynchronized);
   converter.declare_max_slew(10);
   EXPECT_TRUE(converter.convert_system_time(time_ns).has_time());
+}
+
+TEST(SystemTimeConverterTest, BatchGivesTheAnswersOfSingleConversions) {
+  const TemporaryDirectory directory;
+  TestPage page(directory.get_path());
+  const Clock clock(directory.get_path());
+  SystemTimeConverter converter(clock);
+  const auto wait_and_sample = [&](int duration_ms) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{duration_ms});
+    std::ignore = converter.convert_system_time(0);
+  };
+  std::vector<std::int64_t> times_ns = {INT64_MIN, INT64_MAX};
+  const std::int64_t start_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  // The times span a page without an answer, several segments, and a long gap between samples.
+  for (int index = 0; index < 20; ++index) {
+    wait_and_sample(index == 10 ? 20 : 1);
+    page.publish_time(index % 2 == 0 ? 5'000 : -5'000);
+  }
+  const std::int64_t end_ns = read_posix_clock_ns(CLOCK_REALTIME);
+  // Later samples do not replace the ones around the times.
+  wait_and_sample(1);
+  wait_and_sample(1);
+  for (std::int64_t time_ns = start_ns - 1'000'000; time_ns < end_ns;
+       time_ns += (end_ns - start_ns) / 2'000) {
+    times_ns.push_back(time_ns);
+  }
+  std::shuffle(times_ns.begin(), times_ns.begin() + 600, std::mt19937(1));
+
+  std::vector<Stamp> stamps(times_ns.size(), {1, 1, 1});
+  std::vector<ClockStatus> statuses(times_ns.size());
+  const std::size_t unanswered_count =
+      converter.convert_system_times(times_ns, stamps, statuses, 1'000);
+  std::size_t expected_count = 0;
+  for (std::size_t index = 0; index < times_ns.size(); ++index) {
+    const Reading expected = converter.convert_system_time(times_ns[index], 1'000);
+    ASSERT_EQ(statuses[index], expected.status) << index;
+    ASSERT_EQ(stamps[index], expected.get_stamp().value_or(Stamp{})) << index;
+    expected_count += expected.has_time() ? 0 : 1;
+  }
+  EXPECT_EQ(unanswered_count, expected_count);
+  for (const ClockStatus status :
+       {ClockStatus::kSynchronized, ClockStatus::kUnsynchronized, ClockStatus::kUnknown}) {
+    EXPECT_NE(std::ranges::count(statuses, status), 0) << get_status_name(status);
+  }
 }
 
 TEST(SystemTimeConverterTest, RefusesAtOnceAndLongAfterAStepThatNoSampleShows) {

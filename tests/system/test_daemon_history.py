@@ -89,8 +89,7 @@ def test_restamp_does_not_guess_after_the_runtime_directory_was_deleted(tmp_path
             shutil.rmtree(host.runtime_directory)
 
     text = "counter\n{}\n{}\n".format(*counters)
-    result = run_program(
-        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
-    )
+    arguments = ["restamp", "--max-slew-ppm=10", "--state-dir", host.state_directory, "-"]
+    result = run_program("curlewctl", *arguments, input=text)
     rows = csv.DictReader(result.stdout.splitlines())
     assert [row["status"] == "unknown" for row in rows] == [False, True]

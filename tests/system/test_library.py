@@ -1,5 +1,6 @@
 """Runs the examples and the Python binding against curlewd."""
 
+import array
 import csv
 import importlib
 import os
@@ -105,6 +106,29 @@ def test_python_converts_the_kernel_timestamp_of_a_queued_packet(
     with pytest.raises(ValueError, match="max_slew_ppm"):
         converter.declare_max_slew(-1)
     assert isinstance(converter.convert_system_time(arrival_ns - 25_000_000), curlew.Stamp)
+
+
+def test_python_converts_a_batch_of_system_times(
+    curlew: ModuleType, runtime_directory: Path
+) -> None:
+    converter = curlew.SystemTimeConverter(curlew.Clock(runtime_directory))
+    converter.declare_max_slew(10)
+    times_ns = [0, *(time.time_ns() for _ in range(1000))]
+    vector = array.array("q", times_ns)
+    strided_view = memoryview(array.array("q", sorted(times_ns * 2)))[::2]
+    for values in (times_ns, iter(times_ns), vector, strided_view, array.array("Q", times_ns)):
+        batch = converter.convert_system_times(values)
+        status, *stamps = batch
+        assert (status, batch.statuses[0], batch.time_ns[0]) == (curlew.Status.UNKNOWN, 4, 0)
+        assert [stamp.latest_ns for stamp in stamps] == batch.latest_ns[1:].tolist()
+        # The servers serve the system clock, so it is the true time.
+        for stamp, time_ns in zip(stamps, times_ns[1:], strict=True):
+            assert stamp.earliest_ns <= time_ns <= stamp.latest_ns
+    assert list(converter.convert_system_times(array.array("q"))) == []
+    with pytest.raises(ValueError, match="system_times_ns"):
+        converter.convert_system_times([2**63])
+    with pytest.raises(ValueError, match="resolution_ns"):
+        converter.convert_system_times(times_ns, 0)
 
 
 def test_python_writer_records_the_page_of_reads_only(

@@ -18,7 +18,7 @@ FRAME = bytes(range(60))
 def run_restamp(
     state_directory: Path, *arguments: object, text: str = ""
 ) -> subprocess.CompletedProcess[str]:
-    options = ["--state-dir", state_directory]
+    options = ["--max-slew-ppm=10", "--state-dir", state_directory]
     return run_program("curlewctl", "restamp", *options, *arguments, input=text)
 
 
@@ -71,15 +71,18 @@ def test_system_times_are_converted_and_other_columns_are_carried(state_director
     assert 40_000 <= int(row["latest_ns"]) - true_ns <= 51_000
 
 
-def test_bound_of_a_system_time_covers_the_declared_slew(state_directory: Path) -> None:
+def test_bound_of_a_system_time_covers_any_slew_or_the_declared_one(state_directory: Path) -> None:
     text = f"system_time_ns\n{TRUE_TIMES_NS[1] + SYSTEM_ERROR_NS}\n"
     text += f"{TRUE_TIMES_NS[0] + SYSTEM_ERROR_NS}\n"
     command = ["curlewctl", "restamp", "--state-dir", state_directory, "-"]
-    result = run_program(*command, "--max-slew-ppm=150000", input=text)
+    result = run_program(*command, input=text)
     assert read_column(result.stdout, "status") == ["unsynchronized", "synchronized"]
     assert int(read_column(result.stdout, "latest_ns")[1]) - TRUE_TIMES_NS[0] >= 58_000
+    assert "--max-slew-ppm" in result.stderr
+    assert "max_slew_ppm" in result.stderr
     result = run_program(*command, "--max-slew-ppm=1000", input=text)
     assert int(read_column(result.stdout, "latest_ns")[0]) - TRUE_TIMES_NS[1] >= 540_000
+    assert result.stderr == ""
 
 
 @pytest.mark.parametrize("later_boot_id", ["boot", "next"])

@@ -90,10 +90,13 @@ Result<SystemTimeRestamper> load_system_times(const RestampOptions& options,
   return restamper;
 }
 
-Result<> print_system_times(const RestampTable& table,
+Result<> print_system_times(const RestampTable& table, const SystemTimeRestamper& restamper,
                             const std::function<Reading(UnixTime)>& convert_time) {
   const std::size_t unknown_count = table.print_rows(
       [&](std::int64_t time_ns) { return convert_time(UnixTime{Duration{time_ns}}); });
+  if (const auto warning = restamper.get_slew_warning()) {
+    fmt::print(stderr, "warning: {}\n", *warning);
+  }
   if (unknown_count != 0) {
     return make_failure(
         "{} of {} system times have no unique record in the history: they are from the last 10 s, "
@@ -121,7 +124,7 @@ Result<> restamp_csv(const RestampOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const RestampTable table,
                           RestampTable::read_csv(reader, kSystemTimeColumn));
   CURLEW_ASSIGN_OR_RETURN(const SystemTimeRestamper restamper, load_system_times(options, table));
-  return print_system_times(table,
+  return print_system_times(table, restamper,
                             [&](UnixTime time) { return restamper.convert_system_time(time); });
 }
 
@@ -170,7 +173,7 @@ Result<> restamp_capture(const RestampOptions& options, CaptureReader& reader) {
                                           table.get_row_count(), convert_time));
   }
   std::vector<std::string> messages;
-  if (const Result<> printed = print_system_times(table, convert_time); !printed) {
+  if (const Result<> printed = print_system_times(table, restamper, convert_time); !printed) {
     messages.push_back(printed.error().message);
   }
   if (unconverted_count != 0) {
@@ -209,9 +212,8 @@ void add_restamp_command(Command& program) {
                   "New pcap file for the capture's packets with their converted times")
       .set_value_name("FILE");
   command
-      .add_option(
-          "--max-slew-ppm", options.max_slew_ppm,
-          "Limit on slews of the system clock (default: inferred from its recorded frequency)")
+      .add_option("--max-slew-ppm", options.max_slew_ppm,
+                  "Limit on slews of the system clock (default: the recorded max_slew_ppm)")
       .set_value_name("PPM");
   add_state_directory_option(command, options.state_directory);
   command
