@@ -59,9 +59,8 @@ def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path
             daemon.wait(timeout=60)
 
     text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
-    result = run_program(
-        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
-    )
+    arguments = ["restamp", "--max-slew-ppm=10", "--state-dir", host.state_directory, "-"]
+    result = run_program("curlewctl", *arguments, input=text)
     assert result.returncode == 0, result.stderr
     rows = [row for row in csv.DictReader(result.stdout.splitlines()) if row["time_ns"]]
     assert rows
@@ -89,7 +88,8 @@ def test_restamp_does_not_guess_after_the_runtime_directory_was_deleted(tmp_path
             shutil.rmtree(host.runtime_directory)
 
     text = "counter\n{}\n{}\n".format(*counters)
-    arguments = ["restamp", "--max-slew-ppm=10", "--state-dir", host.state_directory, "-"]
-    result = run_program("curlewctl", *arguments, input=text)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
     rows = csv.DictReader(result.stdout.splitlines())
     assert [row["status"] == "unknown" for row in rows] == [False, True]
