@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 2;
+constexpr std::uint32_t kVersion = 3;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -104,6 +104,25 @@ void read_version_2_fields(ByteReader& reader, HistoryBlock& block) {
   });
 }
 
+void visit_version_3_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) {
+  visitor(block.max_slew_ppm);
+  for (auto& server : block.servers) {
+    visitor(server.group, server.route_change_time);
+  }
+}
+
+/// `block` may hold the fields of an earlier block.
+void read_version_3_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
+  block.max_slew_ppm.reset();
+  for (ServerRecord& server : block.servers) {
+    server.group.clear();
+    server.route_change_time.reset();
+  }
+  if (version >= 3) {
+    visit_version_3_fields(block, FieldDecoder{reader});
+  }
+}
+
 Bytes encode_payload(const HistoryBlock& block) {
   Bytes payload;
   ByteWriter writer(payload);
@@ -133,6 +152,7 @@ Bytes encode_payload(const HistoryBlock& block) {
     writer.write_string(record.alarm.message);
   });
   write_version_2_fields(writer, block);
+  visit_version_3_fields(block, FieldEncoder{writer});
   return payload;
 }
 
@@ -185,6 +205,7 @@ Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
   read_version_1_fields(payload_reader, block);
   if (version >= 2) {
     read_version_2_fields(payload_reader, block);
+    read_version_3_fields(payload_reader, version, block);
   }
   if (payload_reader.has_failed() || payload_reader.get_remaining_size() != 0) {
     return make_input_error("block with an invalid field");

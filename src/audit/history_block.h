@@ -69,6 +69,10 @@ struct ServerRecord {
   bool is_declaration_disproved = false;
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
+  /// The remaining fields are empty before version 3.
+  std::string group;
+  /// If a change of route disproved the declaration, a time before that change.
+  std::optional<UnixTime> route_change_time;
 
   bool operator==(const ServerRecord&) const = default;
 };
@@ -90,6 +94,8 @@ struct HistoryBlock {
   std::string host_name;
   std::optional<HostDeclarations> declarations;
   std::vector<ClockSample> clock_samples;
+  /// The operator's limit on slews of the system clock between `clock_samples`; from version 3.
+  std::optional<std::uint32_t> max_slew_ppm;
 
   bool operator==(const HistoryBlock&) const = default;
 };

@@ -15,7 +15,9 @@ std::uint64_t get_oldest_sequence(const ClockPage& page) {
 }
 
 bool is_same_configuration(const ServerRecord& left, const ServerRecord& right) {
-  return left.name == right.name && left.declarations == right.declarations &&
+  return left.name == right.name && left.group == right.group &&
+         left.declarations == right.declarations &&
+         left.is_declaration_disproved == right.is_declaration_disproved &&
          (left.address.empty() || left.address == right.address);
 }
 
@@ -104,12 +106,15 @@ void HistoryRecorder::record_servers(const HostStatus& status,
          .declarations = {settings_.servers[index].min_delays, settings_.servers[index].max_error},
          .is_declaration_disproved = server.declaration_state == DeclarationState::kDisproved,
          .stratum = server.stratum,
-         .reference_id = server.reference_id});
+         .reference_id = server.reference_id,
+         .group = settings_.servers[index].group,
+         .route_change_time = server.route_change_time});
   }
   const OscillatorEnvelope& envelope = settings_.envelope;
   const HostDeclarations declarations{static_cast<std::uint32_t>(status.tolerated_liar_count),
                                       envelope.max_nominal_error, envelope.max_baseline_deviation,
                                       envelope.rate_change_limit_ppb_per_s};
+  // A disproof gets its own block, whose start dates it.
   if (block_.declarations &&
       (block_.declarations != declarations ||
        !std::ranges::equal(block_.servers, servers, is_same_configuration))) {

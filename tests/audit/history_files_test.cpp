@@ -73,24 +73,31 @@ TEST_F(HistoryFilesTest, ReadsTheVersion1Fixture) {
   EXPECT_THAT(blocks, ElementsAre(make_block(1), make_block(1)));
 }
 
-TEST_F(HistoryFilesTest, ReadsVersion1AndVersion2BlocksFromOneFile) {
-  HistoryBlock block = make_block(2);
-  block.host_name = "capture-1";
-  block.declarations = {2, Rate{500'000}, Rate{15'000}, 100};
-  block.servers[1] = {"b1", "192.0.2.1:123", {{90us, 80us}, 5us}, true, 1, 0x4750'5300};
-  block.clock_samples = {{{2'000'000'000, 2'000'000'050}, 1'800'000'001'000'000'000, 7}};
+TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
+  HistoryBlock version_2_block = make_block(2);
+  version_2_block.host_name = "capture-1";
+  version_2_block.declarations = {2, Rate{500'000}, Rate{15'000}, 100};
+  version_2_block.servers[1] = {"b1", "192.0.2.1:123", {{90us, 80us}, 5us}, true, 1, 0x4750'5300};
+  version_2_block.clock_samples = {{{2'000'000'000, 2'000'000'050}, 1'800'000'001'000'000'000, 7}};
+  HistoryBlock block = version_2_block;
+  block.max_slew_ppm = 100;
+  block.servers[1].group = "roof";
+  block.servers[1].route_change_time = UnixTime{1'800'000'010s};
   Bytes bytes;
   append_history_block(block, bytes);
   EXPECT_EQ(decode_last_history_block(bytes), block);
-  const auto fixture = MappedFile::map_for_reading(
-      CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures/v1/history/0000000001.history");
-  ByteWriter(bytes).write_bytes(fixture.value().get_bytes());
-  append_history_block(block, bytes);
+  for (const char* version : {"v2", "v1"}) {
+    const auto fixture = MappedFile::map_for_reading(
+        std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures") / version /
+        "history/0000000001.history");
+    ByteWriter(bytes).write_bytes(fixture.value().get_bytes());
+    append_history_block(block, bytes);
+  }
 
   std::vector<HistoryBlock> blocks;
   const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
   EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
-  EXPECT_THAT(blocks, ElementsAre(block, make_block(1), block));
+  EXPECT_THAT(blocks, ElementsAre(block, version_2_block, block, make_block(1), block));
   bytes.pop_back();
   EXPECT_EQ(decode_last_history_block(bytes), make_block(1));
 }
