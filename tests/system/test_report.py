@@ -75,6 +75,21 @@ def read_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
     return browser.execute_script(script, selector)
 
 
+def drag_on_chart(browser: webdriver.Chrome, plot: WebElement, right: int, down: int) -> None:
+    drag = webdriver.ActionChains(browser).click_and_hold(plot)
+    drag.move_by_offset(right // 4, down // 4).move_by_offset(right, down).release().perform()
+
+
+def print_first_page(browser: webdriver.Chrome) -> tuple[bytes, np.ndarray]:
+    """Returns the A4 document, and the RGB pixels of its first page."""
+    options = {"paperWidth": 8.27, "paperHeight": 11.69, "printBackground": False}
+    pdf = base64.b64decode(browser.execute_cdp_cmd("Page.printToPDF", options)["data"])
+    image = subprocess.check_output(["pdftoppm", "-singlefile", "-r", "150"], input=pdf)
+    _, size, _, data = image.split(b"\n", 3)
+    width, height = map(int, size.split())
+    return pdf, np.frombuffer(data, np.uint8).reshape(height, width, 3).astype(int)
+
+
 def test_shows_verdicts_tables_and_charts(browser: webdriver.Chrome, tmp_path: Path) -> None:
     score = record_run(tmp_path, "run")
     open_report(browser, tmp_path)
@@ -101,8 +116,7 @@ def test_pointer_shows_values_and_zooms_all(browser: webdriver.Chrome, tmp_path:
 
     webdriver.ActionChains(browser).move_to_element(plot).perform()
     assert all(read_texts(browser, ".legend b")[:6])
-    drag = webdriver.ActionChains(browser).click_and_hold(plot)
-    drag.move_by_offset(-100, 0).move_by_offset(-400, 0).release().perform()
+    drag_on_chart(browser, plot, -400, 0)
     assert find_elements(browser, ".fault")[-1].rect["width"] > 1.5 * initial_width
 
 
@@ -156,8 +170,8 @@ def test_separates_and_names_overlapping_faults(
     assert first["y"] + first["height"] <= second["y"]
     webdriver.ActionChains(browser).move_to_element(find_elements(browser, ".plot")[0]).perform()
     assert read_texts(browser, ".active-faults li") == [
-        "route change, 0:04:00 to 0:07:00: forward 3ms, hosts [0, 5]",
-        "route change, 0:04:00 to 0:07:00: reverse 10us, hosts [6, 11]",
+        "route change, 0:04:00 to 0:07:00: forward 3ms, hosts 0 to 5",
+        "route change, 0:04:00 to 0:07:00: reverse 10us, hosts 6 to 11",
     ]
 
 
@@ -193,17 +207,54 @@ def test_nothing_is_clipped_at_390_px(
         browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
 
+def test_tap_shows_values_and_swipe_scrolls(browser: webdriver.Chrome, comparison_url: str) -> None:
+    def touch_screen(points: list[dict[str, float]]) -> None:
+        for index, point in enumerate(points):
+            event = {"type": "touchMove" if index else "touchStart", "touchPoints": [point]}
+            browser.execute_cdp_cmd("Input.dispatchTouchEvent", event)
+        browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
+
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    try:
+        open_view(browser, comparison_url + "#run-1")
+        script = """const plot = document.querySelector(".plot");
+            plot.scrollIntoView({block: "center"});
+            const {x, y, width, height} = plot.getBoundingClientRect();
+            return [x + width / 8, y + height / 2, scrollY];"""
+        x, y, initial_scroll = browser.execute_script(script)
+
+        touch_screen([{"x": x, "y": y}])
+        wait_until(lambda: all(read_texts(browser, ".legend b")[:6]), "the tapped values")
+        touch_screen([{"x": x, "y": y - 20 * step} for step in range(10)])
+        wait_until(
+            lambda: browser.execute_script("return scrollY") > initial_scroll + 100, "the scroll"
+        )
+    finally:
+        browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": False})
+
+
+def test_prints_the_whole_run_after_a_zoom(browser: webdriver.Chrome, comparison_url: str) -> None:
+    open_view(browser, comparison_url + "#run-2")
+    _, expected_pixels = print_first_page(browser)
+    plot = find_elements(browser, ".plot")[0]
+    drag_on_chart(browser, plot, -300, 0)
+    drag_on_chart(browser, plot, 0, 80)
+    webdriver.ActionChains(browser).move_to_element(find_elements(browser, "h1")[0]).perform()
+    zoomed_labels = read_texts(browser, ".large .dygraph-axis-label-x")
+
+    # Only the antialiasing of a redrawn canvas may differ.
+    assert np.abs(print_first_page(browser)[1] - expected_pixels).max() < 100
+    assert read_texts(browser, ".large .dygraph-axis-label-x") == zoomed_labels
+    assert "0:09:00" not in zoomed_labels
+
+
 def test_prints_whole_charts_fault_bars_and_the_verdict(
     browser: webdriver.Chrome, comparison_url: str
 ) -> None:
     open_view(browser, comparison_url + "#run-2")
     screen_width = find_elements(browser, ".plot")[0].rect["width"]
-    options = {"paperWidth": 8.27, "paperHeight": 11.69, "printBackground": False}
-    pdf = base64.b64decode(browser.execute_cdp_cmd("Page.printToPDF", options)["data"])
-    image = subprocess.check_output(["pdftoppm", "-singlefile", "-r", "150"], input=pdf)
-    _, size, _, data = image.split(b"\n", 3)
-    width, height = map(int, size.split())
-    pixels = np.frombuffer(data, np.uint8).reshape(height, width, 3).astype(int)
+    pdf, pixels = print_first_page(browser)
+    height, width, _ = pixels.shape
 
     def find_pixels(color: str) -> tuple[np.ndarray, ...]:
         return np.nonzero(np.abs(pixels - list(bytes.fromhex(color))).max(axis=2) < 8)

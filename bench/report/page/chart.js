@@ -33,11 +33,17 @@ function formatFaultKind(kind) {
   return kind.replaceAll("_", " ");
 }
 
-/** Turns the scenario syntax 'queue_mean = "500us"' into "queue mean 500us". */
+/** Turns 'queue_mean = "500us", hosts = [30, 39]' into "queue mean 500us, hosts 30 to 39". */
 function formatFaultDetails(details) {
-  return details.replace(/"((?:[^"\\]|\\.)*)"|(\w+) =/g, (_match, text, key) =>
-    key ? key.replaceAll("_", " ") : text,
-  );
+  // Only `sites` and `servers` take lists. Any other pair is a range.
+  const pattern = /"((?:[^"\\]|\\.)*)"|\b(sites|servers) =|(\w+) =(?: \["?(.+?)"?, "?(.+?)"?\])?/g;
+  return details.replace(pattern, (_match, text, listKey, key, low, high) => {
+    if (!key) {
+      return listKey ?? text;
+    }
+    const range = low ? ` ${[...new Set([low, high])].join(" to ")}` : "";
+    return key.replaceAll("_", " ") + range;
+  });
 }
 
 function describeFault(fault) {
@@ -166,12 +172,20 @@ function markTarget(canvas, area, graph) {
   canvas.fillRect(area.x, top, area.w, 1);
 }
 
+/** Leaves touches to the browser, which scrolls on a swipe and reports a tap as a mouse movement. */
+function buildInteractionModel() {
+  const handlers = Object.entries(Dygraph.defaultInteractionModel);
+  return Object.fromEntries(handlers.filter(([name]) => !name.startsWith("touch")));
+}
+
 /** The charts of one view, which zoom together. */
 class ChartGroup {
   #drawFunctions = [];
   #graphs = [];
   #faults;
   #faultGroups;
+  #zoomWindow = null;
+  #valueRanges = new Map();
 
   constructor(faults) {
     this.#faults = faults;
@@ -209,12 +223,22 @@ class ChartGroup {
     this.#graphs = this.#drawFunctions.map((drawChart) => drawChart());
   }
 
-  resizeCharts() {
+  /** Paper shows the whole run. The screen then gets its zoom back. */
+  setPrintLayout(isPrinting) {
     this.#graphs.forEach((graph) => graph.resize());
+    this.#showWindow(isPrinting ? null : this.#zoomWindow);
   }
 
   destroyCharts() {
     this.#graphs.forEach((graph) => graph.destroy());
+  }
+
+  /** Null shows the whole run. dygraphs also zooms the value axis, which this undoes. */
+  #showWindow(dateWindow) {
+    for (const graph of this.#graphs) {
+      const y = { valueRange: this.#valueRanges.get(graph) };
+      graph.updateOptions({ dateWindow, axes: { y } });
+    }
   }
 
   /** Returns list items for the faults that are active in the period of row `rowIndex`. */
@@ -251,10 +275,12 @@ class ChartGroup {
       `line${index}`,
       { color, strokePattern: isDashed ? [3, 3] : null },
     ]);
-    return new Dygraph(card.querySelector(".plot"), rows, {
+    const valueAxis = buildValueAxis(rows, isShare, hasTarget);
+    const chart = new Dygraph(card.querySelector(".plot"), rows, {
       labels: ["time", ...series.map(([name]) => name)],
       series: Object.fromEntries(series),
       legend: "never",
+      interactionModel: buildInteractionModel(),
       pixelRatio: Math.max(2, devicePixelRatio), // Enough for a printer.
       rightGap: 20,
       strokeWidth: 1.5,
@@ -263,13 +289,15 @@ class ChartGroup {
       axisLineColor: "#aab2bd",
       axes: {
         x: { ticker: listTimeTicks },
-        y: { axisLabelWidth: 58, ...buildValueAxis(rows, isShare, hasTarget) },
+        y: { axisLabelWidth: 58, ...valueAxis },
       },
       highlightCallback: (_event, _time, _points, rowIndex) =>
         showValues(rows[rowIndex], this.#listActiveFaults(rows, rowIndex)),
       unhighlightCallback: () => showValues([]),
-      zoomCallback: (low, high) =>
-        this.#graphs.forEach((graph) => graph.updateOptions({ dateWindow: [low, high] })),
+      zoomCallback: (low, high) => {
+        this.#zoomWindow = [low, high];
+        this.#showWindow(this.#zoomWindow);
+      },
       underlayCallback: (canvas, area, graph) => {
         const faultRows = this.#faultGroups.map((group) => markFaults(group, canvas, area, graph));
         card.querySelector(".fault-rows").replaceChildren(...faultRows);
@@ -278,5 +306,7 @@ class ChartGroup {
         }
       },
     });
+    this.#valueRanges.set(chart, valueAxis.valueRange);
+    return chart;
   }
 }

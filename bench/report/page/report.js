@@ -15,7 +15,7 @@ const MAX_EXPANDED_HOST_COUNT = 50;
 function createChartHelp() {
   const interactionHelp = createElement(
     "span.interaction-help",
-    " Point at a chart to list the active ones. Drag to zoom, double-click to reset.",
+    " Point at or tap a chart for its values and faults. Drag to zoom, double-click to reset.",
   );
   return createElement("p.note", "Bars above a chart mark the faults.", interactionHelp);
 }
@@ -260,7 +260,7 @@ function setPrintLayout(isPrinting) {
   }
   detailsOpenedForPrint.forEach((details) => details.toggleAttribute("open", isPrinting));
   fitTables();
-  visibleCharts.resizeCharts();
+  visibleCharts.setPrintLayout(isPrinting);
 }
 
 window.addEventListener("beforeprint", () => setPrintLayout(true));
