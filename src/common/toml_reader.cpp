@@ -24,16 +24,25 @@ struct TomlNode {
   const toml::node* value;
   /// Dotted key from the root.
   std::string key;
+  const std::string* file_name;
   std::size_t line;
+  /// A table that merge_table() has added to this one.
+  const TomlNode* merged_table = nullptr;
 };
 
 struct TomlDocument {
   struct VisitedTable {
+    const std::string* file_name = nullptr;
     std::string key_prefix;
     std::set<std::string> known_keys;
   };
 
-  std::string_view file_name;
+  struct File {
+    std::string name;
+    toml::table table;
+  };
+
+  std::deque<File> files;
   std::deque<TomlNode> nodes;
   std::map<const toml::table*, VisitedTable> visited_tables;
   std::optional<std::string> first_error;
@@ -85,9 +94,10 @@ std::optional<std::string> find_unknown_key(const TomlDocument& document,
       if (!visited_table.known_keys.contains(to_lower_case(key.str())) &&
           (!message || key.source().begin < first_position)) {
         first_position = key.source().begin;
-        message = fmt::format("{}:{}: {}{}: unknown key; expected one of: {}", document.file_name,
-                              first_position.line, visited_table.key_prefix, key.str(),
-                              fmt::join(visited_table.known_keys, ", "));
+        message =
+            fmt::format("{}:{}: {}{}: unknown key; expected one of: {}", *visited_table.file_name,
+                        first_position.line, visited_table.key_prefix, key.str(),
+                        fmt::join(visited_table.known_keys, ", "));
       }
     }
   }
@@ -134,18 +144,33 @@ Result<toml::table> parse_table(std::string_view text, std::string_view file_nam
   }
 }
 
-}  // namespace
+Result<const TomlNode*> add_file(TomlDocument& document, std::string_view text,
+                                 std::string_view file_name) {
+  CURLEW_ASSIGN_OR_RETURN(toml::table table, parse_table(text, file_name));
+  const TomlDocument::File& file =
+      document.files.emplace_back(TomlDocument::File{std::string(file_name), std::move(table)});
+  return &document.nodes.emplace_back(TomlNode{&document, &file.table, "", &file.name, 1});
+}
 
-TomlValue TomlValue::find_key(std::string_view key) const {
-  TomlDocument& document = *node_->document;
-  const std::string key_prefix = node_->key.empty() ? "" : node_->key + ".";
+bool is_equal_scalar(const toml::node& left, const toml::node& right) {
+  if (left.is_string() && right.is_string()) {
+    return equals_ignoring_case(left.as_string()->get(), right.as_string()->get());
+  }
+  return left.is_value() && toml::node_view(left) == toml::node_view(right);
+}
+
+/// Looks in `parent` alone, without its merged tables.
+const TomlNode& find_child(const TomlNode& parent, std::string_view key) {
+  TomlDocument& document = *parent.document;
+  const std::string key_prefix = parent.key.empty() ? "" : parent.key + ".";
   TomlNode& child = document.nodes.emplace_back(
-      TomlNode{&document, nullptr, key_prefix + std::string(key), node_->line});
-  const toml::table* table = get_typed_value<toml::table>(*node_, "a table");
+      TomlNode{&document, nullptr, key_prefix + std::string(key), parent.file_name, parent.line});
+  const toml::table* table = get_typed_value<toml::table>(parent, "a table");
   if (table == nullptr) {
-    return TomlValue(child);
+    return child;
   }
   TomlDocument::VisitedTable& visited_table = document.visited_tables[table];
+  visited_table.file_name = parent.file_name;
   visited_table.key_prefix = key_prefix;
   visited_table.known_keys.insert(to_lower_case(key));
   for (const auto& [table_key, value] : *table) {
@@ -157,8 +182,57 @@ TomlValue TomlValue::find_key(std::string_view key) const {
       child.value = &value;
     }
   }
-  return TomlValue(child);
+  return child;
 }
+
+}  // namespace
+
+TomlValue TomlValue::find_key(std::string_view key) const {
+  TomlValue result(find_child(*node_, key));
+  for (const TomlNode* table = node_->merged_table; table != nullptr; table = table->merged_table) {
+    const TomlValue other(find_child(*table, key));
+    if (!other.is_present()) {
+      continue;
+    }
+    if (!result.is_present()) {
+      result = other;
+    } else if (result.is_table() && other.is_table()) {
+      result = result.merge_table(other);
+    } else if (!is_equal_scalar(*result.node_->value, *other.node_->value)) {
+      other.report_error(fmt::format("already has another value at {}:{}", result.get_file_name(),
+                                     result.node_->line));
+    }
+  }
+  return result;
+}
+
+TomlValue TomlValue::read_file(const std::filesystem::path& path) const {
+  TomlDocument& document = *node_->document;
+  const Result<const TomlNode*> root =
+      read_text_file(path, kMaxTomlByteCount).and_then([&](const std::string& text) {
+        return add_file(document, text, path.string());
+      });
+  if (root) {
+    return TomlValue(**root);
+  }
+  report_error(root.error().message);
+  return TomlValue(
+      document.nodes.emplace_back(TomlNode{&document, nullptr, "", node_->file_name, node_->line}));
+}
+
+TomlValue TomlValue::merge_table(const TomlValue& other) const {
+  std::deque<TomlNode>& nodes = node_->document->nodes;
+  TomlNode& first = nodes.emplace_back(*node_);
+  TomlNode* last = &first;
+  while (last->merged_table != nullptr) {
+    TomlNode& copy = nodes.emplace_back(*last->merged_table);
+    std::exchange(last, &copy)->merged_table = &copy;
+  }
+  last->merged_table = other.node_;
+  return TomlValue(first);
+}
+
+const std::string& TomlValue::get_file_name() const { return *node_->file_name; }
 
 TomlValue TomlValue::require_key(std::string_view key) const {
   const TomlValue child = find_key(key);
@@ -248,8 +322,8 @@ std::vector<TomlValue> TomlValue::get_elements(std::size_t min_count, std::size_
   }
   std::vector<TomlValue> elements;
   for (const toml::node& element : *array) {
-    elements.emplace_back(node_->document->nodes.emplace_back(
-        TomlNode{node_->document, &element, node_->key, element.source().begin.line}));
+    elements.emplace_back(node_->document->nodes.emplace_back(TomlNode{
+        node_->document, &element, node_->key, node_->file_name, element.source().begin.line}));
   }
   return elements;
 }
@@ -258,7 +332,7 @@ void TomlValue::report_error(std::string_view cause) const {
   TomlDocument& document = *node_->document;
   if (!document.first_error) {
     document.first_error =
-        fmt::format("{}:{}: {}: {}", document.file_name, node_->line, node_->key, cause);
+        fmt::format("{}:{}: {}: {}", get_file_name(), node_->line, node_->key, cause);
   }
 }
 
@@ -266,10 +340,9 @@ bool TomlValue::has_error() const { return node_->document->first_error.has_valu
 
 Result<> read_toml_text(std::string_view text, std::string_view file_name,
                         const TomlVisitor& visitor) {
-  CURLEW_ASSIGN_OR_RETURN(const toml::table table, parse_table(text, file_name));
-  TomlDocument document{.file_name = file_name};
-  const TomlNode root{&document, &table, "", 1};
-  visitor(TomlValue(root));
+  TomlDocument document;
+  CURLEW_ASSIGN_OR_RETURN(const TomlNode* const root, add_file(document, text, file_name));
+  visitor(TomlValue(*root));
 
   const std::optional<std::string> unknown_key_error =
       find_unknown_key(document, document.incomplete_table);

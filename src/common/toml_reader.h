@@ -52,6 +52,15 @@ class TomlValue {
   [[nodiscard]] std::vector<TomlValue> get_elements(std::size_t min_count,
                                                     std::size_t max_count) const;
 
+  /// Parses another file into this document, and returns its root table. An error is recorded at
+  /// this value.
+  [[nodiscard]] TomlValue read_file(const std::filesystem::path& path) const;
+  /// Returns a table with the keys of this one and of `other`. For a key that both have,
+  /// find_key() merges tables, and otherwise records an error unless the values are equal.
+  [[nodiscard]] TomlValue merge_table(const TomlValue& other) const;
+  /// Returns the name of the file that has this value.
+  [[nodiscard]] const std::string& get_file_name() const;
+
   /// Records "FILE:LINE: KEY: cause" unless an error is already recorded. An absent value has the
   /// line of its table.
   void report_error(std::string_view cause) const;

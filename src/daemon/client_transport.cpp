@@ -2,12 +2,22 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "ntp/packet.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
 namespace {
+
+/// A pair of requests, and the pair before it. An older request's reply has no kernel timestamps.
+constexpr std::size_t kRecordedRequestCount = 4;
+
+struct SentRequest {
+  Bytes bytes;
+  TransportSample sample_before_send;
+  std::uint64_t counter_send = 0;
+};
 
 bool is_reply_to(ByteView reply_bytes, ByteView request_bytes) {
   const std::optional<NtpHeader> reply = decode_header(reply_bytes);
@@ -16,13 +26,16 @@ bool is_reply_to(ByteView reply_bytes, ByteView request_bytes) {
          (reply->origin == request->transmit || reply->origin == request->receive);
 }
 
+/// `frame` has link, IP and UDP headers before its payload.
+bool is_frame_of(ByteView frame, ByteView request_bytes) {
+  return std::ranges::equal(frame.last(std::min(frame.size(), request_bytes.size())),
+                            request_bytes);
+}
+
 class KernelTransport final : public ClientTransport {
  public:
   KernelTransport(UdpSocket socket, const SocketAddress& server_address, TransportClocks clocks)
-      : socket_(std::move(socket)),
-        server_address_(server_address),
-        clocks_(std::move(clocks)),
-        sample_before_send_(clocks_.take_sample()) {}
+      : socket_(std::move(socket)), server_address_(server_address), clocks_(std::move(clocks)) {}
 
   [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
 
@@ -31,10 +44,15 @@ class KernelTransport final : public ClientTransport {
   }
 
   bool send_request(ByteView bytes) override {
-    request_.assign(bytes.begin(), bytes.end());
+    if (requests_.size() < kRecordedRequestCount) {
+      requests_.emplace_back();
+    }
+    std::ranges::rotate(requests_, requests_.end() - 1);
+    SentRequest& request = requests_.front();
+    request.bytes.assign(bytes.begin(), bytes.end());
     send_batch_.add_datagram(bytes, server_address_, {.request_timestamp = true});
-    sample_before_send_ = clocks_.take_sample();
-    counter_send_ = sample_before_send_.reading.counter.latest;
+    request.sample_before_send = clocks_.take_sample();
+    request.counter_send = request.sample_before_send.reading.counter.latest;
     if (send_batch_.send_datagrams(socket_) != 0) {
       return false;
     }
@@ -49,26 +67,36 @@ class KernelTransport final : public ClientTransport {
     if (datagrams.empty()) {
       return std::nullopt;
     }
-    // A reply that arrived before the latest send gets a later counter value, which is safe.
     const ReceivedDatagram& datagram = datagrams.front();
+    const SentRequest* const request = find_request(datagram.bytes, is_reply_to);
+    if (request == nullptr) {
+      return ReceivedReply{.bytes = datagram.bytes, .counter_receive = clocks_.read_counter()};
+    }
     return ReceivedReply{
         .bytes = datagram.bytes,
-        .counter_receive = clocks_.locate_packet(datagram.kernel_time, sample_before_send_).latest,
-        .counter_send = is_reply_to(datagram.bytes, request_) ? counter_send_ : std::nullopt};
+        .counter_receive =
+            clocks_.locate_packet(datagram.kernel_time, request->sample_before_send).latest,
+        .counter_send = request->counter_send};
   }
 
  private:
+  [[nodiscard]] SentRequest* find_request(ByteView packet, bool (*is_match)(ByteView, ByteView)) {
+    const auto match = std::ranges::find_if(
+        requests_, [&](const SentRequest& request) { return is_match(packet, request.bytes); });
+    return match != requests_.end() ? &*match : nullptr;
+  }
+
   void read_transmit_timestamps() {
     while (true) {
       const auto datagrams = receive_batch_.receive_transmit_timestamps(socket_);
       if (datagrams.empty()) {
         return;
       }
-      const ByteView frame = datagrams.front().bytes;
-      if (std::ranges::equal(frame.last(std::min(frame.size(), request_.size())), request_)) {
+      if (SentRequest* const request = find_request(datagrams.front().bytes, is_frame_of)) {
         // Stacked devices can each report the request. The reply is later than all of them.
-        counter_send_ =
-            clocks_.locate_packet(datagrams.front().kernel_time, sample_before_send_).earliest;
+        request->counter_send =
+            clocks_.locate_packet(datagrams.front().kernel_time, request->sample_before_send)
+                .earliest;
       }
     }
   }
@@ -78,20 +106,19 @@ class KernelTransport final : public ClientTransport {
   TransportClocks clocks_;
   ReceiveBatch receive_batch_{1};
   SendBatch send_batch_{1};
-  // These describe the latest request.
-  Bytes request_;
-  TransportSample sample_before_send_;
-  std::optional<std::uint64_t> counter_send_;
+  /// The latest first.
+  std::vector<SentRequest> requests_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddress& server_address,
                                                                TransportClocks clocks,
-                                                               std::uint8_t dscp) {
+                                                               const TransportOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
                           UdpSocket::open_connected_socket(
-                              server_address, {.use_kernel_timestamps = true, .dscp = dscp}));
+                              server_address, {.use_kernel_timestamps = true, .dscp = options.dscp},
+                              options.source_address));
   return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
 }
 

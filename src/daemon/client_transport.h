@@ -7,6 +7,7 @@
 #include "common/byte_stream.h"
 #include "common/result.h"
 #include "daemon/timestamp_conversion.h"
+#include "host/polling/flow_id.h"
 #include "platform/udp/socket_address.h"
 
 namespace curlew {
@@ -21,7 +22,8 @@ struct ReceivedReply {
   std::optional<std::uint64_t> counter_send;
 };
 
-/// A client's socket for one server, with packet times in raw counter ticks. Never blocks.
+/// A client's socket for one server, with packet times in raw counter ticks. Several requests may
+/// be outstanding. Never blocks.
 class ClientTransport {
  public:
   virtual ~ClientTransport() = default;
@@ -31,14 +33,26 @@ class ClientTransport {
 
   [[nodiscard]] virtual SocketAddress get_source_address() const { return {}; }
 
+  /// A transport that emulates source ports needs one socket for all flows. Before each request, it
+  /// receives the flow's ID.
+  [[nodiscard]] virtual bool carries_all_flows() const { return false; }
+  virtual void set_flow_id(FlowId /*flow_id*/) {}
+
   /// Returns false, with `errno` set, if the kernel did not accept the request.
   virtual bool send_request(ByteView bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReceivedReply> receive_reply() = 0;
 };
 
+struct TransportOptions {
+  std::uint8_t dscp = 0;
+  /// With port 0. If unset, the kernel selects the address.
+  std::optional<SocketAddress> source_address;
+};
+
 /// Plain NTP over UDP, with kernel timestamps where the network driver supplies them.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
-    const SocketAddress& server_address, TransportClocks clocks, std::uint8_t dscp = 0);
+    const SocketAddress& server_address, TransportClocks clocks,
+    const TransportOptions& options = {});
 
 }  // namespace curlew

@@ -42,7 +42,10 @@ HostSettings make_host_settings(const DaemonConfig& config, const CounterDescrip
     settings.servers.push_back({.name = server.name,
                                 .association = server.association,
                                 .min_delays = server.min_delays,
-                                .max_error = server.max_error});
+                                .max_error = server.max_error,
+                                .group = server.group,
+                                .address = server.get_address_text(),
+                                .source_address = server.get_source_text()});
   }
   return settings;
 }
@@ -61,22 +64,24 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
       storage_(context.platform.open_state_directory(config_.state_directory), completions_),
       host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
-      identities_(config_.servers.size()),
       links_(make_link_environment()),
       status_{.process_id = ::getpid(),
               .start_time = read_host_monotonic_clock(),
               .counter_name = host_settings_.counter_identity.source_name,
               .ticks_per_second = scale_.get_ticks_per_second(),
               .program_version = CURLEW_VERSION} {
+  links_.start_lookups(config_);
+  links_.wait_for_lookups(steady_clock::now() + kLookupTimeout);
+  links_.assign_servers(config_);
   start_host(storage_.load_calibrations(
       [this](const LoadedCalibrations& calibrations) { restart_host(calibrations); }));
-  links_.assign_servers(config_);
   add_outputs();
 }
 
 Result<Daemon::StopReason> Daemon::serve_time() {
   CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   completions_.run_completions();
+  links_.synchronize_addresses(*host_, read_event_counter());
   collect_status(read_event_counter());
   CURLEW_RETURN_IF_ERROR(status_writer_.create_file(config_.runtime_directory, status_));
   log_.write_line(LogLevel::kInfo,
@@ -118,8 +123,10 @@ bool Daemon::shut_down(SteadyTime deadline) {
          is_idle && links_.is_idle() && reload_worker_.is_idle();
 }
 
-void Daemon::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
-  links_[server_index].send_request(packet, steady_clock::now());
+void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
+  ServerLink& link = links_[server_index];
+  link.send_request(flow_id, packet, steady_clock::now());
+  needs_address_update_ = needs_address_update_ || link.has_address_failure();
 }
 
 void Daemon::start_save(ByteView encoded_calibration) {
@@ -160,6 +167,7 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
     host_settings_.system_time = read_system_clock();
   }
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
+  copy_lookups_to_settings();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
                                  static_cast<HostActions&>(*this), page_.counter.read_ticks());
 }
@@ -172,26 +180,20 @@ void Daemon::restart_host(const LoadedCalibrations& calibrations) {
     handle_alarm(alarm);
   }
   start_host(calibrations);
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    host_->set_server_identity(index, identities_.find_identity(index));
-  }
   next_status_time_ = {};
 }
 
 LinkEnvironment Daemon::make_link_environment() {
-  const auto open_transport = [this](const SocketAddress& address) {
-    return context_.platform.open_transport(address, clocks_, config_.dscp);
-  };
-  const auto handle_addresses = [this](std::size_t index,
-                                       const std::vector<SocketAddress>& addresses) {
-    identities_.set_addresses(index, addresses);
-    // The changed server claims its identity last, so it cannot take the vote of another.
-    for (std::size_t step = 1; step <= links_.size(); ++step) {
-      const std::size_t server_index = (index + step) % links_.size();
-      host_->set_server_identity(server_index, identities_.find_identity(server_index));
-    }
-  };
-  return {log_, completions_, open_transport, handle_addresses};
+  return {log_, completions_,
+          [this](const SocketAddress& address, const TransportOptions& options) {
+            return context_.platform.open_transport(address, clocks_, options);
+          }};
+}
+
+void Daemon::copy_lookups_to_settings() {
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    host_settings_.servers[index].lookup = links_[index].get_lookup().get_result();
+  }
 }
 
 void Daemon::add_outputs() {
@@ -220,14 +222,17 @@ void Daemon::wait_for_events() {
   poll_entries_ = {{context_.signals.get_descriptor(), POLLIN},
                    {suspend_monitor_.get_descriptor(), POLLIN},
                    {completions_.get_descriptor(), POLLIN}};
+  poll_server_indexes_.resize(kFirstLink);
+  const SteadyTime steady_now = steady_clock::now();
   for (std::size_t index = 0; index < links_.size(); ++index) {
-    poll_entries_.push_back({links_[index].get_awaited_descriptor(), POLLIN});
+    links_[index].append_poll_entries(steady_now, poll_entries_);
+    poll_server_indexes_.resize(poll_entries_.size(), index);
   }
   const CounterTicks now = page_.counter.read_ticks();
   const CounterTicks due = host_->get_next_timer();
   const Duration timeout = std::min(
       scale_.to_counter_time(is_counter_before(now, due) ? due - now : 0).time_since_epoch(),
-      kMaxPollTimeout);
+      pending_config_ ? std::max<Duration>(reload_deadline_ - steady_now, 0s) : kMaxPollTimeout);
   const timespec native_timeout{timeout / 1s, (timeout % 1s).count()};
   // epoll would bias the transmit timestamps; see journal/daemon-structure.md.
   if (::ppoll(poll_entries_.data(), poll_entries_.size(), &native_timeout, nullptr) < 0) {
@@ -245,15 +250,22 @@ void Daemon::handle_events() {
     suspend_monitor_.rearm_timer();
     std::ranges::for_each(outputs_, &Output::handle_clock_step);
   }
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    if (is_ready(kFirstLink + index)) {
-      receive_reply(index);
+  for (std::size_t index = kFirstLink; index < poll_entries_.size(); ++index) {
+    if (is_ready(index)) {
+      receive_reply(poll_server_indexes_[index], poll_entries_[index].fd);
     }
   }
   if (is_ready(kCompletions)) {
     completions_.run_completions();
+    needs_address_update_ = true;
   }
-  report_addresses();
+  if (pending_config_ &&
+      (!links_.has_pending_lookup() || steady_clock::now() >= reload_deadline_)) {
+    finish_reload(*std::exchange(pending_config_, std::nullopt));
+  }
+  if (std::exchange(needs_address_update_, false)) {
+    links_.synchronize_addresses(*host_, read_event_counter());
+  }
   host_->handle_timer(read_event_counter());
   if (is_ready(kSignals)) {
     handle_signals();
@@ -285,12 +297,28 @@ void Daemon::handle_signals() {
 
 void Daemon::start_reload() {
   const Result<> posted = reload_worker_.post_task([this, current = config_] {
-    completions_.post_completion(
-        [this, config = reload_config(context_.load_config, current)] { finish_reload(config); });
+    completions_.post_completion([this, config = reload_config(context_.load_config, current)] {
+      handle_loaded_config(config);
+    });
   });
   if (!posted) {
     finish_reload(tl::unexpected(posted.error()));
   }
+}
+
+void Daemon::handle_loaded_config(const Result<DaemonConfig>& config) {
+  // Each reload is counted, in order.
+  if (pending_config_) {
+    finish_reload(*std::exchange(pending_config_, std::nullopt));
+  }
+  if (!config) {
+    finish_reload(config);
+    return;
+  }
+  // A server whose name has resolved keeps what the host has learned about its address.
+  links_.start_lookups(*config);
+  pending_config_ = *config;
+  reload_deadline_ = steady_clock::now() + kLookupTimeout;
 }
 
 void Daemon::finish_reload(const Result<DaemonConfig>& config) {
@@ -306,9 +334,10 @@ void Daemon::finish_reload(const Result<DaemonConfig>& config) {
   context_.config = *config;
   page_settings_.apply_config(config_);
   host_settings_ = make_host_settings(config_, page_.description, context_.machine_id);
-  host_->reconfigure(host_settings_, now);
-  identities_ = ServerIdentities(config_.servers.size());
   links_.assign_servers(config_);
+  copy_lookups_to_settings();
+  host_->reconfigure(host_settings_, now);
+  links_.synchronize_addresses(*host_, now);
   // The previous verdicts have the old indexes.
   status_.host.servers.clear();
   publish_status();
@@ -323,16 +352,9 @@ void Daemon::log_config_warnings() {
   }
 }
 
-void Daemon::report_addresses() {
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    host_->set_server_address(index, links_[index].get_address_text());
-  }
-}
-
-void Daemon::receive_reply(std::size_t server_index) {
+void Daemon::receive_reply(std::size_t server_index, int descriptor) {
   // One packet for each event keeps a flood from one server from starving the others and the timer.
-  if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply()) {
-    report_addresses();
+  if (const std::optional<ReceivedReply> reply = links_[server_index].receive_reply(descriptor)) {
     if (!config_.chrony_socket.empty()) {
       host_->set_fed_reference_id(server_index, links_[server_index].get_own_reference_id());
     }

@@ -10,7 +10,6 @@
 #include "daemon/output.h"
 #include "daemon/page_settings.h"
 #include "daemon/published_page.h"
-#include "daemon/server_identities.h"
 #include "daemon/server_links.h"
 #include "daemon/signal_receiver.h"
 #include "daemon/state_storage.h"
@@ -65,10 +64,11 @@ class Daemon final : private HostActions {
   void handle_events();
   void handle_signals();
   void start_reload();
+  void handle_loaded_config(const Result<DaemonConfig>& config);
   void finish_reload(const Result<DaemonConfig>& config);
+  void copy_lookups_to_settings();
   void log_config_warnings();
-  void report_addresses();
-  void receive_reply(std::size_t server_index);
+  void receive_reply(std::size_t server_index, int descriptor);
   void check_counter_kind();
   /// Recreates deleted files of the runtime directory. Fails only if no later call can succeed.
   [[nodiscard]] Result<> check_runtime_files();
@@ -91,10 +91,16 @@ class Daemon final : private HostActions {
   StateStorage storage_;
   HostSettings host_settings_;
   std::unique_ptr<Host> host_;
-  ServerIdentities identities_;
   ServerLinks links_;
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<pollfd> poll_entries_;
+  /// The server index of each poll entry.
+  std::vector<std::size_t> poll_server_indexes_;
+  /// Whether a lookup may have finished, or an address has failed.
+  bool needs_address_update_ = false;
+  /// A reloaded configuration waits for its lookups until `reload_deadline_`.
+  std::optional<DaemonConfig> pending_config_;
+  SteadyTime reload_deadline_;
   DaemonStatus status_;
   StatusWriter status_writer_;
   /// The epoch requests an update at the end of the current event.

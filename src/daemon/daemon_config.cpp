@@ -8,6 +8,8 @@
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "daemon/chrony_config.h"
+#include "daemon/config_files.h"
+#include "host/identity/server_identities.h"
 #include "ntp/key_file.h"
 #include "platform/udp/udp_socket.h"
 
@@ -55,23 +57,27 @@ Result<ServerConfig> parse_server(std::string_view address_text) {
                       .association = {.use_interleaved_mode = true}};
 }
 
-/// Returns the same text for all spellings of one numeric address or DNS name.
-std::string normalize_address(const HostAndPort& address) {
-  if (const auto numeric = parse_socket_address(address.host, address.port)) {
-    return numeric->to_string();
+Result<SocketAddress> parse_source_address(std::string_view text) {
+  const Result<SocketAddress> address = parse_socket_address(trim_whitespace(text), 0);
+  if (!address || address->get_port() != 0 || address->is_wildcard()) {
+    return make_input_error(R"(expected an IP address of this host, without a port, got "{}")",
+                            text);
   }
-  std::string_view host = address.host;
-  host.remove_suffix(host.ends_with('.') ? 1 : 0);
-  return fmt::format("{}:{}", to_lower_case(host), address.port);
+  return address;
 }
 
 Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
   if (servers.size() == kMaxServerCount) {
     return make_input_error("the limit is {} servers", kMaxServerCount);
   }
-  const std::string address = normalize_address(server.address);
+  const std::string address = server.get_address_text();
+  if (const auto numeric = parse_socket_address(address, 0);
+      numeric && server.source_address &&
+      numeric->get_family() != server.source_address->get_family()) {
+    return make_input_error("{} and its source_address are in different address families", address);
+  }
   for (const ServerConfig& other : servers) {
-    if (normalize_address(other.address) == address) {
+    if (other.get_address_text() == address && other.source_address == server.source_address) {
       return make_input_error("{} is listed twice, but a server has only one vote", address);
     }
     if (equals_ignoring_case(other.name, server.name)) {
@@ -107,12 +113,19 @@ MinDelays read_min_delays(const TomlValue& table) {
   return {read_direction("min_forward_delay"), read_direction("min_reverse_delay")};
 }
 
+std::optional<SocketAddress> read_source_address(const TomlValue& value) {
+  if (!value.is_present()) {
+    return std::nullopt;
+  }
+  return check_result(value, parse_source_address(value.get_string())).value_or(SocketAddress{});
+}
+
 class ConfigReader {
  public:
-  ConfigReader(const std::filesystem::path& path, DaemonConfig& config)
-      : base_directory_(path.parent_path()), config_(config) {}
+  explicit ConfigReader(DaemonConfig& config) : config_(config) {}
 
-  void read_root(const TomlValue& root) {
+  void read_files(const ConfigFiles& files) {
+    const TomlValue& root = files.root;
     read_path(root.find_key("state_dir"), config_.state_directory);
     read_path(root.find_key("runtime_dir"), config_.runtime_directory);
     read_path(root.find_key("trace_file"), config_.trace_file);
@@ -131,14 +144,15 @@ class ConfigReader {
     read_history(root.find_key("history"));
     read_key_file(root.find_key("key_file"));
     read_chrony_config(root.find_key("chrony_config"));
-    for (const TomlValue& table : root.require_key("server").get_elements(1, kMaxServerCount)) {
+    source_address_ = read_source_address(root.find_key("source_address"));
+    for (const TomlValue& table : files.servers) {
       read_server(table);
     }
     read_tolerated_liars(root.find_key("tolerated_liars"));
   }
 
  private:
-  void read_path(const TomlValue& value, std::filesystem::path& path) const {
+  static void read_path(const TomlValue& value, std::filesystem::path& path) {
     if (!value.is_present()) {
       return;
     }
@@ -146,17 +160,19 @@ class ConfigReader {
     if (text.empty() || has_control_character(text)) {
       value.report_error("must be a non-empty path without control characters");
     }
-    path = base_directory_ / text;
+    path = std::filesystem::path(value.get_file_name()).parent_path() / text;
   }
 
   void read_tolerated_liars(const TomlValue& value) {
-    if (!value.is_present()) {
+    if (!value.is_present() || value.has_error()) {
       return;
     }
     const auto liar_count = static_cast<std::size_t>(value.get_integer(0, kMaxServerCount));
-    if (liar_count > get_tolerated_liar_count(config_.servers.size())) {
-      value.report_error(fmt::format("{} requires at least {} servers, got {}", liar_count,
-                                     2 * liar_count + 1, config_.servers.size()));
+    if (const std::size_t vote_count = config_.get_vote_count();
+        liar_count > get_tolerated_liar_count(vote_count)) {
+      value.report_error(fmt::format(
+          "{} requires at least {} servers, got {}{}", liar_count, 2 * liar_count + 1, vote_count,
+          vote_count < config_.servers.size() ? " (one group or address counts once)" : ""));
     }
     config_.tolerated_liars = liar_count;
   }
@@ -237,6 +253,16 @@ class ConfigReader {
     const TomlValue address = table.require_key("address");
     ServerConfig server =
         check_result(address, parse_server(address.get_string())).value_or(ServerConfig{});
+    const TomlValue source_address = table.find_key("source_address");
+    server.source_address = source_address_;
+    if (source_address.is_present()) {
+      server.source_address = read_source_address(source_address);
+      server.name += " from " + to_lower_case(trim_whitespace(source_address.get_string()));
+    }
+    if (const TomlValue group = table.find_key("group"); group.is_present()) {
+      server.group =
+          to_lower_case(check_result(group, parse_name(group.get_string())).value_or(""));
+    }
     if (const TomlValue name = table.find_key("name"); name.is_present()) {
       server.name = check_result(name, parse_name(name.get_string())).value_or("");
     }
@@ -248,17 +274,28 @@ class ConfigReader {
     check_result(address, add_server(std::move(server), config_.servers));
   }
 
-  std::filesystem::path base_directory_;
   DaemonConfig& config_;
   std::optional<KeyFile> key_file_;
+  std::optional<SocketAddress> source_address_;
 };
 
 }  // namespace
 
+std::string ServerConfig::get_address_text() const { return normalize_address(address); }
+
+std::vector<std::size_t> DaemonConfig::get_vote_indexes() const {
+  std::vector<ServerIdentity> identities;
+  identities.reserve(servers.size());
+  for (const ServerConfig& server : servers) {
+    identities.push_back({.configured_address = server.get_address_text(), .group = server.group});
+  }
+  return find_configured_votes(identities);
+}
+
 Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path) {
   DaemonConfig config;
-  CURLEW_RETURN_IF_ERROR(
-      read_toml_file(path, [&](TomlValue root) { ConfigReader(path, config).read_root(root); }));
+  CURLEW_RETURN_IF_ERROR(read_toml_file(
+      path, [&](TomlValue root) { ConfigReader(config).read_files(include_config_files(root)); }));
   return config;
 }
 

@@ -27,6 +27,17 @@ struct ServerConfig {
   AssociationSettings association;
   MinDelays min_delays;
   std::optional<Duration> max_error;
+  /// In lower case; empty if the server is in no group.
+  std::string group;
+  /// With port 0. If unset, the route selects it.
+  std::optional<SocketAddress> source_address;
+
+  /// Returns the same text for all spellings of one numeric address or DNS name.
+  [[nodiscard]] std::string get_address_text() const;
+  /// Returns an empty string without a `source_address`.
+  [[nodiscard]] std::string get_source_text() const {
+    return source_address ? source_address->to_string() : "";
+  }
 };
 
 struct HistoryConfig {
@@ -58,12 +69,17 @@ struct DaemonConfig {
   bool is_chrony_feed_marked = false;
   HistoryConfig history;
 
+  /// Returns each server's vote. Lookups can show that there are fewer.
+  [[nodiscard]] std::vector<std::size_t> get_vote_indexes() const;
+  [[nodiscard]] std::size_t get_vote_count() const {
+    return std::ranges::max(get_vote_indexes()) + 1;
+  }
   [[nodiscard]] std::size_t get_liar_count() const {
-    return tolerated_liars.value_or(get_tolerated_liar_count(servers.size()));
+    return tolerated_liars.value_or(get_tolerated_liar_count(get_vote_count()));
   }
 };
 
-/// Reads a configuration file and the key file that it names. Queries no resolver.
+/// Reads a configuration file and the files that it names. Queries no resolver.
 [[nodiscard]] Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path);
 
 /// Returns the default configuration for the HOST[:PORT] values of --server.

@@ -28,8 +28,9 @@ class DaemonPlatform {
   }
 
   [[nodiscard]] virtual Result<std::unique_ptr<ClientTransport>> open_transport(
-      const SocketAddress& server_address, const TransportClocks& clocks, std::uint8_t dscp) {
-    return open_kernel_transport(server_address, clocks, dscp);
+      const SocketAddress& server_address, const TransportClocks& clocks,
+      const TransportOptions& options) {
+    return open_kernel_transport(server_address, clocks, options);
   }
 };
 

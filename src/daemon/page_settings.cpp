@@ -21,6 +21,9 @@ std::string describe_bound_settings(const DaemonConfig& config) {
     text += fmt::format(", {} {} {} {} {}", server.address.host, server.address.port,
                         server.min_delays.forward.count(), server.min_delays.reverse.count(),
                         server.max_error.value_or(Duration{}).count());
+    if (!server.group.empty() || server.source_address) {
+      text += fmt::format(" {} {}", server.get_source_text(), server.group);
+    }
   }
   return text;
 }

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <vector>
 
-#include "daemon/client_transport.h"
 #include "daemon/daemon_status.h"
-#include "daemon/log.h"
+#include "daemon/flow_sockets.h"
+#include "daemon/server_lookup.h"
 #include "daemon/silence_detector.h"
 
 namespace curlew {
@@ -16,76 +15,61 @@ namespace curlew {
 struct LinkEnvironment {
   Log& log;
   CompletionQueue& completions;
-  std::function<Result<std::unique_ptr<ClientTransport>>(const SocketAddress&)> open_transport;
-  /// Receives the known addresses of the server, from a completion, before the link uses one.
-  std::function<void(std::size_t server_index, const std::vector<SocketAddress>&)> handle_addresses;
-  /// These two run on a worker.
-  std::function<Result<std::vector<SocketAddress>>(const HostAndPort&)> resolve_name =
-      resolve_addresses;
-  std::function<std::vector<SocketAddress>(const SocketAddress&)> find_aliases = resolve_aliases;
+  std::function<Result<std::unique_ptr<ClientTransport>>(const SocketAddress&,
+                                                         const TransportOptions&)>
+      open_transport;
+  Resolver resolver;
 };
 
-/// The socket of one configured server. When the server goes silent, the link tries
-/// its next address and resolves its name again. Each address keeps its source port, which selects
-/// the route under ECMP. Only the destructor blocks, for a running lookup.
+/// The lookups and sockets of one configured server. The host selects the address. When that goes
+/// silent, the link resolves the name again, replaces its sockets, and asks for the next address.
+/// Only the destructor blocks, for a running lookup.
 class ServerLink {
  public:
   /// Starts the first lookup. `environment` must outlive the link.
-  ServerLink(std::size_t server_index, const ServerConfig& config, LinkEnvironment& environment);
+  ServerLink(const ServerConfig& config, const TransportOptions& options,
+             LinkEnvironment& environment);
 
-  /// Reports the known addresses under a new index and resolves the name again. Without an index,
-  /// the server has been removed, and the link reports nothing more.
-  void reassign_index(std::optional<std::size_t> server_index);
+  [[nodiscard]] ServerLookup& get_lookup() { return lookup_; }
 
-  /// Drops the request until the name has resolved, and briefly while its aliases are unknown.
-  void send_request(ByteView request, SteadyTime now);
-  /// Reports a valid reply, which shows that the address works.
+  [[nodiscard]] bool has_address_failure() const { return has_address_failed_; }
+  /// Returns, once, whether the address in use is silent or has no route.
+  [[nodiscard]] bool take_address_failure() { return std::exchange(has_address_failed_, false); }
+  /// Requests are dropped unless `address` is in the lookup's result.
+  void set_address(const std::string& address);
+
+  /// Drops the request briefly while the server's alias is unknown.
+  void send_request(FlowId flow_id, ByteView request, SteadyTime now);
+
+  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) const {
+    sockets_.append_poll_entries(now, entries);
+  }
+  /// Reads one packet from the socket of a poll entry.
+  [[nodiscard]] std::optional<ReceivedReply> receive_reply(int descriptor);
+  /// Reports that this packet was a valid reply, which shows that the address works.
   void record_exchange();
-
-  /// Returns the socket while a reply is outstanding, and -1 otherwise, so unsolicited packets stay
-  /// queued until the next request. Any other call or completion may change the result.
-  [[nodiscard]] int get_awaited_descriptor() const;
-  [[nodiscard]] std::optional<ReceivedReply> receive_reply();
 
   /// Returns the reference ID of this host's address, as the server sees it; zero on loopback.
   [[nodiscard]] std::uint32_t get_own_reference_id() const { return own_reference_id_; }
-  /// Returns the numeric address in use, or an empty string until the name resolves.
-  [[nodiscard]] const std::string& get_address_text() const { return address_text_; }
-
   [[nodiscard]] LinkStatus get_status() const;
-  [[nodiscard]] Worker& get_worker() { return resolver_; }
 
  private:
-  void start_lookup();
-  void post_lookup_result(Result<std::vector<SocketAddress>> addresses);
-  void finish_lookup(const Result<std::vector<SocketAddress>>& addresses);
-  void start_alias_lookup();
-  void report_addresses();
-  void select_address(std::size_t address_index);
-  [[nodiscard]] Result<> select_transport(const SocketAddress& address);
+  [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport();
 
-  std::optional<std::size_t> server_index_;
-  HostAndPort name_;
   LinkEnvironment& environment_;
-  std::vector<SocketAddress> addresses_;
-  /// The IPv4 address of a server that is listed by its IPv6 address. It is never polled.
-  std::optional<SocketAddress> alias_;
-  bool is_alias_lookup_pending_ = false;
-  std::optional<SteadyTime> first_request_time_;
-  SteadyTime last_alias_retry_time_;
-  std::size_t address_index_ = 0;
+  TransportOptions options_;
+  std::optional<SocketAddress> address_;
   std::string address_text_;
-  /// By address text.
-  std::map<std::string, std::unique_ptr<ClientTransport>> transports_;
-  ClientTransport* transport_ = nullptr;
+  FlowSockets sockets_;
   std::uint32_t own_reference_id_ = 0;
   SilenceDetector silence_detector_;
-  bool is_reply_outstanding_ = false;
-  bool is_lookup_pending_ = false;
-  ErrorTracker lookup_error_;
+  bool has_address_failed_ = false;
+  /// Addresses for which no socket could be opened, since the last timeout.
+  std::size_t unroutable_count_ = 0;
+  std::optional<SteadyTime> first_request_time_;
+  SteadyTime last_alias_retry_time_;
   ErrorTracker socket_error_;
-  /// One for each link, so that a slow name does not delay the others.
-  Worker resolver_;
+  ServerLookup lookup_;
 };
 
 }  // namespace curlew

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "daemon/server_link.h"
+#include "host/host.h"
 
 namespace curlew {
 
@@ -12,26 +15,30 @@ class ServerLinks {
  public:
   explicit ServerLinks(LinkEnvironment environment) : environment_(std::move(environment)) {}
 
-  /// Never blocks. A server whose name, address and DSCP are unchanged keeps its socket, and so its
-  /// route; it reports its addresses during the call.
+  /// Starts a lookup for each server of `config`, and leaves the links in use unchanged.
+  void start_lookups(const DaemonConfig& config);
+  [[nodiscard]] bool has_pending_lookup() const;
+  /// Blocks, and runs completions, until no lookup is pending or until `deadline`.
+  void wait_for_lookups(SteadyTime deadline);
+
+  /// Uses the servers of the last start_lookups(). One whose name, addresses and DSCP are unchanged
+  /// keeps its sockets, and so its routes.
   void assign_servers(const DaemonConfig& config);
 
-  [[nodiscard]] std::size_t size() const { return entries_.size(); }
-  [[nodiscard]] ServerLink& operator[](std::size_t index) const { return *entries_[index].link; }
+  /// Gives `host` the lookup results and the address failures, and applies its addresses.
+  void synchronize_addresses(Host& host, CounterTicks now);
+
+  [[nodiscard]] std::size_t size() const { return active_links_.size(); }
+  [[nodiscard]] ServerLink& operator[](std::size_t index) const { return *active_links_[index]; }
 
   /// Returns false while a lookup runs, for which the destructor would wait.
   [[nodiscard]] bool is_idle() const;
 
  private:
-  struct Entry {
-    std::string key;
-    std::shared_ptr<ServerLink> link;
-  };
-
   LinkEnvironment environment_;
-  std::vector<Entry> entries_;
-  /// Links of removed servers that had a running lookup.
-  std::vector<Entry> removed_entries_;
+  /// By a key of the settings. A removed server's link stays while its lookup is pending.
+  std::map<std::string, std::unique_ptr<ServerLink>> links_;
+  std::vector<ServerLink*> active_links_;
 };
 
 }  // namespace curlew

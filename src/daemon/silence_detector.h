@@ -40,8 +40,6 @@ class SilenceDetector {
     unanswered_count_ = 0;
   }
 
-  [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
-
  private:
   Duration timeout_ = kInitialTimeout;
   int unanswered_count_ = 0;

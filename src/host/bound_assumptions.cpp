@@ -1,7 +1,9 @@
 #include "host/bound_assumptions.h"
 
 #include <algorithm>
-#include <iterator>
+#include <array>
+
+#include "estimator/bound/fault_model.h"
 
 namespace curlew {
 namespace {
@@ -20,26 +22,69 @@ bool implies_declarations(const ServerSettings& current, const SavedServer& prev
              previous.max_error.value_or(Duration::max());
 }
 
+/// Returns the index of the polled server that stands for the path of `previous`, if any.
+std::optional<std::size_t> find_successor(const ServerIdentity& previous,
+                                          std::span<const ServerIdentity> servers) {
+  const auto get_rank = [&previous](const ServerIdentity& server) {
+    return std::array{server.source_address == previous.source_address &&
+                          server.lookup.has_address(previous.path_address),
+                      server.path_address == previous.path_address,
+                      server.configured_address == previous.configured_address};
+  };
+  const auto best = std::ranges::max_element(servers, {}, get_rank);
+  if (!get_rank(*best).front() || best->is_duplicate) {
+    return std::nullopt;
+  }
+  return best - servers.begin();
+}
+
 }  // namespace
 
-Withdrawal BoundAssumptions::find_withdrawal(const HostSettings& settings,
-                                             std::span<const PathKey> paths) const {
-  if (settings.get_liar_count() > tolerated_liar_count || is_wider(settings.envelope, envelope)) {
-    return Withdrawal::kComplete;
+std::size_t BoundAssumptions::count_withdrawn_votes(const HostSettings& settings,
+                                                    const ServerIdentities& identities) const {
+  const VoteTable& votes = identities.get_votes();
+  if (votes.liar_count > tolerated_liar_count || is_wider(settings.envelope, envelope)) {
+    return kMaxServerCount;
   }
-  std::vector<PathKey> keys;
-  std::ranges::transform(servers, std::back_inserter(keys), &SavedServer::path);
-  std::size_t withdrawn_count = keys.size() - std::ranges::count(keys, PathKey{});
-  const StateIndexes indexes = PathRegistry(std::move(keys)).assign_paths(paths);
-  for (std::size_t index = 0; index < indexes.size(); ++index) {
-    if (indexes[index] && implies_declarations(settings.servers[index], servers[*indexes[index]])) {
-      --withdrawn_count;
+  ServerMask withdrawn_votes;
+  std::array<std::optional<std::uint8_t>, kMaxServerCount> previous_votes;
+  for (const SavedServer& previous : servers) {
+    if (previous.identity.path_address.empty()) {
+      continue;
+    }
+    const std::uint8_t previous_vote = previous.identity.vote_index;
+    const auto index = find_successor(previous.identity, identities.get_servers());
+    if (!index || !implies_declarations(settings.servers[*index], previous)) {
+      withdrawn_votes.set(previous_vote);
+    }
+    if (index && std::exchange(previous_votes[votes.vote_indexes[*index]], previous_vote)
+                         .value_or(previous_vote) != previous_vote) {
+      return kMaxServerCount;
     }
   }
-  if (withdrawn_count == 0) {
-    return Withdrawal::kNone;
+  return withdrawn_votes.count();
+}
+
+bool BoundAssumptions::needs_new_estimator(const ServerIdentities& identities,
+                                           const StateIndexes& state_indexes) const {
+  const VoteTable& votes = identities.get_votes();
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const ServerIdentity& previous = servers[index].identity;
+    if (previous.vote_index != votes.vote_indexes[index] ||
+        state_indexes[index] !=
+            (previous.path_address.empty() ? std::nullopt : std::optional{index})) {
+      return true;
+    }
   }
-  return withdrawn_count > tolerated_liar_count ? Withdrawal::kComplete : Withdrawal::kPartial;
+  return votes.liar_count != tolerated_liar_count;
+}
+
+std::size_t WithdrawalCounter::add_votes(std::size_t vote_count, CounterTime now) {
+  if (vote_count_ == 0 || std::chrono::abs(now - start_time_) > kLiarWindow) {
+    vote_count_ = 0;
+    start_time_ = now;
+  }
+  return vote_count_ += vote_count;
 }
 
 }  // namespace curlew

@@ -16,10 +16,19 @@ void visit_fields(MaybeConst<OscillatorEnvelope> auto& envelope, auto& visitor) 
           envelope.rate_change_limit_ppb_per_s);
 }
 
-void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
-  visitor(server.path.name, server.path.address, server.healthy_root_distance,
+/// The fields of version 2.
+void visit_declared_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
+  visitor(server.identity.name, server.identity.path_address, server.healthy_root_distance,
           server.min_delays.forward, server.min_delays.reverse, server.max_error,
           server.declaration_state);
+}
+
+void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
+  visit_declared_fields(server, visitor);
+  auto& identity = server.identity;
+  visitor(identity.configured_address, identity.source_address, identity.group,
+          identity.lookup.addresses, identity.lookup.alias, identity.address, identity.vote_index,
+          identity.is_duplicate);
 }
 
 namespace {
@@ -53,6 +62,23 @@ Time read_time(ByteReader& reader) {
   return Time{Duration{nanoseconds}};
 }
 
+SavedServer read_server(ByteReader& reader, std::uint32_t version, std::size_t index) {
+  SavedServer server;
+  ServerIdentity& identity = server.identity;
+  FieldDecoder<SavedServerFormat> decoder{reader};
+  if (version >= 3) {
+    decoder(server);
+  } else {
+    version == 1 ? decoder(identity.name) : visit_declared_fields(server, decoder);
+    identity.address = identity.path_address;
+    identity.lookup.addresses.assign(identity.address.empty() ? 0 : 1, identity.address);
+    identity.vote_index = static_cast<std::uint8_t>(index);
+  }
+  reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{} &&
+                       identity.vote_index < kMaxServerCount);
+  return server;
+}
+
 Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   Calibration calibration{.format_version = version};
   calibration.sequence = reader.read_number<std::uint64_t>();
@@ -74,13 +100,8 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   }
   calibration.servers.resize(reader.read_number<std::uint8_t>());
   reader.require_valid(calibration.servers.size() <= kMaxServerCount);
-  for (SavedServer& server : calibration.servers) {
-    if (version == 1) {
-      server.path.name = reader.read_string();
-    } else {
-      FieldDecoder<SavedServerFormat>{reader}(server);
-      reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{});
-    }
+  for (std::size_t index = 0; index < calibration.servers.size(); ++index) {
+    calibration.servers[index] = read_server(reader, version, index);
   }
   if (version == 1) {
     calibration.tolerated_liar_count =

@@ -12,7 +12,7 @@
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
 #include "host/declaration_state.h"
-#include "host/path_registry.h"
+#include "host/identity/server_identity.h"
 
 namespace curlew {
 
@@ -49,7 +49,7 @@ struct TimeAnchor {
 };
 
 struct SavedServer {
-  PathKey path;
+  ServerIdentity identity;
   /// See ServerErrorLimit.
   std::optional<Duration> healthy_root_distance;
   MinDelays min_delays;

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bitset>
 #include <iterator>
 
 #include "common/duration_text.h"
 #include "common/min_max.h"
+#include "estimator/bound/fault_model.h"
 #include "host/bound_advice.h"
 #include "host/bound_assumptions.h"
 #include "host/save_scheduler.h"
@@ -30,15 +30,19 @@ std::vector<SavedServer> get_saved_servers(const ResumePlan& plan) {
   return plan.calibration != nullptr ? plan.calibration->servers : std::vector<SavedServer>{};
 }
 
-/// Saved paths vote before their addresses are confirmed. They may include as many liars as were
-/// tolerated then, so a host that tolerates fewer starts without them.
-PathRegistry restore_paths(const std::vector<SavedServer>& servers, std::size_t saved_liar_count,
-                           const HostSettings& settings) {
-  std::vector<PathKey> keys;
-  if (saved_liar_count <= settings.get_liar_count()) {
-    std::ranges::transform(servers, std::back_inserter(keys), &SavedServer::path);
-  }
-  return PathRegistry(std::move(keys));
+ServerIdentities restore_identities(const ResumePlan& plan) {
+  std::vector<ServerIdentity> identities;
+  std::ranges::transform(get_saved_servers(plan), std::back_inserter(identities),
+                         &SavedServer::identity);
+  return {std::move(identities),
+          plan.calibration != nullptr ? plan.calibration->tolerated_liar_count : 0U};
+}
+
+StateIndexes assign_servers(const HostSettings& settings, ServerIdentities& identities) {
+  std::vector<ServerIdentity> servers;
+  std::ranges::transform(settings.servers, std::back_inserter(servers),
+                         &ServerSettings::make_identity);
+  return identities.assign_servers(std::move(servers), settings.tolerated_liars);
 }
 
 /// Returns why saved state was not used, or an empty string if there is nothing to report.
@@ -63,16 +67,15 @@ struct Host::State {
         actions(host_actions),
         nonce_source(host_nonce_source),
         servers(settings, get_saved_servers(plan)),
-        paths(restore_paths(
-            get_saved_servers(plan),
-            plan.calibration != nullptr ? plan.calibration->tolerated_liar_count : 0, settings)),
+        identities(restore_identities(plan)),
+        saved_state_indexes(assign_servers(settings, identities)),
         poll_scheduler(settings.servers.size(), settings.poll_interval,
                        settings.get_min_poll_interval(), settings.seed,
                        CounterScale(plan.ticks_per_second).to_counter_time(now)),
         save_scheduler(settings.seed, CounterScale(plan.ticks_per_second).to_counter_time(now)),
         next_review(CounterScale(plan.ticks_per_second).to_counter_time(now) + kFirstReviewDelay),
         alarms(host_actions),
-        timekeeper(settings, plan, paths.assign_paths(servers.get_path_keys()), page_writer,
+        timekeeper(settings, plan, identities.get_votes(), saved_state_indexes, page_writer,
                    host_actions, alarms, now) {}
 
   /// Every event starts here.
@@ -122,7 +125,7 @@ struct Host::State {
     if (now - exchange.counter_send > kLiarWindow) {
       return false;
     }
-    if (!confirmed_paths[server_index]) [[unlikely]] {
+    if (!server.is_path_confirmed) [[unlikely]] {
       confirm_path(server_index);
     }
     if (!timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
@@ -135,33 +138,54 @@ struct Host::State {
   }
 
   void confirm_path(std::size_t server_index) {
-    if (const auto state_indexes = paths.confirm_path(servers.get_path_keys(), server_index)) {
-      timekeeper.reconfigure(settings, *state_indexes);
+    const bool has_other_path = !identities.get_servers()[server_index].path_address.empty();
+    const StateIndexes state_indexes = identities.confirm_path(server_index);
+    servers.get_server(server_index).is_path_confirmed = true;
+    if (has_other_path) {
+      timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
       restore_declarations();
-      confirmed_paths.reset();
     }
-    confirmed_paths.set(server_index);
-    check_inherited_assumptions();
   }
 
-  void check_inherited_assumptions() {
-    if (!inherited_assumptions) {
+  [[nodiscard]] BoundAssumptions get_assumptions() const {
+    return {servers.save_servers(identities.get_servers()), identities.get_votes().liar_count,
+            settings.envelope};
+  }
+
+  /// Calls `change`, which changes the identity of `server_index` and returns StateIndexes.
+  void change_identity(std::size_t server_index, const auto& change, CounterTicks now) {
+    advance_counter(now);
+    const BoundAssumptions previous = get_assumptions();
+    if (const StateIndexes state_indexes = change();
+        previous.needs_new_estimator(identities, state_indexes)) {
+      timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
+    }
+    apply_identities();
+    // A lookup that precedes the server's first exchange completes a start or a reload.
+    const ServerState& server = servers.get_server(server_index);
+    check_assumptions(previous,
+                      server.exchange_count == server.exchange_count_at_reload.value_or(0));
+  }
+
+  void apply_identities() {
+    servers.set_identities(identities.get_servers());
+    restore_declarations();
+  }
+
+  /// Ends the bound if it may rest on something that no longer holds. If the operator made the
+  /// change, a few withdrawn votes can be the last step of a larger correction.
+  void check_assumptions(const BoundAssumptions& previous, bool is_correction = true) {
+    const std::size_t vote_count = previous.count_withdrawn_votes(settings, identities);
+    if (vote_count == 0) {
       return;
     }
-    const Withdrawal withdrawal =
-        inherited_assumptions->find_withdrawal(settings, servers.get_path_keys());
-    if (withdrawal > inherited_assumptions->applied_withdrawal) {
-      inherited_assumptions->applied_withdrawal = withdrawal;
-      if (withdrawal == Withdrawal::kComplete) {
-        timekeeper.withdraw_bound();
-      } else {
-        timekeeper.reacquire_bound();
-      }
-      save_scheduler.request_early_save();
+    if (withdrawal_counter.add_votes(vote_count, timekeeper.get_counter_time()) >
+        previous.tolerated_liar_count) {
+      timekeeper.withdraw_bound();
+    } else if (is_correction) {
+      timekeeper.reacquire_bound();
     }
-    if (confirmed_paths.count() == servers.get_server_count()) {
-      inherited_assumptions.reset();
-    }
+    save_scheduler.request_early_save();
   }
 
   /// Call after the timekeeper is created or reconfigured, and after a change of address.
@@ -215,8 +239,8 @@ struct Host::State {
         timekeeper.is_route_compensated() &&
             is_bound_near_target(*timekeeper.get_published_estimate()));
     ++calibration.sequence;
-    calibration.servers = servers.save_servers(paths.get_keys());
-    calibration.tolerated_liar_count = static_cast<std::uint8_t>(settings.get_liar_count());
+    calibration.servers = servers.save_servers(identities.get_servers());
+    calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
     calibration.envelope = settings.envelope;
     timekeeper.save_state(calibration, encoded_calibration);
     actions.start_save(encoded_calibration);
@@ -239,22 +263,20 @@ struct Host::State {
   HostActions& actions;
   NonceSource& nonce_source;
   ServerSet servers;
-  PathRegistry paths;
-  /// The servers whose index in the estimator is known to hold no other path's state.
-  std::bitset<kMaxServerCount> confirmed_paths;
+  ServerIdentities identities;
+  /// For the constructor of `timekeeper`.
+  StateIndexes saved_state_indexes;
   PollScheduler poll_scheduler;
   SaveScheduler save_scheduler;
   CounterTime next_review;
   bool was_route_compensated = false;
-  bool has_new_address = false;
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   HostProgress progress;
   AlarmSet alarms;
   Timekeeper timekeeper;
   std::optional<CounterTime> last_save_end;
-  /// Set from a reload or a restart until all addresses have been compared with them.
-  std::optional<BoundAssumptions> inherited_assumptions;
+  WithdrawalCounter withdrawal_counter;
   /// The latest save. Its buffers are reused.
   Calibration calibration;
   Bytes encoded_calibration;
@@ -265,7 +287,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
            CounterTicks now) {
   const ResumePlan plan = make_resume_plan(settings.counter_identity, calibrations, now);
   state_ = std::make_unique<State>(settings, plan, page_writer, nonce_source, actions, now);
-  state_->restore_declarations();
+  state_->apply_identities();
 
   Calibration& calibration = state_->calibration;
   calibration.counter_identity = settings.counter_identity;
@@ -286,8 +308,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   } else if (plan.is_same_counter_run && plan.calibration->envelope) {
     // Version 1 has no envelope, and no addresses to compare.
     const Calibration& saved = *plan.calibration;
-    state_->inherited_assumptions = {saved.servers, saved.tolerated_liar_count, *saved.envelope};
-    state_->check_inherited_assumptions();
+    state_->check_assumptions({saved.servers, saved.tolerated_liar_count, *saved.envelope});
   }
 }
 
@@ -322,9 +343,6 @@ void Host::handle_timer(CounterTicks now) {
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
                              std::exchange(state.pending_rejection_message, {}));
-  }
-  if (std::exchange(state.has_new_address, false)) [[unlikely]] {
-    state.check_inherited_assumptions();
   }
   state.timekeeper.handle_timer();
   state.observe_timekeeper();
@@ -390,32 +408,35 @@ bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) 
   return true;
 }
 
-void Host::set_server_identity(std::size_t server_index, const std::string& identity) {
-  state_->servers.set_identity(server_index, identity, state_->timekeeper.get_counter_time());
+void Host::set_server_lookup(std::size_t server_index, const LookupResult& lookup,
+                             CounterTicks now) {
+  if (!lookup.addresses.empty() && lookup != get_server_identities()[server_index].lookup) {
+    state_->change_identity(
+        server_index, [&] { return state_->identities.set_lookup(server_index, lookup); }, now);
+  }
 }
 
-void Host::set_server_address(std::size_t server_index, const std::string& address) {
-  if (state_->servers.set_address(server_index, address)) {
-    state_->confirmed_paths.reset();
-    state_->has_new_address = true;
-    state_->restore_declarations();
-  }
+void Host::select_next_address(std::size_t server_index, CounterTicks now) {
+  state_->change_identity(
+      server_index, [&] { return state_->identities.select_next_address(server_index); }, now);
+}
+
+const std::vector<ServerIdentity>& Host::get_server_identities() const {
+  return state_->identities.get_servers();
 }
 
 void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
-  const std::vector<SavedServer> saved_servers = state.servers.save_servers(state.paths.get_keys());
-  state.paths = restore_paths(saved_servers, state.settings.get_liar_count(), settings);
-  state.inherited_assumptions = {saved_servers, state.settings.get_liar_count(),
-                                 state.settings.envelope};
+  const BoundAssumptions previous = state.get_assumptions();
   state.settings = settings;
-  state.servers.reconfigure(settings, saved_servers);
-  state.confirmed_paths.reset();
+  const StateIndexes state_indexes = assign_servers(settings, state.identities);
+  state.servers.reconfigure(settings, previous.servers);
   state.next_review = counter_time + kFirstReviewDelay;
-  state.timekeeper.reconfigure(settings, state.paths.assign_paths(state.servers.get_path_keys()));
-  state.restore_declarations();
-  state.check_inherited_assumptions();
+  state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
+  state.apply_identities();
+  state.withdrawal_counter = {};
+  state.check_assumptions(previous);
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval,
                           settings.get_min_poll_interval(), settings.seed, counter_time};
 }
@@ -437,7 +458,11 @@ HostStatus Host::get_status(CounterTicks now) const {
   }
   status.servers.resize(state_->servers.get_server_count());
   state_->timekeeper.fill_status(now, status);
+  const VoteTable& votes = state_->identities.get_votes();
+  ServerMask polled_servers;
   for (std::size_t index = 0; index < status.servers.size(); ++index) {
+    status.servers[index].vote_index = votes.vote_indexes[index];
+    polled_servers[index] = !state_->servers.get_server(index).is_duplicate;
     state_->servers.fill_status(index, counter_time, status.servers[index]);
     if (state_->servers.get_server(index).get_poll_count() > 1) {
       status.servers[index].poll_interval = state_->poll_scheduler.get_poll_interval(index);
@@ -446,6 +471,7 @@ HostStatus Host::get_status(CounterTicks now) const {
           std::max(status.servers[index].poll_interval, 2 * state_->settings.poll_interval);
     }
   }
+  status.vote_count = votes.count_votes(polled_servers);
   status.advice = advise_on_status(status);
   return status;
 }

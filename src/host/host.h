@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/page_writer.h"
 #include "common/byte_stream.h"
@@ -66,17 +67,16 @@ class Host {
   /// host is refusing nothing.
   bool accept_time_jump(const std::string& operator_name, CounterTicks now);
 
-  /// Servers with the same non-empty `identity`, such as a resolved address and port, share one
-  /// vote.
-  void set_server_identity(std::size_t server_index, const std::string& identity);
-
-  /// Reports the address to which requests go. What the host has learned about a path follows this
-  /// address, across restarts too. Call it for all servers before passing a packet from a new one.
-  void set_server_address(std::size_t server_index, const std::string& address);
+  /// Reports what a server's name resolves to. An empty or unchanged result has no effect.
+  void set_server_lookup(std::size_t server_index, const LookupResult& lookup, CounterTicks now);
+  /// Reports that the server's address is silent or has no route.
+  void select_next_address(std::size_t server_index, CounterTicks now);
+  /// By server index. Requests must go to `address`, which the two calls above and reconfigure()
+  /// may change for any server.
+  [[nodiscard]] const std::vector<ServerIdentity>& get_server_identities() const;
 
   /// Applies `settings`, except the counter identity and the system time, while the page keeps
-  /// answering. Server indexes then refer to the new list, and the caller must set each server's
-  /// identity and address again.
+  /// answering. Server indexes then refer to the new list.
   void reconfigure(const HostSettings& settings, CounterTicks now);
 
   /// For a host that feeds chronyd: the reference ID that the server has if it follows this host.

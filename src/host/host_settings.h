@@ -8,6 +8,7 @@
 
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
+#include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -21,6 +22,20 @@ struct ServerSettings {
   std::optional<Duration> max_error;
   /// Servers with the same non-empty group are one fault domain, and have one vote.
   std::string group;
+  /// The configured name or number. If it is empty, `name` is the address and needs no lookup.
+  std::string address;
+  /// Empty if the kernel selects it.
+  std::string source_address;
+  /// What `address` is known to resolve to; Host::set_server_lookup() reports later results.
+  LookupResult lookup;
+
+  [[nodiscard]] ServerIdentity make_identity() const {
+    return {.name = name,
+            .configured_address = address.empty() ? name : address,
+            .source_address = source_address,
+            .group = group,
+            .lookup = address.empty() ? LookupResult{{name}} : lookup};
+  }
 };
 
 /// Requests to a server in one poll interval while faster polls narrow the bound.
@@ -50,22 +65,6 @@ struct HostSettings {
 
   [[nodiscard]] Duration get_min_poll_interval() const {
     return min_poll_interval.value_or(poll_interval / kDefaultFastPollCount);
-  }
-
-  [[nodiscard]] std::vector<std::size_t> get_vote_indexes() const {
-    std::vector<std::size_t> vote_indexes;
-    std::size_t vote_count = 0;
-    for (const ServerSettings& server : servers) {
-      const auto first = std::ranges::find(servers, server.group, &ServerSettings::group);
-      const bool is_new_vote = server.group.empty() || &*first == &server;
-      vote_indexes.push_back(is_new_vote ? vote_count++ : vote_indexes[first - servers.begin()]);
-    }
-    return vote_indexes;
-  }
-
-  [[nodiscard]] std::size_t get_liar_count() const {
-    return tolerated_liars.value_or(
-        get_tolerated_liar_count(std::ranges::max(get_vote_indexes()) + 1));
   }
 };
 

@@ -106,6 +106,8 @@ struct ServerStatus {
   /// Of the last exchange, after `max_error`.
   std::optional<Duration> root_distance;
   MinDelays min_delays;
+  /// Servers with the same index are one fault domain.
+  std::size_t vote_index = 0;
   DeclarationState declaration_state = DeclarationState::kTrusted;
   /// If a change of route disproved `min_delays`, a time before that change.
   std::optional<UnixTime> route_change_time;
@@ -146,6 +148,8 @@ struct HostStatus {
   std::optional<Rate> local_rate;
   std::optional<Rate> baseline_rate;
   Duration baseline_span{};
+  /// Of the polled servers.
+  std::size_t vote_count = 0;
   std::size_t tolerated_liar_count = 0;
   std::uint64_t contradiction_count = 0;
   /// The UTC midnight of a leap second that a quorum announces.

@@ -77,6 +77,7 @@ bool LeapTracker::has_expired(const Bound& bound) const {
 }
 
 void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
+  const std::size_t quorum = vote_table_.liar_count + 1;
   const UnixTime utc_before_leap = estimate.time - state_.offset;
   // Servers clear their flags at the leap second, so the vote closes shortly before it.
   if (state_.direction != 0 && utc_before_leap >= state_.leap_time - 2 * kSecond) {
@@ -85,7 +86,7 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
     }
     return;
   }
-  if (const Vote* announcement = find_announcement(quorum_, now);
+  if (const Vote* announcement = find_announcement(quorum, now);
       announcement != nullptr && utc_before_leap < announcement->leap_time) {
     state_.leap_time = announcement->leap_time;
     state_.direction = announcement->direction;
@@ -97,7 +98,7 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
   }
   const UnixTime month_end = find_month_end(utc_before_leap);
   const bool is_last_day = month_end - utc_before_leap <= kAnnouncementPeriod;
-  if ((is_last_day || state_.direction != 0) && count_votes({}, now) >= quorum_) {
+  if ((is_last_day || state_.direction != 0) && count_votes({}, now) >= quorum) {
     state_ = {.offset = state_.offset,
               .leap_time = is_last_day ? find_month_end(month_end) : month_end};
   } else if (state_.direction == 0 &&
@@ -121,15 +122,14 @@ std::optional<UnixTime> LeapTracker::get_leap_start() const {
 }
 
 std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now) const {
-  std::size_t vote_count = 0;
+  ServerMask supporters;
   for (std::size_t index = 0; index < votes_.size(); ++index) {
     const Vote& vote = votes_[index];
-    if (voting_servers_[index] && std::chrono::abs(now - vote.counter) <= kLiarWindow &&
-        vote.leap_time == candidate.leap_time && vote.direction == candidate.direction) {
-      ++vote_count;
-    }
+    supporters[index] =
+        voting_servers_[index] && std::chrono::abs(now - vote.counter) <= kLiarWindow &&
+        vote.leap_time == candidate.leap_time && vote.direction == candidate.direction;
   }
-  return vote_count;
+  return vote_table_.count_votes(supporters);
 }
 
 const LeapTracker::Vote* LeapTracker::find_announcement(std::size_t min_vote_count,

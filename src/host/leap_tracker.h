@@ -1,25 +1,25 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstddef>
 #include <optional>
 
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
 #include "host/calibration.h"
+#include "host/identity/vote_table.h"
 
 namespace curlew {
 
 /// Votes on leap second announcements, and converts between UTC and the continuous time scale.
 class LeapTracker {
  public:
-  LeapTracker(std::size_t tolerated_liar_count, const LeapState& state)
-      : quorum_(tolerated_liar_count + 1), state_(state) {}
+  LeapTracker(VoteTable vote_table, const LeapState& state)
+      : vote_table_(std::move(vote_table)), state_(state) {}
 
   /// Discards the votes, because the server indexes have changed.
-  void reset_votes(std::size_t tolerated_liar_count) {
-    quorum_ = tolerated_liar_count + 1;
+  void reset_votes(const VoteTable& vote_table) {
+    vote_table_ = vote_table;
     voting_servers_.reset();
     announcing_servers_.reset();
   }
@@ -60,13 +60,13 @@ class LeapTracker {
   /// Returns a recent announcement that has at least `min_vote_count` votes, or nullptr.
   [[nodiscard]] const Vote* find_announcement(std::size_t min_vote_count, CounterTime now) const;
 
-  std::size_t quorum_;
+  VoteTable vote_table_;
   LeapState state_;
   /// Earlier exchanges may be from either side of an undecided month end.
   CounterTime min_counter_send_;
   /// The servers that have replied, and those whose latest reply announces a leap second.
-  std::bitset<kMaxServerCount> voting_servers_;
-  std::bitset<kMaxServerCount> announcing_servers_;
+  ServerMask voting_servers_;
+  ServerMask announcing_servers_;
   std::array<Vote, kMaxServerCount> votes_{};
 };
 

@@ -37,9 +37,9 @@ void PlausibilityGuard::handle_counter_discontinuity(CounterTime last_counter, C
   }
 }
 
-std::optional<std::string> PlausibilityGuard::find_refusal_reason(
-    UnixTime time, CounterTime now, const Estimator& estimator,
-    std::size_t tolerated_liar_count) const {
+std::optional<std::string> PlausibilityGuard::find_refusal_reason(UnixTime time, CounterTime now,
+                                                                  const Estimator& estimator,
+                                                                  const VoteTable& votes) const {
   if (!system_clock_) {
     return std::nullopt;
   }
@@ -53,20 +53,24 @@ std::optional<std::string> PlausibilityGuard::find_refusal_reason(
     return std::nullopt;
   }
   const std::vector<SourceDiagnostics> sources = estimator.get_diagnostics(now).sources;
-  const auto count_sources = [&sources](SourceVerdict verdict) -> std::size_t {
-    return std::ranges::count(sources, verdict, &SourceDiagnostics::verdict);
-  };
-  const std::size_t supporter_count =
-      count_sources(SourceVerdict::kAccepted) + count_sources(SourceVerdict::kOutlier);
+  ServerMask supporters;
+  ServerMask answering_servers;
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    const SourceVerdict verdict = sources[index].verdict;
+    supporters[index] = verdict == SourceVerdict::kAccepted || verdict == SourceVerdict::kOutlier;
+    answering_servers[index] = verdict != SourceVerdict::kSilent;
+  }
+  const std::size_t vote_count = votes.get_vote_count();
+  const std::size_t supporter_count = votes.count_votes(supporters);
   const bool is_vote_complete =
-      count_sources(SourceVerdict::kSilent) == 0 || elapsed >= kSilentServerTimeout;
-  if (supporter_count > tolerated_liar_count + 1 ||
-      (2 * supporter_count > sources.size() && is_vote_complete)) {
+      votes.count_votes(answering_servers) == vote_count || elapsed >= kSilentServerTimeout;
+  if (supporter_count > votes.liar_count + 1 ||
+      (2 * supporter_count > vote_count && is_vote_complete)) {
     return std::nullopt;
   }
   return fmt::format(
       "only {} of {} servers support a time that is {} from the system clock", supporter_count,
-      sources.size(),
+      vote_count,
       format_duration(std::chrono::round<std::chrono::seconds>(std::chrono::abs(lead))));
 }
 

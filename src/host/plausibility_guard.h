@@ -1,11 +1,11 @@
 #pragma once
 
-#include <cstddef>
 #include <optional>
 #include <string>
 
 #include "estimator/estimator.h"
 #include "host/calibration.h"
+#include "host/identity/vote_table.h"
 
 namespace curlew {
 
@@ -24,9 +24,9 @@ class PlausibilityGuard {
                                     Duration suspended_duration);
 
   /// Returns why `time`, which `estimator` gives at `now`, must not be served.
-  [[nodiscard]] std::optional<std::string> find_refusal_reason(
-      UnixTime time, CounterTime now, const Estimator& estimator,
-      std::size_t tolerated_liar_count) const;
+  [[nodiscard]] std::optional<std::string> find_refusal_reason(UnixTime time, CounterTime now,
+                                                               const Estimator& estimator,
+                                                               const VoteTable& votes) const;
 
  private:
   std::optional<TimeAnchor> system_clock_;

@@ -32,7 +32,8 @@ class DuplicateFilter {
 /// A timekeeper on a private page, whose 1 GHz counter starts at zero.
 class ReplayHost {
  public:
-  explicit ReplayHost(HostSettings settings) : settings_(std::move(settings)) {
+  explicit ReplayHost(VoteTable votes) : votes_(std::move(votes)) {
+    settings_.servers.resize(votes_.vote_indexes.size());
     settings_.counter_identity.boot_id = "replay";
     start_timekeeper({});
   }
@@ -73,7 +74,7 @@ class ReplayHost {
     StateIndexes state_indexes(settings_.servers.size());
     std::iota(state_indexes.begin(), state_indexes.end(), std::size_t{0});
     timekeeper_.emplace(settings_, make_resume_plan(settings_.counter_identity, calibrations, now_),
-                        state_indexes, page_writer_, observer_, alarms_, now_);
+                        votes_, state_indexes, page_writer_, observer_, alarms_, now_);
   }
 
   void run_until(CounterTime counter) {
@@ -99,6 +100,7 @@ class ReplayHost {
   }
 
   HostSettings settings_;
+  VoteTable votes_;
   std::multimap<CounterTime, std::function<void()>> events_;
   ClockPage page_;
   CounterTicks now_ = 0;
@@ -113,11 +115,12 @@ class ReplayHost {
 
 void replay_trace(const Trace& trace, const ReplayOptions& options,
                   const std::function<void(const ReplayAnswer&)>& handle_answer) {
-  HostSettings settings;
   // A trace without exchanges is a host whose only server is silent.
-  settings.servers.resize(std::max<std::size_t>(trace.server_names.size(), 1));
-  settings.tolerated_liars = options.tolerated_liars;
-  ReplayHost host(settings);
+  VoteTable votes{std::vector<std::size_t>(std::max<std::size_t>(trace.server_names.size(), 1))};
+  std::iota(votes.vote_indexes.begin(), votes.vote_indexes.end(), std::size_t{0});
+  votes.liar_count =
+      options.tolerated_liars.value_or(get_tolerated_liar_count(votes.get_vote_count()));
+  ReplayHost host(std::move(votes));
   const auto to_host_counter = [&trace](CounterTime counter) {
     return CounterTime{counter - trace.min_counter + kStartLead};
   };

@@ -4,15 +4,21 @@
 
 #include <algorithm>
 
+#include "estimator/bound/fault_model.h"
+
 namespace curlew {
 namespace {
 
 /// Queueing makes an honest server an outlier for seconds at a time. The estimator acts on that at
 /// once, but operators hear only of a disagreement that lasts.
 constexpr Duration kMinOutlierDuration = std::chrono::seconds{30};
+/// Allows for two lost replies.
+constexpr int kMaxSilentPollCount = 4;
+/// A server's samples vote for minutes after its last reply, but operators hear of it sooner.
+constexpr Duration kMinSilenceDuration = std::chrono::seconds{15};
 
 ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdict,
-                           CounterTime now) {
+                           Duration poll_interval, CounterTime now) {
   if (server.is_duplicate) {
     return ServerVerdict::kDuplicate;
   }
@@ -22,6 +28,11 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
   if (source_verdict == SourceVerdict::kSilent &&
       server.exchange_count == server.exchange_count_at_reload) {
     source_verdict = server.reviewed_verdict;
+  }
+  if (!server.last_exchange ||
+      now - *server.last_exchange >
+          std::max(kMinSilenceDuration, kMaxSilentPollCount * poll_interval)) {
+    source_verdict = SourceVerdict::kSilent;
   }
   switch (source_verdict) {
     case SourceVerdict::kAccepted:
@@ -55,6 +66,7 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     ServerState& server = servers_.emplace_back(settings, servers_.size());
     const auto old_server = std::ranges::find_if(old_servers, [&](const ServerState& candidate) {
       return candidate.settings.name == server_settings.name &&
+             candidate.settings.source_address == server_settings.source_address &&
              candidate.settings.association == server_settings.association;
     });
     if (old_server != old_servers.end() && settings.poll_interval == poll_interval_) {
@@ -62,17 +74,12 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       old_servers.erase(old_server);
       server.settings = server_settings;
       server.association.discard_requests();
-      server.is_duplicate = false;
       server.declaration_state = DeclarationState::kTrusted;
       server.fast_poll_policy = {};
       server.exchange_count_at_reload = server.exchange_count;
-      server.identity.clear();
-      server.address.clear();
     }
-    restore_disproof(server);
   }
   poll_interval_ = settings.poll_interval;
-  vote_registry_ = {};
 }
 
 void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now) {
@@ -100,62 +107,42 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
   }
 }
 
-void ServerSet::set_identity(std::size_t server_index, const std::string& identity,
-                             CounterTime now) {
+void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
+    const ServerIdentity& identity = identities[index];
+    ServerState& server = servers_[index];
+    if (identity.address != server.address) {
+      set_address(index, identity.address);
+    }
+    if (identity.is_duplicate) {
+      server.association.discard_requests();
+    }
+    server.is_duplicate = identity.is_duplicate;
+    server.is_path_confirmed = identity.path_address == identity.address;
+    restore_disproof(server);
+  }
+}
+
+void ServerSet::set_address(std::size_t server_index, const std::string& address) {
   ServerState& server = servers_[server_index];
-  if (identity == server.identity) {
-    return;
-  }
-  if (!server.identity.empty() && !server.is_duplicate) {
-    vote_registry_.release_identity(server.identity, now);
-  }
-  if (!server.identity.empty()) {
-    server.backoff = {poll_interval_, server_index};
-  }
-  server.identity = identity;
   server.association.discard_requests();
-  // A duplicate waits for its next poll, so that a group whose identity changes keeps its voter.
-  if (!server.is_duplicate) {
-    claim_vote(server_index, now);
-  }
-}
-
-bool ServerSet::set_address(std::size_t server_index, const std::string& address) {
-  ServerState& server = servers_[server_index];
-  if (address == server.address) {
-    return false;
-  }
-  if (!server.address.empty()) {
-    server.association.discard_requests();
-    server.fast_poll_policy = {};
-  }
-  server.error_limit = ServerErrorLimit(find_healthy_distance({.address = address}));
+  server.backoff = {poll_interval_, server_index};
+  server.fast_poll_policy = {};
+  server.error_limit = ServerErrorLimit(find_healthy_distance(address));
+  server.reviewed_verdict = SourceVerdict::kSilent;
+  server.last_drop.reset();
+  server.outlier_since.reset();
   server.address = address;
-  restore_disproof(server);
-  return true;
 }
 
-std::vector<PathKey> ServerSet::get_path_keys() const {
-  std::vector<PathKey> keys;
-  keys.reserve(servers_.size());
-  for (const ServerState& server : servers_) {
-    keys.push_back({server.settings.name, server.is_duplicate ? "" : server.address});
-  }
-  return keys;
-}
-
-std::vector<SavedServer> ServerSet::save_servers(std::span<const PathKey> paths) const {
+std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity> identities) const {
   std::vector<SavedServer> saved_servers;
-  saved_servers.reserve(paths.size());
-  for (std::size_t index = 0; index < paths.size(); ++index) {
+  saved_servers.reserve(servers_.size());
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
     const ServerState& server = servers_[index];
-    // A disproof needs a key even while the estimator has no state for the path.
-    const PathKey path =
-        paths[index] == PathKey{} && server.declaration_state != DeclarationState::kTrusted
-            ? PathKey{server.settings.name}
-            : paths[index];
-    saved_servers.push_back({path, find_healthy_distance(path), server.settings.min_delays,
-                             server.settings.max_error, server.declaration_state});
+    saved_servers.push_back({identities[index], server.error_limit.get_healthy_distance(),
+                             server.settings.min_delays, server.settings.max_error,
+                             server.declaration_state});
   }
   return saved_servers;
 }
@@ -164,23 +151,23 @@ void ServerSet::restore_disproof(ServerState& server) const {
   for (const SavedServer& saved : saved_servers_) {
     if (server.declaration_state == DeclarationState::kTrusted &&
         saved.min_delays == server.settings.min_delays &&
-        (saved.path.name == server.settings.name ||
-         (!server.address.empty() && saved.path.address == server.address))) {
+        (saved.identity.name == server.settings.name ||
+         (!server.address.empty() && saved.identity.address == server.address))) {
       server.declaration_state = saved.declaration_state;
     }
   }
 }
 
-std::optional<Duration> ServerSet::find_healthy_distance(const PathKey& path) const {
-  if (path.address.empty()) {
+std::optional<Duration> ServerSet::find_healthy_distance(const std::string& address) const {
+  if (address.empty()) {
     return std::nullopt;
   }
-  if (const auto server = std::ranges::find(servers_, path.address, &ServerState::address);
+  if (const auto server = std::ranges::find(servers_, address, &ServerState::address);
       server != servers_.end()) {
     return server->error_limit.get_healthy_distance();
   }
-  const auto saved = std::ranges::find_if(saved_servers_, [&path](const SavedServer& server) {
-    return server.path.address == path.address;
+  const auto saved = std::ranges::find_if(saved_servers_, [&address](const SavedServer& server) {
+    return server.identity.address == address;
   });
   return saved != saved_servers_.end() ? saved->healthy_root_distance : std::nullopt;
 }
@@ -214,10 +201,11 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   status.min_delays = server.settings.min_delays;
   status.declaration_state = server.declaration_state;
   status.root_distance = server.root_distance;
-  status.verdict = find_verdict(server, status.diagnostics.verdict, now);
+  status.poll_interval = get_poll_interval(server);
+  status.verdict = find_verdict(server, status.diagnostics.verdict, status.poll_interval, now);
   status.reason = get_description(status.verdict);
   if (status.verdict == ServerVerdict::kDuplicate) {
-    status.reason += fmt::format(" ({})", server.identity);
+    status.reason += fmt::format(" ({})", server.address);
   } else if (status.verdict == ServerVerdict::kKissCode ||
              status.verdict == ServerVerdict::kInvalidReplies) {
     status.reason += fmt::format(" ({})", get_reply_status_name(server.last_drop_reason));
@@ -228,7 +216,6 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   if (server.last_exchange) {
     status.last_exchange_age = now - *server.last_exchange;
   }
-  status.poll_interval = std::max(poll_interval_, server.backoff.get_min_interval());
   status.request_count = server.association.get_request_count();
   status.reply_counts = server.association.get_reply_counts();
   status.stratum = server.stratum;
@@ -238,19 +225,14 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
 }
 
 bool ServerSet::has_independent_server(CounterTime now) const {
-  // Allows for two lost replies.
-  constexpr int kMaxPollCount = 4;
   return std::ranges::any_of(servers_, [&](const ServerState& server) {
     return !server.is_fed_by_curlew && server.last_exchange &&
-           now - *server.last_exchange <=
-               kMaxPollCount * std::max(poll_interval_, server.backoff.get_min_interval());
+           now - *server.last_exchange <= kMaxSilentPollCount * get_poll_interval(server);
   });
 }
 
-void ServerSet::claim_vote(std::size_t server_index, CounterTime now) {
-  ServerState& server = servers_[server_index];
-  server.is_duplicate = !server.identity.empty() &&
-                        !vote_registry_.claim_identity(server.identity, server_index, now);
+Duration ServerSet::get_poll_interval(const ServerState& server) const {
+  return std::max(poll_interval_, server.backoff.get_min_interval());
 }
 
 }  // namespace curlew

@@ -11,7 +11,6 @@
 #include "host/host_status.h"
 #include "host/request_backoff.h"
 #include "host/server_error_limit.h"
-#include "host/vote_registry.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -34,6 +33,8 @@ struct ServerState {
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
   bool is_duplicate = false;
+  /// Whether the estimator's state at this index describes `address`.
+  bool is_path_confirmed = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
   /// Of `settings.min_delays`. It is a copy of the timekeeper's, which outlasts reloads and
@@ -53,8 +54,8 @@ struct ServerState {
   /// silence.
   SourceVerdict reviewed_verdict = SourceVerdict::kSilent;
   std::optional<std::uint64_t> exchange_count_at_reload;
+  /// In use; empty until the name resolves.
   std::string address;
-  std::string identity;
 };
 
 /// Tracks which servers may be polled, and why the others may not.
@@ -62,8 +63,8 @@ class ServerSet {
  public:
   ServerSet(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
-  /// A server keeps its counters and its backoff if its name and association stay the same. All
-  /// identities and addresses are unknown afterwards.
+  /// A server keeps its counters and its backoff if its name and association stay the same. Call
+  /// set_identities() next.
   void reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
   [[nodiscard]] ServerState& get_server(std::size_t server_index) { return servers_[server_index]; }
@@ -74,9 +75,6 @@ class ServerSet {
     ServerState& server = servers_[server_index];
     if (is_extra) {
       return server.get_poll_count() > 1 && server.fast_poll_policy.admit_extra_request();
-    }
-    if (server.is_duplicate) [[unlikely]] {
-      claim_vote(server_index, now);
     }
     if (server.is_duplicate || !server.backoff.admit_request(now)) {
       return false;
@@ -99,14 +97,11 @@ class ServerSet {
   /// Counts a packet, and adapts that server's backoff only.
   void record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now);
 
-  void set_identity(std::size_t server_index, const std::string& identity, CounterTime now);
+  /// A server with a new address forgets what the old one told it.
+  void set_identities(std::span<const ServerIdentity> identities);
 
-  /// Returns whether `address` differs from the server's previous one.
-  bool set_address(std::size_t server_index, const std::string& address);
-
-  [[nodiscard]] std::vector<PathKey> get_path_keys() const;
-  /// Returns the saved form of the servers. `paths` has one key for each.
-  [[nodiscard]] std::vector<SavedServer> save_servers(std::span<const PathKey> paths) const;
+  [[nodiscard]] std::vector<SavedServer> save_servers(
+      std::span<const ServerIdentity> identities) const;
 
   /// Call every few seconds with the estimator's `sources`.
   void review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now);
@@ -118,15 +113,15 @@ class ServerSet {
   void fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const;
 
  private:
-  [[nodiscard]] std::optional<Duration> find_healthy_distance(const PathKey& path) const;
+  [[nodiscard]] std::optional<Duration> find_healthy_distance(const std::string& address) const;
+  [[nodiscard]] Duration get_poll_interval(const ServerState& server) const;
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void restore_disproof(ServerState& server) const;
-  void claim_vote(std::size_t server_index, CounterTime now);
+  void set_address(std::size_t server_index, const std::string& address);
 
   std::vector<ServerState> servers_;
   Duration poll_interval_{};
   std::vector<SavedServer> saved_servers_;
-  VoteRegistry vote_registry_;
 };
 
 }  // namespace curlew

@@ -39,7 +39,7 @@ bool is_in_range(const Exchange& exchange) {
 
 }  // namespace
 
-Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
+Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, VoteTable votes,
                        const StateIndexes& state_indexes, PageWriter& page_writer,
                        HostObserver& observer, AlarmSet& alarms, CounterTicks now)
     : scale_(plan.ticks_per_second),
@@ -48,11 +48,11 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan,
       exchange_deadline_(now_ + kCommitWait),
       timer_deadline_(exchange_deadline_),
       observer_(observer),
-      tolerated_liar_count_(settings.get_liar_count()),
+      votes_(std::move(votes)),
       alarms_(alarms),
       publisher_(page_writer, observer, scale_, settings.counter_identity.nominal_ticks_per_second),
       plausibility_guard_(settings.system_time, now_),
-      leap_tracker_(tolerated_liar_count_,
+      leap_tracker_(votes_,
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
   create_estimator(settings);
   if (plan.calibration != nullptr && plan.is_same_oscillator) {
@@ -99,27 +99,28 @@ void Timekeeper::create_estimator(const HostSettings& settings) {
   EstimatorSettings estimator_settings{.server_count = settings.servers.size(),
                                        .envelope = settings.envelope,
                                        .use_route_floors = settings.use_route_floors,
-                                       .tolerated_liars = settings.tolerated_liars,
-                                       .vote_indexes = settings.get_vote_indexes()};
+                                       .tolerated_liars = votes_.liar_count,
+                                       .vote_indexes = votes_.vote_indexes};
   estimator_settings.envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
   estimator_ = settings.estimator_factory(estimator_settings);
   declaration_monitor_ = DeclarationMonitor(std::move(estimator_settings));
 }
 
-void Timekeeper::reconfigure(const HostSettings& settings, const StateIndexes& state_indexes) {
+void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& votes,
+                             const StateIndexes& state_indexes) {
   check_contradictions(estimator_->get_diagnostics(now_));
   earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);
   Bytes state;
   ByteWriter writer(state);
   estimator_->save_state(writer);
+  votes_ = votes;
   create_estimator(settings);
   ByteReader reader(state);
   has_restored_estimator_ = estimator_->restore_state(
       reader, {.is_same_boot = true, .now = now_, .saved_server_indexes = state_indexes});
   has_restored_bound_ = has_bound();
 
-  tolerated_liar_count_ = settings.get_liar_count();
-  leap_tracker_.reset_votes(tolerated_liar_count_);
+  leap_tracker_.reset_votes(votes_);
   disagreeing_servers_.reset();
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
   acquisition_end_ = now_ + kAcquisitionDuration;
@@ -341,7 +342,7 @@ bool Timekeeper::apply_guards(UnixTime time) {
     return false;
   }
   if (const auto reason =
-          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, tolerated_liar_count_)) {
+          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, votes_)) {
     withhold_time(ServiceLimit::kImplausibleTime);
     alarms_.raise_alarm(AlarmKind::kImplausibleTime, *reason);
     return false;
@@ -465,7 +466,7 @@ bool Timekeeper::record_disagreement(const Exchange& exchange) {
       exchange.server_transmit - exchange.root_distance - elapsed > bound.latest ||
       exchange.server_receive + exchange.root_distance - (elapsed - round_trip) < bound.earliest;
   disagreeing_servers_[exchange.server_index] = disagrees;
-  return disagrees && disagreeing_servers_.count() > tolerated_liar_count_;
+  return disagrees && votes_.count_votes(disagreeing_servers_) > votes_.liar_count;
 }
 
 /// After a restart without a saved bound, the old segment knows the rate better than the first

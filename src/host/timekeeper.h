@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -22,7 +21,7 @@ class Timekeeper {
  public:
   /// Keeps the non-const references. Does not change the page or call `observer`. `state_indexes`
   /// refer to the calibration of `plan`.
-  Timekeeper(const HostSettings& settings, const ResumePlan& plan,
+  Timekeeper(const HostSettings& settings, const ResumePlan& plan, VoteTable votes,
              const StateIndexes& state_indexes, PageWriter& page_writer, HostObserver& observer,
              AlarmSet& alarms, CounterTicks now);
 
@@ -53,7 +52,8 @@ class Timekeeper {
   /// Replaces the estimator with one for `settings`, which continues from the paths in
   /// `state_indexes`. The page keeps its segment until the new estimator has a better one. The
   /// caller must restore the states of the declarations.
-  void reconfigure(const HostSettings& settings, const StateIndexes& state_indexes);
+  void reconfigure(const HostSettings& settings, const VoteTable& votes,
+                   const StateIndexes& state_indexes);
 
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
@@ -135,7 +135,7 @@ class Timekeeper {
   CounterTime declaration_review_counter_;
   HostObserver& observer_;
   /// The servers whose latest exchange lies outside the published bound.
-  std::bitset<kMaxServerCount> disagreeing_servers_;
+  ServerMask disagreeing_servers_;
   /// On the continuous scale. While it is unset, `withholding_limit_` is the reason.
   std::optional<Estimate> published_estimate_;
   std::optional<Rate> first_published_rate_;
@@ -154,7 +154,7 @@ class Timekeeper {
   std::uint64_t contradiction_count_ = 0;
   /// Of the estimators that reconfigure() replaced, and of `declaration_monitor_`.
   std::uint64_t earlier_contradiction_count_ = 0;
-  std::size_t tolerated_liar_count_;
+  VoteTable votes_;
   AlarmSet& alarms_;
   PagePublisher publisher_;
   JumpGuard jump_guard_;

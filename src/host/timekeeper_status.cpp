@@ -49,7 +49,7 @@ void Timekeeper::fill_status(CounterTicks now, HostStatus& status) const {
   status.local_rate = to_page_rate(diagnostics.local_rate);
   status.baseline_rate = to_page_rate(diagnostics.baseline_rate);
   status.baseline_span = diagnostics.baseline_span;
-  status.tolerated_liar_count = tolerated_liar_count_;
+  status.tolerated_liar_count = votes_.liar_count;
   status.contradiction_count = earlier_contradiction_count_ + diagnostics.contradiction_count;
 
   if (published_estimate_ && publisher_.predict_reading(now).has_time()) {

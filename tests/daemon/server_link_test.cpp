@@ -1,10 +1,10 @@
 #include "daemon/server_link.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <future>
+#include <set>
 
-#include "daemon/server_identities.h"
 #include "support/loopback.h"
 
 namespace curlew {
@@ -15,153 +15,200 @@ using Addresses = std::vector<SocketAddress>;
 
 class ServerLinkTest : public testing::Test {
  public:
-  void finish_lookup(ServerLink& link) {
-    ASSERT_TRUE(link.get_worker().wait_until_idle(std::chrono::steady_clock::now() + 1min));
-    completions.run_completions();
+  void start_link(const TransportOptions& options = {}) {
+    link.emplace(config, options, environment);
+    finish_lookup();
   }
 
-  void send_requests(ServerLink& link, int count) {
+  void finish_lookup() {
+    ServerLookup& lookup = link->get_lookup();
+    ASSERT_TRUE(lookup.get_worker().wait_until_idle(std::chrono::steady_clock::now() + 1min));
+    completions.run_completions();
+    link->set_address(first_address.to_string());
+  }
+
+  void send_requests(int count) {
     for (int index = 0; index < count; ++index) {
-      link.send_request(Bytes(48), now += 1s);
+      link->send_request(0, Bytes(48), now += 1s);
     }
   }
 
+  /// Sends a request, and returns the source that the server sees.
+  SocketAddress find_source(FlowId flow_id) {
+    link->send_request(flow_id, Bytes(48), now += 1ms);
+    return wait_for_datagram(first_server, batch).sender;
+  }
+
+  [[nodiscard]] std::vector<pollfd> get_poll_entries() const {
+    std::vector<pollfd> entries;
+    link->append_poll_entries(now + 100ms, entries);
+    return entries;
+  }
+
   UdpSocket first_server = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
-  UdpSocket second_server = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
   SocketAddress first_address = first_server.get_local_address();
-  SocketAddress second_address = second_server.get_local_address();
+  SocketAddress second_address = make_address("127.0.0.2", first_address.get_port());
+  ReceiveBatch batch{1};
   Result<Addresses> lookup_result = Addresses{first_address, second_address};
   int lookup_count = 0;
-  SteadyTime now;
+  bool can_open_socket = true;
+  SteadyTime now{1h};
   Log log{LogLevel::kWarn};
   CompletionQueue completions;
-  LinkEnvironment environment{log, completions,
-                              [](const SocketAddress& address) {
-                                return open_kernel_transport(address, {read_steady_counter});
-                              },
-                              [](std::size_t, const Addresses&) {},
-                              [this](const HostAndPort&) {
-                                ++lookup_count;
-                                return lookup_result;
-                              }};
+  LinkEnvironment environment{
+      log,
+      completions,
+      [this](const SocketAddress& /*address*/, const TransportOptions& options) {
+        return can_open_socket
+                   ? open_kernel_transport(first_address, {read_steady_counter}, options)
+                   : make_failure("no route");
+      },
+      {[this](const HostAndPort&) {
+        ++lookup_count;
+        return lookup_result;
+      }}};
   ServerConfig config{.name = "time", .address = {"time.invalid", 123}};
+  std::optional<ServerLink> link;
 };
 
 TEST_F(ServerLinkTest, BlockedResolverDoesNotBlockRequests) {
   std::promise<Addresses> answer;
-  environment.resolve_name = [&](const HostAndPort&) { return answer.get_future().get(); };
-  ServerLink link(0, config, environment);
-  send_requests(link, 100);
-  EXPECT_LT(link.get_awaited_descriptor(), 0);
+  environment.resolver.resolve_name = [&](const HostAndPort&) { return answer.get_future().get(); };
+  link.emplace(config, TransportOptions{}, environment);
+  link->set_address(first_address.to_string());
+  send_requests(100);
+  EXPECT_TRUE(get_poll_entries().empty());
 
   answer.set_value({first_address});
-  finish_lookup(link);
-  EXPECT_EQ(link.get_status().address, first_address.to_string());
+  finish_lookup();
+  EXPECT_EQ(link->get_status().address, first_address.to_string());
 }
 
 TEST_F(ServerLinkTest, AnsweringServerIsResolvedOnce) {
-  ServerLink link(0, config, environment);
+  start_link();
   for (int round = 0; round < 20; ++round) {
-    finish_lookup(link);
-    link.record_exchange();
-    send_requests(link, 4);
+    finish_lookup();
+    link->record_exchange();
+    send_requests(4);
   }
   EXPECT_EQ(lookup_count, 1);
-  EXPECT_EQ(link.get_status().address, first_address.to_string());
+  EXPECT_FALSE(link->take_address_failure());
 }
 
-TEST_F(ServerLinkTest, SilenceSelectsTheNextAddressEvenIfTheResolverFails) {
-  ServerLink link(0, config, environment);
-  finish_lookup(link);
+TEST_F(ServerLinkTest, SilenceAsksForTheNextAddressEvenIfTheResolverFails) {
+  start_link();
   lookup_result = make_failure("resolver timeout");
-  send_requests(link, SilenceDetector::kMinUnansweredCount + 1);
-  finish_lookup(link);
-
-  EXPECT_EQ(link.get_status().error, "resolver timeout");
-  ReceiveBatch batch(1);
-  EXPECT_EQ(wait_for_datagram(second_server, batch).bytes.size(), 48U);
+  send_requests(SilenceDetector::kMinUnansweredCount + 1);
+  finish_lookup();
+  EXPECT_TRUE(link->take_address_failure());
+  EXPECT_EQ(link->get_status().error, "resolver timeout");
+  EXPECT_EQ(link->get_lookup().find_address(second_address.to_string()), second_address);
 }
 
-TEST_F(ServerLinkTest, SilenceKeepsTheSourcePortOfEachAddress) {
-  for (const Addresses& addresses : {Addresses{first_address}, {first_address, second_address}}) {
-    lookup_result = addresses;
-    ServerLink link(0, config, environment);
-    finish_lookup(link);
-    send_requests(link, 120);
-    finish_lookup(link);
-
-    ReceiveBatch batch(1);
-    const SocketAddress source = wait_for_datagram(first_server, batch).sender;
-    int request_count = 1;
-    for (auto datagrams = batch.receive_datagrams(first_server); !datagrams.empty();
-         datagrams = batch.receive_datagrams(first_server), ++request_count) {
-      EXPECT_EQ(datagrams.front().sender, source);
-    }
-    EXPECT_GT(request_count, 40);
+TEST_F(ServerLinkTest, EachAddressWithoutARouteIsTriedOnce) {
+  can_open_socket = false;
+  start_link();
+  for (const bool has_next_address : {true, false}) {
+    send_requests(1);
+    EXPECT_EQ(link->take_address_failure(), has_next_address);
+    EXPECT_EQ(link->get_status().error, has_next_address ? "" : "no route");
   }
 }
 
-TEST_F(ServerLinkTest, SocketIsAwaitedWhileAReplyMayBeOutstanding) {
-  ServerLink link(0, config, environment);
-  finish_lookup(link);
-  for (const int request_count : {1, 2, 1}) {
-    send_requests(link, request_count);
-    EXPECT_GE(link.get_awaited_descriptor(), 0);
-    link.record_exchange();
-    EXPECT_EQ(link.get_awaited_descriptor() >= 0, request_count > 1);
+TEST_F(ServerLinkTest, SilenceReplacesTheSourcePort) {
+  start_link();
+  const SocketAddress source = find_source(0);
+  for (int count = 1; count < SilenceDetector::kMinUnansweredCount; ++count) {
+    EXPECT_EQ(find_source(0), source);
+  }
+  now += 1s;
+  EXPECT_NE(find_source(0), source);
+  EXPECT_EQ(get_poll_entries().size(), 1U);
+}
+
+TEST_F(ServerLinkTest, RecentFlowsKeepTheirSourcePorts) {
+  start_link();
+  const SocketAddress first_source = find_source(100);
+  std::set<std::uint16_t> ports{first_source.get_port()};
+  for (FlowId flow_id = 1; flow_id < kMaxFlowCount; ++flow_id) {
+    EXPECT_TRUE(ports.insert(find_source(flow_id).get_port()).second);
+  }
+  for (FlowId flow_id = 10; flow_id < 30; ++flow_id) {
+    EXPECT_EQ(find_source(100), first_source);
+    EXPECT_NE(find_source(flow_id), first_source);
+    EXPECT_EQ(get_poll_entries().size(), kMaxFlowCount);
+  }
+}
+
+TEST_F(ServerLinkTest, NewFlowWithoutAFreeDescriptorUsesTheLatestSocket) {
+  start_link();
+  const SocketAddress source = find_source(0);
+  can_open_socket = false;
+  EXPECT_EQ(find_source(1), source);
+}
+
+TEST_F(ServerLinkTest, RequestsLeaveFromTheSourceAddress) {
+  start_link({.source_address = make_address("127.0.0.3")});
+  const SocketAddress source = find_source(0);
+  EXPECT_EQ(source, make_address("127.0.0.3", source.get_port()));
+}
+
+TEST_F(ServerLinkTest, SocketIsAwaitedUntilBothRequestsOfAPairAreAnswered) {
+  start_link();
+  std::ignore = find_source(0);
+  const SocketAddress source = find_source(0);
+  for (const std::size_t expected_entry_count : {1, 0}) {
+    const int descriptor = get_poll_entries().at(0).fd;
+    ASSERT_TRUE(first_server.send_datagram(Bytes(48), source));
+    while (!link->receive_reply(descriptor)) {
+      wait_until_readable(descriptor);
+    }
+    link->record_exchange();
+    EXPECT_EQ(get_poll_entries().size(), expected_entry_count);
   }
 }
 
 class AliasTest : public ServerLinkTest {
  public:
-  AliasTest() {
-    config.address = {"::1", ipv6_address.get_port()};
-    environment.open_transport = [this](const SocketAddress&) {
-      return open_kernel_transport(first_address, {read_steady_counter});
-    };
-    environment.handle_addresses = [this](std::size_t, const Addresses& addresses) {
-      known_addresses = addresses;
-    };
-  }
+  AliasTest() { config.address = {"::1", ipv6_address.get_port()}; }
 
   SocketAddress ipv6_address = make_address("::1", first_address.get_port());
   Addresses dual_stack_pair{ipv6_address, first_address};
-  Addresses known_addresses;
 };
 
 TEST_F(AliasTest, LookupIsRepeatedUntilItGivesOneAddressOfEachFamily) {
   Addresses aliases;
-  environment.find_aliases = [&](const SocketAddress&) { return aliases; };
-  ServerLink link(0, config, environment);
-  finish_lookup(link);
-  finish_lookup(link);
+  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
+  start_link();
   for (const Addresses& answer :
        {Addresses{first_address}, Addresses{ipv6_address, first_address, second_address},
         dual_stack_pair}) {
-    EXPECT_EQ(known_addresses, Addresses{ipv6_address});
+    EXPECT_EQ(link->get_lookup().get_result(), (LookupResult{{ipv6_address.to_string()}, ""}));
     aliases = answer;
     for (const Duration delay : {0min, 5min}) {
-      link.send_request(Bytes(48), now += delay);
-      link.record_exchange();
+      link->send_request(0, Bytes(48), now += delay);
+      link->record_exchange();
     }
-    finish_lookup(link);
+    finish_lookup();
   }
-  EXPECT_EQ(known_addresses, dual_stack_pair);
+  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
 }
 
 TEST_F(AliasTest, BlockedLookupDelaysTheFirstRequestBriefly) {
   std::promise<Addresses> answer;
-  environment.find_aliases = [&](const SocketAddress&) { return answer.get_future().get(); };
-  ServerLink link(0, config, environment);
-  completions.run_completions();
-  send_requests(link, 1);
-  EXPECT_LT(link.get_awaited_descriptor(), 0);
-  send_requests(link, 1);
-  EXPECT_GE(link.get_awaited_descriptor(), 0);
+  environment.resolver.find_aliases = [&](const SocketAddress&) {
+    return answer.get_future().get();
+  };
+  link.emplace(config, TransportOptions{}, environment);
+  link->set_address(ipv6_address.to_string());
+  send_requests(1);
+  EXPECT_TRUE(get_poll_entries().empty());
+  send_requests(1);
+  EXPECT_EQ(get_poll_entries().size(), 1U);
 
   answer.set_value(dual_stack_pair);
-  finish_lookup(link);
-  EXPECT_EQ(known_addresses, dual_stack_pair);
+  finish_lookup();
+  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
 }
 
 TEST(SilenceDetectorTest, BacksOffToTheMaximumTimeout) {
@@ -171,27 +218,6 @@ TEST(SilenceDetectorTest, BacksOffToTheMaximumTimeout) {
     timeout_count += detector.record_request(SteadyTime{elapsed}) && elapsed >= 1h ? 1 : 0;
   }
   EXPECT_EQ(timeout_count, 1h / SilenceDetector::kMaxTimeout);
-}
-
-TEST(ServerIdentitiesTest, DualStackNameJoinsBothOfItsAddressesInAnyOrder) {
-  const SocketAddress ipv4 = make_address("127.0.0.1", 123);
-  const SocketAddress ipv6 = make_address("::1", 123);
-  const std::array<Addresses, 4> lookups{
-      {{ipv4}, {ipv6}, {ipv6, ipv4}, {make_address("127.0.0.1", 124)}}};
-  std::array<std::size_t, 4> order{0, 1, 2, 3};
-  for (bool has_order = true; has_order; has_order = std::ranges::next_permutation(order).found) {
-    ServerIdentities identities(lookups.size());
-    for (const std::size_t index : order) {
-      identities.set_addresses(index, lookups[index]);
-    }
-    EXPECT_EQ(identities.find_identity(1), identities.find_identity(0));
-    EXPECT_EQ(identities.find_identity(2), identities.find_identity(0));
-    EXPECT_NE(identities.find_identity(3), identities.find_identity(0));
-
-    identities.set_addresses(2, lookups[3]);
-    EXPECT_NE(identities.find_identity(1), identities.find_identity(0));
-    EXPECT_EQ(identities.find_identity(2), identities.find_identity(3));
-  }
 }
 
 }  // namespace

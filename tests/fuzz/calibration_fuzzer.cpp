@@ -11,9 +11,11 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   settings.counter_identity.nominal_ticks_per_second = CounterDescription{}.ticks_per_second;
   settings.counter_identity.boot_id += is_reboot ? "+" : "";
   StateIndexes state_indexes;
+  VoteTable votes{.liar_count = get_tolerated_liar_count(calibration.servers.size())};
   for (const SavedServer& server : calibration.servers) {
     state_indexes.emplace_back(settings.servers.size());
-    settings.servers.push_back({.name = server.path.name});
+    votes.vote_indexes.push_back(settings.servers.size());
+    settings.servers.push_back({.name = server.identity.name});
   }
   CounterTicks now = calibration.saved_counter.time_since_epoch().count();
   ClockPage page;
@@ -21,7 +23,7 @@ void resume_timekeeper(const Calibration& calibration, bool is_reboot) {
   HostObserver observer;
   AlarmSet alarms(observer);
   const LoadedCalibrations loaded{.generations = {calibration}};
-  Timekeeper timekeeper(settings, make_resume_plan(settings.counter_identity, loaded, now),
+  Timekeeper timekeeper(settings, make_resume_plan(settings.counter_identity, loaded, now), votes,
                         state_indexes, page_writer, observer, alarms, now);
   now += settings.counter_identity.nominal_ticks_per_second;
   if (timekeeper.advance_counter(now)) {

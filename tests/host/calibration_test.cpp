@@ -12,21 +12,30 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 Calibration make_calibration(std::uint64_t sequence) {
-  return {
-      .sequence = sequence,
-      .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
-      .saved_counter = CounterTime{600s},
-      .servers = {{{"a1", "192.0.2.1:123"}, 1ms, {150us, 140us}, 5us, DeclarationState::kDisproved},
-                  {{"b1"}},
-                  {{"c1"}}},
-      .tolerated_liar_count = 1,
-      .envelope = OscillatorEnvelope{{500'000}, {15'000}, 100},
-      .rate = Rate{-11'250.5},
-      .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
-      .ceiling = UnixTime{1'814'399'030s},
-      .inherited_ceiling = UnixTime{1'814'398'000s},
-      .leap_state = {-2s, UnixTime{1'814'400'000s}, 1},
-      .estimator_state = {1, 2, 3}};
+  return {.sequence = sequence,
+          .counter_identity = {"machine", "boot", "tsc", 2'450'000'000},
+          .saved_counter = CounterTime{600s},
+          .servers = {{{.name = "a1",
+                        .configured_address = "time.example:123",
+                        .source_address = "192.0.2.9:0",
+                        .group = "antenna",
+                        .lookup = {{"192.0.2.1:123", "192.0.2.2:123"}, ""},
+                        .address = "192.0.2.2:123",
+                        .path_address = "192.0.2.1:123"},
+                       1ms,
+                       {150us, 140us},
+                       5us,
+                       DeclarationState::kDisproved},
+                      {{.name = "b1", .vote_index = 1}},
+                      {{.name = "c1", .vote_index = 2}}},
+          .tolerated_liar_count = 1,
+          .envelope = OscillatorEnvelope{{500'000}, {15'000}, 100},
+          .rate = Rate{-11'250.5},
+          .anchor = TimeAnchor{CounterTime{599s}, UnixTime{1'814'399'000s}},
+          .ceiling = UnixTime{1'814'399'030s},
+          .inherited_ceiling = UnixTime{1'814'398'000s},
+          .leap_state = {-2s, UnixTime{1'814'400'000s}, 1},
+          .estimator_state = {1, 2, 3}};
 }
 
 Bytes encode_example(std::uint64_t sequence) {
@@ -41,10 +50,17 @@ std::uint64_t load_newest_sequence(FileSystem& disk) {
   return loaded.generations.empty() ? 0 : loaded.generations.front().sequence;
 }
 
-TEST(CalibrationTest, MatchesTheVersion2Fixture) {
-  const Bytes bytes = read_fixture("host/fixtures/calibration-v2");
-  EXPECT_EQ(decode_calibration(bytes).value(), make_calibration(7));
-  EXPECT_EQ(encode_example(7), bytes);
+TEST(CalibrationTest, DecodesWhatItEncodes) {
+  EXPECT_EQ(decode_calibration(encode_example(7)).value(), make_calibration(7));
+}
+
+TEST(CalibrationTest, ReadsTheVersion2Fixture) {
+  const std::string address = "192.0.2.1:123";
+  Calibration expected = make_calibration(7);
+  expected.format_version = 2;
+  expected.servers[0].identity = {
+      .name = "a1", .lookup = {{address}}, .address = address, .path_address = address};
+  EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v2")).value(), expected);
 }
 
 TEST(CalibrationTest, ReadsTheVersion1Fixture) {
@@ -70,10 +86,10 @@ TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
 
 TEST(CalibrationTest, NamesAnUnsupportedVersion) {
   Bytes bytes = encode_example(7);
-  bytes[8] = 3;
+  bytes[8] = 4;
   bytes.resize(bytes.size() - 4);
   ByteWriter(bytes).write_number(compute_crc32(bytes));
-  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 3"));
+  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 4"));
 }
 
 TEST(CalibrationStoreTest, KeepsThePreviousGeneration) {

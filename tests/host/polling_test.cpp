@@ -132,46 +132,12 @@ TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
   const std::array accepted = {SourceDiagnostics{.verdict = SourceVerdict::kAccepted}};
   for (int review = 0; review < 12; ++review) {
     const CounterTime now{review * 10s};
+    server_set.record_reply(0, {.status = ReplyStatus::kMeasured}, now);
     server_set.review_verdicts(review % 3 == 2 ? accepted : outlier, now);
     ServerStatus status{.diagnostics = outlier[0]};
     server_set.fill_status(0, now, status);
     EXPECT_EQ(status.verdict, ServerVerdict::kAccepted);
   }
-}
-
-TEST_F(PollingTest, LiarWithThreeNamesHasOneVote) {
-  reboot_machine(1min);
-  start_host();
-  for (std::size_t index = 0; index < 3; ++index) {
-    host->set_server_identity(index, "127.0.0.1:1");
-  }
-  set_server_errors(3, 200ms);
-  run_for(5min);
-  EXPECT_TRUE(read_clock().has_time());
-  EXPECT_EQ(get_verdict(0), ServerVerdict::kFalseticker);
-  EXPECT_NEAR(to_microseconds(get_status().servers[0].offset.value()), 200'000, 50);
-  EXPECT_EQ(get_verdict(1), ServerVerdict::kDuplicate);
-  EXPECT_EQ(servers[1].request_count + servers[2].request_count, 0);
-}
-
-TEST_F(PollingTest, IdentityMovesToAnotherNameOnlyAfterItsSamplesExpire) {
-  host->set_server_identity(0, "127.0.0.1:1");
-  host->set_server_identity(0, "127.0.0.1:2");
-  host->set_server_identity(1, "127.0.0.1:1");
-  run_for(179s);
-  EXPECT_EQ(servers[1].request_count, 0);
-  run_for(5s);
-  EXPECT_GT(servers[1].request_count, 0);
-}
-
-TEST_F(PollingTest, GroupKeepsItsVoterWhenItsIdentityChanges) {
-  host->set_server_identity(0, "127.0.0.1:2");
-  host->set_server_identity(1, "127.0.0.1:2");
-  host->set_server_identity(1, "127.0.0.1:1");
-  host->set_server_identity(0, "127.0.0.1:1");
-  run_for(5s);
-  EXPECT_GT(servers[0].request_count, 0);
-  EXPECT_EQ(servers[1].request_count, 0);
 }
 
 TEST_F(PollingTest, InvalidPacketsAreCountedAndExplained) {

@@ -224,7 +224,8 @@ TEST_F(HostFixture, Version1CalibrationKeepsItsRateAndCeiling) {
   EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
   EXPECT_NEAR(read_clock().rate_ppb, saved.rate.value().ppb, 250);
   run_for(11s);
-  EXPECT_EQ(decode_calibration(disk.get_image().at("calibration")).value().format_version, 2U);
+  EXPECT_EQ(decode_calibration(disk.get_image().at("calibration")).value().format_version,
+            kCalibrationVersion);
   EXPECT_TRUE(alarms.empty());
 }
 
@@ -240,7 +241,7 @@ TEST_F(HostFixture, UpgradeKeepsThePageWhileItIsNarrowerThanTheNewBound) {
   disk.restore_image({{"calibration", bytes}});
   start_host();
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    host->set_server_address(index, std::to_string(index));
+    host->set_server_lookup(index, {{settings.servers[index].name}, ""}, read_counter());
   }
   for (int step = 0; step < 300; ++step) {
     run_for(100ms);

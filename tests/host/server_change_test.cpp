@@ -7,31 +7,15 @@
 namespace curlew {
 namespace {
 
-constexpr std::nullopt_t kNoState = std::nullopt;
-
-TEST(PathRegistryTest, StateFollowsTheAddressWhenNamesAreExchanged) {
-  PathRegistry registry({{"a", "1"}, {"b", "2"}, {"c", "3"}});
-  std::vector<PathKey> servers = {{"b"}, {"a"}, {"d"}};
-  EXPECT_EQ(registry.assign_paths(servers), (StateIndexes{1, 0, 2}));
-  servers = {{"b", "1"}, {"a", "2"}, {"d", "3"}};
-  EXPECT_FALSE(registry.confirm_path(servers, 2));
-  EXPECT_EQ(registry.confirm_path(servers, 0), (StateIndexes{1, 0, 2}));
-  EXPECT_FALSE(registry.confirm_path(servers, 1));
-}
-
-TEST(PathRegistryTest, NewAddressStartsWithoutStateWhileOthersAreUnresolved) {
-  PathRegistry registry({{"a", "1"}, {"b", "2"}});
-  const std::vector<PathKey> servers = {{"a", "9"}, {"b"}};
-  EXPECT_EQ(registry.confirm_path(servers, 0), (StateIndexes{kNoState, 1}));
-  EXPECT_EQ(registry.confirm_path(servers, 1), (StateIndexes{0, kNoState}));
-}
-
 /// Two liars stay inside the bound, so that their paths' state differs from that of the others.
 class ServerChangeTest : public HostFixture {
  protected:
   void SetUp() override {
     set_one_way_delay(450us);
     set_server_errors(2, 400us);
+    for (ServerSettings& server : settings.servers) {
+      server.address = server.name + ".invalid:123";
+    }
     start_host();
     report_addresses();
     run_for(2min);
@@ -44,9 +28,8 @@ class ServerChangeTest : public HostFixture {
 
   void report_addresses() {
     for (std::size_t index = 0; index < settings.servers.size(); ++index) {
-      const std::string address = fmt::format("192.0.2.{}:123", machines[index]);
-      host->set_server_identity(index, address);
-      host->set_server_address(index, address);
+      host->set_server_lookup(index, {{fmt::format("192.0.2.{}:123", machines[index])}},
+                              read_counter());
     }
   }
 

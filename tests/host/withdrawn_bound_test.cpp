@@ -10,7 +10,12 @@ namespace {
 /// The parameter selects a restart instead of a reload.
 class CorrectedSettingsTest : public HostFixture, public testing::WithParamInterface<bool> {
  protected:
-  void SetUp() override { set_one_way_delay(500us); }
+  void SetUp() override {
+    set_one_way_delay(500us);
+    for (ServerSettings& server : settings.servers) {
+      server.address = server.name + ".invalid:123";
+    }
+  }
 
   void start_host() override {
     HostFixture::start_host();
@@ -18,8 +23,10 @@ class CorrectedSettingsTest : public HostFixture, public testing::WithParamInter
   }
 
   void report_addresses() {
-    for (std::size_t index = 0; index < settings.servers.size(); ++index) {
-      host->set_server_address(index, fmt::format("192.0.2.{}:123", machines[index]));
+    for (std::size_t index = 0; index < std::min(settings.servers.size(), machines.size());
+         ++index) {
+      host->set_server_lookup(index, {{fmt::format("192.0.2.{}:123", machines[index])}},
+                              read_counter());
     }
   }
 
@@ -95,6 +102,42 @@ TEST_P(CorrectedSettingsTest, BoundOfReplacedServersIsNotPublishedOnANewPage) {
   *page = {};
   start_host();
   EXPECT_EQ(run_until_answer(2s), 2s);
+}
+
+TEST_P(CorrectedSettingsTest, ReplacementsThatDoNotResolveInheritNothing) {
+  add_liars(3);
+  serve_wrong_time();
+  for (ServerSettings& server : settings.servers) {
+    server.address = "new-" + server.address;
+  }
+  machines.clear();
+  stop_servers(6);
+  apply_settings();
+  run_for(1600ms);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_P(CorrectedSettingsTest, UnchangedNamesThatDoNotResolveKeepTheHoldover) {
+  synchronize_host();
+  machines.clear();
+  stop_servers(6);
+  apply_settings();
+  run_for(10s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(CorrectedSettingsTest, ThreeLiarsAreGrouped) {
+  settings.use_route_floors = false;
+  add_liars(3);
+  serve_wrong_time();
+  settings.servers[0].group = settings.servers[1].group = settings.servers[2].group = "antenna";
+  apply_settings();
+  run_for(100ms);
+  expected_error = 0s;
+  run_for(30s);
+  EXPECT_EQ(read_clock().status, ClockStatus::kSynchronized);
+  EXPECT_EQ(get_status().vote_count, 4U);
+  EXPECT_EQ(get_status().tolerated_liar_count, 1U);
 }
 
 TEST_P(CorrectedSettingsTest, WrongSplitIsRemoved) {

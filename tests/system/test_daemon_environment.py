@@ -56,7 +56,7 @@ def test_server_listed_by_its_ipv4_and_ipv6_addresses_has_one_vote(tmp_path: Pat
             pytest.skip(f"cannot bind to ::1: {error}")
         host = Host(tmp_path, get_addresses([ipv6_server, ipv4_server]))
         with ipv6_server, host.start_daemon():
-            wait_until(lambda: host.get_verdicts() == ["duplicate", "accepted"], "one vote")
+            wait_until(lambda: host.get_verdicts() == ["accepted", "duplicate"], "one vote")
 
 
 @requires_mount_namespace

@@ -87,10 +87,13 @@ TEST_P(ClientTransportTest, StaysCausalWhenTheSystemClockSteps) {
   }
 }
 
-TEST_P(ClientTransportTest, LateReplyDoesNotGetTheLatestTransmitCounter) {
-  run_exchange(0ns);
-  run_exchange(0ns);
+TEST_P(ClientTransportTest, LateReplyGetsTheTransmitCounterOfItsOwnRequest) {
+  const ObservedExchange first = run_exchange(0ns);
+  const ObservedExchange second = run_exchange(0ns);
   send_reply(1);
+  EXPECT_EQ(wait_for_reply(*transport).counter_send, first.reply.counter_send);
+  EXPECT_LT(first.reply.counter_send.value(), second.counter_before_request);
+  send_reply(3);
   EXPECT_EQ(wait_for_reply(*transport).counter_send, std::nullopt);
   EXPECT_FALSE(transport->receive_reply().has_value());
 }

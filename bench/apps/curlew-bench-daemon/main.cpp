@@ -38,11 +38,11 @@ class EmulatedPlatform final : public DaemonPlatform {
     return std::make_unique<FaultInjectingFileSystem>(std::move(file_system), *options_.fault_file);
   }
 
-  Result<std::unique_ptr<ClientTransport>> open_transport(const SocketAddress& server_address,
-                                                          const TransportClocks& clocks,
-                                                          std::uint8_t dscp) override {
+  Result<std::unique_ptr<ClientTransport>> open_transport(
+      const SocketAddress& server_address, const TransportClocks& clocks,
+      const TransportOptions& options) override {
     if (!options_.tunnel_host_index) {
-      return DaemonPlatform::open_transport(server_address, clocks, dscp);
+      return DaemonPlatform::open_transport(server_address, clocks, options);
     }
     return open_tunnel_transport(server_address, clocks,
                                  static_cast<std::uint32_t>(*options_.tunnel_host_index));

@@ -10,7 +10,8 @@ namespace {
 Result<int> check_config(const std::filesystem::path& path, const GlobalOptions& global) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(path));
   const std::size_t server_count = config.servers.size();
-  const std::size_t max_liar_count = get_tolerated_liar_count(server_count);
+  const std::size_t vote_count = config.get_vote_count();
+  const std::size_t max_liar_count = get_tolerated_liar_count(vote_count);
   const std::size_t liar_count = config.get_liar_count();
   std::vector<PathSummary> paths;
   paths.reserve(server_count);
@@ -24,16 +25,21 @@ Result<int> check_config(const std::filesystem::path& path, const GlobalOptions&
   }
   if (global.use_json) {
     fmt::print("{}", format_json({{"server_count", server_count},
+                                  {"vote_count", vote_count},
                                   {"tolerated_liar_count", liar_count},
                                   {"advice", advice},
                                   {"warnings", config.warnings}}));
     return kExitSuccess;
   }
-  fmt::print("valid: {}, tolerates {} ({})\n", format_count(std::ssize(config.servers), "server"),
-             format_count(static_cast<std::int64_t>(liar_count), "liar"),
-             liar_count < max_liar_count
-                 ? fmt::format("tolerated_liars could be {}", max_liar_count)
-                 : fmt::format("{} servers would tolerate {}", 2 * liar_count + 3, liar_count + 1));
+  const bool has_shared_vote = vote_count < server_count;
+  fmt::print(
+      "valid: {}{}, tolerates {} ({})\n", format_count(std::ssize(config.servers), "server"),
+      has_shared_vote ? " with " + format_count(static_cast<std::int64_t>(vote_count), "vote") : "",
+      format_count(static_cast<std::int64_t>(liar_count), "liar"),
+      liar_count < max_liar_count
+          ? fmt::format("tolerated_liars could be {}", max_liar_count)
+          : fmt::format("{} {} would tolerate {}", 2 * liar_count + 3,
+                        has_shared_vote ? "votes" : "servers", liar_count + 1));
   if (!advice.empty()) {
     fmt::print("{}\n", advice);
   }

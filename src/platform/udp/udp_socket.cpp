@@ -24,9 +24,13 @@ Result<UdpSocket> UdpSocket::open_bound_socket(const SocketAddress& local_addres
   return result;
 }
 
-Result<UdpSocket> UdpSocket::open_connected_socket(const SocketAddress& peer_address,
-                                                   const UdpSocketOptions& options) {
+Result<UdpSocket> UdpSocket::open_connected_socket(
+    const SocketAddress& peer_address, const UdpSocketOptions& options,
+    const std::optional<SocketAddress>& source_address) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket result, open_socket(peer_address.get_family(), options));
+  if (source_address) {
+    CURLEW_RETURN_IF_ERROR(result.bind_address(*source_address));
+  }
   if (connect(result.get_descriptor(), peer_address.get_native(), peer_address.get_native_size()) !=
       0) {
     return make_errno_failure("cannot connect a UDP socket to {}", peer_address.to_string());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/byte_stream.h"
 #include "common/result.h"
@@ -29,9 +30,11 @@ class UdpSocket {
   [[nodiscard]] static Result<UdpSocket> open_bound_socket(const SocketAddress& local_address,
                                                            const UdpSocketOptions& options = {});
 
-  /// Returns a socket with a random source port that receives only from `peer_address`.
+  /// Returns a socket with a random source port that receives only from `peer_address`. Without
+  /// `source_address`, the route selects it.
   [[nodiscard]] static Result<UdpSocket> open_connected_socket(
-      const SocketAddress& peer_address, const UdpSocketOptions& options = {});
+      const SocketAddress& peer_address, const UdpSocketOptions& options = {},
+      const std::optional<SocketAddress>& source_address = std::nullopt);
 
   /// Returns another socket on this socket's address (SO_REUSEPORT). The kernel assigns each sender
   /// to one of them. open_bound_socket() on that address still fails.

@@ -37,7 +37,7 @@ class PathProbe {
       return;
     }
     const SocketAddress& address = addresses_[attempt_count_++ % addresses_.size()];
-    auto transport = open_kernel_transport(address, {read_counter_ns}, dscp_);
+    auto transport = open_kernel_transport(address, {read_counter_ns}, {.dscp = dscp_});
     if (!transport) {
       output_.errors[server_index_] = transport.error().message;
       return;

@@ -1,0 +1,260 @@
+#include "host/identity/server_identities.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace curlew {
+namespace {
+
+using Servers = std::span<const ServerIdentity>;
+
+/// A machine on two networks has two addresses of one family.
+constexpr std::ptrdiff_t kMaxMachineAddressCount = 2;
+
+/// Returns, for each index, the lowest index of its connected component.
+std::vector<std::size_t> find_components(std::size_t count, const auto& is_related) {
+  std::vector<std::size_t> roots(count);
+  std::iota(roots.begin(), roots.end(), std::size_t{0});
+  for (std::size_t second = 1; second < count; ++second) {
+    for (std::size_t first = 0; first < second; ++first) {
+      if (is_related(first, second)) {
+        const auto [low, high] = std::minmax({roots[first], roots[second]});
+        std::ranges::replace(roots, high, low);
+      }
+    }
+  }
+  return roots;
+}
+
+/// Replaces the result of find_components() with numbers from 0 without gaps.
+std::vector<std::size_t> number_components(std::vector<std::size_t> roots) {
+  std::size_t component_count = 0;
+  for (std::size_t index = 0; index < roots.size(); ++index) {
+    roots[index] = roots[index] == index ? component_count++ : roots[roots[index]];
+  }
+  return roots;
+}
+
+bool has_common_element(std::span<const std::string> left, std::span<const std::string> right) {
+  return std::ranges::find_first_of(left, right) != left.end();
+}
+
+bool has_many_addresses(const ServerIdentity& server) {
+  const std::vector<std::string>& addresses = server.lookup.addresses;
+  const std::ptrdiff_t ipv6_count = std::ranges::count_if(
+      addresses, [](const std::string& address) { return address.starts_with('['); });
+  return std::max(ipv6_count, std::ssize(addresses) - ipv6_count) > kMaxMachineAddressCount;
+}
+
+/// A name stands for one machine, unless it has many addresses and shares one with another such
+/// name. Each address of these pool names is a machine.
+ServerMask find_pool_names(Servers servers) {
+  ServerMask pool_names;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const ServerIdentity& server = servers[index];
+    pool_names[index] =
+        has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& other) {
+          return other.configured_address != server.configured_address &&
+                 has_many_addresses(other) &&
+                 has_common_element(other.lookup.addresses, server.lookup.addresses);
+        });
+  }
+  return pool_names;
+}
+
+std::vector<std::string> get_machine_addresses(const ServerIdentity& server, bool is_pool_name) {
+  std::vector<std::string> addresses =
+      is_pool_name ? std::vector{server.address} : server.lookup.addresses;
+  if (const std::string alias = server.lookup.alias.value_or(""); !alias.empty()) {
+    addresses.push_back(alias);
+  }
+  return addresses;
+}
+
+/// Returns the server's first address, from `server.address` on, that is not in `used_addresses`.
+/// If all are, the server keeps its address.
+std::string find_free_address(const ServerIdentity& server,
+                              std::span<const std::string> used_addresses) {
+  const std::vector<std::string>& addresses = server.lookup.addresses;
+  const std::size_t start = std::ranges::find(addresses, server.address) - addresses.begin();
+  for (std::size_t step = 0; step < addresses.size(); ++step) {
+    const std::string& address = addresses[(start + step) % addresses.size()];
+    if (std::ranges::find(used_addresses, address) == used_addresses.end()) {
+      return address;
+    }
+  }
+  return addresses.empty() ? "" : addresses[start % addresses.size()];
+}
+
+/// Gives each server one of its addresses, and each pool name a machine of its own if one is free.
+void select_addresses(std::span<ServerIdentity> servers, ServerMask pool_names) {
+  std::vector<std::string> used_addresses;
+  // A pool name that has learned its path keeps it, so it selects before those that are searching.
+  const auto get_rank = [&](std::size_t index) {
+    const ServerIdentity& server = servers[index];
+    const bool is_searching = server.path_address.empty() || server.path_address != server.address;
+    return std::pair(pool_names.test(index), is_searching);
+  };
+  std::vector<std::size_t> order(servers.size());
+  std::iota(order.begin(), order.end(), std::size_t{0});
+  std::ranges::stable_sort(order, {}, get_rank);
+  for (const std::size_t index : order) {
+    ServerIdentity& server = servers[index];
+    server.address = find_free_address(
+        server, pool_names[index] ? std::span(used_addresses) : std::span<std::string>());
+    std::ranges::copy(get_machine_addresses(server, pool_names[index]),
+                      std::back_inserter(used_addresses));
+  }
+}
+
+/// Sets `is_duplicate` and `vote_index`.
+VoteTable assign_votes(std::span<ServerIdentity> servers, ServerMask pool_names,
+                       std::optional<std::size_t> tolerated_liars) {
+  std::vector<std::vector<std::string>> addresses;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    addresses.push_back(get_machine_addresses(servers[index], pool_names[index]));
+  }
+  const std::vector<std::size_t> machines =
+      find_components(servers.size(), [&](std::size_t first, std::size_t second) {
+        return has_common_element(addresses[first], addresses[second]);
+      });
+  const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
+  const auto is_same_vote = [&](std::size_t first, std::size_t second) {
+    return machines[first] == machines[second] ||
+           configured_votes[first] == configured_votes[second];
+  };
+  std::vector<std::size_t> votes = number_components(find_components(servers.size(), is_same_vote));
+  std::size_t vote_count = std::ranges::max(votes) + 1;
+
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    ServerIdentity& server = servers[index];
+    const auto is_same_path = [&server](const ServerIdentity& other) {
+      return !other.is_duplicate && other.address == server.address &&
+             other.source_address == server.source_address;
+    };
+    server.is_duplicate =
+        configured_votes[machines[index]] != configured_votes[index] ||
+        (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
+    // A configured liar count needs its votes. That of a duplicate is silent, and so cannot lie.
+    if (server.is_duplicate && get_tolerated_liar_count(vote_count) < tolerated_liars &&
+        std::ranges::count(votes, votes[index]) > 1) {
+      votes[index] = vote_count++;
+    }
+    server.vote_index = static_cast<std::uint8_t>(votes[index]);
+  }
+  return {std::move(votes), tolerated_liars.value_or(get_tolerated_liar_count(vote_count))};
+}
+
+/// Moves each path of `previous` to the server that uses it, and sets `path_address`.
+StateIndexes assign_paths(std::span<ServerIdentity> servers, ServerMask pool_names,
+                          Servers previous) {
+  StateIndexes state_indexes(servers.size());
+  const auto take_path = [&](std::size_t index, const std::string& address) {
+    const ServerIdentity& server = servers[index];
+    const auto match = std::ranges::find_if(previous, [&](const ServerIdentity& candidate) {
+      return candidate.path_address == address && candidate.source_address == server.source_address;
+    });
+    const std::size_t state_index = match - previous.begin();
+    if (!state_indexes[index] && !server.is_duplicate && server.lookup.has_address(address) &&
+        match != previous.end() && std::ranges::count(state_indexes, state_index) == 0) {
+      state_indexes[index] = state_index;
+    }
+  };
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    take_path(index, servers[index].address);
+  }
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (!pool_names[index]) {
+      take_path(index, servers[index].path_address);
+    }
+    servers[index].path_address =
+        state_indexes[index] ? previous[*state_indexes[index]].path_address : "";
+  }
+  return state_indexes;
+}
+
+/// Gives `server` what was known about its configured address. A new one prefers a learned path.
+void inherit_identity(ServerIdentity& server, Servers previous) {
+  bool has_predecessor = false;
+  for (const ServerIdentity& candidate : previous) {
+    const bool is_same_name = candidate.configured_address.empty()
+                                  ? candidate.name == server.name
+                                  : candidate.configured_address == server.configured_address;
+    if (is_same_name && server.lookup.addresses.empty()) {
+      server.lookup = candidate.lookup;
+    } else if (is_same_name && !server.lookup.alias &&
+               server.lookup.addresses == candidate.lookup.addresses) {
+      server.lookup.alias = candidate.lookup.alias;
+    }
+    if (candidate.source_address == server.source_address && !has_predecessor &&
+        (is_same_name || server.lookup.has_address(candidate.path_address))) {
+      has_predecessor = is_same_name;
+      server.address = is_same_name ? candidate.address : candidate.path_address;
+      server.path_address = candidate.path_address;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<std::size_t> find_configured_votes(Servers servers) {
+  return number_components(
+      find_components(servers.size(), [servers](std::size_t first, std::size_t second) {
+        return servers[first].configured_address == servers[second].configured_address ||
+               (!servers[first].group.empty() && servers[first].group == servers[second].group);
+      }));
+}
+
+StateIndexes ServerIdentities::assign_servers(std::vector<ServerIdentity> servers,
+                                              std::optional<std::size_t> tolerated_liars) {
+  tolerated_liars_ = tolerated_liars;
+  for (ServerIdentity& server : servers) {
+    inherit_identity(server, servers_);
+  }
+  return apply_servers(std::move(servers));
+}
+
+StateIndexes ServerIdentities::set_lookup(std::size_t server_index, LookupResult lookup) {
+  std::vector<ServerIdentity> servers = servers_;
+  servers[server_index].lookup = std::move(lookup);
+  inherit_identity(servers[server_index], std::span(servers_).subspan(server_index, 1));
+  return apply_servers(std::move(servers));
+}
+
+StateIndexes ServerIdentities::select_next_address(std::size_t server_index) {
+  std::vector<ServerIdentity> servers = servers_;
+  ServerIdentity& server = servers[server_index];
+  server.address = find_free_address(server, std::vector{server.address});
+  return apply_servers(std::move(servers));
+}
+
+StateIndexes ServerIdentities::confirm_path(std::size_t server_index) {
+  StateIndexes state_indexes(servers_.size());
+  for (std::size_t index = 0; index < servers_.size(); ++index) {
+    const ServerIdentity& server = servers_[index];
+    if (!server.path_address.empty() &&
+        (index != server_index || server.path_address == server.address)) {
+      state_indexes[index] = index;
+    }
+  }
+  servers_[server_index].path_address = servers_[server_index].address;
+  return state_indexes;
+}
+
+StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers) {
+  for (ServerIdentity& server : servers) {
+    server.lookup.addresses.resize(std::min(server.lookup.addresses.size(), kMaxAddressCount));
+  }
+  const ServerMask pool_names = find_pool_names(servers);
+  select_addresses(servers, pool_names);
+  VoteTable votes = assign_votes(servers, pool_names, tolerated_liars_);
+  // The learned paths may include as many liars as were tolerated then.
+  const Servers previous = votes.liar_count >= votes_.liar_count ? Servers(servers_) : Servers();
+  StateIndexes state_indexes = assign_paths(servers, pool_names, previous);
+  servers_ = std::move(servers);
+  votes_ = std::move(votes);
+  return state_indexes;
+}
+
+}  // namespace curlew

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "host/identity/server_identity.h"
+#include "host/identity/vote_table.h"
+
+namespace curlew {
+
+/// A lookup's further addresses are ignored.
+inline constexpr std::size_t kMaxAddressCount = 64;
+
+/// Returns the votes that the configuration alone implies: servers with one group, or with one
+/// configured address, share a vote. Lookups can only merge them.
+[[nodiscard]] std::vector<std::size_t> find_configured_votes(
+    std::span<const ServerIdentity> servers);
+
+/// Decides, for each configured server, which address is polled, which vote it has, and which
+/// learned state belongs to it. One function derives all three after every change, so these
+/// invariants hold for any sequence of reloads, restarts and lookups:
+///
+/// 1. Polled servers that share a group or a machine share a vote.
+/// 2. The state at a server index describes one path of that server, and no other index has it.
+/// 3. The default liar count follows from the number of votes, and a configured one is kept.
+///
+/// Each change returns where the estimator's state must move before the next exchange.
+class ServerIdentities {
+ public:
+  /// Continues from earlier results of get_servers() and get_votes().liar_count.
+  ServerIdentities(std::vector<ServerIdentity> servers, std::size_t liar_count)
+      : servers_(std::move(servers)), votes_{.liar_count = liar_count} {}
+
+  /// Replaces the list. A server without a lookup result inherits that of its configured address.
+  /// `tolerated_liars` is at most what the configured votes permit.
+  [[nodiscard]] StateIndexes assign_servers(std::vector<ServerIdentity> servers,
+                                            std::optional<std::size_t> tolerated_liars);
+
+  [[nodiscard]] StateIndexes set_lookup(std::size_t server_index, LookupResult lookup);
+
+  /// Moves a silent server to its next address. It keeps its state until that address answers.
+  [[nodiscard]] StateIndexes select_next_address(std::size_t server_index);
+
+  /// Gives the server's index to the path in use. Call it before that path's first exchange.
+  [[nodiscard]] StateIndexes confirm_path(std::size_t server_index);
+
+  [[nodiscard]] const std::vector<ServerIdentity>& get_servers() const { return servers_; }
+  [[nodiscard]] const VoteTable& get_votes() const { return votes_; }
+
+ private:
+  /// Makes `servers` current. Their `address` and `path_address` are preferences.
+  [[nodiscard]] StateIndexes apply_servers(std::vector<ServerIdentity> servers);
+
+  std::vector<ServerIdentity> servers_;
+  VoteTable votes_;
+  std::optional<std::size_t> tolerated_liars_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace curlew {
+
+/// The result of resolving a server's name. An address is any text that identifies an endpoint,
+/// such as "192.0.2.1:123".
+struct LookupResult {
+  /// In order of preference; empty until the name has resolved.
+  std::vector<std::string> addresses;
+  /// Another address of the same machine, which is never polled. Empty if there is none, and unset
+  /// while that is unknown.
+  std::optional<std::string> alias;
+
+  [[nodiscard]] bool has_address(const std::string& address) const {
+    return std::ranges::find(addresses, address) != addresses.end();
+  }
+
+  bool operator==(const LookupResult&) const = default;
+};
+
+/// What the host knows about the machine behind one configured server. A *path* is a pair of a
+/// source address and a server address.
+struct ServerIdentity {
+  std::string name;
+  /// The name or number that the operator wrote. Empty in calibrations before version 3.
+  std::string configured_address;
+  /// Empty if the kernel selects it.
+  std::string source_address;
+  std::string group;
+  LookupResult lookup;
+
+  // ServerIdentities derives the rest.
+
+  /// The element of `lookup.addresses` to which requests go.
+  std::string address;
+  /// The address whose exchanges the estimator's state at this server's index describes; empty if
+  /// it has no state. It differs from `address` during a failover.
+  std::string path_address;
+  std::uint8_t vote_index = 0;
+  /// Whether an earlier server is the same machine, although the configuration does not say so.
+  /// Such a server is not polled.
+  bool is_duplicate = false;
+
+  bool operator==(const ServerIdentity&) const = default;
+};
+
+}  // namespace curlew

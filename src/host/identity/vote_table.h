@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <bitset>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "estimator/exchange.h"
+
+namespace curlew {
+
+/// One bit for each server index.
+using ServerMask = std::bitset<kMaxServerCount>;
+
+/// For each configured server, the index of its state in an earlier estimator; unset if it has
+/// none.
+using StateIndexes = std::vector<std::optional<std::size_t>>;
+
+/// Maps servers to votes. The servers of one vote are one fault domain.
+struct VoteTable {
+  /// By server index, numbered from 0 without gaps.
+  std::vector<std::size_t> vote_indexes;
+  /// How many votes may lie.
+  std::size_t liar_count = 0;
+
+  [[nodiscard]] std::size_t get_vote_count() const {
+    return vote_indexes.empty() ? 0 : std::ranges::max(vote_indexes) + 1;
+  }
+
+  /// Returns the number of votes that have a server in `servers`.
+  [[nodiscard]] std::size_t count_votes(ServerMask servers) const {
+    ServerMask votes;
+    for (std::size_t index = 0; index < vote_indexes.size(); ++index) {
+      if (servers[index]) {
+        votes.set(vote_indexes[index]);
+      }
+    }
+    return votes.count();
+  }
+
+  bool operator==(const VoteTable&) const = default;
+};
+
+}  // namespace curlew

@@ -1,0 +1,243 @@
+#include "host/identity/server_identities.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+namespace curlew {
+namespace {
+
+using Addresses = std::vector<std::string>;
+using VoteIndexes = std::vector<std::size_t>;
+
+/// Returns one server for each element, with a name of its own that resolves to the element.
+std::vector<ServerIdentity> make_resolved_servers(const std::vector<Addresses>& lookups) {
+  std::vector<ServerIdentity> servers;
+  servers.reserve(lookups.size());
+  for (const Addresses& addresses : lookups) {
+    servers.push_back(
+        {.configured_address = std::to_string(servers.size()), .lookup = {addresses}});
+  }
+  return servers;
+}
+
+ServerIdentities make_identities(std::vector<ServerIdentity> servers,
+                                 std::optional<std::size_t> tolerated_liars = std::nullopt) {
+  ServerIdentities identities({}, 0);
+  std::ignore = identities.assign_servers(std::move(servers), tolerated_liars);
+  return identities;
+}
+
+Addresses get_polled_addresses(const ServerIdentities& identities) {
+  Addresses addresses;
+  for (const ServerIdentity& server : identities.get_servers()) {
+    addresses.push_back(server.is_duplicate ? "" : server.address);
+  }
+  return addresses;
+}
+
+TEST(ServerIdentitiesTest, DuplicatesDoNotRaiseTheLiarCount) {
+  const auto servers = make_resolved_servers({{"a"}, {"b"}, {"a"}, {"c"}, {"a"}, {"b"}, {"c"}});
+  const ServerIdentities identities = make_identities(servers);
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 0, 2, 0, 1, 2}, 1}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "", "c", "", "", ""}));
+  EXPECT_EQ(make_identities(servers, 2).get_votes(), (VoteTable{{0, 1, 3, 2, 4, 1, 2}, 2}));
+}
+
+TEST(ServerIdentitiesTest, DualStackNameJoinsBothOfItsAddressesInAnyOrder) {
+  const std::vector<Addresses> lookups{{"a"}, {"[a]"}, {"[a]", "a"}, {"b"}};
+  std::array<std::size_t, 4> order{0, 1, 2, 3};
+  for (bool has_order = true; has_order; has_order = std::ranges::next_permutation(order).found) {
+    ServerIdentities identities = make_identities(make_resolved_servers({{}, {}, {}, {}}));
+    for (const std::size_t index : order) {
+      std::ignore = identities.set_lookup(index, {lookups[index]});
+    }
+    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "", "", "b"}));
+    std::ignore = identities.set_lookup(2, {{"b"}});
+    EXPECT_EQ(identities.get_votes().vote_indexes, (VoteIndexes{0, 1, 2, 2}));
+  }
+}
+
+TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
+  const Addresses pool{"a", "b", "c", "d"};
+  ServerIdentities identities = make_identities(make_resolved_servers({pool, pool, pool}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "c"}));
+  for (std::size_t index = 0; index < 3; ++index) {
+    std::ignore = identities.confirm_path(index);
+  }
+  EXPECT_EQ(identities.select_next_address(0), (StateIndexes{std::nullopt, 1, 2}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"d", "b", "c"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+
+  identities = make_identities(make_resolved_servers({pool, pool, pool, pool, {"a"}}));
+  EXPECT_EQ(identities.get_votes().get_vote_count(), 4U);
+}
+
+TEST(ServerIdentitiesTest, TwoNamesOfADualHomedMachineAreNoPool) {
+  const ServerIdentities identities =
+      make_identities(make_resolved_servers({{"a", "b", "[a]"}, {"b", "a"}}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", ""}));
+}
+
+TEST(ServerIdentitiesTest, PathsToOneAddressAreAllPolledAndHaveOneVote) {
+  std::vector<ServerIdentity> servers = make_resolved_servers({{"a"}, {"a"}, {"b"}, {"c"}});
+  servers[1].configured_address = servers[0].configured_address;
+  servers[1].source_address = "second";
+  servers[2].group = servers[3].group = "antenna";
+  const ServerIdentities identities = make_identities(servers);
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "a", "b", "c"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1, 1}, 0}));
+}
+
+TEST(ServerIdentitiesTest, FailoverKeepsTheStateUntilTheNextAddressAnswers) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a", "b"}}));
+  std::ignore = identities.confirm_path(0);
+  EXPECT_EQ(identities.select_next_address(0), StateIndexes{0});
+  EXPECT_EQ(get_polled_addresses(identities), Addresses{"b"});
+  EXPECT_EQ(identities.confirm_path(0), StateIndexes{std::nullopt});
+}
+
+/// Applies random events to the identities and to a model of the estimator's state. Machine M has
+/// the addresses "M.0" and "M.1".
+class RandomIdentityTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr std::size_t kMachineCount = 7;
+
+  std::size_t draw_index(std::size_t count) { return random() % count; }
+
+  /// Returns a dual-homed name, a name with the first address of a machine, or a pool name.
+  LookupResult draw_lookup() {
+    const std::size_t machine = draw_index(kMachineCount);
+    const std::size_t kind = draw_index(4);
+    LookupResult lookup;
+    for (std::size_t index = 0; index < (kind == 0 ? 3 + draw_index(3) : 1); ++index) {
+      lookup.addresses.push_back(fmt::format("{}.0", (machine + index) % kMachineCount));
+    }
+    if (kind == 1) {
+      lookup.addresses.push_back(fmt::format("{}.1", machine));
+    }
+    std::ranges::shuffle(lookup.addresses, random);
+    return lookup;
+  }
+
+  void draw_configuration() {
+    configuration.resize(1 + draw_index(9));
+    for (ServerIdentity& server : configuration) {
+      if (server.name.empty() || draw_index(3) == 0) {
+        server = {.name = std::to_string(draw_index(100)),
+                  .configured_address = std::to_string(draw_index(20)),
+                  .source_address = draw_index(5) == 0 ? "second" : "",
+                  .group = draw_index(4) == 0 ? std::to_string(draw_index(2)) : "",
+                  .lookup = draw_index(2) == 0 ? draw_lookup() : LookupResult{}};
+      }
+    }
+    std::ranges::shuffle(configuration, random);
+    const std::size_t vote_count = std::ranges::max(find_configured_votes(configuration)) + 1;
+    tolerated_liars.reset();
+    if (draw_index(3) == 0) {
+      tolerated_liars = draw_index(get_tolerated_liar_count(vote_count) + 1);
+    }
+  }
+
+  void move_state(const StateIndexes& state_indexes) {
+    const std::vector<std::string> previous = std::exchange(state_paths, {});
+    for (const std::optional<std::size_t>& index : state_indexes) {
+      state_paths.push_back(index ? previous.at(*index) : "");
+    }
+  }
+
+  void apply_random_event() {
+    const std::size_t index = draw_index(configuration.size());
+    const ServerIdentity server = identities.get_servers()[index];
+    if (const std::size_t kind = draw_index(12); kind == 0) {
+      draw_configuration();
+      move_state(identities.assign_servers(configuration, tolerated_liars));
+    } else if (kind == 1) {
+      restart_with_unresolved_names();
+    } else if (kind < 4) {
+      move_state(identities.set_lookup(index, draw_lookup()));
+    } else if (kind < 6) {
+      move_state(identities.select_next_address(index));
+    } else if (!server.is_duplicate && !server.address.empty()) {
+      move_state(identities.confirm_path(index));
+      const std::string path = server.source_address + ">" + server.address;
+      EXPECT_TRUE(state_paths[index].empty() || state_paths[index] == path);
+      state_paths[index] = path;
+    }
+  }
+
+  /// With one configuration and no new lookup, nothing may change.
+  void restart_with_unresolved_names() {
+    const ServerIdentities previous = identities;
+    std::set<std::string> configured_addresses;
+    for (ServerIdentity& server : configuration) {
+      server.lookup = {};
+      configured_addresses.insert(server.configured_address);
+    }
+    identities = {previous.get_servers(), previous.get_votes().liar_count};
+    move_state(identities.assign_servers(configuration, tolerated_liars));
+    if (configured_addresses.size() == configuration.size()) {
+      EXPECT_EQ(identities.get_servers(), previous.get_servers());
+      EXPECT_EQ(identities.get_votes(), previous.get_votes());
+    }
+  }
+
+  void check_invariants() {
+    const VoteTable& votes = identities.get_votes();
+    std::map<std::string, std::size_t> domain_votes;
+    std::set<std::string> polled_paths;
+    ServerMask polled_servers;
+    for (std::size_t index = 0; index < configuration.size(); ++index) {
+      const ServerIdentity& server = identities.get_servers()[index];
+      const std::string& path = state_paths[index];
+      EXPECT_EQ(path, server.path_address.empty()
+                          ? ""
+                          : server.source_address + ">" + server.path_address);
+      EXPECT_TRUE(path.empty() ||
+                  (!server.is_duplicate && std::ranges::count(state_paths, path) == 1 &&
+                   server.lookup.has_address(server.path_address)));
+      polled_servers[index] = !server.is_duplicate;
+      if (server.is_duplicate) {
+        continue;
+      }
+      EXPECT_TRUE(server.address.empty() ||
+                  polled_paths.insert(server.source_address + ">" + server.address).second);
+      for (const std::string& domain :
+           {server.address.substr(0, 1), server.path_address.substr(0, 1),
+            server.group.empty() ? "" : "group " + server.group}) {
+        const std::size_t vote = votes.vote_indexes[index];
+        EXPECT_TRUE(domain.empty() || domain_votes.try_emplace(domain, vote).first->second == vote)
+            << domain;
+      }
+    }
+    EXPECT_EQ(votes.count_votes(ServerMask().set()), votes.get_vote_count());
+    EXPECT_LE(votes.liar_count, get_tolerated_liar_count(votes.get_vote_count()));
+    EXPECT_EQ(votes.liar_count, tolerated_liars.value_or(
+                                    get_tolerated_liar_count(votes.count_votes(polled_servers))));
+  }
+
+  std::mt19937 random{static_cast<unsigned>(GetParam())};
+  std::vector<ServerIdentity> configuration;
+  std::optional<std::size_t> tolerated_liars;
+  ServerIdentities identities{{}, 0};
+  /// By server index: the path that produced the estimator's state.
+  std::vector<std::string> state_paths;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomIdentityTest, testing::Range(0, 4));
+
+TEST_P(RandomIdentityTest, InvariantsHoldAfterEveryEvent) {
+  draw_configuration();
+  move_state(identities.assign_servers(configuration, tolerated_liars));
+  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    apply_random_event();
+    check_invariants();
+  }
+}
+
+}  // namespace
+}  // namespace curlew

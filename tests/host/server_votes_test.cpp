@@ -1,0 +1,180 @@
+// A whole host counts machines and groups, however its servers are listed.
+
+#include <fmt/core.h>
+
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+/// Sends each request to the machine at the server's address. Machine M has the addresses "M.0"
+/// and "M.1".
+class ServerVotesTest : public HostFixture {
+ protected:
+  void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override {
+    if (const std::string& address = host->get_server_identities()[server_index].address;
+        !address.empty()) {
+      servers.resize(kMaxServerCount);
+      TestServer& machine = machines.at(address.front() - '0');
+      servers[server_index] = machine;
+      ++machine.request_count;
+      HostFixture::send_packet(server_index, flow_id, packet);
+    }
+  }
+
+  /// Lists one name for each digit of `machine_indexes`.
+  void list_machines(std::string_view machine_indexes) {
+    settings.servers.clear();
+    for (const char machine : machine_indexes) {
+      const std::string name = std::to_string(settings.servers.size());
+      settings.servers.push_back(
+          {.name = name, .address = name, .lookup = {{fmt::format("{}.0", machine)}}});
+    }
+  }
+
+  std::vector<TestServer> machines{8};
+};
+
+TEST_F(ServerVotesTest, LiarWithThreeNamesHasOneVote) {
+  list_machines("000123");
+  machines[0].server_error = 200ms;
+  synchronize_host();
+  const HostStatus status = get_status();
+  EXPECT_EQ(status.servers[0].verdict, ServerVerdict::kFalseticker);
+  EXPECT_EQ(status.servers[1].verdict, ServerVerdict::kDuplicate);
+  EXPECT_EQ(status.servers[1].request_count + status.servers[2].request_count, 0U);
+  EXPECT_EQ(status.vote_count, 4U);
+}
+
+TEST_F(ServerVotesTest, DuplicatesLeaveAQuorum) {
+  list_machines("0120120");
+  synchronize_host();
+  EXPECT_EQ(get_status().tolerated_liar_count, 1U);
+}
+
+TEST_F(ServerVotesTest, GroupCannotAnnounceALeapSecond) {
+  list_machines("01234");
+  true_time = UnixTime{1'814'400'000s} - 10min;
+  reboot_machine(0s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    settings.servers[index].group = "antenna";
+    machines[index].modify_reading = [](ReferenceReading& reading) {
+      reading.leap = LeapIndicator::kInsertSecond;
+    };
+  }
+  synchronize_host();
+  EXPECT_EQ(get_status().pending_leap_direction, 0);
+}
+
+TEST_F(ServerVotesTest, GroupCountsOnceForAnImplausibleTime) {
+  list_machines("01234");
+  settings.servers[0].group = settings.servers[1].group = settings.servers[2].group = "antenna";
+  settings.system_time = true_time - 1h;
+  machines[4].is_reachable = false;
+  start_host();
+  run_for(10s);
+  EXPECT_EQ(get_status().limit, ServiceLimit::kImplausibleTime);
+}
+
+TEST_F(ServerVotesTest, NewAddressDoesNotInheritADenial) {
+  list_machines("0");
+  start_host();
+  machines[0].modify_reading = [](ReferenceReading& reading) {
+    reading.leap = LeapIndicator::kUnsynchronized;
+    reading.stratum = 0;
+    reading.reference_id = 0x4445'4e59;  // "DENY"
+  };
+  run_for(10s);
+  ASSERT_EQ(get_status().servers[0].verdict, ServerVerdict::kKissCode);
+  settings.servers[0].lookup = {{"1.0"}};
+  host->reconfigure(settings, read_counter());
+  run_for(3s);
+  EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kAccepted);
+}
+
+TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
+  list_machines("012");
+  synchronize_host();
+  for (TestServer& machine : machines) {
+    machine.is_reachable = false;
+  }
+  for (const Duration duration : {16s, 600s}) {
+    run_for(duration);
+    for (const ServerStatus& server : get_status().servers) {
+      EXPECT_EQ(server.verdict, ServerVerdict::kSilent);
+    }
+  }
+}
+
+/// Two of the machines lie, and have shorter paths than the others. Every configuration has all
+/// of the first five machines, and lists the liars several times.
+class RandomServerChangeTest : public ServerVotesTest, public testing::WithParamInterface<int> {
+ protected:
+  LookupResult draw_lookup(std::size_t machine) {
+    LookupResult lookup{{fmt::format("{}.0", machine), fmt::format("{}.1", machine)}};
+    lookup.addresses.resize(1 + random() % 2);
+    std::ranges::shuffle(lookup.addresses, random);
+    return lookup;
+  }
+
+  void draw_configuration() {
+    machine_indexes = {0, 1, 2, 3, 4};
+    for (std::size_t count = random() % 7; count > 0; --count) {
+      machine_indexes.push_back(random() % (count % 2 == 0 ? 2 : machines.size()));
+    }
+    std::ranges::shuffle(machine_indexes, random);
+    settings.servers.resize(machine_indexes.size());
+    for (std::size_t index = 0; index < machine_indexes.size(); ++index) {
+      // A name that has not resolved yet keeps its machine, or is new.
+      const std::size_t machine = machine_indexes[index];
+      settings.servers[index] = {
+          .name = std::to_string(index),
+          .address = fmt::format("{}-{}", machine, index),
+          .lookup = random() % 4 == 0 ? LookupResult{} : draw_lookup(machine)};
+    }
+  }
+
+  void apply_random_event() {
+    const std::size_t index = random() % machine_indexes.size();
+    const auto kind = random() % 8;
+    if (kind < 2) {
+      draw_configuration();
+    }
+    if (kind == 0 || kind == 2) {
+      host->reconfigure(settings, read_counter());
+    } else if (kind == 1 || kind == 3) {
+      kill_host();
+      start_host();
+    } else if (kind == 4) {
+      host->select_next_address(index, read_counter());
+    } else {
+      host->set_server_lookup(index, draw_lookup(machine_indexes[index]), read_counter());
+    }
+  }
+
+  std::mt19937 random{static_cast<unsigned>(GetParam())};
+  std::vector<std::size_t> machine_indexes;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomServerChangeTest, testing::Range(0, 4));
+
+TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 300us;
+    machines[index].server_error = index < 2 ? 250us : 0us;
+  }
+  draw_configuration();
+  start_host();
+  Duration elapsed{};
+  for (int step = 0; step < 300 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    const Duration duration = 20ms * (1 << random() % 10);
+    run_for(duration);
+    elapsed += duration;
+    apply_random_event();
+  }
+  EXPECT_LT(unanswered_probe_count * 20ms, elapsed / 10);
+}
+
+}  // namespace
+}  // namespace curlew
