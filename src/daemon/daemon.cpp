@@ -7,6 +7,7 @@
 #include "common/system_clock.h"
 #include "daemon/chrony_output.h"
 #include "daemon/history_output.h"
+#include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
 #include "host/counter_identification.h"
@@ -64,6 +65,7 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
       storage_(context.platform.open_state_directory(config_.state_directory), completions_),
       host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
+      nts_clients_(load_nts_sessions(config_, storage_.get_worker(), log_)),
       links_(make_link_environment()),
       status_{.process_id = ::getpid(),
               .start_time = read_host_monotonic_clock(),
@@ -120,7 +122,7 @@ bool Daemon::shut_down(SteadyTime deadline) {
   log_.write_line(is_idle ? LogLevel::kInfo : LogLevel::kWarn, "stopped{}",
                   is_idle ? "" : " without waiting for a stalled write");
   return log_.get_worker().wait_until_idle(std::max(deadline, steady_clock::now() + 100ms)) &&
-         is_idle && links_.is_idle() && reload_worker_.is_idle();
+         is_idle && links_.is_idle() && nts_clients_.is_idle() && reload_worker_.is_idle();
 }
 
 void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
@@ -184,10 +186,14 @@ void Daemon::restart_host(const LoadedCalibrations& calibrations) {
 }
 
 LinkEnvironment Daemon::make_link_environment() {
-  return {log_, completions_,
-          [this](const SocketAddress& address, const TransportOptions& options) {
-            return context_.platform.open_transport(address, clocks_, options);
-          }};
+  const auto open_transport = [this](const SocketAddress& address,
+                                     const TransportOptions& options) {
+    return context_.platform.open_transport(address, clocks_, options);
+  };
+  return {.log = log_,
+          .completions = completions_,
+          .open_transport = open_transport,
+          .nts_clients = &nts_clients_};
 }
 
 void Daemon::copy_lookups_to_settings() {
@@ -197,6 +203,8 @@ void Daemon::copy_lookups_to_settings() {
 }
 
 void Daemon::add_outputs() {
+  outputs_.push_back(std::make_unique<NtsSessionOutput>(config_, nts_clients_, log_,
+                                                        storage_.get_worker(), completions_));
   if (config_.history.is_enabled) {
     outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, status_, page_,
                                                        log_, storage_.get_worker(), completions_));

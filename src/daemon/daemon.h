@@ -91,6 +91,7 @@ class Daemon final : private HostActions {
   StateStorage storage_;
   HostSettings host_settings_;
   std::unique_ptr<Host> host_;
+  NtsClientPool nts_clients_;
   ServerLinks links_;
   std::vector<std::unique_ptr<Output>> outputs_;
   std::vector<pollfd> poll_entries_;

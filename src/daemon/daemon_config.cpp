@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "common/text.h"
 #include "common/toml_reader.h"
@@ -120,6 +121,25 @@ std::optional<SocketAddress> read_source_address(const TomlValue& value) {
   return check_result(value, parse_source_address(value.get_string())).value_or(SocketAddress{});
 }
 
+void warn_of_unauthenticated_servers(DaemonConfig& config) {
+  const std::vector<std::size_t> vote_indexes = config.get_vote_indexes();
+  std::set<std::size_t> unauthenticated_votes;
+  bool has_nts = false;
+  for (std::size_t index = 0; index < config.servers.size(); ++index) {
+    const ServerConfig& server = config.servers[index];
+    has_nts = has_nts || server.nts;
+    if (!server.nts && !server.association.key) {
+      unauthenticated_votes.insert(vote_indexes[index]);
+    }
+  }
+  if (has_nts && unauthenticated_votes.size() > config.get_liar_count()) {
+    config.warnings.push_back(fmt::format(
+        "the servers that have neither nts nor key ({}) exceed the tolerated liars ({}), so forged "
+        "replies can defeat the servers with nts",
+        unauthenticated_votes.size(), config.get_liar_count()));
+  }
+}
+
 class ConfigReader {
  public:
   explicit ConfigReader(DaemonConfig& config) : config_(config) {}
@@ -145,10 +165,14 @@ class ConfigReader {
     read_key_file(root.find_key("key_file"));
     read_chrony_config(root.find_key("chrony_config"));
     source_address_ = read_source_address(root.find_key("source_address"));
+    read_trusted_certificates(root.find_key("nts_trusted_certificates"));
     for (const TomlValue& table : files.servers) {
       read_server(table);
     }
     read_tolerated_liars(root.find_key("tolerated_liars"));
+    if (!root.has_error()) {
+      warn_of_unauthenticated_servers(config_);
+    }
   }
 
  private:
@@ -249,6 +273,34 @@ class ConfigReader {
     return std::nullopt;
   }
 
+  void read_trusted_certificates(const TomlValue& value) {
+    std::filesystem::path path;
+    read_path(value, path);
+    if (!path.empty() && !value.has_error()) {
+      trusted_certificates_ = check_result(value, load_trusted_certificates(path)).value_or("");
+    }
+  }
+
+  std::optional<NtsSettings> read_nts(const TomlValue& table, const ServerConfig& server) const {
+    const TomlValue flag = table.find_key("nts");
+    const TomlValue port = table.find_key("nts_port");
+    if (!flag.get_boolean(false)) {
+      if (port.is_present()) {
+        port.report_error("requires nts = true");
+      }
+      return std::nullopt;
+    }
+    if (server.association.key) {
+      flag.report_error("conflicts with key; a server has one kind of authentication");
+    }
+    return NtsSettings{.server_name = to_lower_case(server.address.host),
+                       .key_port = port.is_present()
+                                       ? static_cast<std::uint16_t>(port.get_integer(1, UINT16_MAX))
+                                       : kNtsKeyPort,
+                       .trusted_certificates = trusted_certificates_,
+                       .source_address = server.source_address};
+  }
+
   void read_server(const TomlValue& table) {
     const TomlValue address = table.require_key("address");
     ServerConfig server =
@@ -270,12 +322,14 @@ class ConfigReader {
     server.max_error =
         read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);
     server.association.key = read_key(table.find_key("key"));
+    server.nts = read_nts(table, server);
     server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
     check_result(address, add_server(std::move(server), config_.servers));
   }
 
   DaemonConfig& config_;
   std::optional<KeyFile> key_file_;
+  std::string trusted_certificates_;
   std::optional<SocketAddress> source_address_;
 };
 

@@ -12,6 +12,7 @@
 #include "curlew/clock_page.h"
 #include "estimator/estimator.h"
 #include "ntp/client_association.h"
+#include "nts/key_establishment.h"
 #include "platform/udp/socket_address.h"
 
 namespace curlew {
@@ -31,6 +32,8 @@ struct ServerConfig {
   std::string group;
   /// With port 0. If unset, the route selects it.
   std::optional<SocketAddress> source_address;
+  /// If set, every request and reply must have NTS.
+  std::optional<NtsSettings> nts;
 
   /// Returns the same text for all spellings of one numeric address or DNS name.
   [[nodiscard]] std::string get_address_text() const;

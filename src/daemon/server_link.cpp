@@ -16,7 +16,9 @@ ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& optio
                        LinkEnvironment& environment)
     : environment_(environment),
       options_(options),
+      nts_settings_(config.nts),
       socket_error_(environment.log, "socket of server " + config.name),
+      nts_error_(environment.log, "authentication of server " + config.name),
       lookup_(config, environment.resolver, environment.log, environment.completions) {}
 
 void ServerLink::set_address(const std::string& address) {
@@ -27,6 +29,9 @@ void ServerLink::set_address(const std::string& address) {
     address_text_ = resolved ? address : "";
     first_request_time_.reset();
     sockets_.close_sockets();
+    nts_client_ = nts_settings_ && resolved
+                      ? environment_.nts_clients->get_client(*nts_settings_, *resolved)
+                      : nullptr;
   }
 }
 
@@ -47,13 +52,16 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
     unroutable_count_ = 0;
     lookup_.start_lookup();
   }
-  if (!address_) {
+  const std::optional<SocketAddress> destination = prepare_request(now);
+  if (!destination) {
     return;
   }
   const Result<ClientTransport*> transport =
-      sockets_.start_request(flow_id, now, [this] { return open_transport(); });
+      sockets_.start_request(flow_id, now, [&] { return open_transport(*destination); });
   if (transport) {
-    if (!(*transport)->send_request(request)) {
+    // The transport reads the send time after the encryption, which thus never widens the bound.
+    const Bytes nts_request = nts_client_ ? nts_client_->protect_request(request) : Bytes{};
+    if (!(*transport)->send_request(nts_client_ ? nts_request : request)) {
       socket_error_.record_result(make_errno_failure("cannot send to {}", address_text_));
     }
   } else if (++unroutable_count_ < lookup_.get_result().addresses.size()) {
@@ -66,7 +74,12 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
 
 std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   ClientTransport* const transport = sockets_.find_transport(descriptor);
-  return transport != nullptr ? transport->receive_reply() : std::nullopt;
+  std::optional<ReceivedReply> reply =
+      transport != nullptr ? transport->receive_reply() : std::nullopt;
+  if (reply && nts_client_) {
+    reply->bytes = nts_client_->unwrap_reply(reply->bytes);
+  }
+  return reply;
 }
 
 void ServerLink::record_exchange() {
@@ -77,13 +90,35 @@ void ServerLink::record_exchange() {
 }
 
 LinkStatus ServerLink::get_status() const {
-  const std::string& socket_error = socket_error_.get_error();
-  return {address_text_, socket_error.empty() ? lookup_.get_error() : socket_error};
+  for (const ErrorTracker* const tracker : {&nts_error_, &socket_error_}) {
+    if (!tracker->get_error().empty()) {
+      return {address_text_, tracker->get_error()};
+    }
+  }
+  return {address_text_, lookup_.get_error()};
 }
 
-Result<std::unique_ptr<ClientTransport>> ServerLink::open_transport() {
+std::optional<SocketAddress> ServerLink::prepare_request(SteadyTime now) {
+  if (!nts_client_) {
+    nts_error_.record_result({});
+    return address_;
+  }
+  const NtsSession* const session = nts_client_->prepare_request(now);
+  const std::string error = nts_client_->get_error();
+  nts_error_.record_result(error.empty() ? Result<>{} : make_failure("{}", error));
+  if (session == nullptr) {
+    return std::nullopt;
+  }
+  if (std::exchange(nts_destination_, session->ntp_address) != session->ntp_address) {
+    sockets_.close_sockets();
+  }
+  return nts_destination_;
+}
+
+Result<std::unique_ptr<ClientTransport>> ServerLink::open_transport(
+    const SocketAddress& destination) {
   CURLEW_ASSIGN_OR_RETURN(std::unique_ptr<ClientTransport> transport,
-                          environment_.open_transport(*address_, options_));
+                          environment_.open_transport(destination, options_));
   // Every machine has the loopback addresses, so they do not identify this host's chronyd.
   const SocketAddress source = transport->get_source_address();
   own_reference_id_ = source.is_loopback() ? 0 : compute_reference_id(source.get_ip_bytes());

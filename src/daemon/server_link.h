@@ -8,6 +8,7 @@
 #include "daemon/flow_sockets.h"
 #include "daemon/server_lookup.h"
 #include "daemon/silence_detector.h"
+#include "nts/client_pool.h"
 
 namespace curlew {
 
@@ -19,6 +20,8 @@ struct LinkEnvironment {
                                                          const TransportOptions&)>
       open_transport;
   Resolver resolver;
+  /// Required if a server has `nts`.
+  NtsClientPool* nts_clients = nullptr;
 };
 
 /// The lookups and sockets of one configured server. The host selects the address. When that goes
@@ -38,7 +41,7 @@ class ServerLink {
   /// Requests are dropped unless `address` is in the lookup's result.
   void set_address(const std::string& address);
 
-  /// Drops the request briefly while the server's alias is unknown.
+  /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);
 
   void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) const {
@@ -54,12 +57,20 @@ class ServerLink {
   [[nodiscard]] LinkStatus get_status() const;
 
  private:
-  [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport();
+  /// Returns the destination of the next request, or std::nullopt if it must be dropped.
+  [[nodiscard]] std::optional<SocketAddress> prepare_request(SteadyTime now);
+  [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport(
+      const SocketAddress& destination);
 
   LinkEnvironment& environment_;
   TransportOptions options_;
   std::optional<SocketAddress> address_;
   std::string address_text_;
+  std::optional<NtsSettings> nts_settings_;
+  /// Set if `nts_settings_` and `address_` are.
+  std::shared_ptr<NtsClient> nts_client_;
+  /// The peer of the sockets, which the key server selects.
+  SocketAddress nts_destination_;
   FlowSockets sockets_;
   std::uint32_t own_reference_id_ = 0;
   SilenceDetector silence_detector_;
@@ -69,6 +80,7 @@ class ServerLink {
   std::optional<SteadyTime> first_request_time_;
   SteadyTime last_alias_retry_time_;
   ErrorTracker socket_error_;
+  ErrorTracker nts_error_;
   ServerLookup lookup_;
 };
 

@@ -7,8 +7,11 @@ namespace curlew {
 namespace {
 
 std::string make_link_key(const DaemonConfig& config, const ServerConfig& server) {
-  return fmt::format("{} {} {} {}", config.dscp, server.get_source_text(),
-                     server.get_address_text(), server.name);
+  const std::string nts_text =
+      server.nts ? fmt::format("{} {}", server.nts->key_port, server.nts->trusted_certificates)
+                 : "";
+  return fmt::format("{} {} {} {}\n{}", config.dscp, server.get_source_text(),
+                     server.get_address_text(), server.name, nts_text);
 }
 
 }  // namespace

@@ -109,6 +109,14 @@ std::optional<Bytes> NtsClient::verify_reply(ByteView reply) {
   return std::move(plain_packet);
 }
 
+ByteView NtsClient::unwrap_reply(ByteView reply) {
+  // A server's header, and the key ID 0 without a digest.
+  static constexpr std::array<std::uint8_t, kNtpHeaderSize + sizeof(std::uint32_t)> kCryptoNak{
+      kNtpVersion << 3 | static_cast<int>(NtpMode::kServer)};
+  unwrapped_reply_ = verify_reply(reply).value_or(Bytes{});
+  return unwrapped_reply_.empty() ? ByteView(kCryptoNak) : unwrapped_reply_;
+}
+
 const NtsSession* NtsClient::get_session() const {
   return protector_ ? &protector_->get_session() : nullptr;
 }

@@ -39,6 +39,10 @@ class NtsClient {
   /// server's certificate is valid at the time that it states and has not expired since.
   [[nodiscard]] std::optional<Bytes> verify_reply(ByteView reply);
 
+  /// Returns the packet to pass to a ClientAssociation: the result of verify_reply(), or a
+  /// crypto-NAK, which it counts as an authentication failure. Valid until the next call.
+  [[nodiscard]] ByteView unwrap_reply(ByteView reply);
+
   /// Returns nullptr before the first key establishment.
   [[nodiscard]] const NtsSession* get_session() const;
   /// Returns why key establishment fails or replies are rejected; otherwise an empty string.
@@ -63,6 +67,7 @@ class NtsClient {
   SteadyTime first_unanswered_time_;
   SteadyTime next_attempt_time_;
   Duration retry_interval_ = kMinRetryInterval;
+  Bytes unwrapped_reply_;
   std::string key_error_;
   std::string reply_error_;
   bool is_establishing_ = false;

@@ -1,0 +1,77 @@
+#include "daemon/nts_session_output.h"
+
+#include <algorithm>
+#include <future>
+
+namespace curlew {
+namespace {
+
+using std::chrono::steady_clock;
+
+constexpr const char* kSessionFileName = "nts-sessions";
+constexpr Duration kSessionLoadTimeout = std::chrono::seconds{5};
+// chronyd accepts a cookie for two weeks, and other servers for at least a day.
+constexpr Duration kSessionSaveInterval = std::chrono::hours{1};
+constexpr Duration kSessionSaveRetryInterval = std::chrono::seconds{10};
+
+}  // namespace
+
+SessionFile load_nts_sessions(const DaemonConfig& config, Worker& worker, Log& log) {
+  if (std::ranges::none_of(config.servers, [](const auto& server) { return !!server.nts; })) {
+    return {};
+  }
+  const auto load = std::make_shared<std::packaged_task<Result<SessionFile>()>>(
+      std::bind_front(load_session_file, config.state_directory / kSessionFileName));
+  std::future<Result<SessionFile>> future = load->get_future();
+  const Result<SessionFile> file =
+      worker.post_task([load] { (*load)(); }).and_then([&]() -> Result<SessionFile> {
+        if (future.wait_for(kSessionLoadTimeout) != std::future_status::ready) {
+          return make_failure("reading {} timed out", kSessionFileName);
+        }
+        return future.get();
+      });
+  if (!file) {
+    log.write_line(LogLevel::kWarn, "establishing new NTS keys: {}", file.error().message);
+  }
+  return file.value_or(SessionFile{});
+}
+
+NtsSessionOutput::NtsSessionOutput(const DaemonConfig& config, NtsClientPool& pool, Log& log,
+                                   Worker& worker, CompletionQueue& completions)
+    : Output(log, kSessionFileName),
+      path_(config.state_directory / kSessionFileName),
+      pool_(pool),
+      worker_(worker),
+      completions_(completions) {}
+
+void NtsSessionOutput::handle_status(const HostStatus& status, CounterTicks /*now*/) {
+  const SteadyTime now = steady_clock::now();
+  pool_.remove_unused_sessions(now);
+  bool is_save_due = pool_.get_session_count() != saved_session_count_ ||
+                     now - last_save_time_ >=
+                         (get_error().empty() ? kSessionSaveInterval : kSessionSaveRetryInterval);
+  if (status.estimate) {
+    pool_.set_known_past_time(status.estimate->bound.earliest);
+    is_save_due = !std::exchange(has_known_time_, true) || is_save_due;
+  }
+  if (is_save_due) {
+    start_save();
+  }
+}
+
+bool NtsSessionOutput::finish_writing(SteadyTime deadline) {
+  start_save();
+  return worker_.wait_until_idle(deadline);
+}
+
+void NtsSessionOutput::start_save() {
+  saved_session_count_ = pool_.get_session_count();
+  last_save_time_ = steady_clock::now();
+  if (!pool_.is_empty()) {
+    start_write(worker_, completions_, [path = path_, file = pool_.collect_sessions()] {
+      return save_session_file(path, file);
+    });
+  }
+}
+
+}  // namespace curlew
