@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numbers>
 #include <optional>
 #include <vector>
 
@@ -24,18 +23,6 @@ struct SourceContext {
 
 double draw_nanoseconds(Random& random, DurationRange range) {
   return random.draw_uniform(to_nanoseconds(range.low), to_nanoseconds(range.high));
-}
-
-/// Returns the value that a standard Gaussian variable exceeds with `probability`, within +-3.
-double find_gaussian_threshold(double probability) {
-  constexpr int kBisectionCount = 16;
-  double threshold = 0;
-  double step = 3;
-  for (int count = 0; count < kBisectionCount; ++count) {
-    step /= 2;
-    threshold += std::erfc(threshold / std::numbers::sqrt2) / 2 > probability ? step : -step;
-  }
-  return threshold;
 }
 
 class CorrelatedQueueSource final : public DelaySource {

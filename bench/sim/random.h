@@ -44,9 +44,15 @@ class Random {
   /// Returns an independent generator for each `key`, in constant time.
   [[nodiscard]] Random derive_stream(std::integral auto key) const {
     Random stream = *this;
-    stream.state_ += static_cast<std::uint64_t>(key) * kIncrement;
-    stream.state_ = stream.draw_bits();
+    stream.state_ = derive_bits(key);
     return stream;
+  }
+
+  /// Returns independent bits for each `key`, in constant time.
+  [[nodiscard]] std::uint64_t derive_bits(std::integral auto key) const {
+    Random stream = *this;
+    stream.state_ += static_cast<std::uint64_t>(key) * kIncrement;
+    return stream.draw_bits();
   }
 
   std::uint64_t draw_bits() {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "bench/sim/random.h"
@@ -12,6 +14,9 @@
 // negative.
 
 namespace curlew::sim {
+
+/// Returns the value that a standard Gaussian variable exceeds with `probability`, within +-4.
+[[nodiscard]] double find_gaussian_threshold(double probability);
 
 /// Noise with mean 0 and variance 1 that is close to Gaussian. Its power spectrum is
 /// 1 / f^`spectral_exponent` on time scales from one second to `correlation_time`.
@@ -25,15 +30,30 @@ class ColoredNoise {
   /// Interpolates linearly between independent Gaussian values at evenly spaced knots.
   struct Octave {
     Random random;
-    double knots_per_second;
+    double spacing_s;
     double phase;
     double amplitude;
-    std::int64_t knot_index = -2;
-    double start_value = 0;
-    double end_value = 0;
   };
 
+  /// A linear function of time, valid from `start_s` until `end_s`.
+  struct Line {
+    double start_s = 0;
+    double end_s = 0;
+    double start_value = 0;
+    double slope = 0;
+
+    [[nodiscard]] double get_value(double time_s) const {
+      return start_value + slope * (time_s - start_s);
+    }
+  };
+
+  [[nodiscard]] static Line find_line(const Octave& octave, double time_s);
+  [[nodiscard]] static Line sum_lines(std::span<const Octave> octaves, double time_s);
+
+  /// The fastest comes first.
   std::vector<Octave> octaves_;
+  /// The sums of the fast, the medium and the slow octaves around the last time.
+  std::array<Line, 3> lines_;
 };
 
 /// Changes once in each `mean_interval`, at a uniform instant, so intervals vary from zero to twice
@@ -47,8 +67,12 @@ class ChangeProcess {
 
   /// Returns the index of the first change after `time`.
   [[nodiscard]] std::int64_t find_next_index(ScenarioTime time) const {
-    const std::int64_t index = (time + phase_) / mean_interval_;
-    return index + (time >= get_change_time(index) ? 1 : 0);
+    if (!last_span_.contains_time(time)) {
+      last_index_ = (time + phase_) / mean_interval_;
+      last_index_ += time >= get_change_time(last_index_) ? 1 : 0;
+      last_span_ = {get_change_time(last_index_ - 1), get_change_time(last_index_)};
+    }
+    return last_index_;
   }
 
   [[nodiscard]] ScenarioTime get_change_time(std::int64_t index) const {
@@ -60,6 +84,9 @@ class ChangeProcess {
   Duration phase_;
   Random random_;
   Duration mean_interval_;
+  /// The last result of find_next_index(), and the times for which it holds.
+  mutable std::int64_t last_index_ = 0;
+  mutable TimeSpan last_span_;
 };
 
 /// Alternates a host between idle and busy. Its paths and its crystal see the same state.

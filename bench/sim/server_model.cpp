@@ -68,9 +68,10 @@ ServerModel::ServerModel(const Scenario& scenario, std::size_t host_index, std::
       scenario_(&scenario),
       group_index_(scenario.get_group_index(server_index)),
       transmit_latency_(scenario.servers[server_index].transmit_latency),
-      interleaved_table_(scenario.servers[server_index].interleaved
-                             ? std::make_unique<InterleavedTable>(kStoredReplyCount)
-                             : nullptr),
+      interleaved_table_(
+          scenario.servers[server_index].interleaved
+              ? std::make_unique<InterleavedTable>(kStoredReplyCount, /*is_shared=*/false)
+              : nullptr),
       responder_({}, interleaved_table_.get()) {}
 
 ServerResponse ServerModel::draw_response(TimeSpan service, BoundOffsets host_bound) {

@@ -5,13 +5,13 @@
 
 namespace curlew {
 
-InterleavedTable::InterleavedTable(std::size_t entry_count)
-    : buckets_(std::max<std::size_t>(entry_count / kBucketSize, 1)) {}
+InterleavedTable::InterleavedTable(std::size_t entry_count, bool is_shared)
+    : buckets_(std::max<std::size_t>(entry_count / kBucketSize, 1)), is_shared_(is_shared) {}
 
 NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp transmit) {
   for (receive |= kStoredBit;; receive += 2 * kStoredBit) {
     Bucket& bucket = get_bucket(receive);
-    const std::scoped_lock lock(bucket.mutex);
+    const std::unique_lock lock = lock_bucket(bucket);
     if (bucket.find_entry(receive) == nullptr) {
       bucket.entries[bucket.insertion_count++ % kBucketSize] = {receive, transmit};
       return receive;
@@ -21,7 +21,7 @@ NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp t
 
 void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit) {
   Bucket& bucket = get_bucket(receive);
-  const std::scoped_lock lock(bucket.mutex);
+  const std::unique_lock lock = lock_bucket(bucket);
   if (Entry* const entry = bucket.find_entry(receive); entry != nullptr && entry->transmit != 0) {
     entry->transmit = transmit;
   }
@@ -29,7 +29,7 @@ void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimest
 
 std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimestamp receive) {
   Bucket& bucket = get_bucket(receive);
-  const std::scoped_lock lock(bucket.mutex);
+  const std::unique_lock lock = lock_bucket(bucket);
   Entry* const entry = bucket.find_entry(receive);
   if (entry == nullptr || entry->transmit == 0) {
     return std::nullopt;

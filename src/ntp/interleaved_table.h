@@ -20,7 +20,8 @@ class InterleavedTable {
   /// receive timestamp never selects another client's entry.
   static constexpr NtpTimestamp kStoredBit = 1;
 
-  explicit InterleavedTable(std::size_t entry_count);
+  /// A table that only one thread uses is faster without `is_shared`.
+  explicit InterleavedTable(std::size_t entry_count, bool is_shared = true);
 
   /// Stores a reply and returns its receive timestamp: the first unused value from `receive` on.
   [[nodiscard]] NtpTimestamp insert_reply(NtpTimestamp receive, NtpTimestamp transmit);
@@ -49,8 +50,12 @@ class InterleavedTable {
   };
 
   [[nodiscard]] Bucket& get_bucket(NtpTimestamp receive);
+  [[nodiscard]] std::unique_lock<std::mutex> lock_bucket(Bucket& bucket) const {
+    return is_shared_ ? std::unique_lock(bucket.mutex) : std::unique_lock<std::mutex>();
+  }
 
   std::vector<Bucket> buckets_;
+  bool is_shared_;
 };
 
 }  // namespace curlew
