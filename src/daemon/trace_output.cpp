@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <tuple>
 
 #include "host/trace_writer.h"
@@ -37,10 +38,18 @@ TraceOutput::TraceOutput(const DaemonConfig& config, CounterScale scale, Log& lo
       completions_(completions) {}
 
 void TraceOutput::handle_exchange(const Exchange& exchange) {
-  append_trace_exchange(rows_, config_.servers[exchange.server_index].name, exchange);
+  append_trace_exchange(rows_, config_.servers[exchange.server_index].name, exchange,
+                        groups_[exchange.server_index]);
 }
 
-void TraceOutput::handle_status(const HostStatus& /*status*/, CounterTicks now) {
+void TraceOutput::handle_status(const HostStatus& status, CounterTicks now) {
+  for (std::size_t index = 0; index < status.servers.size(); ++index) {
+    const auto first = std::ranges::find(status.servers, status.servers[index].vote_index,
+                                         &ServerStatus::vote_index);
+    const bool is_shared =
+        std::ranges::count(status.servers, first->vote_index, &ServerStatus::vote_index) > 1;
+    groups_[index] = is_shared ? first->name : "";
+  }
   append_trace_query(rows_, scale_.to_counter_time(now));
   flush_rows();
 }

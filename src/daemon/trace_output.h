@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "daemon/output.h"
@@ -27,6 +28,8 @@ class TraceOutput final : public Output {
   std::filesystem::path path_;
   CounterScale scale_;
   CompletionQueue& completions_;
+  /// By server index: the name of the first server of its vote, if the vote has several.
+  std::array<std::string, kMaxServerCount> groups_;
   std::string rows_;
   // Only the worker uses the file and its size.
   FileDescriptor file_;

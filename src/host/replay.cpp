@@ -116,8 +116,7 @@ class ReplayHost {
 void replay_trace(const Trace& trace, const ReplayOptions& options,
                   const std::function<void(const ReplayAnswer&)>& handle_answer) {
   // A trace without exchanges is a host whose only server is silent.
-  VoteTable votes{std::vector<std::size_t>(std::max<std::size_t>(trace.server_names.size(), 1))};
-  std::iota(votes.vote_indexes.begin(), votes.vote_indexes.end(), std::size_t{0});
+  VoteTable votes{trace.vote_indexes.empty() ? std::vector<std::size_t>{0} : trace.vote_indexes};
   votes.liar_count =
       options.tolerated_liars.value_or(get_tolerated_liar_count(votes.get_vote_count()));
   ReplayHost host(std::move(votes));

@@ -11,7 +11,7 @@
 namespace curlew {
 
 struct ReplayOptions {
-  /// At most get_tolerated_liar_count() of the trace's server count.
+  /// At most get_tolerated_liar_count() of the trace's vote count.
   std::optional<std::size_t> tolerated_liars;
   bool has_diagnostics = false;
 };

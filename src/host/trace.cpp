@@ -1,9 +1,11 @@
 #include "host/trace.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "common/text.h"
+#include "host/identity/server_identities.h"
 #include "host/server_error_limit.h"
 
 namespace curlew {
@@ -19,11 +21,14 @@ enum Column {
   kCounterReceive,
   kRootDistance,
   kMinForwardDelay,
-  kMinReverseDelay
+  kMinReverseDelay,
+  kGroup
 };
 
 /// The limit that MinDelays states.
 constexpr Duration kMaxDeclaredDelay = std::chrono::seconds{1};
+/// Distinct pairs of a server and a group. Reloads can move a server between groups.
+constexpr std::size_t kMaxMembershipCount = 256;
 
 class TraceParser {
  public:
@@ -43,6 +48,7 @@ class TraceParser {
     while (true) {
       CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader_.read_row());
       if (!has_row) {
+        assign_votes();
         return std::move(trace_);
       }
       CURLEW_RETURN_IF_ERROR(parse_row());
@@ -89,7 +95,32 @@ class TraceParser {
     }
     CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.forward, parse_min_delay(kMinForwardDelay));
     CURLEW_ASSIGN_OR_RETURN(exchange.min_delays.reverse, parse_min_delay(kMinReverseDelay));
+    return parse_group(exchange.server_index);
+  }
+
+  Result<> parse_group(std::size_t server_index) {
+    if (has_column_[kGroup] && !get_field(kGroup).empty()) {
+      memberships_.emplace(server_index, to_lower_case(trim_whitespace(get_field(kGroup))));
+    }
+    if (memberships_.size() > kMaxMembershipCount) {
+      return make_error(kGroup, fmt::format("the limit is {} pairs of a server and a group",
+                                            kMaxMembershipCount));
+    }
     return {};
+  }
+
+  /// Numbers the votes in the order of the sorted names, so that the rows' order has no effect.
+  void assign_votes() {
+    std::vector<ServerIdentity> entries;
+    for (const std::string& name :
+         std::set(trace_.server_names.begin(), trace_.server_names.end())) {
+      entries.push_back({.configured_address = name});
+    }
+    for (const auto& [server_index, group] : memberships_) {
+      entries.push_back({.configured_address = trace_.server_names[server_index], .group = group});
+    }
+    trace_.vote_indexes = find_configured_votes(entries);
+    trace_.vote_indexes.resize(trace_.server_names.size());
   }
 
   Result<> parse_restart() {
@@ -172,6 +203,7 @@ class TraceParser {
   std::array<std::size_t, kTraceColumnNames.size()> field_indexes_{};
   std::array<bool, kTraceColumnNames.size()> has_column_{};
   CounterTime max_counter_ = CounterTime::min();
+  std::set<std::pair<std::size_t, std::string>> memberships_;
   Trace trace_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -12,7 +13,7 @@ namespace curlew {
 
 inline constexpr auto kTraceColumnNames = std::to_array<std::string_view>(
     {"kind", "server", "counter_send", "server_receive_ns", "server_transmit_ns", "counter_receive",
-     "root_distance_ns", "min_forward_delay_ns", "min_reverse_delay_ns"});
+     "root_distance_ns", "min_forward_delay_ns", "min_reverse_delay_ns", "group"});
 
 /// A new daemon starts at `counter`, from the calibration that was saved at `save_counter`.
 struct TraceRestart {
@@ -27,6 +28,8 @@ struct TraceRestart {
 struct Trace {
   /// In lower case, sorted.
   std::vector<std::string> server_names;
+  /// By server index. Servers that share a group in any rows have one vote.
+  std::vector<std::size_t> vote_indexes;
   /// Sorted by counter_receive.
   std::vector<Exchange> exchanges;
   /// Sorted.
@@ -34,6 +37,10 @@ struct Trace {
   /// Sorted.
   std::vector<TraceRestart> restarts;
   CounterTime min_counter = CounterTime::max();
+
+  [[nodiscard]] std::size_t get_vote_count() const {
+    return vote_indexes.empty() ? 0 : std::ranges::max(vote_indexes) + 1;
+  }
 };
 
 /// Reads the format of docs/reference/replay.md.

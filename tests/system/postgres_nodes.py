@@ -15,7 +15,7 @@ from pathlib import Path
 
 from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
 
-SCRIPT = SOURCE_DIRECTORY / "scripts" / "postgres-cluster.sh"
+SCRIPT = SOURCE_DIRECTORY / "deploy" / "postgres-cluster.sh"
 PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
 ETCDCTL = SOURCE_DIRECTORY / "build/tools/usr/bin/etcdctl"
 ETCD_CLIENT_PORT_OFFSET = 2

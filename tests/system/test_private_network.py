@@ -6,7 +6,6 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -75,7 +74,7 @@ def check_dscp_bypasses_a_full_queue(directory: Path) -> None:
         assert (round_trip_ns < 25e6) == (request_dscp == reply_dscp)
 
 
-def check_source_port_changes_only_with_the_source_address(directory: Path) -> None:
+def check_silence_renews_the_source_address(directory: Path) -> None:
     set_source = "ip route replace local 127.0.0.9 dev lo table local src"
     run_shell(f"ip link set lo up; {set_source} 127.0.0.2")
     host = Host(directory, ["127.0.0.9:1123"], 'poll_interval = "100ms"')
@@ -83,10 +82,7 @@ def check_source_port_changes_only_with_the_source_address(directory: Path) -> N
         server.bind(("127.0.0.9", 1123))
         server.settimeout(60)
         stack.enter_context(host.start_daemon())
-        first_source = server.recvfrom(1024)[1]
-        deadline = time.monotonic() + 1.5
-        while time.monotonic() < deadline:
-            assert server.recvfrom(1024)[1] == first_source
+        assert server.recvfrom(1024)[1][0] == "127.0.0.2"
         run_shell(f"{set_source} 127.0.0.3")
         wait_until(lambda: server.recvfrom(1024)[1][0] == "127.0.0.3", "the new source address")
 
@@ -110,10 +106,10 @@ def check_server_that_follows_this_hosts_chronyd_is_rejected(directory: Path) ->
     ("check", "requirement"),
     [
         (check_dscp_bypasses_a_full_queue, PRIORITY_QUEUE),
-        (check_source_port_changes_only_with_the_source_address, "ip link"),
+        (check_silence_renews_the_source_address, "ip link"),
         (check_server_that_follows_this_hosts_chronyd_is_rejected, "ip link"),
     ],
-    ids=["dscp", "source_port", "timing_loop"],
+    ids=["dscp", "source_address", "timing_loop"],
 )
 def test_in_a_network_namespace(
     tmp_path: Path, check: Callable[[Path], None], requirement: str

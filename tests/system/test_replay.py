@@ -212,3 +212,18 @@ def test_malformed_row_is_located(tmp_path: Path, row: str, expected_message: st
     result = run_program("curlewctl", "replay", path)
     assert (result.returncode, result.stdout) == (2, "")
     assert f"{path}:{expected_message}" in result.stderr
+
+
+def test_group_of_liars_has_one_vote() -> None:
+    rows = make_rows(range(30))
+    for row in rows:
+        is_liar = row[1] in SERVERS[:4]
+        if is_liar:
+            row[3:5] = [row[3] + 5_000_000, row[4] + 5_000_000]
+        row.append(("antenna" if row[1] == "a1" else " Antenna") if is_liar else "")
+    answers = replay_text(format_trace(rows).replace(HEADER, f"{HEADER},group"))
+    assert answers[-1]["status"] == "synchronized"
+    for answer in answers:
+        if answer["time_ns"]:
+            true_time = to_time(int(answer["counter"]))
+            assert int(answer["earliest_ns"]) <= true_time <= int(answer["latest_ns"])

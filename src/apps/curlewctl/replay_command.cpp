@@ -20,11 +20,13 @@ std::string format_diagnostics(const ReplayAnswer& answer) {
 Result<int> run_replay(const ReplayCommandOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open_file(options.path));
   CURLEW_ASSIGN_OR_RETURN(const Trace trace, read_trace(reader));
-  if (const std::size_t max_count = get_tolerated_liar_count(trace.server_names.size());
+  if (const std::size_t max_count = get_tolerated_liar_count(trace.get_vote_count());
       options.replay.tolerated_liars > max_count) {
     return make_input_error(
-        "--tolerated-liars must be at most {} for the trace's {} servers, got {}", max_count,
-        trace.server_names.size(), *options.replay.tolerated_liars);
+        "--tolerated-liars must be at most {} for the trace's {} {}, got {}", max_count,
+        trace.get_vote_count(),
+        trace.get_vote_count() < trace.server_names.size() ? "votes" : "servers",
+        *options.replay.tolerated_liars);
   }
   print_reading_header(options.replay.has_diagnostics ? ",limit,baseline_rate_ppb" : "");
   std::string row;

@@ -1,1 +1,0 @@
-../deploy/postgres-cluster.sh
