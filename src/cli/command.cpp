@@ -98,6 +98,11 @@ Option& Option::set_value_name(const std::string& value_name) {
   return *this;
 }
 
+Option& Option::take_one_value() {
+  option_->allow_extra_args(false);
+  return *this;
+}
+
 Option& Option::set_range(double min, double max) {
   // CLI::Range accepts NaN and prints integer limits with six decimals.
   option_->check([min, max](const std::string& text) {

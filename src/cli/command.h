@@ -27,6 +27,8 @@ class Option {
   Option& set_required();
   /// Sets the placeholder in the help text, such as "FILE".
   Option& set_value_name(const std::string& value_name);
+  /// Makes each use of a list option take one value, so that positional arguments can follow it.
+  Option& take_one_value();
   /// Restricts a numeric option to the inclusive range.
   Option& set_range(double min, double max);
   /// Restricts a string option. Letter case is ignored; the target gets the spelling in `choices`.

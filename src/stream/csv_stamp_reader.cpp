@@ -154,7 +154,7 @@ class CsvStampReader final : public StampReader {
     }
     // Quoting at most doubles a row, so the size is below the mask.
     StampedEvent& event = batch.events.back();
-    event.text_size = (batch.text.size() - event.payload) & 0x7f'ffff;
+    event.text_size = (batch.text.size() - event.payload) & StampedEvent::kMaxTextSize;
   }
 
   CsvReader reader_;

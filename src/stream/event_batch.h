@@ -13,6 +13,8 @@ namespace curlew {
 
 /// Without text, this has the layout of a record of the binary output.
 struct StampedEvent {
+  static constexpr std::size_t kMaxTextSize = (std::size_t{1} << 23) - 1;
+
   /// An unsynchronized event has only `time_ns`: that of its predecessor, as a sort key.
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
@@ -40,7 +42,8 @@ struct StampedEvent {
 
 struct EventBatch {
   std::vector<StampedEvent> events;
-  /// The carried columns of CSV events, as CSV with a comma before each field.
+  /// The carried columns of CSV events, as CSV with a comma before each field. For a packet,
+  /// a PacketPrefix and the captured bytes.
   std::string text;
   bool may_have_unsynchronized_events = true;
 

@@ -51,6 +51,8 @@ class InputFile {
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_seekable() const { return is_reopenable_ && !decoder_; }
+  /// Returns whether open_input() can read the same bytes again.
+  [[nodiscard]] bool is_reopenable() const { return is_reopenable_; }
   /// Returns the size of a seekable file when it was last opened.
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   [[nodiscard]] Identity get_identity() const { return *identity_; }

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <limits>
+#include <map>
 #include <optional>
+#include <string>
 
 #include "common/units.h"
 
@@ -30,6 +33,12 @@ struct MergeOptions {
   TimeSlice slice;
   /// CSV events get an identifier, like binary ones, instead of text.
   bool carries_only_event_ids = false;
+  /// Every input must be a capture, and its events have the packets as text.
+  bool carries_packets = false;
+  /// By the path of a capture. The default is the capture's directory.
+  std::map<std::string, std::filesystem::path> state_directories;
+  /// Overrides the limit on slews of the system clock that the histories record.
+  std::optional<std::uint32_t> max_slew_ppm;
 };
 
 [[nodiscard]] inline std::int64_t subtract_saturating(std::int64_t time_ns,

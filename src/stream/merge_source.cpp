@@ -78,8 +78,13 @@ void MergeSource::compact_buffer(std::size_t additional_byte_count) {
     events.shrink_to_fit();
     text.shrink_to_fit();
   }
-  if (const std::size_t count = byte_count / sizeof(StampedEvent) + 1; count > events.capacity()) {
+  const std::size_t count = byte_count / mean_event_size_ + 1;
+  if (count > events.capacity()) {
     events.reserve(count + count / 4);
+  }
+  if (const std::size_t size = count * (mean_event_size_ - sizeof(StampedEvent));
+      size > text.capacity()) {
+    text.reserve(size + size / 4);
   }
 }
 
@@ -144,7 +149,8 @@ Result<> MergeSource::spill_unsettled_events() {
 }
 
 std::int64_t MergeSource::get_complete_time_ns() const {
-  const std::uint64_t requested_ns = options_.max_disorder.value_or(Duration{}).count();
+  const std::uint64_t requested_ns =
+      options_.max_disorder.value_or(reader_->get_expected_disorder()).count();
   const std::uint64_t disorder_ns = std::max(
       reader_->get_declared_disorder_ns().value_or(requested_ns), get_summary().max_disorder_ns);
   return has_reader_ended_ ? TimeSlice::kMaxNs

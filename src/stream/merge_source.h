@@ -17,8 +17,8 @@ class MergeSource {
     std::optional<std::int64_t> earliest_after_ns;
   };
 
-  /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`, which
-  /// must outlive the source.
+  /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`. It and
+  /// `options` must outlive the source.
   MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
               std::size_t max_reorder_byte_count, ScratchFile& scratch_file);
 
@@ -84,7 +84,7 @@ class MergeSource {
   bool has_reader_ended_ = false;
   bool needs_seek_;
   OutsideEnds outside_ends_;
-  MergeOptions options_;
+  const MergeOptions& options_;
 };
 
 /// Refills `sources` in parallel, so that each has a settled event or has ended. They share about

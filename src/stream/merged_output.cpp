@@ -25,7 +25,7 @@ struct PipelineSlot {
 }  // namespace
 
 Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_batch,
-                             const std::function<Result<>(std::string_view)>& write_bytes) {
+                             const OutputFunction& write_bytes) {
   std::array<PipelineSlot, kPipelineDepth> slots;
   std::size_t batch_count = 0;
   Result<> read_result;

@@ -10,6 +10,7 @@ namespace curlew {
 
 /// Encodes `batch`, which it may overwrite, and returns bytes of it or of `buffer`. Thread-safe.
 using BatchEncoder = std::function<std::string_view(EventBatch& batch, std::vector<char>& buffer)>;
+using OutputFunction = std::function<Result<>(std::string_view bytes)>;
 
 [[nodiscard]] std::string format_csv_header(const StampMerger& merger);
 [[nodiscard]] BatchEncoder make_csv_encoder(const StampMerger& merger);
@@ -21,8 +22,10 @@ using BatchEncoder = std::function<std::string_view(EventBatch& batch, std::vect
 
 /// Encodes the rest of the stream, and passes the pieces to `write_bytes` in order, one call at a
 /// time. Stops at the first error.
-[[nodiscard]] Result<> write_merged_events(
-    StampMerger& merger, const BatchEncoder& encode_batch,
-    const std::function<Result<>(std::string_view)>& write_bytes);
+[[nodiscard]] Result<> write_merged_events(StampMerger& merger, const BatchEncoder& encode_batch,
+                                           const OutputFunction& write_bytes);
+
+/// Writes the whole stream as a pcapng file. Requires MergeOptions::carries_packets.
+[[nodiscard]] Result<> write_merged_pcapng(StampMerger& merger, const OutputFunction& write_bytes);
 
 }  // namespace curlew

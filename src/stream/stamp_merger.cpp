@@ -27,10 +27,10 @@ std::vector<std::uint32_t> identify_clocks(std::span<const MergeSource> sources)
 /// Events with text need about twice their size, because text grows geometrically and is copied.
 std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
                                      const MergeOptions& options) {
-  const auto csv_count = std::ranges::count_if(sources, [](const MergeSource& source) {
+  const auto text_input_count = std::ranges::count_if(sources, [](const MergeSource& source) {
     return !source.get_reader().get_event_id_column();
   });
-  return options.buffer_byte_count * sources.size() / (sources.size() + csv_count);
+  return options.buffer_byte_count * sources.size() / (sources.size() + text_input_count);
 }
 
 }  // namespace
@@ -52,6 +52,7 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   CURLEW_RETURN_IF_ERROR(
       check_not_negative("--max-disorder", options.max_disorder.value_or(Duration{})));
   auto shared = std::make_unique<SharedState>();
+  shared->options = options;
   std::vector<std::unique_ptr<StampReader>> readers;
   std::map<InputFile::Identity, std::string_view> opened_paths;
   for (const std::string& path : paths) {
@@ -59,14 +60,15 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
     if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
       return make_input_error("{}: the file is already an input, as {}", path, entry->second);
     }
-    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns, options));
+    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns,
+                                                     shared->capture_catalog, options));
     readers.push_back(std::move(reader));
   }
   CURLEW_RETURN_IF_ERROR(identify_sources(readers));
   std::vector<MergeSource> sources;
   for (std::unique_ptr<StampReader>& reader : readers) {
-    sources.emplace_back(std::move(reader), options, options.buffer_byte_count / paths.size(),
-                         shared->scratch_file);
+    sources.emplace_back(std::move(reader), shared->options,
+                         options.buffer_byte_count / paths.size(), shared->scratch_file);
   }
   return StampMerger(std::move(shared), std::move(sources), options);
 }

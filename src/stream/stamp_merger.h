@@ -14,9 +14,9 @@
 
 namespace curlew {
 
-/// Merges stamp files into one stream, ordered by time, then source name, then input order.
-/// StampedEvent::source_index is an index into get_sources(), which has one element for each file.
-/// An input with a defect contributes the events before the defect: check list_errors().
+/// Merges stamp files and captures into one stream, ordered by time, then source name, then input
+/// order. StampedEvent::source_index is an index into get_sources(), which has one element for each
+/// file. An input with a defect contributes the events before the defect: check list_errors().
 class StampMerger {
  public:
   [[nodiscard]] static Result<StampMerger> open_files(std::span<const std::string> paths,
@@ -30,12 +30,17 @@ class StampMerger {
   [[nodiscard]] MergeSummary get_summary() const;
 
   [[nodiscard]] const CarriedColumns& get_carried_columns() const { return shared_->columns; }
+  [[nodiscard]] const CaptureCatalog& get_capture_catalog() const {
+    return shared_->capture_catalog;
+  }
   [[nodiscard]] std::span<const MergeSource> get_sources() const { return sources_; }
 
  private:
   /// What the sources refer to.
   struct SharedState {
+    MergeOptions options;
     CarriedColumns columns;
+    CaptureCatalog capture_catalog;
     ScratchFile scratch_file;
   };
 

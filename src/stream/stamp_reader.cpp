@@ -2,6 +2,7 @@
 
 #include "client/stamp_file_format.h"
 #include "client/stamp_file_name.h"
+#include "stream/capture_reader.h"
 
 namespace curlew {
 namespace {
@@ -23,17 +24,26 @@ class DefectiveReader final : public StampReader {
 };
 
 Result<std::unique_ptr<StampReader>> select_reader(InputFile file, CarriedColumns& columns,
+                                                   CaptureCatalog& catalog,
                                                    const MergeOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(1));
+  CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(CaptureReader::kSignatureSize));
+  if (CaptureReader::has_signature(prefix)) {
+    return open_capture_stamps(std::move(file), columns, catalog, options);
+  }
   const char first_byte = prefix.empty() ? '\0' : prefix[0];
   if (first_byte == '\0') {
     return make_defective_reader(fmt::format(
         "{}: byte 0: the file {}", file.get_path(),
         prefix.empty() ? "is empty" : "starts with a zero byte, as after a power loss"));
   }
+  if (options.carries_packets) {
+    return make_input_error("{}: byte 0: pcapng output needs pcap or pcapng inputs",
+                            file.get_path());
+  }
   if (first_byte == kNpyFirstByte) {
     return make_input_error(
-        "{}: byte 0: expected a stamp file or CSV; npy is only an output format", file.get_path());
+        "{}: byte 0: expected a stamp file, a capture or CSV; npy is only an output format",
+        file.get_path());
   }
   return first_byte == StampFileHeader{}.magic[0]
              ? open_binary_stamps(std::move(file), columns)
@@ -70,9 +80,10 @@ std::unique_ptr<StampReader> make_defective_reader(std::string defect) {
 }
 
 Result<std::unique_ptr<StampReader>> open_stamps(InputFile file, CarriedColumns& columns,
+                                                 CaptureCatalog& catalog,
                                                  const MergeOptions& options) {
   const std::string path = file.get_path();
-  auto reader = select_reader(std::move(file), columns, options);
+  auto reader = select_reader(std::move(file), columns, catalog, options);
   if (reader) {
     (*reader)->get_summary().name = path;
   }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "stream/capture_catalog.h"
 #include "stream/carried_columns.h"
 #include "stream/event_batch.h"
 #include "stream/input_file.h"
@@ -45,6 +46,9 @@ class StampReader {
 
   /// Returns the input's own limit on SourceSummary::max_disorder_ns.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_declared_disorder_ns() const { return {}; }
+
+  /// Returns the default of MergeOptions::max_disorder for an input that declares none.
+  [[nodiscard]] virtual Duration get_expected_disorder() const { return {}; }
 
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
   /// These return the last and the largest time of the decoded events.
@@ -99,16 +103,22 @@ class StampReader {
 [[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);
 
 // Each of these functions reads the header of `file` and adds its columns to `columns`, which must
-// outlive the reader. A file that ends inside its header gives a defective reader, not an error.
+// outlive the reader, like `catalog`. A file that ends inside its header gives a defective reader,
+// not an error.
 
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file,
                                                                       CarriedColumns& columns);
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file,
                                                                    CarriedColumns& columns,
                                                                    const MergeOptions& options);
-/// Selects the format by the first byte.
+[[nodiscard]] Result<std::unique_ptr<StampReader>> open_capture_stamps(InputFile file,
+                                                                       CarriedColumns& columns,
+                                                                       CaptureCatalog& catalog,
+                                                                       const MergeOptions& options);
+/// Selects the format by the first bytes.
 [[nodiscard]] Result<std::unique_ptr<StampReader>> open_stamps(InputFile file,
                                                                CarriedColumns& columns,
+                                                               CaptureCatalog& catalog,
                                                                const MergeOptions& options);
 
 }  // namespace curlew

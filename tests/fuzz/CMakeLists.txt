@@ -14,6 +14,7 @@ endfunction()
 
 curlew_add_fuzzer(batch curlew_store)
 curlew_add_fuzzer(calibration curlew_host)
+curlew_add_fuzzer(capture curlew_stream)
 curlew_add_fuzzer(delay_recording curlew_sim)
 curlew_add_fuzzer(history curlew_audit)
 curlew_add_fuzzer(key_file curlew_ntp)

@@ -13,7 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const MergeOptions options{
         .buffer_byte_count = 40'000, .slice = slice, .carries_only_event_ids = size % 2 == 0};
     CarriedColumns columns;
-    auto reader = open_stamps(InputFile::open_input(path).value(), columns, options);
+    CaptureCatalog catalog;
+    auto reader = InputFile::open_input(path).and_then(
+        [&](InputFile file) { return open_stamps(std::move(file), columns, catalog, options); });
     if (!reader || !(*reader)->read_origin()) {
       break;
     }

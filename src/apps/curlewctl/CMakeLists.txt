@@ -1,4 +1,3 @@
-pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
 curlew_add_program(curlewctl curlew_audit curlew_cli curlew_daemon curlew_host curlew_status
-                   curlew_stream curlew_survey PkgConfig::PCAP TBB::tbb)
+                   curlew_stream curlew_survey TBB::tbb)
 install(TARGETS curlewctl)

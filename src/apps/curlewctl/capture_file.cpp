@@ -1,84 +1,106 @@
 #include "apps/curlewctl/capture_file.h"
 
-#include <unistd.h>
+#include <algorithm>
 
-#include <cstdio>
-#include <limits>
+#include "common/text.h"
+#include "platform/output_file.h"
+#include "stream/capture_encoding.h"
+#include "stream/capture_reader.h"
 
 namespace curlew {
+namespace {
 
-Result<CaptureReader> CaptureReader::open_file(const std::filesystem::path& path) {
-  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-    return make_input_error("{}: {}", path.string(),
-                            error ? error.message() : "a capture must be a regular file");
+Result<CaptureReader> reopen_capture(const std::string& path,
+                                     const std::optional<SpillVector<char>>& piped_bytes) {
+  if (piped_bytes) {
+    return CaptureReader(
+        path, [&bytes = *piped_bytes, offset = 0UL](std::span<char> buffer) mutable {
+          const std::vector<char> part = bytes.read_elements(offset, buffer.size());
+          std::ranges::copy(part, buffer.begin());
+          offset += part.size();
+          return part.size();
+        });
   }
-  char message[PCAP_ERRBUF_SIZE] = "";
-  CaptureReader reader;
-  reader.path_ = path;
-  reader.handle_.reset(
-      pcap_open_offline_with_tstamp_precision(path.c_str(), PCAP_TSTAMP_PRECISION_NANO, message));
-  if (!reader.handle_) {
-    return make_input_error("{}: cannot read a pcap or pcapng file: {}", path.string(), message);
-  }
-  return reader;
+  CURLEW_ASSIGN_OR_RETURN(InputFile opened, InputFile::open_input(path));
+  return CaptureReader(path, [file = std::make_shared<InputFile>(std::move(opened))](
+                                 std::span<char> buffer) { return file->read_bytes(buffer); });
 }
 
-Result<std::optional<CapturedPacket>> CaptureReader::read_packet() {
-  pcap_pkthdr* header = nullptr;
-  const std::uint8_t* bytes = nullptr;
-  const int status = pcap_next_ex(handle_.get(), &header, &bytes);
-  if (status == PCAP_ERROR_BREAK) {
-    return std::nullopt;
-  }
-  ++packet_count_;
-  if (status != 1) {
-    return make_input_error("{}: packet {}: {}", path_.string(), packet_count_,
-                            pcap_geterr(handle_.get()));
-  }
-  // libpcap reads the unsigned 32-bit seconds of a pcap file as signed, which matters from 2038.
-  const auto seconds = static_cast<std::uint32_t>(header->ts.tv_sec);
-  // At this precision, tv_usec holds nanoseconds.
-  const Duration fraction{header->ts.tv_usec};
-  if (header->ts.tv_sec < std::numeric_limits<std::int32_t>::min() || header->ts.tv_sec > seconds ||
-      fraction < Duration::zero() || fraction >= std::chrono::seconds{1}) {
-    return make_input_error("{}: packet {}: invalid timestamp of {} s and {} ns", path_.string(),
-                            packet_count_, header->ts.tv_sec, fraction.count());
-  }
-  return CapturedPacket{UnixTime{std::chrono::seconds{seconds} + fraction}, header, bytes};
+/// A pcap file has one link type.
+bool needs_pcapng(const std::filesystem::path& path, std::span<const CaptureInterface> interfaces) {
+  return equals_ignoring_case(path.extension().string(), ".pcapng") ||
+         std::ranges::adjacent_find(interfaces, std::not_equal_to(),
+                                    &CaptureInterface::link_type) != interfaces.end();
 }
 
-Result<CaptureWriter> CaptureWriter::create_file(const std::filesystem::path& path,
-                                                 const CaptureReader& reader) {
-  // A capture cannot be repeated, so a mistyped name must not replace one.
-  if (std::error_code error; std::filesystem::exists(path, error)) {
-    return make_input_error("{}: the output file already exists", path.string());
+std::string encode_pcapng_header(std::span<const CaptureInterface> interfaces) {
+  std::string header = encode_pcapng_section(fmt::format("{} restamp", kConverterApplicationName));
+  for (const CaptureInterface& interface : interfaces) {
+    header += encode_pcapng_interface(interface);
   }
-  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(path));
-  std::FILE* const file = ::fdopen(::dup(output.get_descriptor().get()), "w");
-  if (file == nullptr) {
-    return make_errno_failure("cannot create {}", path.string());
-  }
-  CaptureWriter writer(path, std::move(output));
-  writer.dumper_.reset(pcap_dump_fopen(reader.get_handle(), file));
-  if (!writer.dumper_) {
-    return make_failure("cannot write {}: {}", path.string(), pcap_geterr(reader.get_handle()));
-  }
-  return writer;
+  return header;
 }
 
-void CaptureWriter::write_packet(const CapturedPacket& packet) {
-  const Duration time = packet.time.time_since_epoch();
-  pcap_pkthdr header = *packet.header;
-  header.ts = {time / std::chrono::seconds{1}, (time % std::chrono::seconds{1}).count()};
-  pcap_dump(reinterpret_cast<std::uint8_t*>(dumper_.get()), &header, packet.bytes);
+void append_pcapng_packet(std::string& output, const CapturedPacket& packet) {
+  const std::size_t offset = output.size();
+  output.resize(offset + get_pcapng_packet_size(packet.bytes.size(), 0));
+  write_pcapng_packet(&output[offset], packet, {});
 }
 
-Result<> CaptureWriter::finish_file() {
-  std::FILE* const file = pcap_dump_file(dumper_.get());
-  if (std::fflush(file) != 0 || std::ferror(file) != 0) {
-    return make_errno_failure("cannot write {}", path_.string());
+}  // namespace
+
+Result<> CaptureFile::read_timestamps(RestampTable& table) {
+  if (output_path_ && !file_.is_reopenable()) {
+    piped_bytes_.emplace();
   }
-  return output_.commit_file();
+  CaptureReader reader(file_.get_path(), [this](std::span<char> buffer) {
+    Result<std::size_t> size = file_.read_bytes(buffer);
+    if (size && piped_bytes_) {
+      piped_bytes_->append_elements(buffer.first(*size));
+    }
+    return size;
+  });
+  Result<std::optional<CapturedPacket>> packet = reader.read_packet();
+  for (; packet && *packet; packet = reader.read_packet()) {
+    const std::int64_t time_ns = (*packet)->time_ns;
+    table.add_row({time_ns, (*packet)->resolution_ns},
+                  fmt::format(",{},{}", ++packet_count_, time_ns));
+  }
+  interfaces_ = reader.get_interfaces();
+  return packet.map([](const auto&) {});
+}
+
+Result<std::size_t> CaptureFile::write_output(const ValueConverter& convert_value) {
+  constexpr std::size_t kWriteSize = std::size_t{1} << 20;
+  if (!output_path_) {
+    return 0;
+  }
+  CURLEW_ASSIGN_OR_RETURN(CaptureReader reader, reopen_capture(file_.get_path(), piped_bytes_));
+  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(*output_path_));
+  const bool is_pcapng = needs_pcapng(*output_path_, interfaces_);
+  std::string bytes =
+      is_pcapng ? encode_pcapng_header(interfaces_) : encode_pcap_header(interfaces_);
+  std::size_t unconverted_count = 0;
+  for (std::size_t index = 0; index < packet_count_; ++index) {
+    CURLEW_ASSIGN_OR_RETURN(std::optional<CapturedPacket> packet, reader.read_packet());
+    if (!packet) {
+      return make_failure("{} was truncated while it was read", file_.get_path());
+    }
+    if (const Reading reading = convert_value(index, {packet->time_ns, packet->resolution_ns});
+        reading.has_time()) {
+      packet->time_ns = reading.time_ns;
+    } else {
+      ++unconverted_count;
+    }
+    (is_pcapng ? append_pcapng_packet : append_pcap_record)(bytes, *packet);
+    if (bytes.size() >= kWriteSize) {
+      CURLEW_RETURN_IF_ERROR(output.write_text(bytes));
+      bytes.clear();
+    }
+  }
+  CURLEW_RETURN_IF_ERROR(output.write_text(bytes));
+  CURLEW_RETURN_IF_ERROR(output.commit_file());
+  return unconverted_count;
 }
 
 }  // namespace curlew

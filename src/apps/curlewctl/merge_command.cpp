@@ -27,10 +27,13 @@ struct MergeArguments {
   std::optional<std::string> format;
   std::optional<std::filesystem::path> output_path;
   bool omits_header = false;
+  std::vector<std::string> state_directories;
   MergeOptions options;
 
-  [[nodiscard]] bool is_npy() const {
-    return format ? format == "npy" : output_path && output_path->extension() == ".npy";
+  [[nodiscard]] bool has_format(std::string_view name) const {
+    const std::string extension = to_lower_case(output_path.value_or("").extension().string());
+    return format ? format == name
+                  : (extension == ".pcap" ? ".pcapng" : extension) == fmt::format(".{}", name);
   }
 };
 
@@ -65,15 +68,32 @@ Result<> check_output(const MergeArguments& arguments) {
   std::error_code ignored_error;
   const std::filesystem::path output_path = arguments.output_path.value_or("");
   const bool is_stream = output_path.empty() || is_fifo(output_path, ignored_error);
-  if (arguments.is_npy() && !arguments.omits_header && is_stream) {
+  if (arguments.has_format("npy") && !arguments.omits_header && is_stream) {
     return make_input_error(
         "--format npy needs --output FILE, because the header has the event count; --no-header "
         "streams the records alone");
+  }
+  if (arguments.has_format("pcapng") && arguments.omits_header) {
+    return make_input_error("--no-header does not apply to pcapng, whose whole files concatenate");
   }
   for (const std::string& path : arguments.paths) {
     if (!is_stream && equivalent(output_path, path, ignored_error)) {
       return make_input_error("--output: {} is also an input", path);
     }
+  }
+  return {};
+}
+
+Result<> assign_state_directories(MergeArguments& arguments) {
+  const std::size_t count = arguments.state_directories.size();
+  if (count > 1 && count != arguments.paths.size()) {
+    return make_input_error(
+        "--state-dir must be given once, or once for each of the {} files, got {}",
+        arguments.paths.size(), count);
+  }
+  for (std::size_t index = 0; count > 0 && index < arguments.paths.size(); ++index) {
+    arguments.options.state_directories[arguments.paths[index]] =
+        arguments.state_directories[index % count];
   }
   return {};
 }
@@ -94,7 +114,11 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
   const auto write_bytes = [&](std::string_view bytes) {
     return file ? file->write_text(bytes) : write_standard_output(bytes);
   };
-  const bool is_npy = arguments.is_npy();
+  if (arguments.has_format("pcapng")) {
+    CURLEW_RETURN_IF_ERROR(write_merged_pcapng(merger, write_bytes));
+    return file ? file->commit_file() : Result<>{};
+  }
+  const bool is_npy = arguments.has_format("npy");
   if (!arguments.omits_header) {
     CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
   }
@@ -123,8 +147,10 @@ Result<int> run_merge(MergeArguments& arguments, bool use_json) {
   configure_process();
   CURLEW_ASSIGN_OR_RETURN(arguments.options.slice, parse_slice(arguments));
   CURLEW_RETURN_IF_ERROR(check_output(arguments));
-  arguments.options.carries_only_event_ids = arguments.is_npy();
-  // Equal times are ordered by source name, so the order of the arguments does not matter.
+  arguments.options.carries_only_event_ids = arguments.has_format("npy");
+  arguments.options.carries_packets = arguments.has_format("pcapng");
+  CURLEW_RETURN_IF_ERROR(assign_state_directories(arguments));
+  // The order of the arguments must not affect that of the columns and interfaces.
   std::ranges::sort(arguments.paths);
   CURLEW_ASSIGN_OR_RETURN(StampMerger merger,
                           StampMerger::open_files(arguments.paths, arguments.options));
@@ -139,12 +165,12 @@ Result<int> run_merge(MergeArguments& arguments, bool use_json) {
 
 void add_merge_command(Command& program, const GlobalOptions& global) {
   Command command = program.add_subcommand(
-      "merge", "Merge stamp files into one stream, with a summary on standard error");
+      "merge", "Merge stamp files or captures into one stream, with a summary on standard error");
   auto& arguments = command.make_options<MergeArguments>();
   command
       .add_option("FILE", arguments.paths,
-                  "A binary stamp file, or CSV with time_ns, earliest_ns and latest_ns; - is "
-                  "standard input")
+                  "A binary stamp file, a pcap or pcapng file, or CSV with time_ns, earliest_ns "
+                  "and latest_ns; - is standard input")
       .set_required();
   command.add_option("--from", arguments.from_time, "Start of the slice: Unix ns or RFC 3339")
       .set_value_name("TIME");
@@ -152,14 +178,25 @@ void add_merge_command(Command& program, const GlobalOptions& global) {
       .set_value_name("TIME");
   command.add_option("-o,--output", arguments.output_path, "Write this file, not standard output")
       .set_value_name("FILE");
-  command.add_option("--format", arguments.format, "Default: npy for --output *.npy, else csv")
-      .set_choices({"csv", "npy"});
+  command
+      .add_option("--format", arguments.format, "Default: by the extension of --output, else csv")
+      .set_choices({"csv", "npy", "pcapng"});
   command.add_flag("--no-header", arguments.omits_header,
                    "Omit the header, so that slices concatenate");
   command.add_option("--max-bound", arguments.options.max_bound,
                      "Widest bound to expect in stamps that do not come from Curlew (default 1ms)");
   command.add_option("--max-disorder", arguments.options.max_disorder,
                      "How far a time may be below an earlier one of its file (default: automatic)");
+  command
+      .add_option("--state-dir", arguments.state_directories,
+                  "State directory of a capture's host; once, or once for each FILE (default: the "
+                  "capture's directory)")
+      .set_value_name("DIR")
+      .take_one_value();
+  command
+      .add_option("--max-slew-ppm", arguments.options.max_slew_ppm,
+                  "Limit on slews of the hosts' system clocks (default: the recorded max_slew_ppm)")
+      .set_value_name("PPM");
   command.set_action([&] { return run_merge(arguments, global.use_json); });
 }
 

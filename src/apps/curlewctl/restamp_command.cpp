@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
@@ -10,6 +11,7 @@
 #include "audit/restamper.h"
 #include "common/text.h"
 #include "common/time_text.h"
+#include "stream/capture_reader.h"
 
 namespace curlew {
 namespace {
@@ -32,8 +34,9 @@ std::string normalize_boot_id(std::string_view boot_id) {
 }
 
 /// Calls `add_block` for the blocks of --boot-id, or else of the machine that wrote the newest.
-Result<> load_history(const RestampOptions& options, bool requires_one_boot,
-                      const BlockHandler& add_block) {
+/// Returns the history's defects.
+Result<std::vector<std::string>> load_history(const RestampOptions& options, bool requires_one_boot,
+                                              const BlockHandler& add_block) {
   const std::filesystem::path directory = options.state_directory / kHistoryDirectoryName;
   const std::string machine_id = find_newest_machine_id(directory);
   const std::string selected_id = normalize_boot_id(options.boot_id.value_or(""));
@@ -51,28 +54,44 @@ Result<> load_history(const RestampOptions& options, bool requires_one_boot,
       add_block(block);
     }
   };
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<std::string> defects,
-                          read_history(directory, handle_block));
-  for (const std::string& defect : defects) {
-    fmt::print(stderr, "warning: {}\n", defect);
-  }
+  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects, read_history(directory, handle_block));
   if (options.boot_id ? std::ranges::count(boot_ids, selected_id) == 0
                       : requires_one_boot && boot_ids.size() > 1) {
     return make_input_error(
         "--boot-id must name the boot in which the input was recorded. The history has:{}",
         boot_list);
   }
-  return {};
+  return defects;
+}
+
+/// Returns RestampPlan::read_blocks, whose first pass prints the history's defects.
+auto make_block_reader(const RestampOptions& options, bool requires_one_boot) {
+  return [&options, requires_one_boot,
+          is_first_pass = true](const BlockHandler& add_block) mutable -> Result<> {
+    CURLEW_ASSIGN_OR_RETURN(const auto defects,
+                            load_history(options, requires_one_boot, add_block));
+    if (std::exchange(is_first_pass, false) && !defects.empty()) {
+      fmt::print(stderr, "warning: {}\n", fmt::join(defects, "\nwarning: "));
+    }
+    return {};
+  };
 }
 
 Result<> restamp_counters(const RestampOptions& options, const RestampTable& table) {
-  Restamper restamper(table.get_min_value(), table.get_max_value());
+  const auto get_end_counter = [](const HistoryBlock& block) {
+    return static_cast<std::int64_t>(block.end_counter);
+  };
+  const auto make_restamper = [](std::int64_t min_counter, std::int64_t max_counter) {
+    const auto restamper = std::make_shared<Restamper>(min_counter, max_counter);
+    return RangeRestamper{
+        [restamper](const HistoryBlock& block) { restamper->add_block(block); },
+        [restamper](RestampValue counter) { return restamper->convert_counter(counter.value); }};
+  };
   // Counter values repeat in every boot, so a default could give a plausible but wrong time.
-  CURLEW_RETURN_IF_ERROR(
-      load_history(options, true, [&](const HistoryBlock& block) { restamper.add_block(block); }));
-  const std::size_t unknown_count =
-      table.print_rows([&](std::int64_t counter) { return restamper.convert_counter(counter); });
-  if (unknown_count != 0) {
+  const RestampPlan plan{make_block_reader(options, true), get_end_counter, make_restamper};
+  CURLEW_ASSIGN_OR_RETURN(const ValueConverter convert_counter,
+                          prepare_conversion(table.get_values(), plan));
+  if (const std::size_t unknown_count = table.print_rows(convert_counter); unknown_count != 0) {
     return make_failure(
         "{} of {} counter values have no unique record in the history, which curlewd writes every "
         "10 s",
@@ -81,23 +100,32 @@ Result<> restamp_counters(const RestampOptions& options, const RestampTable& tab
   return {};
 }
 
-Result<SystemTimeRestamper> load_system_times(const RestampOptions& options,
-                                              const RestampTable& table) {
-  SystemTimeRestamper restamper(UnixTime{Duration{table.get_min_value()}},
-                                UnixTime{Duration{table.get_max_value()}}, options.max_slew_ppm);
-  CURLEW_RETURN_IF_ERROR(
-      load_history(options, false, [&](const HistoryBlock& block) { restamper.add_block(block); }));
-  return restamper;
+/// The converter prints the warning about an undeclared slew when it first applies.
+Result<ValueConverter> load_system_times(const RestampOptions& options, const RestampTable& table) {
+  const auto get_end_time_ns = [](const HistoryBlock& block) {
+    return block.system_time.time_since_epoch().count();
+  };
+  const auto warning_flag = std::make_shared<std::once_flag>();
+  const auto make_restamper = [&](std::int64_t min_time_ns, std::int64_t max_time_ns) {
+    const auto restamper = std::make_shared<SystemTimeRestamper>(
+        UnixTime{Duration{min_time_ns}}, UnixTime{Duration{max_time_ns}}, options.max_slew_ppm);
+    const auto convert_time = [restamper, warning_flag](RestampValue time) {
+      const Reading reading =
+          restamper->convert_system_time(UnixTime{Duration{time.value}}, time.resolution_ns);
+      if (const auto warning = restamper->get_slew_warning()) {
+        std::call_once(*warning_flag, [&] { fmt::print(stderr, "warning: {}\n", *warning); });
+      }
+      return reading;
+    };
+    return RangeRestamper{[restamper](const HistoryBlock& block) { restamper->add_block(block); },
+                          convert_time};
+  };
+  return prepare_conversion(table.get_values(),
+                            {make_block_reader(options, false), get_end_time_ns, make_restamper});
 }
 
-Result<> print_system_times(const RestampTable& table, const SystemTimeRestamper& restamper,
-                            const std::function<Reading(UnixTime)>& convert_time) {
-  const std::size_t unknown_count = table.print_rows(
-      [&](std::int64_t time_ns) { return convert_time(UnixTime{Duration{time_ns}}); });
-  if (const auto warning = restamper.get_slew_warning()) {
-    fmt::print(stderr, "warning: {}\n", *warning);
-  }
-  if (unknown_count != 0) {
+Result<> print_system_times(const RestampTable& table, const ValueConverter& convert_time) {
+  if (const std::size_t unknown_count = table.print_rows(convert_time); unknown_count != 0) {
     return make_failure(
         "{} of {} system times have no unique record in the history: they are from the last 10 s, "
         "the system clock was stepped, or curlewd 0.2.0 or later was not running",
@@ -106,10 +134,12 @@ Result<> print_system_times(const RestampTable& table, const SystemTimeRestamper
   return {};
 }
 
-Result<> restamp_csv(const RestampOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open_file(options.input_path));
-  const auto has_column = [&reader](std::string_view name) {
-    return std::ranges::count(reader.get_column_names(), name, to_lower_case) != 0;
+Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
+  const auto read_bytes = [&file](std::span<char> buffer) { return file.read_bytes(buffer); };
+  const std::string name = options.input_path == "-" ? "<stdin>" : options.input_path;
+  CURLEW_ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open_stream(name, read_bytes));
+  const auto has_column = [&reader](std::string_view column) {
+    return std::ranges::count(reader.get_column_names(), column, to_lower_case) != 0;
   };
   if (has_column("counter")) {
     CURLEW_ASSIGN_OR_RETURN(const RestampTable table, RestampTable::read_csv(reader, "counter"));
@@ -123,57 +153,26 @@ Result<> restamp_csv(const RestampOptions& options) {
   }
   CURLEW_ASSIGN_OR_RETURN(const RestampTable table,
                           RestampTable::read_csv(reader, kSystemTimeColumn));
-  CURLEW_ASSIGN_OR_RETURN(const SystemTimeRestamper restamper, load_system_times(options, table));
-  return print_system_times(table, restamper,
-                            [&](UnixTime time) { return restamper.convert_system_time(time); });
-}
-
-/// Copies the first `packet_count` packets, and returns how many of them kept their system time.
-Result<std::size_t> write_capture(const std::filesystem::path& input_path,
-                                  const std::filesystem::path& output_path,
-                                  std::size_t packet_count,
-                                  const std::function<Reading(UnixTime)>& convert_time) {
-  CURLEW_ASSIGN_OR_RETURN(CaptureReader reader, CaptureReader::open_file(input_path));
-  CURLEW_ASSIGN_OR_RETURN(CaptureWriter writer, CaptureWriter::create_file(output_path, reader));
-  std::size_t unconverted_count = 0;
-  for (std::size_t index = 0; index < packet_count; ++index) {
-    CURLEW_ASSIGN_OR_RETURN(std::optional<CapturedPacket> packet, reader.read_packet());
-    if (!packet) {
-      return make_failure("{} was truncated while it was read", input_path.string());
-    }
-    if (const Reading reading = convert_time(packet->time); reading.has_time()) {
-      packet->time = UnixTime{Duration{reading.time_ns}};
-    } else {
-      ++unconverted_count;
-    }
-    writer.write_packet(*packet);
-  }
-  CURLEW_RETURN_IF_ERROR(writer.finish_file());
-  return unconverted_count;
+  CURLEW_ASSIGN_OR_RETURN(const ValueConverter convert_time, load_system_times(options, table));
+  return print_system_times(table, convert_time);
 }
 
 /// Converts the packets before a defect, such as the torn end of a killed capture, and then fails.
-Result<> restamp_capture(const RestampOptions& options, CaptureReader& reader) {
+Result<> restamp_capture(const RestampOptions& options, InputFile file) {
+  // A capture cannot be repeated, so a mistyped name must not replace one.
+  if (std::error_code error; options.output_path && exists(*options.output_path, error)) {
+    return make_input_error("{}: the output file already exists", options.output_path->string());
+  }
+  CaptureFile capture(std::move(file), options.output_path);
   RestampTable table(fmt::format(",packet,{}", kSystemTimeColumn));
-  Result<std::optional<CapturedPacket>> packet = reader.read_packet();
-  for (; packet && *packet; packet = reader.read_packet()) {
-    const std::int64_t time_ns = (*packet)->time.time_since_epoch().count();
-    table.add_row(time_ns, fmt::format(",{},{}", table.get_row_count() + 1, time_ns));
+  Result<> read_result = capture.read_timestamps(table);
+  if (!read_result && table.get_row_count() == 0) {
+    return read_result;
   }
-  CURLEW_ASSIGN_OR_RETURN(const SystemTimeRestamper restamper, load_system_times(options, table));
-  const auto convert_time = [&restamper](UnixTime time) {
-    // libpcap does not report whether the file has microseconds or nanoseconds.
-    return restamper.convert_system_time(time,
-                                         time.time_since_epoch().count() % 1000 == 0 ? 1000 : 1);
-  };
-  std::size_t unconverted_count = 0;
-  if (options.output_path) {
-    CURLEW_ASSIGN_OR_RETURN(unconverted_count,
-                            write_capture(options.input_path, *options.output_path,
-                                          table.get_row_count(), convert_time));
-  }
+  CURLEW_ASSIGN_OR_RETURN(const ValueConverter convert_time, load_system_times(options, table));
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t unconverted_count, capture.write_output(convert_time));
   std::vector<std::string> messages;
-  if (const Result<> printed = print_system_times(table, restamper, convert_time); !printed) {
+  if (const Result<> printed = print_system_times(table, convert_time); !printed) {
     messages.push_back(printed.error().message);
   }
   if (unconverted_count != 0) {
@@ -181,18 +180,22 @@ Result<> restamp_capture(const RestampOptions& options, CaptureReader& reader) {
         fmt::format("{} of {} packets have no bounded time and keep their system time in --output",
                     unconverted_count, table.get_row_count()));
   }
-  if (!packet) {
-    messages.push_back(packet.error().message);
+  if (!read_result) {
+    messages.push_back(read_result.error().message);
   }
   return messages.empty() ? Result<>() : make_failure("{}", fmt::join(messages, "; "));
 }
 
 Result<int> run_restamp(const RestampOptions& options) {
-  Result<CaptureReader> reader = CaptureReader::open_file(options.input_path);
-  if (!reader && options.output_path) {
-    return make_input_error("--output requires a capture: {}", reader.error().message);
+  CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(options.input_path));
+  CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(CaptureReader::kSignatureSize));
+  const bool is_capture = CaptureReader::has_signature(prefix);
+  if (!is_capture && options.output_path) {
+    return make_input_error("--output requires a capture: {} is not a pcap or pcapng file",
+                            options.input_path);
   }
-  CURLEW_RETURN_IF_ERROR(reader ? restamp_capture(options, *reader) : restamp_csv(options));
+  CURLEW_RETURN_IF_ERROR(is_capture ? restamp_capture(options, std::move(file))
+                                    : restamp_csv(options, file));
   return kExitSuccess;
 }
 
@@ -204,12 +207,12 @@ void add_restamp_command(Command& program) {
   auto& options = command.make_options<RestampOptions>();
   command
       .add_option("FILE", options.input_path,
-                  "pcap or pcapng file, or CSV with a counter or system_time_ns column; - reads "
-                  "CSV from standard input")
+                  "pcap or pcapng file, or CSV with a counter or system_time_ns column; - is "
+                  "standard input")
       .set_required();
   command
       .add_option("--output", options.output_path,
-                  "New pcap file for the capture's packets with their converted times")
+                  "New pcap or pcapng file for the capture's packets with their converted times")
       .set_value_name("FILE");
   command
       .add_option("--max-slew-ppm", options.max_slew_ppm,

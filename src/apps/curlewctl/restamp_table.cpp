@@ -51,35 +51,32 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
     for (const std::size_t index : carried_indexes) {
       append_csv_field(text += ',', reader.get_fields()[index]);
     }
-    table.add_row(value, text);
+    table.add_row({value}, text);
   }
 }
 
-void RestampTable::add_row(std::int64_t value, std::string_view carried_fields) {
+void RestampTable::add_row(RestampValue value, std::string_view carried_fields) {
   carried_text_.append_elements(carried_fields);
-  rows_.push_back({value, carried_text_.size()});
-  min_value_ = std::min(min_value_, value);
-  max_value_ = std::max(max_value_, value);
+  values_.push_back(value);
+  carried_ends_.push_back(carried_text_.size());
 }
 
-std::size_t RestampTable::print_rows(
-    const std::function<Reading(std::int64_t)>& convert_value) const {
+std::size_t RestampTable::print_rows(const ValueConverter& convert_value) const {
   constexpr std::size_t kChunkLength = 2048;
   std::atomic<std::size_t> unknown_count = 0;
   const auto format_chunk = [&](std::size_t first_index) {
-    const std::vector<Row> rows = rows_.read_elements(first_index, kChunkLength);
-    std::size_t offset =
-        first_index == 0 ? 0 : rows_.read_elements(first_index - 1, 1)[0].carried_end;
-    const std::vector<char> carried =
-        carried_text_.read_elements(offset, rows.back().carried_end - offset);
+    const std::vector<RestampValue> values = values_.read_elements(first_index, kChunkLength);
+    const std::vector<std::size_t> ends = carried_ends_.read_elements(first_index, kChunkLength);
+    std::size_t offset = first_index == 0 ? 0 : carried_ends_.read_elements(first_index - 1, 1)[0];
+    const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
     std::string_view remainder(carried.data(), carried.size());
     std::string text;
-    for (const Row& row : rows) {
-      const Reading reading = convert_value(row.value);
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const Reading reading = convert_value(first_index + index, values[index]);
       const bool is_unknown = reading.status == ClockStatus::kUnknown;
       // A system time without a record has no counter value.
-      const bool has_counter = !is_unknown || reading.counter != 0 || row.value == 0;
-      const std::size_t carried_size = row.carried_end - std::exchange(offset, row.carried_end);
+      const bool has_counter = !is_unknown || reading.counter != 0 || values[index].value == 0;
+      const std::size_t carried_size = ends[index] - std::exchange(offset, ends[index]);
       append_reading_row(text, has_counter ? fmt::format_int(reading.counter).c_str() : "", reading,
                          remainder.substr(0, carried_size));
       remainder.remove_prefix(carried_size);
@@ -92,9 +89,9 @@ std::size_t RestampTable::print_rows(
 
   print_reading_header(carried_header_);
   std::array<std::string, 32> texts;
-  for (std::size_t first = 0; first < rows_.size(); first += texts.size() * kChunkLength) {
+  for (std::size_t first = 0; first < values_.size(); first += texts.size() * kChunkLength) {
     tbb::parallel_for(
-        first, std::min(first + texts.size() * kChunkLength, rows_.size()), kChunkLength,
+        first, std::min(first + texts.size() * kChunkLength, values_.size()), kChunkLength,
         [&](std::size_t index) { texts[(index - first) / kChunkLength] = format_chunk(index); });
     for (std::string& text : texts) {
       std::fwrite(text.data(), 1, text.size(), stdout);

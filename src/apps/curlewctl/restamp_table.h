@@ -1,11 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <limits>
 #include <string>
 #include <string_view>
 
+#include "audit/restamp_passes.h"
 #include "audit/spill_vector.h"
 #include "common/csv.h"
 #include "curlew/reading.h"
@@ -23,28 +22,20 @@ class RestampTable {
   [[nodiscard]] static Result<RestampTable> read_csv(CsvReader& reader,
                                                      std::string_view value_column);
 
-  void add_row(std::int64_t value, std::string_view carried_fields);
+  void add_row(RestampValue value, std::string_view carried_fields);
 
   /// Prints the header and the rows. `convert_value` is called from several threads. Returns the
   /// number of rows with the status kUnknown.
-  std::size_t print_rows(const std::function<Reading(std::int64_t)>& convert_value) const;
+  std::size_t print_rows(const ValueConverter& convert_value) const;
 
-  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
-  [[nodiscard]] std::int64_t get_min_value() const { return min_value_; }
-  [[nodiscard]] std::int64_t get_max_value() const { return max_value_; }
+  [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
+  [[nodiscard]] const SpillVector<RestampValue>& get_values() const { return values_; }
 
  private:
-  struct Row {
-    std::int64_t value = 0;
-    /// The end of the row's part of `carried_text_`.
-    std::size_t carried_end = 0;
-  };
-
   std::string carried_header_;
-  SpillVector<Row> rows_;
+  SpillVector<RestampValue> values_;
+  SpillVector<std::size_t> carried_ends_;  ///< The end of each row's part of `carried_text_`.
   SpillVector<char> carried_text_;
-  std::int64_t min_value_ = std::numeric_limits<std::int64_t>::max();
-  std::int64_t max_value_ = 0;
 };
 
 }  // namespace curlew

@@ -1,0 +1,176 @@
+#include <algorithm>
+
+#include "stream/capture_catalog.h"
+#include "stream/capture_reader.h"
+#include "stream/host_history.h"
+#include "stream/stamp_reader.h"
+
+namespace curlew {
+namespace {
+
+/// dumpcap writes the packets of several interfaces in turns of up to this long.
+constexpr Duration kInterleavingDisorder = std::chrono::seconds{1};
+
+/// Gives each packet of a capture the bounded time of its timestamp.
+class CaptureStampReader final : public StampReader {
+ public:
+  CaptureStampReader(InputFile file, HostHistory& history, CaptureCatalog& catalog,
+                     std::optional<std::size_t> event_id_column)
+      : file_(std::move(file)),
+        capture_(file_.get_path(),
+                 [this](std::span<char> buffer) { return file_.read_bytes(buffer); }),
+        history_(history),
+        catalog_(catalog),
+        event_id_column_(event_id_column),
+        next_packet_(read_packet()) {}
+
+  Result<InputOrigin> read_origin() override {
+    const bool has_packet = next_packet_ && *next_packet_;
+    const std::int64_t time_ns = has_packet ? (*next_packet_)->time_ns : 0;
+    CURLEW_RETURN_IF_ERROR(history_.load_window(time_ns, catalog_.get_window_duration()));
+    get_summary().host_name = history_.get_host_name();
+    get_summary().warnings = history_.take_defects();
+    InputOrigin origin{history_.get_state_directory()};
+    if (has_packet && file_.is_seekable()) {
+      constexpr std::size_t kSuffixSize = 64;
+      CURLEW_ASSIGN_OR_RETURN(const std::string suffix, file_.read_suffix(kSuffixSize));
+      origin.fingerprint =
+          fmt::format("{} {} {} {}", origin.source, time_ns, file_.get_size(), suffix);
+    }
+    return origin;
+  }
+
+  Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
+    std::shared_ptr<const HostHistory::Window> window;
+    for (; next_packet_ && *next_packet_; next_packet_ = read_packet()) {
+      if (batch.get_byte_count() >= byte_count) {
+        return true;
+      }
+      const CapturedPacket& packet = **next_packet_;
+      if (!window || !window->contains_time(packet.time_ns)) [[unlikely]] {
+        CURLEW_ASSIGN_OR_RETURN(
+            window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
+      }
+      append_packet(batch, packet, window->restamper);
+    }
+    add_warnings();
+    CURLEW_RETURN_IF_ERROR(next_packet_);
+    return false;
+  }
+
+  [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
+    return event_id_column_;
+  }
+
+  [[nodiscard]] Duration get_expected_disorder() const override {
+    return interface_indices_.size() > 1 ? kInterleavingDisorder : Duration{};
+  }
+
+ private:
+  Result<std::optional<CapturedPacket>> read_packet() {
+    auto packet = capture_.read_packet();
+    while (interface_indices_.size() < capture_.get_interfaces().size()) [[unlikely]] {
+        interface_indices_.push_back(catalog_.add_interface(
+            {&history_, capture_.get_interfaces()[interface_indices_.size()]}));
+      }
+    return packet;
+  }
+
+  void append_packet(EventBatch& batch, const CapturedPacket& packet,
+                     const SystemTimeRestamper& restamper) {
+    ++packet_count_;
+    const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
+    const Reading reading =
+        restamper.convert_system_time(UnixTime{Duration{packet.time_ns}}, packet.resolution_ns);
+    if (const auto stamp = reading.get_stamp();
+        stamp && append_synchronized(batch, *stamp, payload)) {
+      correction_ns_ = stamp->time_ns - packet.time_ns;
+      correction_end_ns_ = 0;
+    } else {
+      unknown_count_ += reading.status == ClockStatus::kUnknown ? 1 : 0;
+      slew_warning_ = slew_warning_ ? slew_warning_ : restamper.get_slew_warning();
+      if (packet.time_ns >= correction_end_ns_) {
+        find_next_correction(packet.time_ns, restamper);
+      }
+      append_unsynchronized(batch, std::max(get_last_time_ns(), packet.time_ns + correction_ns_),
+                            payload);
+    }
+    if (!event_id_column_) {
+      const PacketPrefix prefix{packet.time_ns, interface_indices_[packet.interface_index],
+                                packet.original_size};
+      batch.text.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(packet.bytes);
+      static_assert(CaptureReader::kMaxRecordSize + sizeof prefix <= StampedEvent::kMaxTextSize);
+      batch.events.back().text_size = (batch.text.size() - payload) & StampedEvent::kMaxTextSize;
+    }
+  }
+
+  /// A packet without a bounded time is sorted by the system clock's error at the end of the gap,
+  /// so that the packets after the gap do not precede it. If there is no end, the last error stays.
+  void find_next_correction(std::int64_t system_time_ns, const SystemTimeRestamper& restamper) {
+    constexpr std::int64_t kToleranceNs = 100'000;
+    constexpr std::int64_t kRetryIntervalNs = 1'000'000'000;
+    const std::int64_t max_distance_ns = catalog_.get_window_duration().count();
+    const auto try_distance = [&](std::int64_t distance_ns) {
+      const std::int64_t time_ns = system_time_ns + distance_ns;
+      const Reading reading = restamper.convert_system_time(UnixTime{Duration{time_ns}});
+      correction_ns_ = reading.has_time() ? reading.time_ns - time_ns : correction_ns_;
+      return reading.has_time();
+    };
+    std::int64_t high_ns = kToleranceNs;
+    for (; !try_distance(high_ns); high_ns += high_ns / 4) {
+      if (high_ns > max_distance_ns) {
+        correction_end_ns_ = system_time_ns + kRetryIntervalNs;
+        return;
+      }
+    }
+    for (std::int64_t low_ns = 0; high_ns - low_ns > kToleranceNs;) {
+      const std::int64_t middle_ns = (low_ns + high_ns) / 2;
+      (try_distance(middle_ns) ? high_ns : low_ns) = middle_ns;
+    }
+    correction_end_ns_ = system_time_ns + high_ns;
+  }
+
+  void add_warnings() {
+    std::vector<std::string>& warnings = get_summary().warnings;
+    if (unknown_count_ > 0) {
+      warnings.push_back(fmt::format(
+          "{}: {} of {} packets have no unique record in the history in {}: it was copied too "
+          "early, the system clock was stepped, or curlewd was not running",
+          file_.get_path(), unknown_count_, packet_count_,
+          history_.get_state_directory().string()));
+    }
+    if (slew_warning_) {
+      warnings.push_back(fmt::format("{}: {}", file_.get_path(), *slew_warning_));
+    }
+  }
+
+  InputFile file_;
+  CaptureReader capture_;
+  HostHistory& history_;
+  CaptureCatalog& catalog_;
+  std::optional<std::size_t> event_id_column_;    ///< Empty if events carry their packets.
+  std::vector<std::uint32_t> interface_indices_;  ///< Maps those of the file to the catalog's.
+  Result<std::optional<CapturedPacket>> next_packet_;
+  std::uint64_t packet_count_ = 0;
+  std::uint64_t unknown_count_ = 0;
+  std::optional<std::string_view> slew_warning_;
+  /// Estimates true time minus system time for unconverted system times before
+  /// `correction_end_ns_`.
+  std::int64_t correction_ns_ = 0;
+  std::int64_t correction_end_ns_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StampReader>> open_capture_stamps(InputFile file, CarriedColumns& columns,
+                                                         CaptureCatalog& catalog,
+                                                         const MergeOptions& options) {
+  CURLEW_ASSIGN_OR_RETURN(HostHistory* const history,
+                          catalog.add_capture(file.get_path(), options));
+  CURLEW_ASSIGN_OR_RETURN(const auto indices, columns.add_columns(file.get_path(), {"event_id"}));
+  return std::make_unique<CaptureStampReader>(
+      std::move(file), *history, catalog,
+      options.carries_packets ? std::nullopt : std::optional{indices[0]});
+}
+
+}  // namespace curlew

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audit/restamper.h"
+#include "common/result.h"
+
+namespace curlew {
+
+/// The history of one host, loaded one window of system time at a time. Thread-safe.
+class HostHistory {
+ public:
+  /// Converts the system times in [first_ns, last_ns].
+  struct Window {
+    std::int64_t first_ns;
+    std::int64_t last_ns;
+    SystemTimeRestamper restamper;
+
+    [[nodiscard]] bool contains_time(std::int64_t time_ns) const {
+      return first_ns <= time_ns && time_ns <= last_ns;
+    }
+  };
+
+  /// Does no I/O.
+  HostHistory(std::filesystem::path state_directory, std::optional<std::uint32_t> max_slew_ppm)
+      : state_directory_(std::move(state_directory)), max_slew_ppm_(max_slew_ppm) {}
+
+  /// Returns a window that contains `time_ns`, which is not negative. Unless it is one of the last
+  /// two, this reads the whole history and keeps about `duration` of it.
+  [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
+                                                                  Duration duration);
+
+  [[nodiscard]] const std::filesystem::path& get_state_directory() const {
+    return state_directory_;
+  }
+  /// Requires a successful load_window().
+  [[nodiscard]] const std::string& get_host_name() const { return *host_name_; }
+  /// Returns the defects of the history files, to the first caller only.
+  [[nodiscard]] std::vector<std::string> take_defects();
+
+ private:
+  std::filesystem::path state_directory_;
+  std::optional<std::uint32_t> max_slew_ppm_;
+  std::mutex mutex_;
+  std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
+  // The first load sets these.
+  std::optional<std::string> host_name_;
+  std::vector<std::string> defects_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,149 @@
+"""Tests `curlewctl merge` on the captures of hosts whose system clocks are wrong."""
+
+import csv
+import gzip
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from capture_files import (
+    RAW_IP_LINK_TYPE,
+    PcapngEncoder,
+    encode_pcap,
+    make_frame,
+    parse_epoch_ns,
+    read_fields,
+)
+from history_files import EPOCH_NS, SECOND_NS, Block, write_history
+from programs import run_program
+
+MILLISECOND_NS = 10**6
+SYSTEM_ERRORS_NS = {"a": 3 * SECOND_NS, "b": -2 * SECOND_NS}
+CAPTURE_NAMES = ["a/feed.pcap", "a/feed.pcap1.gz", "b/feed.pcapng"]
+
+
+def make_packet(host: str, true_ms: int) -> tuple[int, bytes]:
+    """Returns a system time, and a frame that names its host and true time."""
+    time_ns = EPOCH_NS + true_ms * MILLISECOND_NS + SYSTEM_ERRORS_NS[host]
+    return time_ns, make_frame(f"{host}{true_ms}")
+
+
+def run_merge(directory: Path, *arguments: object) -> subprocess.CompletedProcess[str]:
+    return run_program("curlewctl", "merge", "--max-slew-ppm=10", *arguments, cwd=directory)
+
+
+def read_payloads(path: Path) -> list[str]:
+    return [bytes.fromhex(data).decode() for (data,) in read_fields(path, "data.data")]
+
+
+@pytest.fixture
+def fleet_directory(tmp_path: Path) -> Path:
+    """Each history covers the true seconds 10 to 19."""
+    for host, error_ns in SYSTEM_ERRORS_NS.items():
+        block = Block(10, 20, host_name=f"host-{host}", system_error_ns=error_ns)
+        write_history(tmp_path / host, block)
+    first, second = ([make_packet("a", ms) for ms in times] for times in ([11_000], [13_000, 15_000]))
+    (tmp_path / CAPTURE_NAMES[0]).write_bytes(encode_pcap(first, tick_ns=1000, order=">"))
+    (tmp_path / CAPTURE_NAMES[1]).write_bytes(gzip.compress(encode_pcap(second)))
+    capture = PcapngEncoder()
+    capture.add_interface()
+    for true_ms in (12_000, 15_000):
+        capture.add_packet(0, *make_packet("b", true_ms))
+    (tmp_path / CAPTURE_NAMES[2]).write_bytes(capture.contents)
+    return tmp_path
+
+
+def test_tshark_shows_true_order_hosts_and_intervals(fleet_directory: Path) -> None:
+    result = run_merge(fleet_directory, *CAPTURE_NAMES, "-o", "all.pcapng", "--json")
+    assert result.returncode == 0, result.stderr
+    fields = ["data.data", "frame.time_epoch", "frame.interface_name", "frame.len", "frame.comment"]
+    packets = read_fields(fleet_directory / "all.pcapng", *fields)
+    payloads = [bytes.fromhex(packet[0]).decode() for packet in packets]
+    assert payloads == ["a11000", "b12000", "a13000", "a15000", "b15000"]
+    for payload, (_, time, interface, size, comment) in zip(payloads, packets, strict=True):
+        host, true_ns = payload[0], EPOCH_NS + int(payload[1:]) * MILLISECOND_NS
+        values = dict(field.split("=") for field in comment.split())
+        assert abs(parse_epoch_ns(time) - true_ns) < 1000
+        assert 40_000 <= true_ns - int(values["earliest_ns"]) < 55_000
+        assert 40_000 <= int(values["latest_ns"]) - true_ns < 55_000
+        assert (values["host"], values["source"], size) == (f"host-{host}", host, "1500")
+        assert values["uncertain"] == str(int(payload.endswith("15000")))
+        assert interface == {"a": "host-a", "b": "host-b:r009"}[host]
+    sources = json.loads(result.stderr)["sources"]
+    assert [(source["host"], source["event_count"]) for source in sources] == [
+        ("host-a", 3),
+        ("host-b", 2),
+    ]
+
+
+def test_slice_selects_by_true_time_and_replaces_an_earlier_output(fleet_directory: Path) -> None:
+    run_merge(fleet_directory, *CAPTURE_NAMES, "-o", "slice.pcapng")
+    limits = ["--from=2027-01-15T08:00:11.5Z", "--to", EPOCH_NS + 14 * SECOND_NS]
+    assert run_merge(fleet_directory, *CAPTURE_NAMES, *limits, "-o", "slice.pcapng").returncode == 0
+    assert read_payloads(fleet_directory / "slice.pcapng") == ["b12000", "a13000"]
+
+
+def test_csv_output_numbers_the_packets_of_each_file(fleet_directory: Path) -> None:
+    (fleet_directory / "b/feed.pcapng").rename(fleet_directory / "moved")
+    arguments = ["--state-dir", "b", "moved", "--state-dir", "a", "a/feed.pcap"]
+    rows = csv.DictReader(run_merge(fleet_directory, *arguments).stdout.splitlines())
+    assert [row["source"] + row["event_id"] for row in rows] == ["a1", "b1", "b2"]
+
+
+def test_packets_outside_the_history_are_kept_in_order(fleet_directory: Path) -> None:
+    packets = [make_packet("a", true_ms) for true_ms in (8_000, 9_999, 13_000, 25_000)]
+    (fleet_directory / "a/feed.pcap").write_bytes(encode_pcap(packets))
+    result = run_merge(fleet_directory, "a/feed.pcap", "b/feed.pcapng", "-o", "all.pcapng")
+    assert (result.returncode, "3 of 4 packets have no unique record" in result.stderr) == (0, True)
+    rows = read_fields(fleet_directory / "all.pcapng", "frame.time_epoch", "frame.comment")
+    times_ms = [round((parse_epoch_ns(time) - EPOCH_NS) / MILLISECOND_NS) for time, _ in rows]
+    assert times_ms == [8_000, 9_999, 12_000, 13_000, 15_000, 25_000]
+    assert rows[0][1] == f"host=host-a system_time_ns={packets[0][0]} uncertain=1 source=a"
+
+
+def test_late_interface_and_torn_end_lose_no_complete_packet(fleet_directory: Path) -> None:
+    capture = PcapngEncoder()
+    capture.add_interface()
+    capture.add_packet(0, *make_packet("b", 12_500))
+    capture.add_interface(link_type=RAW_IP_LINK_TYPE)
+    for true_ms in (12_400, 12_600):
+        capture.add_packet(1, *make_packet("b", true_ms))
+    (fleet_directory / "b/torn").write_bytes(capture.contents[:-1])
+    result = run_merge(fleet_directory, "a/feed.pcap", "b/torn", "-o", "all.pcapng")
+    assert (result.returncode, "b/torn: packet 3: truncated" in result.stderr) == (2, True)
+    protocols = read_fields(fleet_directory / "all.pcapng", "frame.protocols")
+    assert [names[:3] for (names,) in protocols] == ["eth", "raw", "eth"]
+
+
+def test_capture_longer_than_a_history_window_is_converted(tmp_path: Path) -> None:
+    seconds = [0, 10 * 86_400, 30 * 86_400]
+    write_history(tmp_path, *(Block(second, second + 10) for second in seconds))
+    times_ns = [EPOCH_NS + (second + 5) * SECOND_NS for second in seconds]
+    (tmp_path / "feed").write_bytes(encode_pcap((ns, make_frame("")) for ns in times_ns))
+    rows = csv.DictReader(run_merge(tmp_path, "feed").stdout.splitlines())
+    assert all(abs(int(row["time_ns"]) - ns) < 10 for row, ns in zip(rows, times_ns, strict=True))
+
+
+def test_merged_file_is_not_converted_again(fleet_directory: Path) -> None:
+    run_merge(fleet_directory, "a/feed.pcap", "-o", "a/all.pcapng")
+    result = run_merge(fleet_directory, "a/all.pcapng")
+    assert (result.returncode, "not system times" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["--state-dir=.", "a/feed.pcap"], "a/feed.pcap: cannot find the history"),
+        (["--state-dir=a", "--state-dir=b", *CAPTURE_NAMES], "once for each of the 3 files"),
+        (["a/history/0000000001.history", "--format=pcapng"], "needs pcap or pcapng inputs"),
+        (["a/feed.pcap", "--format=pcapng", "--no-header"], "--no-header does not apply"),
+        (["-o", *CAPTURE_NAMES], "a/feed.pcap is a capture"),
+    ],
+)
+def test_refuses_bad_arguments(
+    fleet_directory: Path, arguments: list[str], expected_message: str
+) -> None:
+    result = run_merge(fleet_directory, *arguments)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert expected_message in result.stderr
