@@ -418,6 +418,7 @@ void Daemon::collect_status(CounterTicks now) {
   HostStatus host_status = host_->get_status(now);
   log_status_changes(status_.host, host_status, log_);
   status_.host = std::move(host_status);
+  status_.tolerance = config_.tolerance;
   status_.update_time = read_host_monotonic_clock();
   status_.has_synchronized = status_.has_synchronized || status_.host.estimate;
   status_.links.clear();

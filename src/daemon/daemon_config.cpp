@@ -157,6 +157,7 @@ class ConfigReader {
                                                        kMinPollInterval, config_.poll_interval);
     config_.dscp = static_cast<std::uint8_t>(root.find_key("dscp").get_integer(0, kMaxDscp));
     config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
+    config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));
     read_counter(root.find_key("counter"));

@@ -62,6 +62,8 @@ struct DaemonConfig {
   std::uint8_t dscp = 0;
   OscillatorEnvelope envelope;
   bool use_route_floors = true;
+  /// The bound that the host must keep. Only the alerts use it.
+  Duration tolerance = std::chrono::microseconds{100};
   /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.
   std::optional<CounterKind> counter_kind;
   LogLevel log_level = LogLevel::kInfo;

@@ -58,13 +58,22 @@ void visit_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
           status.output_errors);
 }
 
-/// Visits the fields that version 2 appends to the payload of version 1.
-void visit_appended_fields(MaybeConst<DaemonStatus> auto& status, auto& visitor) {
-  visitor(status.program_version, status.reload_count, status.reload_error, status.host.bound_terms,
-          status.host.advice);
+void visit_extension(MaybeConst<DaemonStatus> auto& status, std::uint32_t version, auto& visitor) {
+  visitor(status.program_version, status.reload_count, status.reload_error,
+          status.host.bound_terms);
+  if (version == 2) {
+    std::string ignored_advice;
+    visitor(ignored_advice);
+  } else {
+    visitor(status.tolerance);
+  }
   for (auto& server : status.host.servers) {
     visitor(server.reference_id, server.root_distance, server.min_delays.forward,
             server.min_delays.reverse, server.declaration_state);
+    if (version > 2) {
+      visitor(server.vote_index, server.diagnostics.forward_queueing,
+              server.diagnostics.reverse_queueing, server.diagnostics.route_increase);
+    }
   }
 }
 
@@ -89,8 +98,8 @@ struct StatusFormat : FixedWidthFormat {
   }
 };
 
-struct AppendedFormat : StatusFormat {
-  /// The advice names several servers.
+struct ExtensionFormat : StatusFormat {
+  /// A reload error names a file, a key and a cause.
   static constexpr std::size_t kMaxStringSize = 1024;
 };
 
@@ -98,18 +107,17 @@ struct AppendedFormat : StatusFormat {
 
 void encode_status(const DaemonStatus& status, ByteWriter& writer) {
   FieldEncoder<StatusFormat>{writer}(status);
-  FieldEncoder<AppendedFormat> encoder(writer);
-  visit_appended_fields(status, encoder);
+  FieldEncoder<ExtensionFormat> encoder(writer);
+  visit_extension(status, kStatusVersion, encoder);
 }
 
 std::optional<DaemonStatus> decode_status(ByteReader& reader, std::uint32_t version) {
   DaemonStatus status;
   FieldDecoder<StatusFormat> decoder(reader);
   decoder(status);
-  if (version == 1) {
-    status.program_version = "0.1.0";
-  } else {
-    visit_appended_fields(status, decoder);
+  visit_extension(status, version, decoder);
+  for (std::size_t index = 0; version == 2 && index < status.host.servers.size(); ++index) {
+    status.host.servers[index].vote_index = index;
   }
   if (reader.has_failed() || status.ticks_per_second == 0 ||
       status.links.size() != status.host.servers.size()) {

@@ -10,7 +10,9 @@
 
 namespace curlew {
 
-inline constexpr std::uint32_t kStatusVersion = 2;
+inline constexpr std::uint32_t kStatusVersion = 3;
+/// The previous release, whose daemon runs until an upgrade restarts it.
+inline constexpr std::uint32_t kOldestStatusVersion = 2;
 
 struct LinkStatus {
   /// The numeric address in use; empty until the name resolves.
@@ -39,6 +41,8 @@ struct DaemonStatus {
   std::uint64_t reload_count = 0;
   /// Empty unless the last reload failed.
   std::string reload_error;
+  /// Of the configuration. Version 2 has none.
+  std::optional<Duration> tolerance;
 };
 
 /// Appends the payload that docs/reference/status-file.md specifies.

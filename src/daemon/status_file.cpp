@@ -44,9 +44,10 @@ Result<Slot> read_slot(const FileDescriptor& file, std::size_t slot_index) {
   if (!read_bytes(&header, sizeof header, 0) || header.magic != kMagic) {
     return make_failure("not a status file");
   }
-  if (header.version < 1 || header.version > kStatusVersion) {
-    return make_failure("expected format version 1 to {}, got {}; upgrade curlewctl",
-                        kStatusVersion, header.version);
+  if (header.version < kOldestStatusVersion || header.version > kStatusVersion) {
+    return make_failure(
+        "expected format version {} to {}, got {}; run a curlewd and a curlewctl of one release",
+        kOldestStatusVersion, kStatusVersion, header.version);
   }
   Bytes body(std::min<std::size_t>(header.body_size, kMaxBodySize));
   if (!read_bytes(body.data(), body.size(), sizeof header) ||

@@ -8,7 +8,6 @@
 #include "common/duration_text.h"
 #include "common/min_max.h"
 #include "estimator/bound/fault_model.h"
-#include "host/bound_advice.h"
 #include "host/bound_assumptions.h"
 #include "host/save_scheduler.h"
 #include "host/server_set.h"
@@ -472,7 +471,6 @@ HostStatus Host::get_status(CounterTicks now) const {
     }
   }
   status.vote_count = votes.count_votes(polled_servers);
-  status.advice = advise_on_status(status);
   return status;
 }
 

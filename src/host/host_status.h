@@ -16,6 +16,9 @@
 
 namespace curlew {
 
+/// The bound that the service aims for.
+inline constexpr Duration kTargetBound = std::chrono::microseconds{50};
+
 // The history format stores the values of these enumerations: append only.
 
 enum class AlarmKind : std::uint8_t {
@@ -143,8 +146,6 @@ struct HostStatus {
   std::optional<Estimate> estimate;
   /// The parts of the causal bound, also while it is too wide for an answer.
   std::optional<BoundTerms> bound_terms;
-  /// What would bring the bound within 50 us; empty unless its width is the limit.
-  std::string advice;
   std::optional<Rate> local_rate;
   std::optional<Rate> baseline_rate;
   Duration baseline_span{};

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "host/bound_advice.h"
 #include "host/timekeeper.h"
 
 namespace curlew {

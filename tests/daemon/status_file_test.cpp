@@ -17,22 +17,29 @@ DaemonStatus make_status(std::int32_t process_id) {
   return {.process_id = process_id, .ticks_per_second = 1};
 }
 
-TEST(StatusFileTest, OpensTheVersion1Fixture) {
+TEST(StatusFileTest, OpensTheVersion2Fixture) {
   const auto snapshot =
-      take_service_snapshot(CURLEW_SOURCE_DIRECTORY "/tests/daemon/fixtures/v1").value();
+      take_service_snapshot(CURLEW_SOURCE_DIRECTORY "/tests/daemon/fixtures/v2").value();
   EXPECT_EQ(snapshot.state, ServiceState::kStopped);
-  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Last durable save +calibration [12],"));
-  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("4 of 6 accepted; 2 may lie"));
-  EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("falseticker +1 +200ms"));
+  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Last durable save +calibration 1,"));
+  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("3 of 3 accepted; 1 may lie"));
+  EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("s3 .* 6.1us +0.6us "));
+  EXPECT_EQ(snapshot.report.status.host.servers[2].vote_index, 2U);
 }
 
 TEST(StatusFileTest, UnsynchronizedHostShowsItsAdviceRatesAndDeclarations) {
   using namespace std::chrono_literals;
   DaemonStatus status = make_status(1);
   status.update_time = read_host_monotonic_clock();
-  status.host.advice = "declare min_delay for a";
+  status.host.limit = ServiceLimit::kBoundTooWide;
   status.host.baseline_rate = Rate{1234};
-  status.host.servers = {{.poll_interval = 250ms,
+  status.host.servers = {{.name = "a",
+                          .verdict = ServerVerdict::kAccepted,
+                          .diagnostics = {.earliest = UnixTime{},
+                                          .latest = UnixTime{8ms},
+                                          .min_round_trip = 2ms,
+                                          .forward_queueing = 9ms},
+                          .poll_interval = 250ms,
                           .min_delays = {1ms, 2ms},
                           .declaration_state = DeclarationState::kSuspect}};
   status.links.resize(1);
@@ -41,7 +48,9 @@ TEST(StatusFileTest, UnsynchronizedHostShowsItsAdviceRatesAndDeclarations) {
   ASSERT_TRUE(writer.create_file(directory.get_path(), status));
 
   const auto snapshot = take_service_snapshot(directory.get_path()).value();
-  EXPECT_THAT(format_status_text(snapshot), ContainsRegex("For 50 us +declare min_delay for a"));
+  EXPECT_THAT(
+      format_status_text(snapshot),
+      ContainsRegex("Limit +forward_queue: requests to a wait 9000us in queues\nFor 50 us .*dscp"));
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Baseline rate +.1234.0 ppb"));
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("; 4 requests/s"));
   EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("3ms .disproved. +250ms"));
@@ -60,7 +69,7 @@ TEST(StatusFileTest, LargestStatusFitsInASlot) {
   status.links.assign(kMaxServerCount, {text, text});
   status.host.active_alarms.assign(kAlarmKindCount, {.message = text});
   status.output_errors.assign(4, text);
-  status.reload_error = status.host.advice = text;
+  status.reload_error = text;
 
   const TemporaryDirectory directory;
   ASSERT_TRUE(StatusWriter().create_file(directory.get_path(), status));
@@ -94,9 +103,9 @@ TEST(StatusFileTest, WriteInterruptedAtAnyByteLeavesThePreviousStatus) {
 TEST(StatusFileTest, ForeignFileIsAnErrorAndNotAnAbsentDaemon) {
   const TemporaryDirectory directory;
   EXPECT_EQ(read_daemon_status(directory.get_path()).value().liveness, Liveness::kAbsent);
-  directory.write_file("status", std::string("CWST\3\0\0\0________", 16));
+  directory.write_file("status", std::string("CWST\4\0\0\0________", 16));
   EXPECT_THAT(read_daemon_status(directory.get_path()).error().message,
-              ContainsRegex("version 1 to 2, got 3"));
+              ContainsRegex("version 2 to 3, got 4"));
 }
 
 TEST(StatusFileTest, ReadsBackEveryServiceLimit) {

@@ -3,7 +3,7 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace curlew;
-  for (std::uint32_t version = 1; version <= kStatusVersion; ++version) {
+  for (std::uint32_t version = kOldestStatusVersion; version <= kStatusVersion; ++version) {
     ByteReader reader({data, size});
     if (const std::optional<DaemonStatus> status = decode_status(reader, version)) {
       Bytes bytes;

@@ -1,1 +1,1 @@
-curlew_add_test(host_test host_test_world)
+curlew_add_test(host_test curlew_advice host_test_world)

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "host/bound_advice.h"
+#include "apps/curlewctl/advice/bound_diagnosis.h"
 #include "host/server_error_limit.h"
 #include "host/world/host_fixture.h"
 
@@ -42,27 +42,6 @@ TEST(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
   EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
 }
 
-TEST(BoundAdviceTest, NamesTheSettingsThatTheBestQuorumLacks) {
-  std::vector<PathSummary> paths = {
-      {"c1", 680us, 15us}, {"a1", 40us, 15us}, {"a2", 40us, 15us}, {"b1", 360us, 15us}, {"b2"}};
-  EXPECT_EQ(advise_on_bound(paths, 2),
-            "declare min_delay for b1 (see curlewctl survey), or add 1 nearby server with "
-            "tolerated_liars = 2, or accept fewer faults with tolerated_liars = 1");
-  EXPECT_EQ(advise_on_bound(paths, 1), "");
-  paths[3].min_delays = {170us, 170us};
-  EXPECT_EQ(advise_on_bound(paths, 2), "");
-  paths[3].root_distance = 100us;
-  EXPECT_THAT(advise_on_bound(paths, 2),
-              testing::StartsWith("set max_error or lower the root distance for b1,"));
-  paths[3].max_error = 5us;
-  EXPECT_EQ(advise_on_bound(paths, 2), "");
-}
-
-TEST(BoundAdviceTest, ProposesNoDeclarationForAPathWhoseSlackExceedsTheTarget) {
-  const std::vector<PathSummary> paths(3, {"far", 20ms, 1us});
-  EXPECT_EQ(advise_on_bound(paths, 1), "add 2 nearby servers with tolerated_liars = 1");
-}
-
 using DeclarationTest = HostFixture;
 
 TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) {
@@ -70,7 +49,8 @@ TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) 
   start_host();
   EXPECT_EQ(run_until_answer(10s), 10s);
   EXPECT_EQ(get_status().limit, ServiceLimit::kRootDistance);
-  EXPECT_THAT(get_status().advice, HasSubstr("max_error"));
+  EXPECT_THAT(diagnose_bound(describe_paths(get_status()), 2).value().remedy,
+              HasSubstr("max_error"));
 
   for (ServerSettings& server : settings.servers) {
     server.max_error = 5us;

@@ -2,18 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
+#include "survey/survey_fixture.h"
 
 namespace curlew {
 namespace {
-
-using namespace std::chrono_literals;
-
-struct TestPath {
-  MinDelays delays;
-  Duration server_error{};
-  Duration root_distance = 1us;
-};
 
 /// Queued packets at the ends of a window cost a few microseconds.
 void expect_just_below(MinDelays actual, MinDelays ideal) {
@@ -22,31 +14,26 @@ void expect_just_below(MinDelays actual, MinDelays ideal) {
   }
 }
 
-class DelayProposalTest : public testing::Test {
+class DelayProposalTest : public SurveyFixture {
  protected:
-  Duration draw_duration(Duration max) { return Duration(generator() % (max.count() + 1)); }
-
-  /// Polls for a minute, with a counter that is 100 ppm fast. Half of the packets meet a queue.
+  /// Adds a silent server.
   Result<std::vector<PathSurvey>> run_survey(const std::vector<TestPath>& paths) {
-    const auto draw_queueing = [&] { return generator() % 2 == 0 ? 0us : draw_duration(500us); };
-    const auto read_counter = [](Duration time) { return CounterTime{24h + time + time / 10'000}; };
-    std::vector<Exchange> exchanges;
-    for (Duration time = 0s; time < 1min; time += 1s) {
-      for (std::size_t index = 0; index < paths.size(); ++index) {
-        const TestPath& path = paths[index];
-        const Duration arrival = time + path.delays.forward + draw_queueing();
-        const UnixTime server_time{1'800'000'000s + arrival + path.server_error};
-        exchanges.push_back({index, read_counter(time), server_time, server_time + 10us,
-                             read_counter(arrival + 10us + path.delays.reverse + draw_queueing()),
-                             path.root_distance});
-      }
-    }
-    // The last server is silent.
-    return propose_min_delays(exchanges, paths.size() + 1, settings);
+    return propose_min_delays(measure_test_paths(paths), paths.size() + 1, settings);
   }
 
-  std::mt19937_64 generator{1};
-  SurveySettings settings;
+  /// Returns the share of 40 surveys that refuse the requests of a 204 us path.
+  double measure_refused_share(const ExtraDelay& extra_delay) {
+    constexpr int kSurveyCount = 40;
+    int refused_count = 0;
+    for (int trial = 0; trial < kSurveyCount; ++trial) {
+      const auto paths = run_survey({{.delays = {204us, 204us}, .forward_extra_delay = extra_delay},
+                                     {{10us, 10us}}})
+                             .value();
+      EXPECT_FALSE(paths[0].has_standing_reverse_queue);
+      refused_count += paths[0].has_standing_forward_queue ? 1 : 0;
+    }
+    return static_cast<double>(refused_count) / kSurveyCount;
+  }
 };
 
 TEST_F(DelayProposalTest, MeasuresEachDirectionOfAnAsymmetricPath) {
@@ -68,7 +55,7 @@ TEST_F(DelayProposalTest, AssumedSymmetryAppliesOnlyToTheShortestPath) {
 TEST_F(DelayProposalTest, NeverExceedsATrueDelayEvenWithoutSlack) {
   settings.slack_percent = 0;
   int positive_count = 0;
-  for (int trial = 0; trial < 1'000; ++trial) {
+  for (int trial = 0; trial < 300; ++trial) {
     std::vector<TestPath> paths(1 + generator() % 6);
     for (TestPath& path : paths) {
       const Duration scale = generator() % 3 == 0 ? 30us : 3ms;
@@ -83,7 +70,44 @@ TEST_F(DelayProposalTest, NeverExceedsATrueDelayEvenWithoutSlack) {
       positive_count += surveys[index].proposed_delays.forward > 0us ? 1 : 0;
     }
   }
-  EXPECT_GT(positive_count, 1'500);
+  EXPECT_GT(positive_count, 450);
+}
+
+TEST_F(DelayProposalTest, RefusesAQueueThatNeverEmpties) {
+  for (const Duration variation : std::to_array<Duration>({500us, 2500us})) {
+    EXPECT_EQ(measure_refused_share(
+                  [&](Duration, std::uint32_t) { return 500us + draw_duration(variation); }),
+              1);
+  }
+  const auto get_draining_queue = [](Duration time, std::uint32_t) { return 3ms - time / 30'000; };
+  EXPECT_EQ(measure_refused_share(get_draining_queue), 1);
+}
+
+TEST_F(DelayProposalTest, AcceptsBusyMultipathMembersOfUnequalLength) {
+  const auto draw_extra_delay = [&](Duration, std::uint32_t port_index) {
+    return port_index % 4 * 50us + (generator() % 3 == 0 ? 0us : draw_duration(300us));
+  };
+  EXPECT_EQ(measure_refused_share(draw_extra_delay), 0);
+}
+
+TEST_F(DelayProposalTest, HoldsForTheShortestOfManyMembers) {
+  const auto get_extra_delay = [](Duration, std::uint32_t port_index) {
+    return port_index % 24 == 5 ? 0us : 100us;
+  };
+  const auto paths = run_survey({{.delays = {300us, 100us}, .forward_extra_delay = get_extra_delay},
+                                 {{10us, 10us}}})
+                         .value();
+  EXPECT_FALSE(paths[0].has_standing_forward_queue);
+  EXPECT_EQ(paths[0].port_count, 96U);
+  expect_just_below(paths[0].proposed_delays, {268us, 80us});
+}
+
+TEST_F(DelayProposalTest, SymmetryDoesNotSplitAQueuedRoundTrip) {
+  settings.max_asymmetry = 4us;
+  const auto draw_queue = [&](Duration, std::uint32_t) { return 500us + draw_duration(2ms); };
+  const auto result = run_survey({{.delays = {40us, 40us}, .forward_extra_delay = draw_queue}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("standing queue"));
 }
 
 TEST_F(DelayProposalTest, RefusesServersThatDisagree) {

@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from ntp_packet import (
     HEADER,
@@ -21,6 +21,8 @@ class ScriptedServer:
         self.offset_ns = 0
         self.is_silent = False
         self.forward_delay_ns = self.reverse_delay_ns = 0
+        # Adds to the delay of a request from a source port.
+        self.draw_extra_delay_ns: Callable[[int], int] = lambda _: 0
         self.extra_packets: list[bytes] = []  # Sent after each reply.
         self.drops_extension_fields = False
         # The root dispersion is 15 us.
@@ -47,9 +49,10 @@ class ScriptedServer:
                 return
             if self.is_silent or (self.drops_extension_fields and len(datagram) > HEADER.size):
                 continue
-            if round_trip_ns := self.forward_delay_ns + self.reverse_delay_ns:
+            forward_delay_ns = self.forward_delay_ns + self.draw_extra_delay_ns(client[1])
+            if round_trip_ns := forward_delay_ns + self.reverse_delay_ns:
                 time.sleep(round_trip_ns / 1e9)
-            receive = encode_timestamp(receive_ns + self.forward_delay_ns + self.offset_ns)
+            receive = encode_timestamp(receive_ns + forward_delay_ns + self.offset_ns)
             transmit = encode_timestamp(time.time_ns() - self.reverse_delay_ns + self.offset_ns)
             reply = self.header._replace(
                 reference=receive, origin=request.transmit, receive=receive, transmit=transmit

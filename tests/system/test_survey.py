@@ -1,6 +1,7 @@
-"""curlewctl survey and check-config."""
+"""curlewctl survey, combine-surveys and check-config."""
 
 import json
+import random
 import tomllib
 from pathlib import Path
 
@@ -37,6 +38,7 @@ def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> 
         port = find_free_port()
         tables = f"""server = [
             {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, max_error = "1us"}},
+            {{address = "127.0.0.1:{server.port}", source_address = "127.0.0.2", group = "g"}},
             {{address = "[::1]:{port}", interleaved = false, min_reverse_delay = "9us"}}]"""
         host = Host(tmp_path, [], f'key_file = "keys"\n{FAST_POLLS}\n{tables}')
         output = host.run_control("survey", host.config_path, "--duration=1s").stdout
@@ -46,6 +48,69 @@ def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> 
         assert old.items() <= new.items()
     host = Host(tmp_path, [], f'key_file = "keys"\n{output}')
     assert host.run_control("check-config", host.config_path).returncode == 0
+
+
+def test_declarations_hold_for_the_shortest_route_and_can_be_included(tmp_path: Path) -> None:
+    with start_scripted_servers(2) as servers:
+        servers[1].forward_delay_ns = 2_000_000
+        servers[1].draw_extra_delay_ns = lambda port: 0 if port % 2 == 0 else 2_000_000
+        host = Host(tmp_path, get_addresses(servers), f'{FAST_POLLS}\ninclude = "rack*.toml"')
+        output = host.run_control("survey", host.config_path, "--declarations").stdout
+    table = tomllib.loads(output)["server"][1]
+    assert table.keys() == {"name", "min_forward_delay", "min_reverse_delay"}
+    assert 1.5 < float(table["min_forward_delay"].removesuffix("ms")) < 2
+    (tmp_path / "rack.toml").write_text(output)
+    assert json.loads(host.run_control("check-config", host.config_path, "--json").stdout)["advice"] == ""
+
+
+def test_path_behind_a_standing_queue_gets_no_proposal(tmp_path: Path) -> None:
+    generator = random.Random(1)
+    with start_scripted_servers(2) as servers:
+        servers[1].draw_extra_delay_ns = lambda _: generator.randrange(1_000_000, 9_000_000)
+        host = Host(tmp_path, get_addresses(servers), FAST_POLLS)
+        result = host.run_control("survey", host.config_path, "--duration=3s", "--json")
+    queued = json.loads(result.stdout)["servers"][1]
+    assert queued["min_forward_delay_ns"] is None
+    assert "standing queue" in queued["error"] and queued["error"] in result.stderr
+
+
+def write_survey(path: Path, **delays_us: tuple[int, int] | None) -> Path:
+    servers = [
+        {
+            "name": name,
+            "min_forward_delay_ns": delays and delays[0] * 1000,
+            "min_reverse_delay_ns": delays and delays[1] * 1000,
+        }
+        for name, delays in delays_us.items()
+    ]
+    path.write_text("\ufeff" + json.dumps({"servers": servers}) + "\r\n")
+    return path
+
+
+def test_combination_has_the_lowest_delays_that_every_survey_proposed(tmp_path: Path) -> None:
+    first = write_survey(tmp_path / "1.json", b1=(150, 140), b2=(150, 150), c1=(300, 300))
+    second = write_survey(tmp_path / "2\n.json", B1=(146, 149), b2=None)
+    result = run_program("curlewctl", "combine-surveys", first, second)
+    assert tomllib.loads(result.stdout)["server"] == [
+        {"name": "b1", "min_forward_delay": "146us", "min_reverse_delay": "140us"}
+    ]
+    assert "Up to 9us below" in result.stdout
+    assert "no delay for b2" in result.stderr and "no delay for c1" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_error"),
+    [
+        ("[[server]]", "survey --json"),
+        ('{"servers": [7]}', "servers[0]: name"),
+        ('{"servers": [{"name": "a", "min_forward_delay_ns": -1}]}', "min_forward_delay_ns must"),
+    ],
+)
+def test_combination_names_an_invalid_file(tmp_path: Path, text: str, expected_error: str) -> None:
+    (tmp_path / "rack").write_text(text)
+    result = run_program("curlewctl", "combine-surveys", tmp_path / "rack")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert f"{tmp_path}/rack: " in result.stderr and expected_error in result.stderr
 
 
 def test_servers_that_disagree_give_no_proposal(tmp_path: Path) -> None:

@@ -1,8 +1,8 @@
+#include "apps/curlewctl/advice/bound_advice.h"
 #include "apps/curlewctl/commands.h"
 #include "common/json.h"
 #include "common/number_text.h"
 #include "daemon/daemon_config.h"
-#include "host/bound_advice.h"
 
 namespace curlew {
 namespace {
@@ -13,11 +13,14 @@ Result<int> check_config(const std::filesystem::path& path, const GlobalOptions&
   const std::size_t vote_count = config.get_vote_count();
   const std::size_t max_liar_count = get_tolerated_liar_count(vote_count);
   const std::size_t liar_count = config.get_liar_count();
-  std::vector<PathSummary> paths;
+  const std::vector<std::size_t> vote_indexes = config.get_vote_indexes();
+  std::vector<PathDescription> paths;
   paths.reserve(server_count);
   for (const ServerConfig& server : config.servers) {
-    paths.push_back(
-        {.name = server.name, .min_delays = server.min_delays, .max_error = server.max_error});
+    paths.push_back({.name = server.name,
+                     .min_delays = server.min_delays,
+                     .max_error = server.max_error,
+                     .vote_index = vote_indexes[paths.size()]});
   }
   const std::string advice = advise_on_bound(paths, liar_count);
   for (const std::string& warning : config.warnings) {

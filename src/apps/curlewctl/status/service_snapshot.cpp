@@ -26,22 +26,20 @@ ServiceState find_state(const DaemonReport& report, const Reading& reading) {
 }
 
 std::string find_limiting_server(const HostStatus& host) {
-  std::vector<std::pair<Duration, std::string>> voters;
-  for (const ServerStatus& server : host.servers) {
-    const std::optional<Duration> half_width = get_half_width(server.diagnostics);
-    if (half_width && server.verdict != ServerVerdict::kFalseticker) {
-      voters.emplace_back(*half_width, server.name);
-    }
-  }
-  std::ranges::sort(voters);
-  return host.tolerated_liar_count < voters.size() ? voters[host.tolerated_liar_count].second : "";
+  const auto path = find_deciding_path(describe_paths(host), host.tolerated_liar_count);
+  return path ? path->name : "";
+}
+
+bool is_limited_by_width(ServiceLimit limit) {
+  return limit == ServiceLimit::kDistantQuorum || limit == ServiceLimit::kBoundTooWide ||
+         limit == ServiceLimit::kRootDistance;
 }
 
 BoundComposition decompose_bound(const Reading& reading, const BoundTerms& terms,
                                  const HostStatus& host) {
   const Duration half_width{(reading.latest_ns - reading.earliest_ns) / 2};
-  // The page can be one vote ahead of the status, and learned floors remove part of the path's
-  // term.
+  // The page can be one vote ahead of the status, and route compensation removes part of the
+  // path's term.
   const Duration server_error = std::min(terms.root_distance, half_width);
   const Duration path_delay = std::max(
       std::min(terms.path, half_width - server_error - terms.rate_uncertainty), Duration::zero());
@@ -77,13 +75,6 @@ std::string ServiceSnapshot::describe_state() const {
   return std::string(description);
 }
 
-std::optional<Duration> get_half_width(const SourceDiagnostics& source) {
-  if (!source.earliest || !source.latest) {
-    return std::nullopt;
-  }
-  return (*source.latest - *source.earliest) / 2;
-}
-
 double compute_request_rate_hz(const HostStatus& host) {
   double rate_hz = 0;
   for (const ServerStatus& server : host.servers) {
@@ -110,6 +101,10 @@ Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runti
   if (snapshot.reading.has_time() && status.host.estimate && status.host.bound_terms) {
     snapshot.bound_composition =
         decompose_bound(snapshot.reading, *status.host.bound_terms, status.host);
+  }
+  if (snapshot.is_daemon_running() && is_limited_by_width(status.host.limit)) {
+    snapshot.diagnosis =
+        diagnose_bound(describe_paths(status.host), status.host.tolerated_liar_count);
   }
   return snapshot;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "apps/curlewctl/advice/bound_diagnosis.h"
 #include "daemon/status_file.h"
 #include "daemon/system_offset.h"
 
@@ -61,6 +62,8 @@ struct ServiceSnapshot {
   /// Set if `reading` has a time; positive when the system clock is behind.
   std::optional<Duration> system_offset;
   std::optional<BoundComposition> bound_composition;
+  /// Set while the width of the bound is the limit of a running daemon.
+  std::optional<BoundDiagnosis> diagnosis;
 
   [[nodiscard]] const ServiceStateTraits& get_state_traits() const {
     return kServiceStates[static_cast<std::size_t>(state)];
@@ -70,9 +73,6 @@ struct ServiceSnapshot {
   /// Returns one line with the state and, if the daemon reports one, its cause.
   [[nodiscard]] std::string describe_state() const;
 };
-
-/// Returns half the width of a server's interval, or std::nullopt if it has none.
-[[nodiscard]] std::optional<Duration> get_half_width(const SourceDiagnostics& source);
 
 /// Returns the requests per second to all servers, at their current poll intervals.
 [[nodiscard]] double compute_request_rate_hz(const HostStatus& host);

@@ -1,5 +1,6 @@
 #include "apps/curlewctl/status/snapshot_formats.h"
 
+#include "apps/curlewctl/advice/diagnosis_json.h"
 #include "common/json.h"
 
 namespace curlew {
@@ -52,7 +53,7 @@ Json make_json(const DaemonStatus& status) {
   }
   return {{"limit", get_name(host.limit)},
           {"limit_description", get_description(host.limit)},
-          {"advice", make_json_if(!host.advice.empty(), host.advice)},
+          {"tolerance_ns", make_json(status.tolerance)},
           {"request_rate_hz", compute_request_rate_hz(host)},
           {"server_count", host.servers.size()},
           {"tolerated_liar_count", host.tolerated_liar_count},
@@ -92,6 +93,9 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
           {"offset_ns", make_json(server.offset)},
           {"half_width_ns", make_json(get_half_width(server.diagnostics))},
           {"round_trip_ns", make_json(server.diagnostics.min_round_trip)},
+          {"forward_queueing_ns", make_json(server.diagnostics.forward_queueing)},
+          {"reverse_queueing_ns", make_json(server.diagnostics.reverse_queueing)},
+          {"route_increase_ns", make_json(server.diagnostics.route_increase)},
           {"route_compensated", server.diagnostics.route_compensated},
           {"root_distance_ns", make_json(server.root_distance)},
           {"min_forward_delay_ns", make_json(server.min_delays.forward)},
@@ -124,6 +128,8 @@ std::string format_status_json(const ServiceSnapshot& snapshot) {
   json["system_offset_ns"] = make_json(snapshot.system_offset);
   if (snapshot.state != ServiceState::kAbsent) {
     json.update(make_json(snapshot.report.status));
+    json["cause"] = make_diagnosis_json(snapshot.diagnosis);
+    json["advice"] = snapshot.diagnosis ? Json(snapshot.diagnosis->remedy) : Json();
   }
   return format_json(json);
 }

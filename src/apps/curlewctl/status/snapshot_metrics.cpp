@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "host/bound_advice.h"
-
 namespace curlew {
 namespace {
 
@@ -21,15 +19,15 @@ void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
   if (reading.has_time()) {
     list.add_sample("rate_ppb", "Frequency error of the counter.", reading.rate_ppb);
     list.add_sample("rate_bound_ppb", "Error bound of the rate.", reading.rate_bound_ppb);
-    list.add_sample("route_compensated", "Whether the bound uses learned delay floors.",
+    list.add_sample("route_compensated", "Whether the bound uses route compensation.",
                     reading.route_compensated);
   }
   const bool is_within_target =
       reading.has_time() && Duration(reading.get_bound_ns()) <= kTargetBound;
-  for (const bool uses_floors : {false, true}) {
+  for (const bool is_compensated : {false, true}) {
     list.add_sample("bound_within_target", "Whether the bound is at most 50 us on this basis.",
-                    is_within_target && reading.route_compensated == uses_floors,
-                    {{"basis", uses_floors ? "learned_floors" : "proved"}});
+                    is_within_target && reading.route_compensated == is_compensated,
+                    {{"basis", is_compensated ? "learned_floors" : "proved"}});
   }
   if (const std::optional<BoundComposition>& terms = snapshot.bound_composition) {
     for (const auto& [name, term] : {std::pair{"path_delay", terms->path_delay},
@@ -42,7 +40,7 @@ void add_page_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
   }
 }
 
-void add_server_metrics(const ServerStatus& server, MetricList& list) {
+void add_server_metrics(const ServerStatus& server, Duration route_excess, MetricList& list) {
   const MetricList::Labels labels{{"server", server.name}};
   list.add_sample("server_verdict", "1 for the server's current verdict.", 1,
                   {labels[0], {"verdict", std::string(get_name(server.verdict))}});
@@ -50,6 +48,15 @@ void add_server_metrics(const ServerStatus& server, MetricList& list) {
                   labels);
   list.add_sample("server_round_trip_seconds", "Minimum round-trip time.",
                   server.diagnostics.min_round_trip, labels);
+  list.add_sample("server_route_excess_seconds",
+                  "Round-trip time above that of the earlier or the declared route.", route_excess,
+                  labels);
+  for (const auto& [direction, queueing] :
+       {std::pair{"forward", server.diagnostics.forward_queueing},
+        {"reverse", server.diagnostics.reverse_queueing}}) {
+    list.add_sample("server_queueing_seconds", "Recent median time in queues.", queueing,
+                    {labels[0], {"direction", direction}});
+  }
   list.add_sample("server_last_exchange_age_seconds", "Time since the last measurement.",
                   server.last_exchange_age, labels);
   list.add_sample("server_root_distance_seconds", "The server's error, after max_error.",
@@ -92,8 +99,9 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
                     std::ranges::count(host.active_alarms, kind, &Alarm::kind),
                     {{"kind", std::string(get_name(kind))}});
   }
-  for (const ServerStatus& server : host.servers) {
-    add_server_metrics(server, list);
+  const std::vector<PathDescription> paths = describe_paths(host);
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    add_server_metrics(host.servers[index], compute_route_excess(paths[index], paths), list);
   }
 }
 
@@ -103,6 +111,13 @@ void add_snapshot_metrics(const ServiceSnapshot& snapshot, MetricList& list) {
   list.add_sample("daemon_up", "Whether curlewd is running and responsive.",
                   snapshot.is_daemon_running());
   add_page_metrics(snapshot, list);
+  list.add_sample("tolerance_seconds", "The bound that this host must keep.",
+                  snapshot.report.status.tolerance);
+  if (const std::optional<BoundDiagnosis>& diagnosis = snapshot.diagnosis) {
+    list.add_sample(
+        "bound_cause_seconds", "The largest part of a bound above 50 us.", diagnosis->size,
+        {{"cause", std::string(get_name(diagnosis->cause))}, {"server", diagnosis->server_name}});
+  }
   if (snapshot.is_daemon_running()) {
     add_daemon_metrics(snapshot.report.status, list);
   }

@@ -78,12 +78,13 @@ void add_calibration_rows(const HostStatus& host, Rows& rows) {
 void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   const DaemonStatus& status = snapshot.report.status;
   const HostStatus& host = status.host;
-  if (snapshot.is_daemon_running()) {
+  if (const std::optional<BoundDiagnosis>& diagnosis = snapshot.diagnosis) {
+    rows.push_back(
+        {"Limit", fmt::format("{}: {}", get_name(diagnosis->cause), diagnosis->description)});
+    rows.push_back({"For 50 us", diagnosis->remedy});
+  } else if (snapshot.is_daemon_running()) {
     rows.push_back(
         {"Limit", fmt::format("{}: {}", get_name(host.limit), get_description(host.limit))});
-    if (!host.advice.empty()) {
-      rows.push_back({"For 50 us", host.advice});
-    }
   } else {
     rows.push_back({"Last report", format_rounded(snapshot.status_age) + " ago, as follows"});
   }

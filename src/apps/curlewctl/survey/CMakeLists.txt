@@ -1,1 +1,1 @@
-curlew_add_library(curlew_survey curlew_daemon)
+curlew_add_library(curlew_survey curlew_advice curlew_daemon nlohmann_json::nlohmann_json)

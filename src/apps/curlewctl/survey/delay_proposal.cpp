@@ -2,13 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <set>
 #include <utility>
+
+#include "apps/curlewctl/survey/delay_recurrence.h"
 
 namespace curlew {
 namespace {
 
 /// The widest `max_nominal_error_ppm` that curlewd accepts.
 constexpr double kMaxRate = 2'000e-6;
+/// Covers the jitter of a network stack that is awake, and the error of the likely offset.
+constexpr Duration kMinDelayResolution = std::chrono::microseconds{10};
 
 /// A candidate for true time minus counter time, relative to the first exchange of a window.
 struct OffsetLine {
@@ -24,24 +30,26 @@ struct OneWaySample {
   /// 1 for a request and -1 for a reply.
   double direction;
   double server_error_ns;
-  std::size_t server_index;
+  const SurveyExchange* exchange;
 
   [[nodiscard]] double compute_min_delay_ns(OffsetLine line) const {
     return direction * (offset_ns - line.offset_ns - line.rate * elapsed_ns) - server_error_ns;
   }
 };
 
-double count_nanoseconds(Duration duration) { return static_cast<double>(duration.count()); }
+struct LikelyDelays {
+  std::vector<SurveyedDelay> forward;
+  std::vector<SurveyedDelay> reverse;
+};
 
-std::vector<OneWaySample> split_directions(std::span<const Exchange> window) {
+std::vector<OneWaySample> split_directions(std::span<const SurveyExchange> window) {
   std::vector<OneWaySample> samples;
-  for (const Exchange& exchange : window) {
+  for (const SurveyExchange& exchange : window) {
     const auto add_sample = [&](CounterTime counter, UnixTime server_time, double direction) {
       const Duration elapsed = counter - window.front().counter_send;
-      samples.push_back({count_nanoseconds(elapsed),
-                         count_nanoseconds(server_time - window.front().server_receive - elapsed),
-                         direction, count_nanoseconds(exchange.root_distance),
-                         exchange.server_index});
+      samples.push_back({to_nanoseconds(elapsed),
+                         to_nanoseconds(server_time - window.front().server_receive - elapsed),
+                         direction, to_nanoseconds(exchange.root_distance), &exchange});
     };
     add_sample(exchange.counter_send, exchange.server_receive, 1);
     add_sample(exchange.counter_receive, exchange.server_transmit, -1);
@@ -54,7 +62,7 @@ std::vector<OffsetLine> clip_polygon(std::span<const OffsetLine> polygon,
                                      const OneWaySample& sample, Duration min_delay) {
   const auto compute_margin_ns = [&](OffsetLine line) {
     return sample.compute_min_delay_ns(line) + 2 * sample.server_error_ns -
-           count_nanoseconds(min_delay);
+           to_nanoseconds(min_delay);
   };
   std::vector<OffsetLine> clipped;
   for (std::size_t index = 0; index < polygon.size(); ++index) {
@@ -74,20 +82,68 @@ std::vector<OffsetLine> clip_polygon(std::span<const OffsetLine> polygon,
   return clipped;
 }
 
+/// Returns the vertices of the convex set of lines that all `samples` allow.
+std::vector<OffsetLine> find_possible_lines(std::span<const OneWaySample> samples,
+                                            std::span<const Duration> assumed_delays) {
+  // Wider than any exchange's interval: a root distance is below 16 s.
+  constexpr double kMaxOffsetNs = 1e11;
+  std::vector<OffsetLine> polygon{{-kMaxOffsetNs, -kMaxRate},
+                                  {kMaxOffsetNs, -kMaxRate},
+                                  {kMaxOffsetNs, kMaxRate},
+                                  {-kMaxOffsetNs, kMaxRate}};
+  for (const OneWaySample& sample : samples) {
+    polygon = clip_polygon(polygon, sample, assumed_delays[sample.exchange->server_index]);
+  }
+  return polygon;
+}
+
+/// Adds the delay of each sample at the center of `polygon`.
+void add_likely_delays(std::span<const OneWaySample> samples, std::span<const OffsetLine> polygon,
+                       std::span<LikelyDelays> paths) {
+  const auto [slowest, fastest] = std::ranges::minmax(polygon, {}, &OffsetLine::rate);
+  const OffsetLine center{std::midpoint(slowest.offset_ns, fastest.offset_ns),
+                          std::midpoint(slowest.rate, fastest.rate)};
+  for (const OneWaySample& sample : samples) {
+    const SurveyExchange& exchange = *sample.exchange;
+    LikelyDelays& path = paths[exchange.server_index];
+    (sample.direction > 0 ? path.forward : path.reverse)
+        .push_back({round_to_duration(sample.compute_min_delay_ns(center) + sample.server_error_ns),
+                    exchange.counter_send, exchange.train_index, exchange.port_index});
+  }
+}
+
+void find_standing_queues(const LikelyDelays& delays, const SurveySettings& settings,
+                          PathSurvey& path) {
+  const auto has_queue = [&settings](Duration proposal, std::span<const SurveyedDelay> samples) {
+    // On a long path, a quarter of the slack may go to jitter.
+    const Duration resolution =
+        std::max(kMinDelayResolution,
+                 round_to_duration(to_nanoseconds(proposal) * settings.slack_percent / 100 / 4));
+    // A proposal of zero holds behind any queue.
+    return proposal > Duration::zero() && !does_minimum_recur(samples, resolution);
+  };
+  path.has_standing_forward_queue = has_queue(path.proposed_delays.forward, delays.forward);
+  path.has_standing_reverse_queue = has_queue(path.proposed_delays.reverse, delays.reverse);
+}
+
 Duration subtract_slack(double delay_ns, const SurveySettings& settings) {
   const Duration reduced{static_cast<std::int64_t>(delay_ns * (1 - settings.slack_percent / 100))};
   return std::max<Duration>(
       std::chrono::floor<std::chrono::microseconds>(reduced - kSurveyFixedSlack), Duration::zero());
 }
 
-std::vector<PathSurvey> summarize_paths(std::span<const Exchange> exchanges,
+std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchanges,
                                         std::size_t server_count) {
   std::vector<PathSurvey> paths(server_count);
-  for (const Exchange& exchange : exchanges) {
+  std::set<std::pair<std::size_t, std::uint32_t>> ports;
+  for (const SurveyExchange& exchange : exchanges) {
     PathSurvey& path = paths[exchange.server_index];
     if (path.exchange_count == 0) {
-      path = {0, Duration::max(), Duration::max(), {Duration::max(), Duration::max()}};
+      path = {.min_round_trip = Duration::max(),
+              .min_root_distance = Duration::max(),
+              .proposed_delays = {Duration::max(), Duration::max()}};
     }
+    path.port_count += ports.emplace(exchange.server_index, exchange.port_index).second ? 1 : 0;
     ++path.exchange_count;
     path.min_round_trip =
         std::min(path.min_round_trip, (exchange.counter_receive - exchange.counter_send) -
@@ -106,7 +162,7 @@ std::size_t find_shortest_path(std::span<const PathSurvey> paths) {
   return std::ranges::min_element(paths, {}, get_order) - paths.begin();
 }
 
-Result<std::vector<PathSurvey>> propose_min_delays(std::vector<Exchange> exchanges,
+Result<std::vector<PathSurvey>> propose_min_delays(std::vector<SurveyExchange> exchanges,
                                                    std::size_t server_count,
                                                    const SurveySettings& settings) {
   if (exchanges.empty()) {
@@ -114,10 +170,12 @@ Result<std::vector<PathSurvey>> propose_min_delays(std::vector<Exchange> exchang
   }
   std::ranges::sort(exchanges, {}, &Exchange::counter_send);
   std::vector<PathSurvey> paths = summarize_paths(exchanges, server_count);
+  const std::size_t shortest_index = find_shortest_path(paths);
   std::vector<Duration> assumed_delays(server_count);
-  if (const std::size_t index = find_shortest_path(paths); settings.max_asymmetry) {
-    assumed_delays[index] = subtract_slack(
-        count_nanoseconds(paths[index].min_round_trip - *settings.max_asymmetry) / 2, settings);
+  if (settings.max_asymmetry) {
+    assumed_delays[shortest_index] = subtract_slack(
+        to_nanoseconds(paths[shortest_index].min_round_trip - *settings.max_asymmetry) / 2,
+        settings);
   }
 
   // Windows of equal size, because a short last one would know the offset poorly.
@@ -127,34 +185,41 @@ Result<std::vector<PathSurvey>> propose_min_delays(std::vector<Exchange> exchang
   const auto get_window_index = [&](const Exchange& exchange) {
     return (exchange.counter_send - start) / window_duration;
   };
+  std::vector<LikelyDelays> likely_delays(server_count);
   for (auto begin = exchanges.begin(); begin != exchanges.end();) {
     const auto end =
         std::ranges::upper_bound(exchanges, get_window_index(*begin), {}, get_window_index);
     const std::vector<OneWaySample> samples = split_directions({std::exchange(begin, end), end});
-    // Wider than any exchange's interval: a root distance is below 16 s.
-    constexpr double kMaxOffsetNs = 1e11;
-    std::vector<OffsetLine> polygon{{-kMaxOffsetNs, -kMaxRate},
-                                    {kMaxOffsetNs, -kMaxRate},
-                                    {kMaxOffsetNs, kMaxRate},
-                                    {-kMaxOffsetNs, kMaxRate}};
-    for (const OneWaySample& sample : samples) {
-      polygon = clip_polygon(polygon, sample, assumed_delays[sample.server_index]);
-    }
+    const std::vector<OffsetLine> polygon = find_possible_lines(samples, assumed_delays);
     if (polygon.empty()) {
       return make_failure(
           "the servers disagree{}, so no delay can be proposed; `curlewctl sources` shows which "
           "one is wrong",
           settings.max_asymmetry ? " with each other or with --max-asymmetry" : "");
     }
+    add_likely_delays(samples, polygon, likely_delays);
     for (const OneWaySample& sample : samples) {
-      MinDelays& delays = paths[sample.server_index].proposed_delays;
+      const std::size_t server_index = sample.exchange->server_index;
+      MinDelays& delays = paths[server_index].proposed_delays;
       Duration& delay = sample.direction > 0 ? delays.forward : delays.reverse;
       for (const OffsetLine line : polygon) {
         delay =
             std::max(std::min(delay, subtract_slack(sample.compute_min_delay_ns(line), settings)),
-                     assumed_delays[sample.server_index]);
+                     assumed_delays[server_index]);
       }
     }
+  }
+
+  for (std::size_t index = 0; index < server_count; ++index) {
+    if (paths[index].exchange_count != 0) {
+      find_standing_queues(likely_delays[index], settings, paths[index]);
+    }
+  }
+  if (const PathSurvey& path = paths[shortest_index];
+      settings.max_asymmetry &&
+      (path.has_standing_forward_queue || path.has_standing_reverse_queue)) {
+    return make_failure(
+        "the shortest path shows a standing queue, so --max-asymmetry cannot split its round trip");
   }
   return paths;
 }

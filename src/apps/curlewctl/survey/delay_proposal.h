@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "apps/curlewctl/survey/survey_exchange.h"
 #include "common/result.h"
-#include "estimator/exchange.h"
 
 namespace curlew {
 
@@ -24,18 +24,24 @@ struct SurveySettings {
 struct PathSurvey {
   /// The other members are zero if this one is.
   std::size_t exchange_count = 0;
+  /// The source ports that got a reply.
+  std::size_t port_count = 0;
   Duration min_round_trip{};
   Duration min_root_distance{};
   MinDelays proposed_delays;
+  /// Whether a proposed delay may include a queue that never emptied. It is then unsafe.
+  bool has_standing_forward_queue = false;
+  bool has_standing_reverse_queue = false;
 };
 
 /// Returns the answering path with the least round trip. `paths` must have one.
 [[nodiscard]] std::size_t find_shortest_path(std::span<const PathSurvey> paths);
 
 /// Proposes for each path the one-way delays that every packet of `exchanges` provably exceeded if
-/// all servers were honest, less the slack. Fails if there is no exchange or the servers disagree.
-[[nodiscard]] Result<std::vector<PathSurvey>> propose_min_delays(std::vector<Exchange> exchanges,
-                                                                 std::size_t server_count,
-                                                                 const SurveySettings& settings);
+/// all servers were honest, less the slack. Fails if there is no exchange, if the servers
+/// disagree, or if `max_asymmetry` would split a round trip that includes a standing queue.
+[[nodiscard]] Result<std::vector<PathSurvey>> propose_min_delays(
+    std::vector<SurveyExchange> exchanges, std::size_t server_count,
+    const SurveySettings& settings);
 
 }  // namespace curlew

@@ -1,26 +1,74 @@
 #include "apps/curlewctl/survey/path_measurement.h"
 
 #include <poll.h>
+#include <sched.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
 
 #include "client/counter_source.h"
 #include "daemon/client_transport.h"
+#include "host/host_settings.h"
 #include "host/server_error_limit.h"
 
 namespace curlew {
 namespace {
 
+/// The second request finds everything awake, and the third completes it in interleaved mode.
+constexpr int kTrainLength = 3;
+constexpr std::uint32_t kTrainsPerPort = 5;
+/// The ports that take turns, so that the trains of one port meet different queues.
+constexpr std::uint32_t kOpenPortCount = 8;
+/// Limits the memory of a long survey, down to one train for each poll interval.
+constexpr int kMaxTrainCount = 4'800;
+/// Gives 0.75 requests a second by default, which is below the default limit of NTPsec.
+constexpr int kMaxIntervalFactor = 32;
+/// On a longer path, the slack covers a wake-up.
+constexpr Duration kMaxSpinDuration = std::chrono::milliseconds{5};
+
 std::uint64_t read_counter_ns() { return read_posix_clock_ns(CLOCK_MONOTONIC_RAW); }
 
 CounterTime to_counter_time(std::uint64_t counter_ns) { return CounterTime{Duration(counter_ns)}; }
 
+CounterTime read_counter_time() { return to_counter_time(read_counter_ns()); }
+
+/// Moves the calling thread among the cores that it may use, and restores its affinity.
+class CoreFollower {
+ public:
+  CoreFollower() { ::sched_getaffinity(0, sizeof allowed_cores_, &allowed_cores_); }
+  CoreFollower(const CoreFollower&) = delete;
+  CoreFollower& operator=(const CoreFollower&) = delete;
+  ~CoreFollower() { ::sched_setaffinity(0, sizeof allowed_cores_, &allowed_cores_); }
+
+  /// Moves to the core on which the kernel received the last packet of the socket `descriptor`.
+  void move_to_receiving_core(int descriptor) const {
+    int core = -1;
+    socklen_t size = sizeof core;
+    ::getsockopt(descriptor, SOL_SOCKET, SO_INCOMING_CPU, &core, &size);
+    if (core >= 0 && CPU_ISSET(core, &allowed_cores_) != 0) {
+      cpu_set_t cores{};
+      CPU_SET(core, &cores);
+      ::sched_setaffinity(0, sizeof cores, &cores);
+    }
+  }
+
+ private:
+  cpu_set_t allowed_cores_{};
+};
+
 class PathProbe {
  public:
-  PathProbe(const DaemonConfig& config, std::size_t server_index, PathMeasurements& output)
-      : server_(config.servers[server_index]),
+  PathProbe(const DaemonConfig& config, std::size_t server_index, Duration train_interval,
+            const TransportClocks& clocks, PathMeasurements& output)
+      : config_(config),
+        server_(config.servers[server_index]),
         server_index_(server_index),
-        dscp_(config.dscp),
+        train_interval_(train_interval),
+        clocks_(clocks),
         output_(output),
-        association_(server_.association) {
+        association_(server_.association),
+        reply_timeout_(config.poll_interval) {
     if (auto addresses = resolve_addresses(server_.address)) {
       addresses_ = std::move(*addresses);
     } else {
@@ -28,90 +76,194 @@ class PathProbe {
     }
   }
 
+  void schedule_first_train(CounterTime time) { next_train_time_ = time; }
+
+  /// Returns the socket while a reply is outstanding, and -1 otherwise.
   [[nodiscard]] int get_descriptor() const {
-    return transport_ ? transport_->get_descriptor() : -1;
+    return transport_ != nullptr ? transport_->get_descriptor() : -1;
   }
 
-  void send_request(std::uint64_t round_index) {
-    if (addresses_.empty() || round_index % rounds_per_request_ != 0) {
-      return;
+  /// Returns when advance_train() is due if no reply arrives.
+  [[nodiscard]] CounterTime get_deadline(CounterTime now) const {
+    if (transport_ == nullptr) {
+      return next_train_time_;
     }
-    const SocketAddress& address = addresses_[attempt_count_++ % addresses_.size()];
-    auto transport = open_kernel_transport(address, {read_counter_ns}, {.dscp = dscp_});
-    if (!transport) {
-      output_.errors[server_index_] = transport.error().message;
-      return;
-    }
-    transport_ = std::move(*transport);
-    transport_->send_request(
-        association_.make_request(read_counter_ns(), nonce_source_).get_bytes());
+    return now < request_time_ + kMaxSpinDuration ? now : request_time_ + reply_timeout_;
   }
 
-  void receive_reply() {
-    const std::optional<ReceivedReply> reply =
-        transport_ ? transport_->receive_reply() : std::nullopt;
-    if (!reply) {
-      return;
-    }
-    const auto [status, measurement] =
-        association_.process_reply(reply->bytes, reply->counter_receive, reply->counter_send);
-    if (status == ReplyStatus::kMeasured) {
-      add_exchange(measurement);
-    } else if (is_drop_reason(status)) {
-      output_.errors[server_index_] = get_reply_status_name(status);
-    }
-    if (status == ReplyStatus::kKissRate) {
-      rounds_per_request_ *= 2;
-    } else if (status == ReplyStatus::kKissDeny) {
-      addresses_.clear();
+  void advance_train(const CoreFollower& core_follower) {
+    const CounterTime now = read_counter_time();
+    if (transport_ == nullptr) {
+      if (now >= next_train_time_) {
+        start_train(now);
+      }
+    } else if (const std::optional<ReceivedReply> reply = transport_->receive_reply()) {
+      handle_reply(*reply, core_follower);
+    } else if (now >= request_time_ + reply_timeout_) {
+      end_train(2 * interval_factor_);
     }
   }
 
  private:
-  void add_exchange(const Measurement& measurement) {
-    const CounterTime arrival = to_counter_time(measurement.counter_receive);
-    const auto max_error = measurement.is_fed_by_curlew ? std::nullopt : server_.max_error;
-    output_.exchanges.push_back(
-        {server_index_, to_counter_time(measurement.counter_send), measurement.server_receive,
-         measurement.server_transmit, arrival,
-         error_limit_.limit_error(measurement.root_distance, measurement.has_fine_root_distance,
-                                  max_error, arrival)});
+  static std::uint32_t get_port_index(std::uint32_t train_index) {
+    return train_index / (kOpenPortCount * kTrainsPerPort) * kOpenPortCount +
+           train_index % kOpenPortCount;
   }
 
+  void start_train(CounterTime now) {
+    next_train_time_ = now + train_interval_;
+    if (addresses_.empty()) {
+      return;
+    }
+    const auto train_index = static_cast<std::uint32_t>(train_start_times_.size());
+    train_start_times_.push_back(now);
+    std::unique_ptr<ClientTransport>& transport = transports_.at(train_index % kOpenPortCount);
+    if (train_index / kOpenPortCount % kTrainsPerPort == 0) {
+      auto new_transport = open_kernel_transport(
+          addresses_[get_port_index(train_index) % addresses_.size()], clocks_,
+          {.dscp = config_.dscp, .source_address = server_.source_address});
+      if (!new_transport) {
+        output_.errors[server_index_] = new_transport.error().message;
+      }
+      transport = std::move(new_transport).value_or(nullptr);
+    }
+    transport_ = transport.get();
+    request_count_ = 0;
+    if (transport_ != nullptr) {
+      send_request();
+    }
+  }
+
+  void send_request() {
+    ++request_count_;
+    request_time_ = read_counter_time();
+    transport_->send_request(
+        association_.make_request(read_counter_ns(), nonce_source_).get_bytes());
+  }
+
+  void end_train(int interval_factor) {
+    transport_ = nullptr;
+    interval_factor_ = std::clamp(interval_factor, min_interval_factor_, kMaxIntervalFactor);
+    next_train_time_ = train_start_times_.back() + interval_factor_ * train_interval_;
+  }
+
+  void handle_reply(const ReceivedReply& reply, const CoreFollower& core_follower) {
+    const auto [status, measurement] =
+        association_.process_reply(reply.bytes, reply.counter_receive, reply.counter_send);
+    if (is_drop_reason(status)) {
+      handle_dropped_reply(status);
+      return;
+    }
+    if (status == ReplyStatus::kMeasured) {
+      add_exchange(measurement);
+    }
+    // A dead multipath member must not hold up the other ports for long.
+    reply_timeout_ = std::max(train_interval_, 4 * (read_counter_time() - request_time_));
+    if (request_count_ == kTrainLength) {
+      end_train(interval_factor_ / 2);
+      return;
+    }
+    if (request_count_ == 1) {
+      core_follower.move_to_receiving_core(get_descriptor());
+    }
+    send_request();
+  }
+
+  void handle_dropped_reply(ReplyStatus status) {
+    output_.errors[server_index_] = get_reply_status_name(status);
+    if (status == ReplyStatus::kKissRate) {
+      min_interval_factor_ = std::min(2 * interval_factor_, kMaxIntervalFactor);
+      end_train(min_interval_factor_);
+    } else if (status == ReplyStatus::kKissDeny) {
+      addresses_.clear();
+      end_train(kMaxIntervalFactor);
+    } else if (read_counter_time() >= request_time_ + reply_timeout_) {
+      end_train(2 * interval_factor_);
+    }
+  }
+
+  void add_exchange(const Measurement& measurement) {
+    const CounterTime departure = to_counter_time(measurement.counter_send);
+    const CounterTime arrival = to_counter_time(measurement.counter_receive);
+    const auto max_error = measurement.is_fed_by_curlew ? std::nullopt : server_.max_error;
+    // An interleaved reply may complete an exchange of the previous train.
+    const auto train_index =
+        static_cast<std::uint32_t>(std::ranges::upper_bound(train_start_times_.begin() + 1,
+                                                            train_start_times_.end(), departure) -
+                                   train_start_times_.begin() - 1);
+    output_.exchanges.push_back(
+        {{server_index_, departure, measurement.server_receive, measurement.server_transmit,
+          arrival,
+          error_limit_.limit_error(measurement.root_distance, measurement.has_fine_root_distance,
+                                   max_error, arrival)},
+         train_index,
+         get_port_index(train_index)});
+  }
+
+  const DaemonConfig& config_;
   const ServerConfig& server_;
   std::size_t server_index_;
-  std::uint8_t dscp_;
+  Duration train_interval_;
+  const TransportClocks& clocks_;
   PathMeasurements& output_;
   ClientAssociation association_;
   SecureNonceSource nonce_source_;
   ServerErrorLimit error_limit_;
   std::vector<SocketAddress> addresses_;
-  std::unique_ptr<ClientTransport> transport_;
-  std::uint64_t attempt_count_ = 0;
-  std::uint64_t rounds_per_request_ = 1;
+  std::array<std::unique_ptr<ClientTransport>, kOpenPortCount> transports_;
+  std::vector<CounterTime> train_start_times_;
+  CounterTime next_train_time_;
+  /// The time between trains, in units of `train_interval_`.
+  int interval_factor_ = 1;
+  int min_interval_factor_ = 1;
+  Duration reply_timeout_;
+  /// These describe the running train. `transport_` is null between trains.
+  ClientTransport* transport_ = nullptr;
+  int request_count_ = 0;
+  CounterTime request_time_;
 };
+
+void wait_for_probes(std::span<const PathProbe> probes, CounterTime deadline) {
+  const CounterTime now = read_counter_time();
+  std::vector<pollfd> descriptors;
+  descriptors.reserve(probes.size());
+  for (const PathProbe& probe : probes) {
+    deadline = std::min(deadline, probe.get_deadline(now));
+    descriptors.push_back({.fd = probe.get_descriptor(), .events = POLLIN});
+  }
+  if (deadline <= now) {
+    ::sched_yield();
+    return;
+  }
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+  ::poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
+}
 
 }  // namespace
 
 PathMeasurements measure_paths(const DaemonConfig& config, Duration duration) {
-  using std::chrono::steady_clock;
+  const Duration train_interval =
+      std::clamp(duration / kMaxTrainCount,
+                 config.min_poll_interval.value_or(config.poll_interval / kDefaultFastPollCount),
+                 config.poll_interval);
   PathMeasurements measurements{.errors = {config.servers.size(), "no reply"}};
+  // A margin for slews would add to the measured delays.
+  const TransportClocks clocks{.read_counter = read_counter_ns,
+                               .get_max_slew_ppm = [] { return 0U; }};
   std::vector<PathProbe> probes;
   while (probes.size() < config.servers.size()) {
-    probes.emplace_back(config, probes.size(), measurements);
+    probes.emplace_back(config, probes.size(), train_interval, clocks, measurements);
   }
-  for (int round_index = 0; round_index * config.poll_interval < duration; ++round_index) {
-    const auto deadline = steady_clock::now() + config.poll_interval;
-    std::vector<pollfd> descriptors;
+  const CounterTime start = read_counter_time();
+  for (int index = 0; index < std::ssize(probes); ++index) {
+    probes[index].schedule_first_train(start + train_interval * index / std::ssize(probes));
+  }
+  const CoreFollower core_follower;
+  while (read_counter_time() < start + duration) {
     for (PathProbe& probe : probes) {
-      probe.send_request(round_index);
-      descriptors.push_back({.fd = probe.get_descriptor(), .events = POLLIN});
+      probe.advance_train(core_follower);
     }
-    for (auto now = steady_clock::now(); now < deadline; now = steady_clock::now()) {
-      const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
-      ::poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
-      std::ranges::for_each(probes, &PathProbe::receive_reply);
-    }
+    wait_for_probes(probes, start + duration);
   }
   return measurements;
 }

@@ -3,21 +3,24 @@
 #include <string>
 #include <vector>
 
+#include "apps/curlewctl/survey/survey_exchange.h"
 #include "daemon/daemon_config.h"
-#include "estimator/exchange.h"
 
 namespace curlew {
 
 struct PathMeasurements {
-  /// Their counter is CLOCK_MONOTONIC_RAW.
-  std::vector<Exchange> exchanges;
-  /// By server index: why its last failed poll failed.
+  std::vector<SurveyExchange> exchanges;
+  /// By server index: why its last failed request failed.
   std::vector<std::string> errors;
 };
 
-/// Polls the servers of `config` at its poll interval for `duration`. Each request has a new source
-/// port, and the next address of its server, so that the result covers the routes that a daemon may
-/// get under ECMP.
+/// Sends each server of `config` one train for each `min_poll_interval` of `duration`, or fewer if
+/// the server limits the rate.
+///
+/// The trains use many source ports and all addresses of a server, so that they cover the routes
+/// that a daemon may select under ECMP. Each port carries several trains, which tells a longer
+/// route from a queue. The first request of a train wakes the host and the server, and the calling
+/// thread then spins on the core that receives the replies, so that no wake-up counts as delay.
 [[nodiscard]] PathMeasurements measure_paths(const DaemonConfig& config, Duration duration);
 
 }  // namespace curlew

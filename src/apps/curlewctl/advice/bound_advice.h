@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "apps/curlewctl/advice/path_description.h"
+
+namespace curlew {
+
+/// The slack of a declaration, 6% of a path's delay by default, is about that delay over this.
+inline constexpr std::int64_t kDeclarationSlackDivisor = 16;
+
+/// Returns one sentence on the settings that would bring a host with `paths` within kTargetBound,
+/// or an empty string if they suffice while their queues are empty.
+[[nodiscard]] std::string advise_on_bound(std::vector<PathDescription> paths,
+                                          std::size_t tolerated_liar_count);
+
+}  // namespace curlew

@@ -1,0 +1,148 @@
+#include "apps/curlewctl/advice/bound_diagnosis.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "apps/curlewctl/advice/bound_advice.h"
+
+namespace curlew {
+namespace {
+
+constexpr auto kCauseNames =
+    std::to_array<std::string_view>({"distance", "host_latency", "server_error", "longer_route",
+                                     "forward_queue", "reverse_queue", "drift"});
+static_assert(kCauseNames.size() == kBoundCauseCount);
+
+/// One way. A network stack and a core's wake-up stay below it, so more is distance.
+constexpr Duration kMaxHostLatency = std::chrono::microseconds{75};
+
+/// The parts of one server's half width, by cause.
+struct CauseSizes {
+  std::array<Duration, kBoundCauseCount> sizes{};
+
+  Duration& operator[](BoundCause cause) { return sizes.at(static_cast<std::size_t>(cause)); }
+};
+
+/// Removes up to `limit` from `remainder`, and returns the removed amount.
+Duration take_part(Duration& remainder, Duration limit) {
+  const Duration part = std::max(std::min(remainder, limit), Duration::zero());
+  remainder -= part;
+  return part;
+}
+
+/// Returns the undeclared one-way delay that all paths had before their route changes.
+Duration find_common_delay(std::span<const PathDescription> paths) {
+  Duration delay = Duration::max();
+  for (const PathDescription& path : paths) {
+    if (path.min_round_trip) {
+      delay = std::min(delay, path.get_undeclared_delay() - path.route_increase / 2);
+    }
+  }
+  return delay;
+}
+
+CauseSizes split_half_width(const PathDescription& path, std::span<const PathDescription> paths) {
+  using enum BoundCause;
+  CauseSizes sizes;
+  const Duration server_error = path.root_distance.value_or(Duration::zero());
+  sizes[kServerError] = server_error;
+
+  Duration delay = path.get_undeclared_delay();
+  sizes[kLongerRoute] = take_part(delay, path.route_increase / 2);
+  const Duration common_delay = take_part(delay, find_common_delay(paths));
+  sizes[common_delay <= kMaxHostLatency ? kHostLatency : kDistance] = common_delay;
+  if (path.is_declared()) {
+    // A survey leaves the errors of two servers undeclared, and its slack.
+    sizes[kServerError] += take_part(delay, 2 * server_error);
+    sizes[kDistance] += take_part(
+        delay, (path.min_delays.forward + path.min_delays.reverse) / 2 / kDeclarationSlackDivisor);
+  }
+  sizes[path.is_declared() && !path.is_surveyed ? kLongerRoute : kDistance] += delay;
+
+  // Queues also make good exchanges rare, so the drift since the last one counts toward them.
+  Duration variable_part =
+      path.half_width.value_or(Duration::zero()) - path.get_undeclared_delay() - server_error;
+  sizes[path.forward_queueing >= path.reverse_queueing ? kForwardQueue : kReverseQueue] =
+      take_part(variable_part, (path.forward_queueing + path.reverse_queueing) / 2);
+  sizes[kDrift] = std::max(variable_part, Duration::zero());
+  return sizes;
+}
+
+std::string format_microseconds(Duration duration) {
+  return fmt::format("{:.0f}us", to_microseconds(duration));
+}
+
+/// Returns the description and the remedy.
+std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration size,
+                                                  const PathDescription& path,
+                                                  const std::string& settings_advice) {
+  const std::string& name = path.name;
+  switch (cause) {
+    case BoundCause::kDistance:
+      return {fmt::format("{} of the one-way delay to {} is undeclared", format_microseconds(size),
+                          name),
+              settings_advice.empty() ? "add a nearby server" : settings_advice};
+    case BoundCause::kHostLatency:
+      return {fmt::format("every path, even the shortest, has {} each way that no survey can prove",
+                          format_microseconds(size)),
+              "set hardware_timestamps, keep the cores that receive packets out of deep idle "
+              "states, or survey with --max-asymmetry"};
+    case BoundCause::kServerError:
+      return {fmt::format("{} may be wrong by {}", name,
+                          format_microseconds(path.root_distance.value_or(size))),
+              fmt::format("improve the reference of {}, or state a smaller max_error if it is "
+                          "better than that",
+                          name)};
+    case BoundCause::kLongerRoute:
+      return {
+          fmt::format("the round trip to {} is {} longer than {}", name,
+                      format_microseconds(2 * size),
+                      path.route_increase > size ? "before a route change" : "declared"),
+          fmt::format("restore the route to {}, or run curlewctl survey if it is permanent", name)};
+    case BoundCause::kForwardQueue:
+      return {fmt::format("requests to {} wait {} in queues", name,
+                          format_microseconds(path.forward_queueing)),
+              "have the switches toward the servers serve the dscp of curlewd.toml first, or "
+              "reduce the traffic in that direction"};
+    case BoundCause::kReverseQueue:
+      return {fmt::format("replies from {} wait {} in queues", name,
+                          format_microseconds(path.reverse_queueing)),
+              "have the switches toward this host serve the servers' DSCP first, or reduce the "
+              "traffic in that direction"};
+    case BoundCause::kDrift:
+      break;
+  }
+  return {fmt::format("the counter may have drifted by {} since the best exchanges with {}",
+                      format_microseconds(size), name),
+          "wait a minute for the rate to be learned, or shorten poll_interval"};
+}
+
+}  // namespace
+
+std::string_view get_name(BoundCause cause) {
+  return kCauseNames.at(static_cast<std::size_t>(cause));
+}
+
+std::optional<BoundDiagnosis> diagnose_bound(const std::vector<PathDescription>& paths,
+                                             std::size_t tolerated_liar_count) {
+  const std::optional<PathDescription> path = find_deciding_path(paths, tolerated_liar_count);
+  if (!path) {
+    return std::nullopt;
+  }
+  const auto sizes = split_half_width(*path, paths).sizes;
+  const auto* const largest = std::ranges::max_element(sizes);
+  const auto cause = static_cast<BoundCause>(largest - sizes.begin());
+  auto [description, remedy] =
+      explain_cause(cause, *largest, *path, advise_on_bound(paths, tolerated_liar_count));
+  return BoundDiagnosis{cause, path->name, *largest, std::move(description), std::move(remedy)};
+}
+
+Duration compute_route_excess(const PathDescription& path, std::span<const PathDescription> paths) {
+  return path.min_round_trip ? 2 * split_half_width(path, paths)[BoundCause::kLongerRoute]
+                             : Duration::zero();
+}
+
+}  // namespace curlew

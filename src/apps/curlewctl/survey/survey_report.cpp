@@ -1,0 +1,151 @@
+#include "apps/curlewctl/survey/survey_report.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/duration_text.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// With fewer source ports, none may have taken the shortest route.
+constexpr std::size_t kMinPortCount = 8;
+/// Larger differences would matter to the target if a server's error had caused them.
+constexpr Duration kMaxUnremarkableAsymmetry = 10us;
+
+/// Returns why `path` has no proposal, or an empty string.
+std::string find_path_error(const PathSurvey& path, const std::string& last_error) {
+  if (path.exchange_count == 0) {
+    return last_error;
+  }
+  if (path.port_count < kMinPortCount) {
+    return fmt::format(
+        "only {} source ports got a reply, and {} are needed; if the server limits the rate, use a "
+        "longer --duration",
+        path.port_count, kMinPortCount);
+  }
+  if (path.has_standing_forward_queue || path.has_standing_reverse_queue) {
+    return fmt::format(
+        "the lowest delay of {} did not recur, as behind a standing queue; survey again while the "
+        "network is quiet",
+        !path.has_standing_reverse_queue  ? "requests"
+        : path.has_standing_forward_queue ? "requests and replies"
+                                          : "replies");
+  }
+  return "";
+}
+
+std::string describe_route_coverage(const SurveyReport& report) {
+  std::size_t port_count = 0;
+  for (std::size_t index = 0; index < report.paths.size(); ++index) {
+    const std::size_t count = report.paths[index].port_count;
+    if (report.errors[index].empty() && (port_count == 0 || count < port_count)) {
+      port_count = count;
+    }
+  }
+  // The ports miss a route that has the share s of all ports with probability (1 - s)^port_count.
+  const double min_share = 1 - std::pow(0.001, 1 / static_cast<double>(port_count));
+  return fmt::format(
+      "Each path had its shortest route, and that route's queues were empty at times. With {} "
+      "source ports, a route that {:.0f}% of all ports take is missed once in 1,000 surveys.",
+      port_count, std::ceil(100 * min_share));
+}
+
+std::vector<std::string> list_assumptions(const DaemonConfig& config,
+                                          const SurveySettings& settings,
+                                          const SurveyReport& report) {
+  std::vector<std::string> assumptions{
+      "Every server that answered was within its root distance of true time.",
+      fmt::format("No later packet beats the fastest one of this survey by more than {}% plus {}.",
+                  settings.slack_percent, format_duration(kSurveyFixedSlack)),
+      describe_route_coverage(report),
+      fmt::format("The rate of this host's oscillator was constant within each {}.",
+                  format_duration(kSurveyWindow)),
+      settings.max_asymmetry
+          ? fmt::format(
+                "The two directions to {} differ by at most {}. No measurement can check this.",
+                config.servers[find_shortest_path(report.paths)].name,
+                format_duration(*settings.max_asymmetry))
+          : "Nothing about symmetry: the nearest servers' clocks timed each direction."};
+  for (std::size_t index = 0; index < report.paths.size(); ++index) {
+    const auto [forward, reverse] = report.paths[index].proposed_delays;
+    if (const Duration asymmetry = std::chrono::abs(forward - reverse);
+        report.errors[index].empty() && asymmetry > kMaxUnremarkableAsymmetry) {
+      assumptions.push_back(
+          fmt::format("The route to {} is asymmetric by about {}. A wrong server looks the same, "
+                      "so check the circuit.",
+                      config.servers[index].name, format_duration(asymmetry)));
+    }
+  }
+  return assumptions;
+}
+
+void diagnose_prediction(const DaemonConfig& config, const EstimatorSettings& settings,
+                         SurveyReport& report) {
+  std::vector<PathDescription> paths;
+  for (std::size_t index = 0; index < report.paths.size(); ++index) {
+    if (const PathSurvey& path = report.paths[index]; path.exchange_count != 0) {
+      const PredictedPath& predicted = report.prediction.paths[index];
+      paths.push_back({.name = config.servers[index].name,
+                       .min_round_trip = path.min_round_trip,
+                       .root_distance = path.min_root_distance,
+                       .min_delays = report.min_delays[index],
+                       .vote_index = settings.get_vote_index(index),
+                       .is_surveyed = report.errors[index].empty(),
+                       .half_width = predicted.half_width,
+                       .forward_queueing = predicted.forward_queueing,
+                       .reverse_queueing = predicted.reverse_queueing});
+    }
+  }
+  const std::size_t liar_count = settings.get_liar_count();
+  const std::optional<PathDescription> deciding_path = find_deciding_path(paths, liar_count);
+  if (!deciding_path) {
+    report.advice = fmt::format("a bound needs replies from {} servers", liar_count + 1);
+  } else if (!deciding_path->is_surveyed) {
+    report.advice =
+        fmt::format("{} decides the bound, and needs another survey", deciding_path->name);
+  } else {
+    report.diagnosis = diagnose_bound(paths, liar_count);
+    report.advice = report.diagnosis ? report.diagnosis->remedy : "";
+  }
+}
+
+}  // namespace
+
+Result<SurveyReport> make_survey_report(const DaemonConfig& config, const SurveySettings& settings,
+                                        PathMeasurements measurements) {
+  if (measurements.exchanges.empty()) {
+    return make_failure("no server gave a valid reply ({}: {})", config.servers.front().name,
+                        measurements.errors.front());
+  }
+  SurveyReport report;
+  CURLEW_ASSIGN_OR_RETURN(
+      report.paths, propose_min_delays(measurements.exchanges, config.servers.size(), settings));
+  for (std::size_t index = 0; index < report.paths.size(); ++index) {
+    const PathSurvey& path = report.paths[index];
+    report.errors.push_back(find_path_error(path, measurements.errors[index]));
+    report.min_delays.push_back(report.errors.back().empty() ? path.proposed_delays
+                                                             : config.servers[index].min_delays);
+  }
+  if (std::ranges::none_of(report.errors, &std::string::empty)) {
+    const std::size_t index = find_shortest_path(report.paths);
+    return make_failure("no delay can be proposed ({}: {})", config.servers[index].name,
+                        report.errors[index]);
+  }
+  report.assumptions = list_assumptions(config, settings, report);
+
+  const EstimatorSettings estimator_settings{.server_count = config.servers.size(),
+                                             .envelope = config.envelope,
+                                             .tolerated_liars = config.get_liar_count(),
+                                             .vote_indexes = config.get_vote_indexes()};
+  report.prediction =
+      predict_bound(std::move(measurements.exchanges), report.min_delays, estimator_settings);
+  if (report.prediction.share_within_target < 1) {
+    diagnose_prediction(config, estimator_settings, report);
+  }
+  return report;
+}
+
+}  // namespace curlew

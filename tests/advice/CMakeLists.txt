@@ -1,0 +1,1 @@
+curlew_add_test(advice_test curlew_advice)
