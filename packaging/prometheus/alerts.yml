@@ -1,71 +1,131 @@
+# Assumes a scrape job with the name "curlew", a scrape interval of at most 15 s, and a label
+# "site" on each target. Without that label, the fleet counts as one site.
 groups:
-  - name: curlew
+  # One server, route or file affects many hosts, so these rules count the hosts of each site.
+  #
+  # "X and X offset D unless (not X during D)" requires that X has lasted for D on the same host.
+  # "for" would instead join the brief episodes of different hosts.
+  - name: curlew-fleet
+    interval: 5s
     rules:
       - alert: CurlewUnsynchronized
-        expr: curlew_synchronized == 0
-        for: 30s
+        expr: |
+          count by (site) (
+            curlew_synchronized == 0 and curlew_synchronized offset 30s == 0
+            unless max_over_time(curlew_synchronized[30s]) == 1)
         labels: {severity: critical}
-        annotations: {summary: "Applications get no time."}
+        annotations: {summary: "Applications on {{ $value }} hosts get no time."}
 
+      - alert: CurlewHoldover
+        expr: |
+          count by (site) (
+            curlew_holdover == 1 and curlew_holdover offset 30s == 1
+            unless min_over_time(curlew_holdover[30s]) == 0)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} hosts have no fresh quorum, and their bounds grow."}
+
+      - alert: CurlewBoundWide
+        expr: |
+          count by (site) (
+            curlew_error_bound_seconds > curlew_tolerance_seconds
+            and curlew_error_bound_seconds offset 20s > curlew_tolerance_seconds
+            unless min_over_time(curlew_error_bound_seconds[20s]) <= curlew_tolerance_seconds)
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The bound exceeds the tolerance on {{ $value }} hosts.
+            {{- range printf `topk(1, count by (cause, server) (curlew_bound_cause_seconds{site=%q}
+            and ignoring (cause, server) curlew_error_bound_seconds > curlew_tolerance_seconds))`
+            $labels.site | query }}
+            The most common cause is {{ .Labels.cause }}, with server {{ .Labels.server }}.
+            {{- end }} See curlewctl status.
+
+      - alert: CurlewServerUnreachable
+        expr: |
+          count by (server, site) (
+            curlew_server_verdict{verdict="silent"}
+            and curlew_server_verdict offset 15s
+            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict!="silent"}[15s]))
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.server }} does not answer {{ $value }} hosts."}
+
+      - alert: CurlewServerWrong
+        expr: |
+          count by (server, site) (
+            curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"}
+            and ignoring (verdict)
+              curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s
+            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[15s]))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} gives {{ $value }} hosts a wrong time. They outvote it."
+
+      - alert: CurlewServerRejected
+        expr: |
+          count by (server, site, verdict) (
+            curlew_server_verdict{verdict!~"accepted|silent|falseticker|self_contradictory|outlier"}
+            and curlew_server_verdict offset 15s
+            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[15s]))
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} hosts do not use {{ $labels.server }}: {{ $labels.verdict }}.
+            See curlewctl sources.
+
+      - alert: CurlewRouteLonger
+        expr: |
+          count by (server, site) (
+            curlew_server_route_excess_seconds > ignoring (server) group_left
+              curlew_tolerance_seconds
+            and curlew_server_route_excess_seconds offset 15s > ignoring (server) group_left
+              curlew_tolerance_seconds
+            unless min_over_time(curlew_server_route_excess_seconds[15s])
+              <= ignoring (server) group_left curlew_tolerance_seconds)
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The route from {{ $value }} hosts to {{ $labels.server }} is longer than before or than
+            declared, by more than their tolerance.
+
+      - alert: CurlewDeclarationDisproved
+        expr: count by (server, site) (curlew_server_declaration_disproved == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts measured less than the min_delay of {{ $labels.server }}."
+
+      - alert: CurlewConsentRequired
+        expr: |
+          count by (kind, site) (
+            curlew_alarm{kind=~"forward_jump|behind_served_time|implausible_time"} == 1)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} hosts refuse a time jump. Check the servers before accept-jump."
+
+      - alert: CurlewFaultModelViolated
+        expr: count by (site) (increase(curlew_contradictions_total[15m]) > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "No time fitted the servers on {{ $value }} hosts. Audit their recent stamps."
+
+      - alert: CurlewReloadFailed
+        expr: count by (site) (curlew_reload_failed == 1)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} hosts refused their new configuration."}
+
+  # These faults belong to one host, so each alert names it.
+  - name: curlew-host
+    interval: 15s
+    rules:
       - alert: CurlewDaemonDown
         expr: curlew_daemon_up == 0
         labels: {severity: critical}
         annotations: {summary: "curlewd is absent, stopped or unresponsive."}
 
-      # Assumes that the scrape job has the name "curlew".
       - alert: CurlewExporterDown
         expr: up{job="curlew"} == 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The exporter does not answer."}
-
-      - alert: CurlewConsentRequired
-        expr: curlew_alarm{kind=~"forward_jump|behind_served_time|implausible_time"} == 1
-        labels: {severity: critical}
-        annotations: {summary: "curlewd refuses a time jump. Check the servers before accept-jump."}
-
-      - alert: CurlewFaultModelViolated
-        expr: increase(curlew_contradictions_total[15m]) > 0
-        labels: {severity: critical}
-        annotations: {summary: "No time was consistent with the servers. Audit the recent stamps."}
-
-      - alert: CurlewHoldover
-        expr: curlew_holdover == 1
-        for: 30s
-        labels: {severity: warning}
-        annotations: {summary: "There is no fresh quorum, and the bound is growing."}
-
-      # One bad server or file affects every host, so the next four rules count hosts. Two of them
-      # require 5 minutes on each host, because "for" would join brief episodes on different hosts.
-
-      # Half of the bound at which answers stop. Lower it to your tolerance.
-      - alert: CurlewBoundWide
-        expr: |
-          count(min_over_time(curlew_error_bound_seconds[5m]) > 500e-6
-                and curlew_error_bound_seconds offset 5m)
-        labels: {severity: warning}
-        annotations: {summary: "The error bound is above its threshold on {{ $value }} hosts."}
-
-      - alert: CurlewServerRejected
-        expr: |
-          count by (server) (
-            curlew_server_verdict{verdict!="accepted"}
-            and ignoring (verdict) curlew_server_verdict offset 5m
-            unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[5m]))
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} hosts do not use {{ $labels.server }}. See curlewctl sources."
-
-      - alert: CurlewDeclarationDisproved
-        expr: count by (server) (curlew_server_declaration_disproved == 1)
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} hosts measured less than the min_delay of {{ $labels.server }}."
-
-      - alert: CurlewReloadFailed
-        expr: count(curlew_reload_failed == 1)
-        labels: {severity: warning}
-        annotations: {summary: "{{ $value }} hosts refused their new configuration."}
 
       - alert: CurlewSaveFailing
         expr: curlew_alarm{kind=~"save_failed|save_stalled"} == 1

@@ -1,4 +1,4 @@
-"""check-config, the Prometheus metrics and alert rules, and the output to chronyd."""
+"""check-config, the Prometheus metrics, and the output to chronyd."""
 
 import http.client
 import json
@@ -8,17 +8,11 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from chrony import TOOLS_DIRECTORY, start_chronyd
+from chrony import start_chronyd
 from curlew_daemon import Host, start_local_servers
-from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+from programs import run_program, start_program, wait_until
+from prometheus import ALERT_RULES, run_promtool
 from scripted_server import get_addresses, start_scripted_servers
-
-ALERT_RULES = SOURCE_DIRECTORY / "packaging/prometheus/alerts.yml"
-
-
-def run_promtool(*arguments: object, input_text: str = "") -> None:
-    result = run_program(TOOLS_DIRECTORY / "bin/promtool", *arguments, input=input_text)
-    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def parse_metrics(text: str) -> dict[str, float]:
@@ -43,36 +37,6 @@ def test_daemon_without_servers_exits_with_code_2(tmp_path: Path) -> None:
     for arguments in ([], ["--config", Host(tmp_path, []).config_path]):
         result = run_program("curlewd", *arguments)
         assert result.returncode == 2 and "server" in result.stderr
-
-
-def test_alert_rules() -> None:
-    run_promtool("check", "rules", "--lint-fatal", ALERT_RULES)
-    run_promtool("test", "rules", Path(__file__).parent / "fixtures/alerts_test.yml")
-
-
-def test_one_lying_server_gives_one_alert_for_the_fleet(tmp_path: Path) -> None:
-    series = []
-    # promtool limits a query to 10,000 samples; the default of Prometheus is 50 million.
-    for host_index in range(1000):
-        verdicts = [("liar", "accepted", "1 1 stale"), ("liar", "falseticker", "_ _ 1x8")]
-        if host_index < 10:
-            # At any time, some host briefly rejects the honest server.
-            verdicts += [
-                ("honest", "accepted", "1 " * host_index + "stale 1x10"),
-                ("honest", "outlier", "_ " * host_index + "1 stale"),
-            ]
-        for server, verdict, values in verdicts:
-            labels = f'instance="{host_index}",server="{server}",verdict="{verdict}"'
-            series.append({"series": f"curlew_server_verdict{{{labels}}}", "values": values})
-    expected_alert = {
-        "exp_labels": {"server": "liar", "severity": "warning"},
-        "exp_annotations": {"summary": "1000 hosts do not use liar. See curlewctl sources."},
-    }
-    check = {"eval_time": "9m", "alertname": "CurlewServerRejected", "exp_alerts": [expected_alert]}
-    test = {"interval": "1m", "input_series": series, "alert_rule_test": [check]}
-    path = tmp_path / "fleet.yml"
-    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
-    run_promtool("test", "rules", path)
 
 
 def test_unknown_bound_is_infinite_and_other_unknown_values_are_absent(tmp_path: Path) -> None:
@@ -101,7 +65,7 @@ def test_exporter_serves_every_metric_of_the_alert_rules(tmp_path: Path) -> None
             connection.close()
             return parse_metrics(text)
 
-        host = Host(tmp_path, addresses)
+        host = Host(tmp_path, addresses, 'tolerance = "75us"')
         host.config_path.write_text(host.config_path.read_text() + "name = 'a \"b\" \\ é'\n")
         with host.start_daemon():
             host.wait_for_quorum()
@@ -113,7 +77,10 @@ def test_exporter_serves_every_metric_of_the_alert_rules(tmp_path: Path) -> None
         version = run_program("curlewd", "--version").stdout.split()[-1]
         assert metrics[f'curlew_build_info{{version="{version}"}}'] == 1
         exported_names = {name.partition("{")[0] for name in metrics}
+        # Only a bound above 50 us has a cause.
+        exported_names.add("curlew_bound_cause_seconds")
         assert set(re.findall(r"curlew_\w+", ALERT_RULES.read_text())) <= exported_names
+        assert math.isclose(metrics["curlew_tolerance_seconds"], 75e-6)
 
         assert scrape_metrics()["curlew_daemon_up"] == 0
         exporter.terminate()
