@@ -1,13 +1,14 @@
 """Starts and probes the time services of one host."""
 
 import csv
+import json
 import subprocess
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from chrony import TOOLS_DIRECTORY
 from oscillator import Oscillator, read_raw_ns
-from programs import build_command, wait_until
+from programs import build_command, read_output, wait_until
 from topology import SERVER_ADDRESSES, Namespace, read_line
 
 
@@ -45,18 +46,42 @@ def _query_fields(client: subprocess.Popen[str], request: str) -> list[str]:
     return line.strip().split(",")
 
 
+def write_curlew_config(directory: Path, settings: list[str]) -> None:
+    """`settings` are top-level lines of curlewd.toml."""
+    lines = ['state_dir = "state"', 'runtime_dir = "run"', 'trace_file = "trace.csv"']
+    lines += ['counter = "monotonic_raw"', 'log_level = "warn"', 'include = "delays*.toml"']
+    lines += settings
+    lines += [f'[[server]]\naddress = "{address}"' for address in SERVER_ADDRESSES]
+    directory.mkdir()
+    (directory / "curlewd.toml").write_text("\n".join(lines))
+
+
+def declare_surveyed_delays(
+    namespace: Namespace, oscillator: Oscillator, directory: Path, duration_s: int
+) -> Any:
+    """Surveys for the configuration in `directory`, adds the proposal, and returns the report."""
+    command = build_command("curlewctl", "survey", directory / "curlewd.toml", "--json")
+    with (directory / "survey.json").open("w") as output:
+        survey = namespace.start_process(
+            *oscillator.command_prefix,
+            *(*command, f"--duration={duration_s}s"),
+            stdout=output,
+            stderr=subprocess.PIPE,
+        )
+    errors = survey.communicate()[1]
+    if survey.returncode != 0:
+        raise RuntimeError(f"the survey failed: {errors}")
+    (directory / "delays.toml").write_text(
+        read_output(build_command("curlewctl", "combine-surveys", directory / "survey.json"))
+    )
+    return json.loads((directory / "survey.json").read_text())
+
+
 class CurlewService:
-    def __init__(
-        self, namespace: Namespace, oscillator: Oscillator, directory: Path, settings: list[str]
-    ) -> None:
-        """`settings` are top-level lines of curlewd.toml."""
+    def __init__(self, namespace: Namespace, oscillator: Oscillator, directory: Path) -> None:
+        """`directory` has the result of write_curlew_config()."""
         self._oscillator = oscillator
         self._trace_path = directory / "trace.csv"
-        lines = ['state_dir = "state"', 'runtime_dir = "run"', 'trace_file = "trace.csv"']
-        lines += ['counter = "monotonic_raw"', 'log_level = "warn"', *settings]
-        lines += [f'[[server]]\naddress = "{address}"' for address in SERVER_ADDRESSES]
-        directory.mkdir()
-        (directory / "curlewd.toml").write_text("\n".join(lines))
         prefix = oscillator.command_prefix
         self.daemon = namespace.start_process(
             *prefix, *build_command("curlewd", "--config", directory / "curlewd.toml")
