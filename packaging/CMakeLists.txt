@@ -102,6 +102,8 @@ set(CPACK_DEBIAN_PRODUCT_DESCRIPTION
     "Curlew gives applications monotonic timestamps with a worst-case error bound.
 It polls NTP servers and never sets the system clock.")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "python3 (>= 3.11), systemd | systemd-standalone-sysusers")
+# NTS uses the system's store unless nts_trusted_certificates is set.
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_RECOMMENDS ca-certificates)
 file(GLOB CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA debian/*)
 
 set(CPACK_DEBIAN_BENCH_DESCRIPTION

@@ -75,6 +75,16 @@ std::string ServiceSnapshot::describe_state() const {
   return std::string(description);
 }
 
+std::vector<std::string> list_server_errors(const DaemonStatus& status) {
+  std::vector<std::string> errors;
+  for (std::size_t index = 0; index < status.links.size(); ++index) {
+    if (const std::string& error = status.links[index].error; !error.empty()) {
+      errors.push_back(fmt::format("{}: {}", status.host.servers[index].name, error));
+    }
+  }
+  return errors;
+}
+
 double compute_request_rate_hz(const HostStatus& host) {
   double rate_hz = 0;
   for (const ServerStatus& server : host.servers) {

@@ -74,6 +74,9 @@ struct ServiceSnapshot {
   [[nodiscard]] std::string describe_state() const;
 };
 
+/// Returns "NAME: error" for each server whose lookup, socket or authentication fails.
+[[nodiscard]] std::vector<std::string> list_server_errors(const DaemonStatus& status);
+
 /// Returns the requests per second to all servers, at their current poll intervals.
 [[nodiscard]] double compute_request_rate_hz(const HostStatus& host);
 

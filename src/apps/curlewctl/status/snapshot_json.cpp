@@ -76,6 +76,7 @@ Json make_json(const DaemonStatus& status) {
           {"reload_count", status.reload_count},
           {"reload_error", make_json_if(!status.reload_error.empty(), status.reload_error)},
           {"alarms", std::move(alarms)},
+          {"server_errors", list_server_errors(status)},
           {"output_errors", status.output_errors}};
 }
 

@@ -114,6 +114,9 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   for (const Alarm& alarm : host.active_alarms) {
     rows.push_back({"Alarm", fmt::format("{}: {}", get_name(alarm.kind), alarm.message)});
   }
+  for (const std::string& error : list_server_errors(status)) {
+    rows.push_back({"Server error", error});
+  }
   for (const std::string& error : status.output_errors) {
     rows.push_back({"Output error", error});
   }

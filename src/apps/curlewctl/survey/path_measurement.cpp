@@ -11,6 +11,7 @@
 #include "daemon/client_transport.h"
 #include "host/host_settings.h"
 #include "host/server_error_limit.h"
+#include "nts/client_pool.h"
 
 namespace curlew {
 namespace {
@@ -60,7 +61,7 @@ class CoreFollower {
 class PathProbe {
  public:
   PathProbe(const DaemonConfig& config, std::size_t server_index, Duration train_interval,
-            const TransportClocks& clocks, PathMeasurements& output)
+            const TransportClocks& clocks, NtsClientPool& nts_pool, PathMeasurements& output)
       : config_(config),
         server_(config.servers[server_index]),
         server_index_(server_index),
@@ -73,6 +74,18 @@ class PathProbe {
       addresses_ = std::move(*addresses);
     } else {
       output_.errors[server_index_] = addresses.error().message;
+    }
+    if (server_.nts) {
+      for (const SocketAddress& address : addresses_) {
+        nts_clients_.push_back(nts_pool.get_client(*server_.nts, address));
+        std::ignore = nts_clients_.back()->prepare_request(std::chrono::steady_clock::now());
+      }
+    }
+  }
+
+  void wait_for_keys(SteadyTime deadline) const {
+    for (const auto& client : nts_clients_) {
+      std::ignore = client->get_worker().wait_until_idle(deadline);
     }
   }
 
@@ -110,6 +123,24 @@ class PathProbe {
            train_index % kOpenPortCount;
   }
 
+  /// Also sets `nts_client_`. Returns std::nullopt while that has no keys.
+  std::optional<SocketAddress> select_destination(std::size_t address_index) {
+    if (!server_.nts) {
+      return addresses_[address_index];
+    }
+    nts_client_ = nts_clients_[address_index].get();
+    const NtsSession* const session =
+        nts_client_->prepare_request(std::chrono::steady_clock::now());
+    record_nts_error();
+    return session != nullptr ? std::optional(session->ntp_address) : std::nullopt;
+  }
+
+  void record_nts_error() {
+    if (nts_client_ != nullptr && !nts_client_->get_error().empty()) {
+      output_.errors[server_index_] = nts_client_->get_error();
+    }
+  }
+
   void start_train(CounterTime now) {
     next_train_time_ = now + train_interval_;
     if (addresses_.empty()) {
@@ -118,10 +149,13 @@ class PathProbe {
     const auto train_index = static_cast<std::uint32_t>(train_start_times_.size());
     train_start_times_.push_back(now);
     std::unique_ptr<ClientTransport>& transport = transports_.at(train_index % kOpenPortCount);
-    if (train_index / kOpenPortCount % kTrainsPerPort == 0) {
+    const std::optional<SocketAddress> destination =
+        select_destination(get_port_index(train_index) % addresses_.size());
+    if (!destination) {
+      transport = nullptr;
+    } else if (train_index / kOpenPortCount % kTrainsPerPort == 0) {
       auto new_transport = open_kernel_transport(
-          addresses_[get_port_index(train_index) % addresses_.size()], clocks_,
-          {.dscp = config_.dscp, .source_address = server_.source_address});
+          *destination, clocks_, {.dscp = config_.dscp, .source_address = server_.source_address});
       if (!new_transport) {
         output_.errors[server_index_] = new_transport.error().message;
       }
@@ -137,8 +171,10 @@ class PathProbe {
   void send_request() {
     ++request_count_;
     request_time_ = read_counter_time();
-    transport_->send_request(
-        association_.make_request(read_counter_ns(), nonce_source_).get_bytes());
+    const NtpPacket request = association_.make_request(read_counter_ns(), nonce_source_);
+    transport_->send_request(nts_client_ != nullptr
+                                 ? nts_client_->protect_request(request.get_bytes())
+                                 : request.get_bytes());
   }
 
   void end_train(int interval_factor) {
@@ -148,8 +184,10 @@ class PathProbe {
   }
 
   void handle_reply(const ReceivedReply& reply, const CoreFollower& core_follower) {
+    const ByteView bytes =
+        nts_client_ != nullptr ? nts_client_->unwrap_reply(reply.bytes) : reply.bytes;
     const auto [status, measurement] =
-        association_.process_reply(reply.bytes, reply.counter_receive, reply.counter_send);
+        association_.process_reply(bytes, reply.counter_receive, reply.counter_send);
     if (is_drop_reason(status)) {
       handle_dropped_reply(status);
       return;
@@ -171,6 +209,7 @@ class PathProbe {
 
   void handle_dropped_reply(ReplyStatus status) {
     output_.errors[server_index_] = get_reply_status_name(status);
+    record_nts_error();
     if (status == ReplyStatus::kKissRate) {
       min_interval_factor_ = std::min(2 * interval_factor_, kMaxIntervalFactor);
       end_train(min_interval_factor_);
@@ -210,6 +249,8 @@ class PathProbe {
   SecureNonceSource nonce_source_;
   ServerErrorLimit error_limit_;
   std::vector<SocketAddress> addresses_;
+  /// By address index; empty without NTS.
+  std::vector<std::shared_ptr<NtsClient>> nts_clients_;
   std::array<std::unique_ptr<ClientTransport>, kOpenPortCount> transports_;
   std::vector<CounterTime> train_start_times_;
   CounterTime next_train_time_;
@@ -219,6 +260,7 @@ class PathProbe {
   Duration reply_timeout_;
   /// These describe the running train. `transport_` is null between trains.
   ClientTransport* transport_ = nullptr;
+  NtsClient* nts_client_ = nullptr;
   int request_count_ = 0;
   CounterTime request_time_;
 };
@@ -250,9 +292,14 @@ PathMeasurements measure_paths(const DaemonConfig& config, Duration duration) {
   // A margin for slews would add to the measured delays.
   const TransportClocks clocks{.read_counter = read_counter_ns,
                                .get_max_slew_ppm = [] { return 0U; }};
+  NtsClientPool nts_pool;
   std::vector<PathProbe> probes;
   while (probes.size() < config.servers.size()) {
-    probes.emplace_back(config, probes.size(), train_interval, clocks, measurements);
+    probes.emplace_back(config, probes.size(), train_interval, clocks, nts_pool, measurements);
+  }
+  const SteadyTime key_deadline = std::chrono::steady_clock::now() + 2 * kKeyEstablishmentTimeout;
+  for (const PathProbe& probe : probes) {
+    probe.wait_for_keys(key_deadline);
   }
   const CounterTime start = read_counter_time();
   for (int index = 0; index < std::ssize(probes); ++index) {

@@ -30,6 +30,12 @@ std::string format_other_keys(const ServerConfig& server) {
   if (server.association.key) {
     text += format_key("key", server.association.key->id);
   }
+  if (server.nts) {
+    text += format_key("nts", true);
+    if (server.nts->key_port != kNtsKeyPort) {
+      text += format_key("nts_port", server.nts->key_port);
+    }
+  }
   if (!server.association.use_interleaved_mode) {
     text += format_key("interleaved", false);
   }
