@@ -91,6 +91,7 @@ Json make_server_json(const ServerSummary& server) {
   const auto& [min_delays, max_error] = server.declarations;
   Json object = {{"name", server.name},
                  {"address", server.address},
+{"group", server.group},
                  {"references", make_array(server.references, make_reference_json)},
                  {"min_forward_delay_ns", min_delays.forward.count()},
                  {"min_reverse_delay_ns", min_delays.reverse.count()},
@@ -108,8 +109,21 @@ Json make_declarations_json(const HostDeclarations& declarations) {
           {"max_rate_change_ppb_per_s", declarations.rate_change_limit_ppb_per_s}};
 }
 
+Json make_system_clock_json(const SystemClockSummary& summary) {
+  return {{"within_tolerance", summary.durations.get_share_within_tolerance()},
+          {"max_error_ns", make_bound_json(summary.max_error)}};
+}
+
+Json make_events_json(const auto& events_by_kind) {
+  Json array = Json::array();
+  for (const auto& [kind, events] : events_by_kind) {
+    array.push_back(make_period_json(events.period, {{"kind", get_name(kind)}, {"count", events.count}}));
+  }
+  return array;
+}
+
 Json make_host_json(const AuditedHost& host) {
-  const std::optional<OffsetRange>& offset = host.system_offset;
+  const std::optional<OffsetRange>& offset = host.system_clock.offset;
   Json object = {{"host_name", host.host_name},
                  {"machine_id", host.machine_id},
                  {"state_dir", host.state_directory.string()}};
@@ -118,7 +132,10 @@ Json make_host_json(const AuditedHost& host) {
                        {{"max_bound_ns", make_bound_json(host.max_bound)},
                         {"min_system_offset_ns", offset ? Json(offset->min.count()) : Json()},
                         {"max_system_offset_ns", offset ? Json(offset->max.count()) : Json()},
-                        {"violation_count", host.violation_count},
+                        {"system_clock", make_system_clock_json(host.system_clock)},
+{"untraceable", host.untraceable_period ? make_period_json(*host.untraceable_period) : Json()},
+{"interruptions", make_events_json(host.interruptions)},
+{"violation_count", host.violation_count},
                         {"declarations", make_array(host.declarations, make_declarations_json)},
                         {"servers", make_array(host.servers, make_server_json)},
                         {"defects", host.defects}}));
@@ -134,12 +151,14 @@ Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals
     return make_period_json(failed.period, {{"failed_ns", failed.failed_duration.count()},
                                             {"kinds", list_names<Grade>(failed.grades)},
                                             {"max_bound_ns", make_bound_json(failed.max_bound)},
-                                            {"reasons", list_names<ServiceLimit>(failed.limits)}});
+                                            {"reasons", list_names<ServiceLimit>(failed.limits)},
+{"causes", list_names<FailureCause>(failed.causes)}});
   });
   Json& alarm_counts = object["alarm_counts"] = Json::object();
-  for (const auto& [kind, count] : host.alarm_counts) {
-    alarm_counts[std::string(get_name(kind))] = count;
+  for (const auto& [kind, events] : host.alarms) {
+    alarm_counts[std::string(get_name(kind))] = events.count;
   }
+  object["alarm_periods"] = make_events_json(host.alarms);
   return object;
 }
 
@@ -164,7 +183,7 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
   });
   writer.start_array("gaps");
   report.gaps.visit_elements(
-      [&](const Period& gap) { writer.write_element(make_period_json(gap)); });
+      [&](const GradedPeriod& gap) { writer.write_element(make_period_json(gap.period)); });
   writer.start_array("rejected_servers");
   report.rejections.visit_elements([&](const ServerRejection& rejection) {
     writer.write_element(make_period_json(
@@ -182,7 +201,7 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
 }
 
 void write_audit_json(const FleetReport& report, const TextSink& write_text) {
-  Json members = {{"tolerance_ns", report.tolerance.count()}, {"host_count", report.hosts.size()}};
+  Json members = {{"tolerance_ns", report.tolerance.count()}, {"host_count", report.hosts.size()}, {"untraceable_host_count", report.untraceable_host_count}, {"failed_system_clock_count", report.failed_system_clock_count}};
   members.update(make_totals_json(report.totals));
   JsonObjectWriter writer(members, write_text);
   writer.start_array("days");

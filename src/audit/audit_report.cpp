@@ -23,6 +23,10 @@ double GradeDurations::get_share(Total part) const {
                         std::nextafter(1.0, 0.0));
 }
 
+FailedPeriod to_failed_period(const GradedPeriod& part) {
+  return {part.period, part.period.get_duration(), 1U << static_cast<unsigned>(part.grade), part.max_bound, part.limits, part.causes};
+}
+
 void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_count) {
   const auto get_separation = [](auto later) { return later->period.begin - later[-1].period.end; };
   while (periods.size() > max_count) {
@@ -36,6 +40,7 @@ void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_cou
     joined.grades |= closest->grades;
     joined.max_bound = std::max(joined.max_bound, closest->max_bound);
     joined.limits |= closest->limits;
+    joined.causes |= closest->causes;
     periods.erase(closest);
   }
 }
@@ -57,11 +62,11 @@ void AuditedHost::add_period(const GradedPeriod& part) {
     return;
   }
   durations.add_duration(part.grade, part.period.get_duration());
+  max_bound = std::max(max_bound, part.max_bound);
   if (part.grade >= Grade::kAboveTolerance) {
     failed_periods.insert(
         part.period.begin < period.begin ? failed_periods.begin() : failed_periods.end(),
-        {part.period, part.period.get_duration(), 1U << static_cast<unsigned>(part.grade),
-         part.max_bound, part.limits});
+        to_failed_period(part));
     join_failed_periods(failed_periods, kMaxFailedPeriodCount);
   }
   period = period.extend_over(part.period);
@@ -70,6 +75,13 @@ void AuditedHost::add_period(const GradedPeriod& part) {
     recorded_days[day].add_duration(
         part.grade, part.period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
   }
+}
+
+std::string AuditedHost::get_label() const {
+  if (host_name.empty()) {
+    return state_directory.string();
+  }
+  return is_name_shared ? fmt::format("{} ({})", host_name, state_directory.string()) : host_name;
 }
 
 GradeDurations AuditedHost::sum_days(const Period& days) const {

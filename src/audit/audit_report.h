@@ -63,7 +63,10 @@ struct FailedPeriod {
   std::bitset<kGradeCount> grades;
   Duration max_bound{};
   std::bitset<kServiceLimitCount> limits;
+  FailureCauses causes;
 };
+
+[[nodiscard]] FailedPeriod to_failed_period(const GradedPeriod& part);
 
 inline constexpr std::size_t kMaxFailedPeriodCount = 20;
 
@@ -81,16 +84,19 @@ struct ServerReference {
 /// Returns the ASCII name of a stratum 1 source, and any other ID in the form of an IPv4 address.
 [[nodiscard]] std::string format_reference(const ServerReference& reference);
 
-/// A server for as long as it kept its name, address and declarations.
+/// A server for as long as it kept its name, address, group and declarations.
 struct ServerSummary {
   std::string name;
   std::string address;
+  std::string group;
   ServerDeclarations declarations;
   /// From its first to its last record.
   Period period;
   bool is_declaration_disproved = false;
   std::vector<ServerReference> references;
   Duration rejected_duration{};
+  /// Of its rejections, indexed by ServerVerdict.
+  std::bitset<kServerVerdictCount> verdicts;
 };
 
 /// Served time minus system time: positive when the system clock is behind.
@@ -99,12 +105,35 @@ struct OffsetRange {
   Duration max{};
 };
 
+struct SystemClockSummary {
+  std::optional<OffsetRange> offset;
+  /// The largest sum of the offset's magnitude and the bound; zero without a sample.
+  Duration max_error{};
+  /// They omit the seconds before the first sample and after the last.
+  GradeDurations durations;
+};
+
+/// The occurrences of one kind of event.
+struct EventSummary {
+  std::size_t count = 0;
+  /// From the start of the first to the end of the last.
+  Period period;
+
+  void add_event(const Period& event_period) {
+    period = ++count == 1 ? event_period : period.extend_over(event_period);
+  }
+};
+
 /// The audit of one host. Its size does not depend on the number of violations.
 struct AuditedHost {
   std::filesystem::path state_directory;
   std::string machine_id;
   /// The newest; empty in a version 1 history.
   std::string host_name;
+  /// Whether another host of the fleet has the same name.
+  bool is_name_shared = false;
+  /// Identifies the first block in the period. Two copies of one history have the same value.
+  std::string first_block_id;
   Period period;
   /// They add up to the duration of `period`.
   GradeDurations durations;
@@ -112,14 +141,18 @@ struct AuditedHost {
   std::map<std::chrono::sys_days, GradeDurations> recorded_days;
   /// Zero if the host never answered.
   Duration max_bound{};
-  std::optional<OffsetRange> system_offset;
+  SystemClockSummary system_clock;
+  /// From the first to the last time at which more servers than may lie had only a local clock.
+  std::optional<Period> untraceable_period;
   /// At most kMaxFailedPeriodCount. The host was within the tolerance at every other time.
   std::vector<FailedPeriod> failed_periods;
   std::size_t violation_count = 0;
   std::vector<ServerSummary> servers;
   std::vector<HostDeclarations> declarations;
-  /// The number of times that each AlarmKind was raised.
-  std::map<AlarmKind, std::size_t> alarm_counts;
+  /// When each kind of alarm was raised.
+  std::map<AlarmKind, EventSummary> alarms;
+  /// Reboots, and restarts and pauses of the daemon.
+  std::map<FailureCause, EventSummary> interruptions;
   /// Parts of the history that could not be read, or that belong to another machine.
   std::vector<std::string> defects;
 
@@ -127,10 +160,8 @@ struct AuditedHost {
   void add_period(const GradedPeriod& part);
   /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
   [[nodiscard]] GradeDurations sum_days(const Period& days) const;
-  /// Returns the host name, or else the state directory.
-  [[nodiscard]] std::string get_label() const {
-    return host_name.empty() ? state_directory.string() : host_name;
-  }
+  /// Returns the host name, with the state directory if the name is empty or shared.
+  [[nodiscard]] std::string get_label() const;
 };
 
 struct ServerRejection {
@@ -154,7 +185,7 @@ struct AuditReport {
   Duration tolerance{};
   AuditedHost host;
   SpillVector<GradedPeriod> violations;
-  SpillVector<Period> gaps;
+  SpillVector<GradedPeriod> gaps;
   /// In the order in which they ended.
   SpillVector<ServerRejection> rejections;
   SpillVector<AlarmEvent> alarms;

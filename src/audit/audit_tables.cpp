@@ -3,9 +3,13 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <set>
 
+#include "audit/audit_wording.h"
 #include "common/duration_text.h"
+#include "common/number_text.h"
 #include "common/time_text.h"
+#include "ntp/local_reference.h"
 
 namespace curlew {
 namespace {
@@ -17,6 +21,9 @@ using HostList = std::vector<const AuditedHost*>;
 
 /// Rounds down, so that only the whole total shows 100%.
 std::string format_percentage(const GradeDurations& durations, GradeDurations::Total part) {
+  if (durations.get_total() == GradeDurations::Total::zero()) {
+    return "-";
+  }
   const auto millionths = static_cast<std::int64_t>(part * 100'000'000 / durations.get_total());
   return fmt::format("{}.{:06}%", millionths / 1'000'000, millionths % 1'000'000);
 }
@@ -44,6 +51,32 @@ std::string format_milliseconds(std::chrono::sys_time<std::chrono::milliseconds>
   return text.erase(text.find('.') + 4, 6);
 }
 
+std::string format_begin(const Period& period) {
+  return format_milliseconds(floor<std::chrono::milliseconds>(period.begin));
+}
+
+std::string format_end(const Period& period) {
+  return format_milliseconds(ceil<std::chrono::milliseconds>(period.end));
+}
+
+std::string format_share(const GradeDurations& durations) {
+  return format_percentage(durations, durations.get_within_tolerance());
+}
+
+std::string format_result(const AuditedHost& host) {
+  if (!host.durations.is_compliant()) {
+    return "FAILED";
+  }
+  return host.untraceable_period ? "NOT TRACEABLE" : "passed";
+}
+
+std::string format_system_clock(const SystemClockSummary& summary) {
+  return summary.max_error == Duration::zero()
+             ? "no record"
+             : fmt::format("{} within tolerance; error up to {}", format_share(summary.durations),
+                           format_duration(ceil<std::chrono::microseconds>(summary.max_error)));
+}
+
 std::string join_names(const auto& names) { return fmt::format("{}", fmt::join(names, ", ")); }
 
 /// Appends the period, the tolerance and a row for each grade.
@@ -69,26 +102,26 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
 }
 
 AuditTable make_day_table(const FleetReport& report) {
-  AuditTable table{"Days", {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
+  AuditTable table{"Days", "The time of all hosts together, for each day.", {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
   for (const FleetTotals& day : report.days) {
     const AuditedHost& host = report.hosts[day.worst_host_index];
     const GradeDurations worst = host.sum_days(day.period);
     table.rows.push_back(
         {format_days(day.period),
-         format_percentage(day.durations, day.durations.get_within_tolerance()),
+         format_share(day.durations),
          format_percentage(day.durations, day.durations.get_duration(Grade::kProved)),
          std::to_string(day.failed_host_count),
          worst.is_compliant()
              ? "-"
              : fmt::format("{} ({})", host.get_label(),
-                           format_percentage(worst, worst.get_within_tolerance()))});
+                           format_share(worst))});
   }
   return table;
 }
 
 AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_host_count) {
   AuditTable table{"Failed periods",
-                   {"Host", "From", "To", "Time failed", "Largest bound", "Kinds", "Reasons"}};
+                   "When each failed host was outside the tolerance, and why; worst host first. A row can join nearby failures. At every other time, the host was within the tolerance.", {"Host", "From", "To", "Time failed", "Largest bound", "What happened"}};
   const std::size_t max_period_count =
       std::max<std::size_t>(kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1);
   for (const AuditedHost* host : hosts) {
@@ -96,12 +129,9 @@ AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_ho
     join_failed_periods(periods, max_period_count);
     for (const FailedPeriod& failed : periods) {
       table.rows.push_back(
-          {host->get_label(),
-           format_milliseconds(floor<std::chrono::milliseconds>(failed.period.begin)),
-           format_milliseconds(ceil<std::chrono::milliseconds>(failed.period.end)),
+          {host->get_label(), format_begin(failed.period), format_end(failed.period),
            format_duration(ceil<std::chrono::milliseconds>(failed.failed_duration)),
-           format_max_bound(failed.max_bound), join_names(list_names<Grade>(failed.grades)),
-           join_names(list_names<ServiceLimit>(failed.limits))});
+           format_max_bound(failed.max_bound), describe_failure(failed)});
     }
   }
   return table;
@@ -114,8 +144,8 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
     table.header.insert(table.header.begin(), "Configuration");
   }
   AuditTable host_table{"Hosts",
-                        {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
-                         "Largest bound", "System clock offset", "Configuration"}};
+"The result of each host, worst first. Configuration refers to the tables Servers and Declared fault models.", {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
+                         "Largest bound", "System clock", "System clock offset", "Configuration"}};
   std::map<std::vector<AuditRow>, std::string> labels_by_configuration;
   int configuration_count = 0;
   for (const AuditedHost* host : hosts) {
@@ -135,53 +165,84 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
     }
     const GradeDurations& durations = host->durations;
     host_table.rows.push_back({host->get_label(), host->machine_id,
-                               durations.is_compliant() ? "passed" : "FAILED",
-                               format_percentage(durations, durations.get_within_tolerance()),
+                               format_result(*host),
+format_share(durations),
                                format_percentage(durations, durations.get_duration(Grade::kProved)),
                                format_max_bound(host->max_bound),
-                               format_offset_range(host->system_offset), entry->second});
+                               format_system_clock(host->system_clock), format_offset_range(host->system_clock.offset), entry->second});
   }
   tables.insert(tables.begin(), std::move(host_table));
   return tables;
 }
 
-AuditTable make_rejection_table(const HostList& hosts) {
-  std::map<AuditRow, std::pair<std::size_t, Duration>> totals_by_server;
+AuditTable make_traceability_table(const HostList& hosts) {
+  AuditTable table{"Not traceable to UTC",
+                   "In these periods, more of a host's servers than may be wrong named their own clock as their reference. The host's bound then holds those servers' time, which can be any distance from UTC.",
+                   {"Host", "From", "To"}};
   for (const AuditedHost* host : hosts) {
-    for (const ServerSummary& server : host->servers) {
-      if (server.rejected_duration > Duration::zero()) {
-        auto& [host_count, max_duration] = totals_by_server[{server.name, server.address}];
-        ++host_count;
-        max_duration = std::max(max_duration, server.rejected_duration);
-      }
+    if (const std::optional<Period>& period = host->untraceable_period) {
+      table.rows.push_back({host->get_label(), format_begin(*period), format_end(*period)});
     }
-  }
-  AuditTable table{"Rejected servers", {"Server", "Address", "Hosts", "Most time on one host"}};
-  for (const auto& [server, totals] : totals_by_server) {
-    table.rows.push_back(
-        {server[0], server[1], std::to_string(totals.first), format_duration(totals.second)});
   }
   return table;
 }
 
-AuditTable make_alarm_table(const HostList& hosts) {
-  std::map<AlarmKind, std::pair<std::size_t, std::size_t>> counts_by_kind;
+AuditTable make_rejection_table(const HostList& hosts) {
+  struct Totals {
+    std::set<const AuditedHost*> hosts;
+    std::bitset<kServerVerdictCount> verdicts;
+    Duration max_duration{};
+    const AuditedHost* worst_host = nullptr;
+  };
+  std::map<AuditRow, Totals> totals_by_server;
   for (const AuditedHost* host : hosts) {
-    for (const auto& [kind, raise_count] : host->alarm_counts) {
-      ++counts_by_kind[kind].first;
-      counts_by_kind[kind].second += raise_count;
+    for (const ServerSummary& server : host->servers) {
+      if (server.rejected_duration == Duration::zero()) {
+        continue;
+      }
+      Totals& totals = totals_by_server[{server.name, server.address}];
+      totals.hosts.insert(host);
+      totals.verdicts |= server.verdicts;
+      if (server.rejected_duration > totals.max_duration) {
+        totals.max_duration = server.rejected_duration;
+        totals.worst_host = host;
+      }
     }
   }
-  AuditTable table{"Alarms", {"Alarm", "Hosts", "Times raised"}};
-  for (const auto& [kind, counts] : counts_by_kind) {
-    table.rows.push_back(
-        {std::string(get_name(kind)), std::to_string(counts.first), std::to_string(counts.second)});
+  AuditTable table{"Rejected servers",
+                   "Servers that hosts did not use for a time. A host passes all the same while its other servers keep the bound within the tolerance.",
+                   {"Server", "Address", "Hosts", "Longest on", "Time there", "Why"}};
+  for (const auto& [server, totals] : totals_by_server) {
+    table.rows.push_back({server[0], server[1], std::to_string(totals.hosts.size()),
+                          totals.worst_host->get_label(),
+                          format_duration(ceil<std::chrono::milliseconds>(totals.max_duration)),
+                          describe_rejections(totals.verdicts)});
+  }
+  return table;
+}
+
+AuditTable make_event_table(const HostList& hosts) {
+  AuditTable table{"Alarms, restarts and pauses",
+                   "What the time service of each host reported or went through, from the first to the last occurrence. An event fails a host only if it appears under Failed periods.",
+                   {"Host", "From", "To", "Times", "What happened"}};
+  for (const AuditedHost* host : hosts) {
+    const auto add_row = [&](const EventSummary& events, std::string_view description) {
+      table.rows.push_back({host->get_label(), format_begin(events.period),
+                            events.period.is_empty() ? "-" : format_end(events.period),
+                            std::to_string(events.count), std::string(description)});
+    };
+    for (const auto& [cause, events] : host->interruptions) {
+      add_row(events, get_description(cause));
+    }
+    for (const auto& [kind, events] : host->alarms) {
+      add_row(events, describe_alarm(kind));
+    }
   }
   return table;
 }
 
 AuditTable make_defect_table(const HostList& hosts) {
-  AuditTable table{"Defects", {"Host", "Defect"}};
+  AuditTable table{"Defects", "Parts of a history that are unreadable or not the host's own. They do not count as a record.", {"Host", "Defect"}};
   for (const AuditedHost* host : hosts) {
     for (const std::string& defect : host->defects) {
       table.rows.push_back({host->get_label(), defect});
@@ -196,12 +257,41 @@ std::string format_max_bound(Duration bound) {
   return bound != Duration::zero() ? format_duration(bound) : "-";
 }
 
+std::vector<AuditFinding> make_findings(const FleetReport& report) {
+  const std::string hosts = format_count(std::ssize(report.hosts), "host");
+  const std::string tolerance = format_duration(report.tolerance);
+  const auto format_hosts = [&hosts](std::size_t count) {
+    return fmt::format("{} of {}", format_count(static_cast<std::int64_t>(count)), hosts);
+  };
+  std::vector<AuditFinding> findings;
+  if (const std::size_t count = report.totals.failed_host_count; count != 0) {
+    findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} for the whole period.", format_hosts(count), tolerance)});
+  } else if (report.untraceable_host_count == 0) {
+    findings.push_back({true, fmt::format("Passed: {} stayed within {} for the whole period.", hosts, tolerance)});
+  }
+  if (const std::size_t count = report.untraceable_host_count; count != 0) {
+    findings.push_back({false, fmt::format("Not traceable to UTC: {} followed servers that had only their local clocks.", format_hosts(count))});
+  }
+  if (const std::size_t count = report.failed_system_clock_count; count != 0) {
+    findings.push_back({false, fmt::format("System clock: {} cannot show that it stayed within {}.", format_hosts(count), tolerance)});
+  } else {
+    findings.push_back({report.untraceable_host_count == 0, fmt::format("System clock: it stayed within {} of the servers' time on every host.", tolerance)});
+  }
+  return findings;
+}
+
 std::vector<AuditRow> make_summary_rows(const AuditReport& report) {
   const AuditedHost& host = report.host;
   std::vector<AuditRow> rows = {{"Host", host.get_label()}, {"Machine ID", host.machine_id}};
   append_grade_rows(rows, host.period, report.tolerance, host.durations);
   rows.push_back({"Largest bound", format_max_bound(host.max_bound)});
-  rows.push_back({"System clock offset", format_offset_range(host.system_offset)});
+  rows.push_back({"System clock", format_system_clock(host.system_clock)});
+  rows.push_back({"System clock offset", format_offset_range(host.system_clock.offset)});
+  if (const std::optional<Period>& period = host.untraceable_period) {
+    rows.push_back({"Not traceable to UTC",
+                    fmt::format("from {} to {}: the servers had only their local clocks",
+                                format_begin(*period), format_end(*period))});
+  }
   return rows;
 }
 
@@ -214,14 +304,13 @@ std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
 
 std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
   AuditTable servers{"Servers",
-                     {"Server", "Address", "References", "Declared forward delay",
-                      "Declared reverse delay", "Declared error"}};
+"The time servers of each configuration. A reference is the source that a server names for its own time; stratum 1 is directly attached. The operator declared that no packet to or from the server is faster than the delays, and that the healthy server is within the error. Servers of one group count as one.", {"Server", "Address", "References", "Declared forward delay", "Declared reverse delay", "Declared error", "Group"}};
   for (const ServerSummary& server : host.servers) {
     std::vector<std::string> references;
     references.reserve(server.references.size());
     for (const ServerReference& reference : server.references) {
       references.push_back(
-          fmt::format("{} (stratum {})", format_reference(reference), reference.stratum));
+          fmt::format("{} (stratum {}{})", format_reference(reference), reference.stratum, is_local_reference(reference.stratum, reference.id) ? ", local clock" : ""));
     }
     std::ranges::sort(references);
     const auto format_delay = [&server](Duration delay) {
@@ -232,11 +321,11 @@ std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
     const auto& [min_delays, max_error] = server.declarations;
     servers.rows.push_back({server.name, server.address, join_names(references),
                             format_delay(min_delays.forward), format_delay(min_delays.reverse),
-                            max_error ? format_duration(*max_error) : "-"});
+                            max_error ? format_duration(*max_error) : "-", server.group.empty() ? "-" : server.group});
   }
   AuditTable fault_models{
       "Declared fault models",
-      {"Liars in any 3 minutes", "Nominal rate error", "Deviation from baseline", "Rate change"}};
+"Every bound assumes these limits: how many servers may be wrong in any way, how far the oscillator's frequency may be from its nominal and from its long-term value, and how fast it may change. 1 ppm is 1 us in each second.", {"Wrong servers in any 3 minutes", "Nominal rate error", "Deviation from baseline", "Rate change"}};
   for (const HostDeclarations& declarations : host.declarations) {
     fault_models.rows.push_back(
         {std::to_string(declarations.tolerated_liar_count),
@@ -251,14 +340,13 @@ std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {
   HostList hosts(report.hosts.size());
   std::iota(hosts.begin(), hosts.end(), report.hosts.data());
   std::ranges::stable_sort(hosts, {}, [](const AuditedHost* host) {
-    return host->durations.get_share_within_tolerance();
+    return std::pair(host->durations.get_share_within_tolerance(), !host->untraceable_period);
   });
   std::vector<AuditTable> tables = {
-      make_day_table(report), make_failed_period_table(hosts, report.totals.failed_host_count)};
+      make_failed_period_table(hosts, report.totals.failed_host_count),
+      make_traceability_table(hosts), make_event_table(hosts), make_rejection_table(hosts),
+      make_defect_table(hosts), make_day_table(report)};
   std::ranges::move(make_host_tables(hosts), std::back_inserter(tables));
-  tables.push_back(make_rejection_table(hosts));
-  tables.push_back(make_alarm_table(hosts));
-  tables.push_back(make_defect_table(hosts));
   return tables;
 }
 

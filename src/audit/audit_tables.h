@@ -13,12 +13,23 @@ using AuditRow = std::vector<std::string>;
 
 struct AuditTable {
   std::string_view title;
+  /// For a reader who does not know Curlew.
+  std::string_view explanation;
   AuditRow header;
   std::vector<AuditRow> rows;
 };
 
 /// Returns "-" for zero, which means that there was no answer.
 [[nodiscard]] std::string format_max_bound(Duration bound);
+
+/// One conclusion of a fleet's report.
+struct AuditFinding {
+  bool is_passed = false;
+  std::string text;
+};
+
+/// Returns the findings on the tolerance, on traceability if it is lacking, and on the system clocks.
+[[nodiscard]] std::vector<AuditFinding> make_findings(const FleetReport& report);
 
 /// Each row has a label and a value.
 [[nodiscard]] std::vector<AuditRow> make_summary_rows(const AuditReport& report);

@@ -2,6 +2,7 @@
 
 #include "audit/audit_format.h"
 #include "audit/audit_tables.h"
+#include "audit/audit_wording.h"
 #include "common/duration_text.h"
 #include "common/text_table.h"
 #include "common/time_text.h"
@@ -32,7 +33,7 @@ void write_event_table(std::string_view title, const AuditRow& header,
   }
 }
 
-AuditRow make_period_row(const Period& period, const AuditRow& details = {}) {
+AuditRow make_period_row(const Period& period, const AuditRow& details) {
   AuditRow row = {format_time(period.begin), format_duration(period.get_duration())};
   row.insert(row.end(), details.begin(), details.end());
   return row;
@@ -46,15 +47,18 @@ void write_audit_text(const AuditReport& report, const TextSink& write_text) {
     write_text_table(std::move(table), write_text);
   }
   write_event_table(
-      "Violations", {"Start", "Duration", "Kind", "Largest bound", "Reasons"}, report.violations,
-      write_text, [](const GradedPeriod& violation) {
+      "Violations", {"Start", "Duration", "Kind", "Largest bound", "Reasons", "What happened"},
+      report.violations, write_text, [](const GradedPeriod& violation) {
         return make_period_row(
             violation.period,
             {std::string(get_name(violation.grade)), format_max_bound(violation.max_bound),
-             fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", "))});
+             fmt::format("{}", fmt::join(list_names<ServiceLimit>(violation.limits), ", ")),
+             describe_failure(to_failed_period(violation))});
       });
-  write_event_table("Gaps", {"Start", "Duration"}, report.gaps, write_text,
-                    [](const Period& gap) { return make_period_row(gap); });
+  write_event_table("Gaps", {"Start", "Duration", "What happened"}, report.gaps, write_text,
+                    [](const GradedPeriod& gap) {
+                      return make_period_row(gap.period, {describe_failure(to_failed_period(gap))});
+                    });
   write_event_table("Rejected servers", {"Start", "Duration", "Server", "Verdict"},
                     report.rejections, write_text, [&report](const ServerRejection& rejection) {
                       return make_period_row(rejection.period,
@@ -67,7 +71,7 @@ void write_audit_text(const AuditReport& report, const TextSink& write_text) {
                                       alarm.is_active ? "raised" : "ended",
                                       report.get_message(alarm)};
                     });
-  AuditTable defects{"Defects", {"Defect"}};
+  AuditTable defects{.title = "Defects", .header = {"Defect"}};
   for (const std::string& defect : report.host.defects) {
     defects.rows.push_back({defect});
   }
@@ -75,6 +79,10 @@ void write_audit_text(const AuditReport& report, const TextSink& write_text) {
 }
 
 void write_audit_text(const FleetReport& report, const TextSink& write_text) {
+  for (const AuditFinding& finding : make_findings(report)) {
+    write_text(finding.text + "\n");
+  }
+  write_text("\n");
   write_text(format_table(make_summary_rows(report)));
   for (AuditTable& table : make_fleet_tables(report)) {
     write_text_table(std::move(table), write_text);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "audit/history_files.h"
 #include "client/segment_builder.h"
@@ -12,8 +14,8 @@
 namespace curlew {
 namespace {
 
-/// A server that changes its reference ID with each reply must not fill the report.
-constexpr std::size_t kMaxReferenceCount = 8;
+/// A daemon that has just started or resumed narrows its bound within this time.
+constexpr Duration kRecoveryDuration = std::chrono::seconds{5};
 
 Period get_requested_period(const AuditSettings& settings) {
   constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
@@ -22,11 +24,14 @@ Period get_requested_period(const AuditSettings& settings) {
           std::clamp(settings.end.value_or(kMaxTime), kMinTime, kMaxTime)};
 }
 
-template <typename Value>
-void insert_distinct(std::vector<Value>& values, const Value& value) {
-  if (std::ranges::find(values, value) == values.end()) {
-    values.push_back(value);
-  }
+std::string select_machine_id(const std::filesystem::path& directory,
+                              const AuditSettings& settings) {
+  return settings.machine_id ? *settings.machine_id : find_newest_machine_id(directory);
+}
+
+bool is_from_machine(const HistoryBlock& block, const std::string& machine_id) {
+  const std::string& block_machine_id = block.counter_identity.machine_id;
+  return block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id);
 }
 
 }  // namespace
@@ -50,68 +55,64 @@ Result<Period> select_period(const AuditSettings& settings,
 Auditor::Auditor(const AuditSettings& settings)
     : settings_(settings),
       requested_period_(get_requested_period(settings)),
-      grader_(requested_period_, settings.tolerance),
-      report_{.tolerance = settings.tolerance} {}
+      report_{.tolerance = settings.tolerance},
+      span_grader_(dater_, timeline_, requested_period_, settings.tolerance),
+      system_clock_grader_(dater_, requested_period_, settings.tolerance),
+      server_tracker_(dater_, requested_period_, report_) {}
 
 void Auditor::add_block(const HistoryBlock& block) {
-  if (block.counter_identity.boot_id != boot_id_ || block.run_id != run_id_) {
-    boot_id_ = block.counter_identity.boot_id;
-    run_id_ = block.run_id;
-    covered_counter_ = 0;
-    grader_.start_run();
-  } else if (block.end_counter <= covered_counter_) {
-    // The writer repeated this block after a failed write.
+  const BlockTransition transition = dater_.start_block(block);
+  if (transition == BlockTransition::kRepetition) {
     return;
   }
-  grader_.start_block(block);
-  auto alarm = block.alarms.begin();
-  const auto add_alarms_before = [&](CounterTicks counter) {
-    for (; alarm != block.alarms.end() && alarm->counter < counter; ++alarm) {
-      add_alarm(*alarm);
-    }
-  };
-  std::optional<UnixTime> begin_time;
-  for (ServedSpan span : block.spans) {
-    // A restarted daemon records the page's ring again.
-    span.begin_counter = std::max(span.begin_counter, covered_counter_);
-    if (span.begin_counter < span.end_counter) {
-      add_alarms_before(span.begin_counter);
-      grader_.add_span(block, span);
-      add_system_offsets(block, span);
-      if (!begin_time) {
-        begin_time = grader_.estimate_time(span.begin_counter);
-      }
-    }
+  if (transition >= BlockTransition::kCounterRestart) {
+    system_clock_grader_.start_run();
   }
-  add_alarms_before(std::numeric_limits<CounterTicks>::max());
-  covered_counter_ = block.end_counter;
+  const Period block_period = dater_.visit_records(
+      block,
+      [&](const ServedSpan& span) {
+        span_grader_.add_span(block, span);
+        system_clock_grader_.add_span(block, span);
+      },
+      [this](const AlarmRecord& record) { add_alarm(record); });
+  contradiction_finder_.add_block(block);
+  if (transition != BlockTransition::kContinuation) {
+    add_transition(block, transition, block_period);
+    last_sample_counter_.reset();
+  }
+  add_pauses(block);
+  last_block_end_ = block_period.end;
 
-  report_.host.machine_id = block.counter_identity.machine_id;
-  report_.host.host_name = block.host_name;
-  const UnixTime end_time = grader_.estimate_time(block.end_counter);
-  const Period block_period{begin_time.value_or(end_time), end_time};
-  for (const Period& period : declaration_tracker_.add_block(block, block_period)) {
-    grader_.mark_contradicted_period(period);
-  }
+  AuditedHost& host = report_.host;
+  host.machine_id = block.counter_identity.machine_id;
+  host.host_name = block.host_name;
   const Period period = requested_period_.intersect_with(block_period);
   if (period.is_empty()) {
     return;
   }
-  if (block.declarations) {
-    insert_distinct(report_.host.declarations, *block.declarations);
+  if (host.first_block_id.empty()) {
+    host.first_block_id =
+        fmt::format("{} {} {} {} {}", host.machine_id, block.counter_identity.boot_id,
+                    block.host_name, block.end_counter, block.system_time.time_since_epoch().count());
   }
-  for (std::size_t index = 0; index < block.servers.size(); ++index) {
-    add_rejections(block, index, add_server(block.servers[index], period));
+  if (block.declarations && std::ranges::count(host.declarations, *block.declarations) == 0) {
+    host.declarations.push_back(*block.declarations);
   }
+  server_tracker_.add_block(block, period);
 }
 
 Result<AuditReport> Auditor::finish_report() {
   CURLEW_ASSIGN_OR_RETURN(const Period period,
-                          select_period(settings_, grader_.get_recorded_period()));
+                          select_period(settings_, span_grader_.get_recorded_period()));
+  contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
+    if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
+      timeline_.add_period({.period = part, .grade = Grade::kContradicted, .causes = to_causes(cause)});
+      system_clock_grader_.add_contradiction(part);
+    }
+  });
   report_.host.period = {period.begin, period.begin};
-  report_.host.max_bound = grader_.get_max_bound();
   GradedPeriod joined{report_.host.period};
-  grader_.get_timeline().visit_periods(period, [&](const GradedPeriod& part) {
+  timeline_.visit_periods(period, [&](const GradedPeriod& part) {
     if (part.grade == joined.grade) {
       joined.append_period(part);
     } else {
@@ -120,102 +121,78 @@ Result<AuditReport> Auditor::finish_report() {
   });
   add_graded_period(joined);
   report_.host.violation_count = report_.violations.size();
-  for (const auto& [server_index, rejection] : open_rejections_) {
-    report_.rejections.push_back(rejection);
-  }
-  report_.rejections.visit_elements([&](const ServerRejection& rejection) {
-    // Rejections overlap after a backward jump, and their sum must not exceed the period.
-    Duration& sum = report_.host.servers[rejection.server_index].rejected_duration;
-    sum +=
-        std::clamp(rejection.period.get_duration(), Duration::zero(), period.get_duration() - sum);
-  });
+  report_.host.system_clock = system_clock_grader_.summarize_period(period);
+  server_tracker_.finish_report();
   return std::move(report_);
 }
 
 void Auditor::add_alarm(const AlarmRecord& record) {
   const Alarm& alarm = record.alarm;
-  if (alarm.is_active &&
-      (alarm.kind == AlarmKind::kContradiction || alarm.kind == AlarmKind::kCounterDiscontinuity)) {
-    grader_.mark_contradiction();
-  }
-  if (const UnixTime time = grader_.estimate_time(record.counter); is_requested(time)) {
+  if (const UnixTime time = dater_.estimate_time(record.counter);
+      time >= requested_period_.begin && time < requested_period_.end) {
     report_.alarms.push_back(
         {time, alarm.kind, alarm.is_active, report_.alarm_messages.size(), alarm.message.size()});
     report_.alarm_messages.append_elements(alarm.message);
     if (alarm.is_active) {
-      ++report_.host.alarm_counts[alarm.kind];
+      report_.host.alarms[alarm.kind].add_event({time, time});
     }
   }
 }
 
-void Auditor::add_system_offsets(const HistoryBlock& block, const ServedSpan& span) {
-  const auto add_offset = [&](CounterTicks counter, std::int64_t system_time_ns) {
-    if (counter <= span.begin_counter || counter > span.end_counter) {
-      return;
-    }
-    const Reading reading = evaluate_segment(span.segment, counter);
-    if (reading.has_time() && is_requested(UnixTime{Duration{reading.time_ns}})) {
-      const Duration offset{reading.time_ns - std::clamp(system_time_ns, -kMaxTimeNs, kMaxTimeNs)};
-      const OffsetRange range = report_.host.system_offset.value_or(OffsetRange{offset, offset});
-      report_.host.system_offset = {std::min(range.min, offset), std::max(range.max, offset)};
-    }
-  };
+void Auditor::add_transition(const HistoryBlock& block, BlockTransition transition,
+                             const Period& period) {
+  const Period gap{last_block_end_, period.begin};
+  if (transition == BlockTransition::kDaemonRestart) {
+    const UnixTime start_time =
+        block.statuses.empty() ? period.begin : dater_.estimate_time(block.statuses.front().counter);
+    add_interruption(FailureCause::kDaemonRestart, {last_block_end_, start_time});
+    return;
+  }
+  if (transition == BlockTransition::kReboot) {
+    add_interruption(FailureCause::kReboot, gap);
+  } else if (transition == BlockTransition::kOmission) {
+    add_cause(FailureCause::kMissingRecords, gap);
+  } else if (transition == BlockTransition::kFirstBlock) {
+    add_cause(FailureCause::kBeforeFirstRecord, {requested_period_.begin, period.begin});
+  }
+  if (transition >= BlockTransition::kReboot && !block.spans.empty() &&
+      block.spans.front().is_start_of_page()) {
+    add_cause(FailureCause::kDaemonStart, {period.begin, period.begin + kRecoveryDuration});
+  }
+}
+
+void Auditor::add_pauses(const HistoryBlock& block) {
   for (const ClockSample& sample : block.clock_samples) {
-    add_offset(sample.counter.get_midpoint(), sample.system_time_ns);
-  }
-  if (!block.declarations) {
-    // A version 1 block has only this reading, which has no bracket.
-    add_offset(block.end_counter, block.system_time.time_since_epoch().count());
-  }
-}
-
-/// Returns the server's index in the report.
-std::size_t Auditor::add_server(const ServerRecord& record, const Period& period) {
-  std::vector<ServerSummary>& servers = report_.host.servers;
-  auto server = std::ranges::find_if(servers, [&record](const ServerSummary& summary) {
-    return summary.name == record.name && summary.address == record.address &&
-           summary.declarations == record.declarations;
-  });
-  if (server == servers.end()) {
-    server = servers.insert(server, {record.name, record.address, record.declarations, period});
-  }
-  server->period = server->period.extend_over(period);
-  server->is_declaration_disproved |= record.is_declaration_disproved;
-  if (record.stratum != 0 && server->references.size() < kMaxReferenceCount) {
-    insert_distinct(server->references, {record.stratum, record.reference_id});
-  }
-  return server - servers.begin();
-}
-
-/// `block_index` and `server_index` are one server's indexes in `block` and in the report.
-void Auditor::add_rejections(const HistoryBlock& block, std::size_t block_index,
-                             std::size_t server_index) {
-  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
-    const ServerVerdict verdict = status->verdicts[block_index];
-    if (verdict == ServerVerdict::kAccepted) {
-      if (const auto ended = open_rejections_.extract(server_index)) {
-        report_.rejections.push_back(ended.mapped());
-      }
-      continue;
-    }
-    const CounterTicks end_counter =
-        status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
-    const ServerRejection rejection{grader_.clip_period(status->counter, end_counter), server_index,
-                                    verdict};
-    if (rejection.period.is_empty()) {
-      continue;
-    }
-    const auto [entry, is_first] = open_rejections_.try_emplace(server_index, rejection);
-    ServerRejection& previous = entry->second;
-    if (previous.verdict == verdict && is_adjacent(previous.period.end, rejection.period.begin)) {
-      previous.period.end = rejection.period.end;
-    } else if (!is_first) {
-      report_.rejections.push_back(std::exchange(previous, rejection));
+    const CounterTicks counter = sample.counter.latest;
+    const CounterTicks last_counter = std::exchange(last_sample_counter_, counter).value_or(counter);
+    if (const Period period{dater_.estimate_time(last_counter), dater_.estimate_time(counter)};
+        period.get_duration() > kMaxClockSampleInterval) {
+      add_interruption(FailureCause::kDaemonPause, period);
     }
   }
 }
 
-void Auditor::add_graded_period(const GradedPeriod& part) {
+void Auditor::add_interruption(FailureCause cause, const Period& period) {
+  if (period.end >= requested_period_.begin && period.begin < requested_period_.end) {
+    report_.host.interruptions[cause].add_event({std::min(period.begin, period.end), period.end});
+  }
+  add_cause(cause, {period.begin,
+                    period.end + (cause == FailureCause::kReboot ? Duration{} : kRecoveryDuration)});
+}
+
+void Auditor::add_cause(FailureCause cause, const Period& period) {
+  if (const Period part = requested_period_.intersect_with(period); !part.is_empty()) {
+    timeline_.add_period({.period = part, .grade = Grade::kGap, .causes = to_causes(cause)});
+  }
+}
+
+void Auditor::add_graded_period(GradedPeriod part) {
+  if (part.grade == Grade::kGap && part.period.end > last_block_end_ &&
+      part.period.end == requested_period_.end) {
+    part.causes |= to_causes(FailureCause::kAfterLastRecord);
+  } else if (part.grade == Grade::kGap && part.causes.none()) {
+    part.causes = to_causes(FailureCause::kTimeJump);
+  }
   report_.host.add_period(part);
   SpillVector<GradedPeriod>& violations = report_.violations;
   if (part.period.is_empty() || part.grade < Grade::kAboveTolerance) {
@@ -226,7 +203,7 @@ void Auditor::add_graded_period(const GradedPeriod& part) {
       is_adjacent(violations.back().period.end, part.period.begin)) {
     violations.back().append_period(part);
   } else if (part.grade == Grade::kGap) {
-    report_.gaps.push_back(part.period);
+    report_.gaps.push_back(part);
   } else {
     violations.push_back(part);
   }
@@ -235,18 +212,16 @@ void Auditor::add_graded_period(const GradedPeriod& part) {
 Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
                                const AuditSettings& settings) {
   const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
-  const std::string machine_id =
-      settings.machine_id ? *settings.machine_id : find_newest_machine_id(directory);
+  const std::string machine_id = select_machine_id(directory, settings);
   Auditor auditor(settings);
   bool has_own_block = false;
   std::map<std::string, std::size_t> foreign_block_counts;
   const auto add_block = [&](const HistoryBlock& block) {
-    const std::string& block_machine_id = block.counter_identity.machine_id;
-    if (block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id)) {
+    if (is_from_machine(block, machine_id)) {
       has_own_block = true;
       auditor.add_block(block);
     } else {
-      ++foreign_block_counts[block_machine_id];
+      ++foreign_block_counts[block.counter_identity.machine_id];
     }
   };
   CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects, read_history(directory, add_block));
@@ -262,6 +237,20 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
   report.host.state_directory = state_directory;
   report.host.defects = std::move(defects);
   return report;
+}
+
+Result<AuditReport> audit_history_ends(const std::filesystem::path& state_directory,
+                                       const AuditSettings& settings) {
+  const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
+  const std::string machine_id = select_machine_id(directory, settings);
+  Auditor auditor(settings);
+  bool has_foreign_block = false;
+  read_history_ends(directory, [&](const HistoryBlock& block) {
+    has_foreign_block = has_foreign_block || !is_from_machine(block, machine_id);
+    auditor.add_block(block);
+  });
+  // The machine's own records may start or end anywhere.
+  return has_foreign_block ? audit_host(state_directory, settings) : auditor.finish_report();
 }
 
 }  // namespace curlew

@@ -2,14 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "audit/audit_report.h"
-#include "audit/declaration_tracker.h"
+#include "audit/contradiction_finder.h"
+#include "audit/server_tracker.h"
 #include "audit/span_grader.h"
+#include "audit/system_clock_grader.h"
 #include "common/result.h"
 
 namespace curlew {
@@ -33,6 +33,8 @@ struct AuditSettings {
 class Auditor {
  public:
   explicit Auditor(const AuditSettings& settings);
+  Auditor(const Auditor&) = delete;
+  Auditor& operator=(const Auditor&) = delete;
 
   void add_block(const HistoryBlock& block);
 
@@ -41,30 +43,33 @@ class Auditor {
 
  private:
   void add_alarm(const AlarmRecord& record);
-  void add_system_offsets(const HistoryBlock& block, const ServedSpan& span);
-  [[nodiscard]] std::size_t add_server(const ServerRecord& record, const Period& period);
-  void add_rejections(const HistoryBlock& block, std::size_t block_index, std::size_t server_index);
-  void add_graded_period(const GradedPeriod& part);
-  [[nodiscard]] bool is_requested(UnixTime time) const {
-    return time >= requested_period_.begin && time < requested_period_.end;
-  }
+  void add_transition(const HistoryBlock& block, BlockTransition transition, const Period& period);
+  void add_pauses(const HistoryBlock& block);
+  /// Counts an interruption of the time service, and makes it a cause of failures in `period`.
+  void add_interruption(FailureCause cause, const Period& period);
+  void add_cause(FailureCause cause, const Period& period);
+  void add_graded_period(GradedPeriod part);
 
   AuditSettings settings_;
   Period requested_period_;
-  SpanGrader grader_;
-  DeclarationTracker declaration_tracker_;
   AuditReport report_;
-  /// The rejections that the next block may continue, by server index.
-  std::map<std::size_t, ServerRejection> open_rejections_;
-
-  // The current run of the counter.
-  std::string boot_id_;
-  std::uint64_t run_id_ = 0;
-  CounterTicks covered_counter_ = 0;
+  SpanDater dater_;
+  Timeline timeline_;
+  SpanGrader span_grader_;
+  SystemClockGrader system_clock_grader_;
+  ServerTracker server_tracker_;
+  ContradictionFinder contradiction_finder_;
+  UnixTime last_block_end_;
+  /// Of the daemon that wrote the last block.
+  std::optional<CounterTicks> last_sample_counter_;
 };
 
 /// Audits the history in `state_directory`. The blocks of other machines are reported as defects.
 [[nodiscard]] Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
                                              const AuditSettings& settings);
+
+/// As audit_host(), but skips the middle of a long history, which then shows as a gap.
+[[nodiscard]] Result<AuditReport> audit_history_ends(const std::filesystem::path& state_directory,
+                                                     const AuditSettings& settings);
 
 }  // namespace curlew

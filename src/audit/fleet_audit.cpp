@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
+#include <map>
 #include <set>
 
 namespace curlew {
@@ -11,6 +12,10 @@ namespace {
 /// Each thread maps one history file of up to 16 MiB.
 constexpr int kMaxThreadCount = 16;
 constexpr std::size_t kMaxDefectCount = 10;
+/// Daemons write every 10 s, so the histories of healthy hosts end up to this far apart.
+constexpr Duration kMaxEdgeDifference = std::chrono::seconds{12};
+/// The time for which a starting daemon may be outside the tolerance.
+constexpr Duration kMaxStartDuration = std::chrono::seconds{5};
 
 Result<> check_distinct(std::span<const std::filesystem::path> state_directories) {
   std::set<std::filesystem::path> canonical_paths;
@@ -34,6 +39,93 @@ Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
     defects.shrink_to_fit();
   }
   return std::move(report.host);
+}
+
+void visit_in_parallel(std::size_t count, const auto& handle_index) {
+  tbb::task_arena(std::min(kMaxThreadCount, tbb::this_task_arena::max_concurrency())).execute([&] {
+    tbb::parallel_for(std::size_t{0}, count, handle_index);
+  });
+}
+
+/// Returns the host's period without the failures that directly follow the start of its daemon.
+Period get_period_after_start(const AuditedHost& host) {
+  Period period = host.period;
+  for (const FailedPeriod& failed : host.failed_periods) {
+    if ((failed.causes & to_causes(FailureCause::kDaemonStart)).any() &&
+        failed.period.end - host.period.begin <= kMaxStartDuration &&
+        failed.period.end < host.period.end) {
+      period.begin = failed.period.end;
+    }
+  }
+  return period;
+}
+
+/// Returns the period from the first to the last record of any host, less the seconds in which only
+/// some hosts had started, or had written their last block.
+std::optional<Period> find_common_period(std::span<const std::filesystem::path> state_directories,
+                                         const AuditSettings& settings) {
+  std::vector<std::optional<Period>> periods(state_directories.size());
+  visit_in_parallel(periods.size(), [&](std::size_t index) {
+    const Result<AuditReport> report = audit_history_ends(
+        state_directories[index], {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
+    if (report) {
+      periods[index] = get_period_after_start(report->host);
+    }
+  });
+  std::erase_if(periods, [](const std::optional<Period>& period) { return !period; });
+  if (periods.empty()) {
+    return std::nullopt;
+  }
+  Period hull = *periods.front();
+  for (const std::optional<Period>& period : periods) {
+    hull = hull.extend_over(*period);
+  }
+  Period common = hull;
+  for (const std::optional<Period>& period : periods) {
+    if (period->begin - hull.begin <= kMaxEdgeDifference) {
+      common.begin = std::max(common.begin, period->begin);
+    }
+    if (hull.end - period->end <= kMaxEdgeDifference) {
+      common.end = std::min(common.end, period->end);
+    }
+  }
+  return common.is_empty() ? hull : common;
+}
+
+AuditedHost make_unrecorded_host(const std::filesystem::path& state_directory, const Period& period,
+                                 std::string defect) {
+  AuditedHost host{.state_directory = state_directory,
+                   .period = {period.begin, period.begin},
+                   .defects = {std::move(defect)}};
+  host.add_period({.period = period, .causes = to_causes(FailureCause::kNoHistory)});
+  host.system_clock.durations = host.durations;
+  return host;
+}
+
+/// Finds the hosts that share a history, a machine ID or a name.
+void compare_identities(std::vector<AuditedHost>& hosts) {
+  std::map<std::string, const AuditedHost*> hosts_by_block_id;
+  std::map<std::string, const AuditedHost*> hosts_by_machine_id;
+  std::map<std::string, AuditedHost*> hosts_by_name;
+  const auto find_first = [](auto& first_hosts, const std::string& key, AuditedHost& host) {
+    return key.empty() ? &host : first_hosts.try_emplace(key, &host).first->second;
+  };
+  for (AuditedHost& host : hosts) {
+    if (const auto* original = find_first(hosts_by_block_id, host.first_block_id, host);
+        original != &host) {
+      host = make_unrecorded_host(
+          host.state_directory, host.period,
+          fmt::format("the history is a copy: machine ID {} also wrote the history in {}",
+                      host.machine_id, original->state_directory.string()));
+    }
+    if (const auto* first = find_first(hosts_by_machine_id, host.machine_id, host); first != &host) {
+      host.defects.push_back(fmt::format("machine ID {} also wrote the history in {}",
+                                         host.machine_id, first->state_directory.string()));
+    }
+    if (AuditedHost* first = find_first(hosts_by_name, host.host_name, host); first != &host) {
+      first->is_name_shared = host.is_name_shared = true;
+    }
+  }
 }
 
 std::vector<FleetTotals> list_days(const FleetReport& report) {
@@ -68,45 +160,38 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_directories,
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
-  std::vector<Result<AuditedHost>> results(state_directories.size());
-  tbb::task_arena(std::min(kMaxThreadCount, tbb::this_task_arena::max_concurrency())).execute([&] {
-    tbb::parallel_for(std::size_t{0}, results.size(), [&](std::size_t index) {
-      results[index] = summarize_host(state_directories[index], settings);
-    });
-  });
-
-  std::optional<Period> recorded_period;
-  for (const Result<AuditedHost>& host : results) {
-    if (host) {
-      recorded_period = recorded_period.value_or(host->period).extend_over(host->period);
-    }
+  const std::optional<Period> common_period =
+      settings.begin && settings.end ? std::nullopt : find_common_period(state_directories, settings);
+  const Result<Period> period = select_period(settings, common_period);
+  AuditSettings host_settings = settings;
+  if (period) {
+    host_settings.begin = period->begin;
+    host_settings.end = period->end;
   }
-  if (!recorded_period && !results.empty()) {
+  std::vector<Result<AuditedHost>> results(state_directories.size());
+  visit_in_parallel(results.size(), [&](std::size_t index) {
+    results[index] = summarize_host(state_directories[index], host_settings);
+  });
+  if (!results.empty() &&
+      std::ranges::none_of(results, [](const auto& result) { return result.has_value(); })) {
     return tl::unexpected(results.front().error());
   }
-  CURLEW_ASSIGN_OR_RETURN(const Period period, select_period(settings, recorded_period));
-
-  FleetReport report{.tolerance = settings.tolerance, .totals = {period}};
-  std::map<std::string, std::size_t> first_indexes_by_machine_id;
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    AuditedHost& host = report.hosts.emplace_back(
-        results[index] ? std::move(*results[index])
-                       : AuditedHost{.state_directory = state_directories[index],
-                                     .period = {period.begin, period.begin},
-                                     .defects = {results[index].error().message}});
-    host.add_period({{period.begin, host.period.begin}});
-    host.add_period({{host.period.end, period.end}});
-    // A host on which curlewd never ran may hold nothing but the history of its disk image.
-    const std::size_t first_index =
-        first_indexes_by_machine_id.try_emplace(host.machine_id, index).first->second;
-    if (first_index != index && !host.machine_id.empty()) {
-      host.defects.push_back(fmt::format("machine ID {} also wrote the history in {}",
-                                         host.machine_id, state_directories[first_index].string()));
-    }
+  if (!period) {
+    return tl::unexpected(period.error());
   }
+
+  FleetReport report{.tolerance = settings.tolerance, .totals = {*period}};
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    report.hosts.push_back(results[index] ? std::move(*results[index])
+                                          : make_unrecorded_host(state_directories[index], *period,
+                                                                 results[index].error().message));
+  }
+  compare_identities(report.hosts);
   report.days = list_days(report);
   for (std::size_t index = 0; index < report.hosts.size(); ++index) {
     add_host(report.totals, index, report.hosts[index].durations);
+    report.untraceable_host_count += report.hosts[index].untraceable_period ? 1 : 0;
+    report.failed_system_clock_count += report.hosts[index].system_clock.durations.is_compliant() ? 0 : 1;
     for (FleetTotals& day : report.days) {
       add_host(day, index, report.hosts[index].sum_days(day.period));
     }

@@ -21,6 +21,11 @@ struct ServedSpan {
   CounterTicks end_counter = 0;
   Segment segment;
 
+  /// Whether it may be the first span of a new page file, which has no answer yet.
+  [[nodiscard]] bool is_start_of_page() const {
+    return segment.span_ticks == 0 && begin_counter == segment.start_counter;
+  }
+
   bool operator==(const ServedSpan&) const = default;
 };
 
@@ -76,6 +81,9 @@ struct ServerRecord {
 
   bool operator==(const ServerRecord&) const = default;
 };
+
+/// A running daemon samples the system clock more often than this.
+inline constexpr Duration kMaxClockSampleInterval = std::chrono::seconds{5};
 
 /// A few seconds of history that can be read without any other block. docs/reference/history.md
 /// specifies the encoding.

@@ -153,6 +153,30 @@ Result<std::vector<std::string>> read_history(const std::filesystem::path& direc
   return defects;
 }
 
+void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block) {
+  constexpr std::size_t kEndSize = std::size_t{64} << 10;
+  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    // The last file may have no block yet.
+    const bool is_last = index + 2 >= files.size();
+    if (index != 0 && !is_last) {
+      continue;
+    }
+    const Result<MappedFile> mapping = MappedFile::map_for_reading(files[index].path);
+    const ByteView bytes = mapping ? mapping->get_bytes() : ByteView();
+    if (bytes.size() <= 2 * kEndSize) {
+      std::ignore = decode_history_blocks(bytes, handle_block);
+      continue;
+    }
+    if (index == 0) {
+      std::ignore = decode_history_blocks(bytes.first(kEndSize), handle_block);
+    }
+    if (is_last) {
+      std::ignore = decode_history_blocks(bytes.last(kEndSize), handle_block);
+    }
+  }
+}
+
 std::string find_newest_machine_id(const std::filesystem::path& directory) {
   auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
   std::ranges::reverse(files);

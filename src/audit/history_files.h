@@ -49,6 +49,9 @@ class HistoryWriter {
 [[nodiscard]] Result<std::vector<std::string>> read_history(const std::filesystem::path& directory,
                                                             const BlockHandler& handle_block);
 
+/// Calls `handle_block` for the intact blocks of the first and the last few minutes in `directory`.
+void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block);
+
 /// Returns the machine ID in the newest intact block, or an empty string. Blocks of another machine
 /// precede it if the state directory came from a disk image or a backup.
 [[nodiscard]] std::string find_newest_machine_id(const std::filesystem::path& directory);

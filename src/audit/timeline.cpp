@@ -38,6 +38,7 @@ void Timeline::visit_periods(const Period& period,
     }
     Grade worst_grade = Grade::kProved;
     bool has_record = false;
+    FailureCauses contradiction_causes;
     for (Run& run : open_runs) {
       const GradedPeriod* entry = advance_run(run, time);
       if (entry != nullptr && entry->period.begin > time) {
@@ -46,14 +47,19 @@ void Timeline::visit_periods(const Period& period,
         part.period.end = std::min(part.period.end, entry->period.end);
         part.max_bound = std::max(part.max_bound, entry->max_bound);
         part.limits |= entry->limits;
-        worst_grade = std::max(worst_grade, entry->grade);
-        has_record = has_record || entry->grade != Grade::kContradicted;
+        (entry->grade == Grade::kContradicted ? contradiction_causes : part.causes) |= entry->causes;
+        if (entry->grade != Grade::kGap) {
+          worst_grade = std::max(worst_grade, entry->grade);
+          has_record = has_record || entry->grade != Grade::kContradicted;
+        }
       }
     }
     std::erase_if(open_runs, [](const Run& run) { return run.pending_entries.empty(); });
     part.grade = has_record ? worst_grade : Grade::kGap;
     if (part.grade >= Grade::kUnsynchronized) {
       part.max_bound = {};
+    } else if (part.grade == Grade::kContradicted) {
+      part.causes = contradiction_causes;
     }
     handle_period(part);
     time = part.period.end;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "audit/failure_cause.h"
 #include "audit/spill_vector.h"
 #include "host/host_status.h"
 
@@ -29,7 +30,7 @@ struct Period {
 /// What a host can show for an instant, from best to worst.
 enum class Grade : std::uint8_t {
   kProved,            ///< The bound was within the tolerance, from causal limits alone.
-  kRouteCompensated,  ///< The bound was within the tolerance, and rested on learned delay floors.
+  kRouteCompensated,  ///< The bound was within the tolerance, under one more assumption.
   kAboveTolerance,
   kContradicted,  ///< The host answered, and later evidence put the answer in doubt.
   kUnsynchronized,
@@ -47,12 +48,14 @@ struct GradedPeriod {
   Duration max_bound{};
   /// The limits that the host reported meanwhile, indexed by ServiceLimit.
   std::bitset<kServiceLimitCount> limits;
+  FailureCauses causes;
 
   /// Adds a later period of the same grade.
   void append_period(const GradedPeriod& next) {
     period.end = next.period.end;
     max_bound = std::max(max_bound, next.max_bound);
     limits |= next.limits;
+    causes |= next.causes;
   }
 };
 
@@ -61,7 +64,7 @@ struct GradedPeriod {
 class Timeline {
  public:
   /// `entry.period` must not be empty. An entry with Grade::kContradicted only lowers the grade of
-  /// other entries' answers, and does not fill a gap.
+  /// other entries' answers, and does not fill a gap. One with Grade::kGap only adds its causes.
   void add_period(const GradedPeriod& entry);
 
   /// Calls `handle_period` for consecutive parts of `period`, each with the worst of its grades.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bitset>
-#include <cmath>
 
+#include "estimator/bound/drift_integrator.h"
 #include "estimator/bound/fault_model.h"
 
 namespace curlew {
@@ -93,6 +93,7 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
 bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {
   const CounterTime now = exchange.counter_receive;
   if (!proved_bound_ || now - proved_bound_->counter > kMaxProvedBoundAge) {
+    paths_[exchange.server_index].declared_limits.reset();
     return false;
   }
   const Duration server_error = get_max_honest_error(exchange);
@@ -101,24 +102,49 @@ bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration r
   const Duration max_reverse_delay =
       get_proved_interval(now).high - (exchange.server_transmit - server_error);
   Path& path = paths_[exchange.server_index];
-  // A negative delay is the fault of the server or of the bound, which may always have been wrong.
-  if (const Duration distance = -std::min(max_forward_delay, max_reverse_delay);
-      distance > Duration::zero()) {
-    if (distance > round_trip) {
-      path.jump_counter = now;
-    }
-    path.step.reset();
-    return false;
+  const Duration distance = -std::min(max_forward_delay, max_reverse_delay);
+  if (distance > std::max(round_trip, Duration::zero())) {
+    path.jump_counter = now;
   }
+  // No declaration explains a negative delay.
   const bool has_conflict =
-      max_forward_delay < path.min_delays.forward || max_reverse_delay < path.min_delays.reverse;
-  if (path.state == DeclarationState::kTrusted && path.exchange_count >= kMinRouteExchangeCount &&
-      (has_conflict || round_trip <= path.min_round_trip - kMinRouteStep) &&
-      !(path.step && is_recent(path.step->counter, now)) &&
-      now - path.last_counter <= kMaxProvedBoundAge) {
-    path.step = {now, get_proved_interval(path.last_counter).low};
+      distance <= Duration::zero() &&
+      (max_forward_delay < path.min_delays.forward || max_reverse_delay < path.min_delays.reverse);
+  if (path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
+    // If the earlier limits exclude this exchange, the declaration was false before any step.
+    if (const bool is_consistent = update_declared_limits(exchange);
+        !is_consistent || distance > Duration::zero()) {
+      path.step.reset();
+      path.exchange_count = 0;
+    } else if (path.exchange_count >= kMinRouteExchangeCount &&
+               (has_conflict || round_trip <= path.min_round_trip - kMinRouteStep) &&
+               !(path.step && is_recent(path.step->counter, now))) {
+      path.step = {now, get_proved_interval(path.last_counter).low};
+    }
   }
   return has_conflict;
+}
+
+bool DeclarationMonitor::update_declared_limits(const Exchange& exchange) {
+  Path& path = paths_[exchange.server_index];
+  const CounterTime counter = exchange.counter_send;
+  const TimeInterval measured =
+      TimeInterval{
+          exchange.server_transmit - get_true_elapsed(counter, exchange.counter_receive).high,
+          exchange.server_receive}
+          .widen_by(get_max_honest_error(exchange));
+  const TimeInterval declared =
+      measured.advance_by(Interval<Duration>{path.min_delays.reverse, -path.min_delays.forward});
+  const std::optional<TimeInterval> previous = std::exchange(path.declared_limits, declared);
+  if (!previous || std::chrono::abs(counter - path.last_counter) > kMaxProvedBoundAge) {
+    path.exchange_count = 0;
+    return true;
+  }
+  const TimeInterval current = previous->advance_by(get_true_elapsed(path.last_counter, counter));
+  if (current.overlaps_with(declared)) {
+    path.declared_limits = current.intersect_with(declared);
+  }
+  return current.low <= measured.high && measured.low <= current.high;
 }
 
 void DeclarationMonitor::handle_contradiction(CounterTime now) {
@@ -137,6 +163,7 @@ void DeclarationMonitor::forget_proved_bound() {
   for (Path& path : paths_) {
     path.conflict_counter.reset();
     path.jump_counter.reset();
+    path.declared_limits.reset();
   }
 }
 
@@ -190,18 +217,20 @@ std::optional<UnixTime> DeclarationMonitor::get_route_change_time(std::size_t se
 }
 
 TimeInterval DeclarationMonitor::get_proved_interval(CounterTime counter) const {
+  return TimeInterval{proved_bound_->earliest, proved_bound_->latest}.advance_by(
+      get_true_elapsed(proved_bound_->counter, counter));
+}
+
+Interval<Duration> DeclarationMonitor::get_true_elapsed(CounterTime begin, CounterTime end) const {
   const Bound& bound = *proved_bound_;
-  const Duration elapsed = counter - bound.counter;
-  const double seconds = to_seconds(elapsed);
-  // A counter that is fast by `rate` overstates the elapsed time.
-  const auto get_gain_ns = [seconds](Rate rate) {
-    return -seconds * rate.ppb / (1 + rate.ppb * 1e-9);
-  };
-  const auto [min_gain_ns, max_gain_ns] =
-      std::minmax({get_gain_ns(bound.min_rate), get_gain_ns(bound.max_rate)});
-  const double margin_ns = bound.rate_change_limit_ppb_per_s * seconds * seconds / 2 + 1;
-  return {bound.earliest + elapsed + round_to_duration(min_gain_ns - margin_ns),
-          bound.latest + elapsed + round_to_duration(max_gain_ns + margin_ns)};
+  const double mean_age_s =
+      to_seconds(std::chrono::abs(begin - bound.counter) + std::chrono::abs(end - bound.counter)) / 2;
+  const DriftInterval drift = DriftInterval{to_drift(bound.max_rate), to_drift(bound.min_rate)}.widen_by(
+      bound.rate_change_limit_ppb_per_s * mean_age_s);
+  const double seconds = to_seconds(end - begin);
+  const auto [min_gain_ns, max_gain_ns] = std::minmax({drift.low * seconds, drift.high * seconds});
+  return {end - begin + round_to_duration(min_gain_ns - 1),
+          end - begin + round_to_duration(max_gain_ns + 1)};
 }
 
 Duration DeclarationMonitor::get_max_round_trip(const Exchange& exchange) const {
@@ -221,6 +250,7 @@ void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
        !is_recent(path.step->counter, path.last_counter))) {
     path.step.reset();
   }
+  path.declared_limits.reset();
   has_state_change_ |= std::exchange(path.state, state) != state;
 }
 

@@ -83,8 +83,11 @@ class DeclarationMonitor {
   struct Path {
     MinDelays min_delays;
     DeclarationState state = DeclarationState::kTrusted;
+    /// Since `declared_limits` started.
     std::uint64_t exchange_count = 0;
     CounterTime last_counter;
+    /// The limits on true time at `last_counter` that follow from this path's declaration.
+    std::optional<TimeInterval> declared_limits;
     /// Of the last exchange.
     Duration server_error{};
     Duration min_round_trip = Duration::max();
@@ -97,10 +100,14 @@ class DeclarationMonitor {
 
   /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
   [[nodiscard]] TimeInterval get_proved_interval(CounterTime counter) const;
+  /// Returns limits on the true time from `begin` to `end`. Requires `proved_bound_`.
+  [[nodiscard]] Interval<Duration> get_true_elapsed(CounterTime begin, CounterTime end) const;
   /// Returns the longest time that `exchange` can have spent on the network.
   [[nodiscard]] Duration get_max_round_trip(const Exchange& exchange) const;
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
+  /// Returns false if the path's earlier limits exclude `exchange` even without its declared delays.
+  bool update_declared_limits(const Exchange& exchange);
   void set_state(Path& path, DeclarationState state);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
   [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;

@@ -36,7 +36,8 @@ class RecordedHistoryTest : public HostFixture {
     if (reading.has_time() && (true_ns < reading.earliest_ns || true_ns > reading.latest_ns)) {
       wrong_times.emplace_back(Duration{reading.time_ns});
     }
-    if (host && readings.size() % 10 == 0) {
+    if (host && !is_paused && readings.size() % 10 == 0) {
+      recorder_->record_clock_sample({{read_counter(), read_counter()}, true_ns});
       recorder_->record_status(get_status(), addresses, read_counter());
       if (recorder_->is_flush_due(read_counter())) {
         flush_history();
@@ -295,6 +296,102 @@ TEST_F(FalseDeclarationTest, ThirdDisproofContradictsTheAnswersThatRestedOnAllTh
   const AuditReport earlier_report =
       audit_history({.begin = first_disproof_time - 2min, .end = first_disproof_time - 1min});
   EXPECT_EQ(get_duration(earlier_report, Grade::kContradicted), 1min);
+}
+
+TEST_F(FalseDeclarationTest, EditingADeclarationDoesNotSeparateItFromItsDisproof) {
+  declare_false_delays(6);
+  for (const Duration delay : {0us, 499us}) {
+    for (ServerSettings& server : settings.servers) {
+      server.min_delays.reverse = delay;
+    }
+    host->reconfigure(settings, read_counter());
+    run_for(5min);
+  }
+  set_one_way_delay(100us);
+  run_for(1min);
+  EXPECT_NEAR(to_seconds(audit_wrong_answers()), to_seconds(10min + 5min), 20);
+}
+
+TEST_F(RecordedHistoryTest, RouteThatGetsShorterKeepsTheEarlierAnswers) {
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    addresses[index] = fmt::format("192.0.2.{}:123", index);
+    settings.servers[index].min_delays = {90us, 90us};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(10min);
+  const UnixTime change_time = true_time;
+  set_one_way_delay(50us);
+  run_for(1min);
+  // The operator's first correction is still too large.
+  for (ServerSettings& server : settings.servers) {
+    server.min_delays = {80us, 80us};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(1min);
+  const AuditReport report = audit_history({.end = change_time - 3s});
+  EXPECT_EQ(get_duration(report, Grade::kContradicted), 0s);
+  EXPECT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
+}
+
+TEST_F(RecordedHistoryTest, ServersThatStepBackContradictEveryEarlierAnswer) {
+  for (const Duration error : {Duration{2ms}, Duration{3s}, Duration{10min}}) {
+    expected_error.reset();
+    flush_history();
+    blocks.clear();
+    wrong_times.clear();
+    set_server_errors(6, error);
+    for (int boot_index = 0; boot_index < 2; ++boot_index) {
+      reboot_machine(1min);
+      start_host();
+      run_for(3min);
+      flush_history();
+    }
+    set_server_errors(6, 0s);
+    run_for(20s);
+    const AuditReport report = audit_history({.end = true_time - 20s + error, .tolerance = 1ms});
+    EXPECT_EQ(report.host.durations.get_share_within_tolerance(), 0) << error.count();
+    run_for(error);
+  }
+}
+
+TEST_F(RecordedHistoryTest, StepThatIsUndoneContradictsOnlyTheAnswersBetween) {
+  expected_error.reset();
+  run_for(10min);
+  set_server_errors(6, -20ms);
+  run_for(5min);
+  set_server_errors(6, 0s);
+  run_for(1min);
+  EXPECT_NEAR(to_seconds(audit_wrong_answers()), 35 + 300, 10);
+}
+
+TEST_F(RecordedHistoryTest, NamesARestartAndAPauseAsCauses) {
+  const UnixTime begin = true_time;
+  flush_history();
+  kill_host();
+  run_for(1min);
+  start_host();
+  run_for(2min);
+  is_paused = true;
+  run_for(40s);
+  is_paused = false;
+  run_for(1min);
+  const AuditReport report = audit_history({.begin = begin, .tolerance = 200us});
+  EXPECT_TRUE((violations.front().causes & to_causes(FailureCause::kDaemonRestart)).any());
+  EXPECT_TRUE((violations.back().causes & to_causes(FailureCause::kDaemonPause)).any());
+  const auto& interruptions = report.host.interruptions;
+  ASSERT_EQ(interruptions.size(), 2U);
+  EXPECT_NEAR(to_seconds(interruptions.at(FailureCause::kDaemonRestart).period.get_duration()), 60,
+              1);
+  EXPECT_NEAR(to_seconds(interruptions.at(FailureCause::kDaemonPause).period.get_duration()), 40,
+              1);
+}
+
+TEST_F(RecordedHistoryTest, SilenceBeforeTheFirstReplyIsNoRejection) {
+  HistoryBlock& block = blocks.front();
+  block.statuses.insert(block.statuses.begin(),
+                        {block.spans.front().begin_counter, ServiceLimit::kNoQuorum,
+                         std::vector(6, ServerVerdict::kSilent)});
+  EXPECT_EQ(audit_history({}).rejections.size(), 0U);
 }
 
 TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRestamped) {

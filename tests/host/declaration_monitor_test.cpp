@@ -153,6 +153,16 @@ TEST_F(DeclaredRouteTest, ShorterRouteThatExcludesTheBoundShowsAnOlderFault) {
       2);
 }
 
+TEST_F(DeclaredRouteTest, StepOfTheOtherDirectionDoesNotDateAFalseDeclaration) {
+  servers[5].forward_delay = 700us;
+  servers[5].reverse_delay = 100us;
+  synchronize_host();
+  servers[5].forward_delay = 100us;
+  run_for(3s);
+  EXPECT_EQ(get_states()[5], kDisproved);
+  EXPECT_EQ(get_status().servers[5].route_change_time, std::nullopt);
+}
+
 TEST(DeclarationMonitorTest, ImpossibleResidenceTimeIsNoEvidence) {
   const auto find_state = [](Duration elapsed, Duration residence) {
     DeclarationMonitor monitor({.server_count = 1});

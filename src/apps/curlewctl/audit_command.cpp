@@ -19,6 +19,7 @@ struct AuditOptions {
   std::optional<std::string> machine_id;
   bool use_html = false;
   bool fails_on_violation = false;
+  bool allows_untraceable_time = false;
 };
 
 Result<std::optional<UnixTime>> parse_period_end(std::string_view name,
@@ -33,7 +34,7 @@ Result<std::optional<UnixTime>> parse_period_end(std::string_view name,
   return *time;
 }
 
-/// Returns whether every host was within the tolerance for the whole period.
+/// Returns whether every host was within the tolerance of UTC for the whole period.
 Result<bool> print_audit(const AuditOptions& options, const AuditSettings& settings,
                          bool use_json) {
   const auto print_text = [](std::string_view text) {
@@ -46,14 +47,14 @@ Result<bool> print_audit(const AuditOptions& options, const AuditSettings& setti
     CURLEW_ASSIGN_OR_RETURN(const AuditReport report,
                             audit_host(options.state_directory, settings));
     print_report(report);
-    return report.host.durations.is_compliant();
+    return report.host.durations.is_compliant() && (options.allows_untraceable_time || !report.host.untraceable_period);
   }
   const auto directories = options.fleet_directories.empty()
                                ? std::span(&options.state_directory, 1)
                                : std::span(options.fleet_directories);
   CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(directories, settings));
   options.use_html ? write_audit_html(report, print_text) : print_report(report);
-  return report.totals.durations.is_compliant();
+  return report.totals.durations.is_compliant() && (options.allows_untraceable_time || report.untraceable_host_count == 0);
 }
 
 Result<int> run_audit(const AuditOptions& options, bool use_json) {
@@ -92,7 +93,9 @@ void add_audit_command(Command& program, const GlobalOptions& global) {
       .set_value_name("ID");
   command.add_flag("--html", options.use_html, "Print one printable HTML page");
   command.add_flag("--fail-on-violation", options.fails_on_violation,
-                   "Exit with code 3 unless every host was always within the tolerance");
+                   "Exit with code 3 unless every host was always within the tolerance of UTC");
+  command.add_flag("--allow-untraceable", options.allows_untraceable_time,
+                   "With --fail-on-violation, accept servers that have only a local clock");
   command.set_action([&options, &global] { return run_audit(options, global.use_json); });
 }
 

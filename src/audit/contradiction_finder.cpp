@@ -1,0 +1,146 @@
+#include "audit/contradiction_finder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "client/segment_builder.h"
+
+namespace curlew {
+namespace {
+
+/// How long an error may exceed the bound while a fresh quorum still agrees with it. See
+/// journal/fleet-audit.md.
+constexpr Duration kDetectionDelay = std::chrono::seconds{30};
+/// Four times the change of rate in a cooling fault. A faster change of time is a step.
+constexpr double kMaxOscillatorError = 100e-6;
+constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
+
+bool are_disjoint(const Reading& left, const Reading& right) {
+  return left.has_time() && right.has_time() &&
+         (left.latest_ns < right.earliest_ns || right.latest_ns < left.earliest_ns);
+}
+
+double subtract_times(std::int64_t left_ns, std::int64_t right_ns) {
+  return static_cast<double>(__int128_t{left_ns} - right_ns);
+}
+
+/// Returns whether `period` is near enough to the end of a month to hold a leap second.
+bool may_hold_leap_second(const Period& period) {
+  constexpr Duration kMargin = std::chrono::seconds{2};
+  const auto get_month = [](UnixTime time) {
+    const std::chrono::year_month_day date{std::chrono::floor<std::chrono::days>(time)};
+    return date.year() / date.month();
+  };
+  return get_month(period.begin - kMargin) != get_month(period.end + kMargin);
+}
+
+}  // namespace
+
+void ContradictionFinder::add_block(const HistoryBlock& block) {
+  const BlockTransition transition = dater_.start_block(block);
+  if (transition == BlockTransition::kRepetition) {
+    return;
+  }
+  if (transition >= BlockTransition::kCounterRestart) {
+    last_answering_segment_ = {};
+    last_fresh_time_.reset();
+    max_fresh_ticks_ = 0;
+  }
+  const Period block_period = dater_.visit_records(
+      block, [this](const ServedSpan& span) { add_span(span); },
+      [this](const AlarmRecord& record) {
+        if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
+          mark_contradiction(FailureCause::kFaultModel);
+        } else if (record.alarm.is_active && record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
+          mark_contradiction(FailureCause::kCounterDiscontinuity);
+        }
+      });
+  for (const Period& period : declaration_tracker_.add_block(block, block_period)) {
+    periods_by_cause_[FailureCause::kFalseDeclarations].add_period(period);
+  }
+}
+
+bool ContradictionFinder::is_contradicted(UnixTime served_time) const {
+  return served_time < get_stepped_period().end ||
+         std::ranges::any_of(periods_by_cause_, [served_time](const auto& entry) {
+           return entry.second.contains(served_time);
+         });
+}
+
+void ContradictionFinder::visit_periods(
+    const std::function<void(const Period&, FailureCause)>& handle_period) const {
+  if (const Period period = get_stepped_period(); !period.is_empty()) {
+    handle_period(period, FailureCause::kServerStep);
+  }
+  for (const auto& entry : periods_by_cause_) {
+    entry.second.visit_periods([&](const Period& period) { handle_period(period, entry.first); });
+  }
+}
+
+void ContradictionFinder::add_span(const ServedSpan& span) {
+  if (const Segment& segment = span.segment; segment.span_ticks != 0) {
+    // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
+    if (are_disjoint(evaluate_segment(last_answering_segment_, span.begin_counter),
+                     evaluate_segment(segment, span.begin_counter))) {
+      mark_contradiction(FailureCause::kFaultModel);
+    }
+    check_time_step(segment);
+    last_answering_segment_ = segment;
+    if (segment.fresh_ticks != 0 || !last_fresh_time_) {
+      last_fresh_time_ = dater_.estimate_time(segment.start_counter);
+      max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
+    }
+  }
+  last_span_end_ = dater_.estimate_time(span.end_counter);
+}
+
+void ContradictionFinder::mark_contradiction(FailureCause cause) {
+  if (!last_fresh_time_) {
+    return;
+  }
+  const double lookback_ns =
+      to_nanoseconds(kDetectionDelay) +
+      static_cast<double>(max_fresh_ticks_) * get_ns_per_tick(last_answering_segment_);
+  periods_by_cause_[cause].add_period(
+      {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns), last_span_end_});
+  last_fresh_time_.reset();
+}
+
+/// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
+/// shows since when they were ahead, unless it undoes the previous step.
+void ContradictionFinder::check_time_step(const Segment& segment) {
+  const Segment& previous = last_answering_segment_;
+  if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
+    return;
+  }
+  const double elapsed_ns = static_cast<double>(segment.start_counter - previous.start_counter) *
+                            get_ns_per_tick(previous);
+  TimeStep step{
+      .size_ns = subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
+      .uncertainty_ns = subtract_times(previous.latest_ns, previous.earliest_ns) +
+                        subtract_times(segment.latest_ns, segment.earliest_ns) +
+                        elapsed_ns * std::max(kMaxOscillatorError, previous.rate_bound_ppb * 1e-9)};
+  if (!(std::abs(step.size_ns) > step.uncertainty_ns)) [[likely]] {
+    return;
+  }
+  step.next_time = add_to_time(segment.target_time_ns, 0);
+  if (std::abs(std::abs(step.size_ns) - 1e9) <= step.uncertainty_ns &&
+      may_hold_leap_second({add_to_time(previous.target_time_ns, 0), step.next_time})) {
+    return;
+  }
+  if (!steps_.empty() && std::abs(steps_.back().size_ns + step.size_ns) <=
+                             steps_.back().uncertainty_ns + step.uncertainty_ns) {
+    periods_by_cause_[FailureCause::kServerStep].add_period(
+        {steps_.back().next_time, last_span_end_});
+    steps_.pop_back();
+    return;
+  }
+  step.doubt_end = std::max(get_stepped_period().end, step.size_ns < 0 ? last_span_end_ : kMinTime);
+  steps_.push_back(step);
+}
+
+Period ContradictionFinder::get_stepped_period() const {
+  return {kMinTime, steps_.empty() ? kMinTime : steps_.back().doubt_end};
+}
+
+}  // namespace curlew

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "audit/declaration_tracker.h"
+#include "audit/period_set.h"
+#include "audit/span_dater.h"
+
+namespace curlew {
+
+/// Finds the served times that later evidence in one machine's history puts in doubt.
+class ContradictionFinder {
+ public:
+  /// Blocks are added in the order of the history.
+  void add_block(const HistoryBlock& block);
+
+  [[nodiscard]] bool is_contradicted(UnixTime served_time) const;
+
+  /// Returns `reading`, or the status kUnknown if its time is in doubt.
+  [[nodiscard]] Reading filter_reading(const Reading& reading) const {
+    return reading.has_time() && is_contradicted(UnixTime{Duration{reading.time_ns}})
+               ? Reading{.counter = reading.counter, .status = ClockStatus::kUnknown}
+               : reading;
+  }
+
+  /// The periods of each cause come in ascending order.
+  void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
+
+ private:
+  /// A change of time between two estimates that no oscillator explains.
+  struct TimeStep {
+    double size_ns = 0;
+    double uncertainty_ns = 0;
+    /// The first time after the step.
+    UnixTime next_time;
+    /// The end of the answers that this step or an earlier one of `steps_` puts in doubt.
+    UnixTime doubt_end;
+  };
+
+  void add_span(const ServedSpan& span);
+  void mark_contradiction(FailureCause cause);
+  void check_time_step(const Segment& segment);
+  [[nodiscard]] Period get_stepped_period() const;
+
+  SpanDater dater_;
+  DeclarationTracker declaration_tracker_;
+  std::map<FailureCause, PeriodSet> periods_by_cause_;
+  /// The steps that no later one has undone.
+  std::vector<TimeStep> steps_;
+  UnixTime last_span_end_;
+
+  // The current run of the counter.
+  Segment last_answering_segment_;
+  /// The start of the last segment with a fresh quorum, or else of the first that answered.
+  std::optional<UnixTime> last_fresh_time_;
+  /// The longest that an exchange has counted as fresh.
+  CounterTicks max_fresh_ticks_ = 0;
+};
+
+}  // namespace curlew

@@ -1,0 +1,114 @@
+#include "audit/server_tracker.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "ntp/local_reference.h"
+
+namespace curlew {
+namespace {
+
+/// A server that changes its reference ID with each reply must not fill the report.
+constexpr std::size_t kMaxReferenceCount = 8;
+/// Every server is silent until its first reply after a start or a contradiction.
+constexpr Duration kMinSilenceDuration = std::chrono::seconds{5};
+
+/// As many such servers as may lie are outvoted like any other liars.
+bool follows_local_clocks(const HistoryBlock& block) {
+  std::set<std::pair<std::string_view, std::string_view>> votes;
+  for (const ServerRecord& server : block.servers) {
+    if (is_local_reference(server.stratum, server.reference_id)) {
+      votes.emplace(server.group, server.group.empty() ? server.name : std::string_view());
+    }
+  }
+  return block.declarations && votes.size() > block.declarations->tolerated_liar_count;
+}
+
+}  // namespace
+
+void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
+  for (std::size_t index = 0; index < block.servers.size(); ++index) {
+    add_rejections(block, index, add_server(block.servers[index], period));
+  }
+  if (follows_local_clocks(block)) {
+    std::optional<Period>& untraceable_period = report_.host.untraceable_period;
+    untraceable_period = untraceable_period.value_or(period).extend_over(period);
+  }
+}
+
+void ServerTracker::finish_report() {
+  for (const auto& [server_index, rejection] : open_rejections_) {
+    close_rejection(rejection);
+  }
+  const Duration max_duration = report_.host.period.get_duration();
+  report_.rejections.visit_elements([&](const ServerRejection& rejection) {
+    ServerSummary& server = report_.host.servers[rejection.server_index];
+    server.verdicts.set(static_cast<std::size_t>(rejection.verdict));
+    // Rejections overlap after a backward jump, and their sum must not exceed the period.
+    server.rejected_duration +=
+        std::min(rejection.period.get_duration(), max_duration - server.rejected_duration);
+  });
+}
+
+std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& period) {
+  std::vector<ServerSummary>& servers = report_.host.servers;
+  auto server = std::ranges::find_if(servers, [&record](const ServerSummary& summary) {
+    return summary.name == record.name && summary.address == record.address &&
+           summary.group == record.group && summary.declarations == record.declarations;
+  });
+  if (server == servers.end()) {
+    server = servers.insert(server,
+                            {record.name, record.address, record.group, record.declarations, period});
+  }
+  server->period = server->period.extend_over(period);
+  server->is_declaration_disproved |= record.is_declaration_disproved;
+  if (const ServerReference reference{record.stratum, record.reference_id};
+      record.stratum != 0 && server->references.size() < kMaxReferenceCount &&
+      std::ranges::count(server->references, reference) == 0) {
+    server->references.push_back(reference);
+  }
+  return server - servers.begin();
+}
+
+void ServerTracker::add_rejections(const HistoryBlock& block, std::size_t block_index,
+                                   std::size_t server_index) {
+  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
+    const ServerVerdict verdict = status->verdicts[block_index];
+    if (verdict == ServerVerdict::kAccepted) {
+      if (const auto ended = open_rejections_.extract(server_index)) {
+        close_rejection(ended.mapped());
+      }
+      continue;
+    }
+    const CounterTicks end_counter =
+        status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
+    const ServerRejection rejection{
+        {dater_.estimate_time(status->counter), dater_.estimate_time(end_counter)},
+        server_index,
+        verdict};
+    if (rejection.period.is_empty()) {
+      continue;
+    }
+    const auto [entry, is_first] = open_rejections_.try_emplace(server_index, rejection);
+    ServerRejection& previous = entry->second;
+    if (previous.verdict == verdict && is_adjacent(previous.period.end, rejection.period.begin)) {
+      previous.period.end = rejection.period.end;
+    } else if (!is_first) {
+      close_rejection(std::exchange(previous, rejection));
+    }
+  }
+}
+
+void ServerTracker::close_rejection(ServerRejection rejection) {
+  if (rejection.verdict == ServerVerdict::kSilent &&
+      rejection.period.get_duration() < kMinSilenceDuration) {
+    return;
+  }
+  rejection.period = rejection.period.intersect_with(requested_period_);
+  if (!rejection.period.is_empty()) {
+    report_.rejections.push_back(rejection);
+  }
+}
+
+}  // namespace curlew

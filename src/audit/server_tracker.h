@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+
+#include "audit/audit_report.h"
+#include "audit/span_dater.h"
+
+namespace curlew {
+
+/// Adds a host's servers, their rejections and their references to its report.
+class ServerTracker {
+ public:
+  /// Keeps `dater` and `report`.
+  ServerTracker(const SpanDater& dater, const Period& requested_period, AuditReport& report)
+      : dater_(dater), requested_period_(requested_period), report_(report) {}
+
+  /// `period` is the requested part of the block, and is not empty.
+  void add_block(const HistoryBlock& block, const Period& period);
+
+  /// Call once, when the report has its period.
+  void finish_report();
+
+ private:
+  /// Returns the server's index in the report.
+  [[nodiscard]] std::size_t add_server(const ServerRecord& record, const Period& period);
+  /// `block_index` and `server_index` are one server's indexes in `block` and in the report.
+  void add_rejections(const HistoryBlock& block, std::size_t block_index, std::size_t server_index);
+  void close_rejection(ServerRejection rejection);
+
+  const SpanDater& dater_;
+  Period requested_period_;
+  AuditReport& report_;
+  /// The rejections that the next block may continue, by server index.
+  std::map<std::size_t, ServerRejection> open_rejections_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,77 @@
+#include "audit/span_dater.h"
+
+#include <algorithm>
+
+#include "client/segment_builder.h"
+
+namespace curlew {
+
+UnixTime add_to_time(std::int64_t time_ns, double offset_ns) {
+  constexpr auto kMaxOffsetNs = static_cast<double>(kMaxTimeNs);
+  const std::int64_t sum_ns =
+      std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs) +
+      static_cast<std::int64_t>(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
+  return UnixTime{Duration{std::clamp(sum_ns, -kMaxTimeNs, kMaxTimeNs)}};
+}
+
+/// Before a run's first estimate, uses the block's first estimate, or else the system clock.
+BlockTransition SpanDater::start_block(const HistoryBlock& block) {
+  const BlockTransition transition = find_transition(block);
+  if (transition == BlockTransition::kRepetition) {
+    return transition;
+  }
+  if (transition >= BlockTransition::kCounterRestart) {
+    boot_id_ = block.counter_identity.boot_id;
+    run_id_ = block.run_id;
+    covered_counter_ = 0;
+    has_estimated_reference_ = false;
+  }
+  for (auto span = block.spans.begin(); !has_estimated_reference_ && span != block.spans.end();
+       ++span) {
+    adopt_reference(span->segment);
+  }
+  if (!has_estimated_reference_) {
+    reference_counter_ = block.end_counter;
+    reference_time_ns_ = block.system_time.time_since_epoch().count();
+    reference_ns_per_tick_ =
+        1e9 / static_cast<double>(block.counter_identity.nominal_ticks_per_second);
+  }
+  return transition;
+}
+
+UnixTime SpanDater::estimate_time(CounterTicks counter) const {
+  const double ticks = counter >= reference_counter_
+                           ? static_cast<double>(counter - reference_counter_)
+                           : -static_cast<double>(reference_counter_ - counter);
+  return add_to_time(reference_time_ns_, ticks * reference_ns_per_tick_);
+}
+
+BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
+  if (block.counter_identity.boot_id != boot_id_) {
+    return boot_id_ ? BlockTransition::kReboot : BlockTransition::kFirstBlock;
+  }
+  if (block.run_id != run_id_) {
+    return BlockTransition::kCounterRestart;
+  }
+  if (block.end_counter <= covered_counter_) {
+    return BlockTransition::kRepetition;
+  }
+  if (block.spans.empty() || block.spans.front().begin_counter == covered_counter_) {
+    return BlockTransition::kContinuation;
+  }
+  const ServedSpan& span = block.spans.front();
+  return span.begin_counter < covered_counter_ || span.is_start_of_page()
+             ? BlockTransition::kDaemonRestart
+             : BlockTransition::kOmission;
+}
+
+void SpanDater::adopt_reference(const Segment& segment) {
+  if (segment.span_ticks != 0) {
+    has_estimated_reference_ = true;
+    reference_counter_ = segment.start_counter;
+    reference_time_ns_ = segment.target_time_ns;
+    reference_ns_per_tick_ = get_ns_per_tick(segment);
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+
+#include "audit/history_block.h"
+#include "audit/timeline.h"
+
+namespace curlew {
+
+/// Consecutive estimates differ by at most two bounds. A smaller mismatch is not a gap.
+[[nodiscard]] inline bool is_adjacent(UnixTime previous_end, UnixTime begin) {
+  return std::chrono::abs(begin - previous_end) <= Duration{2 * kMaxBoundNs};
+}
+
+/// Saturates at kMaxTimeNs on each side.
+[[nodiscard]] UnixTime add_to_time(std::int64_t time_ns, double offset_ns);
+
+/// Returns the nanoseconds in one tick that the estimate of `segment` assumes.
+[[nodiscard]] inline double get_ns_per_tick(const Segment& segment) {
+  return static_cast<double>(segment.target_slope) /
+         static_cast<double>(std::uint64_t{1} << kFractionBits);
+}
+
+/// How a block follows its predecessor.
+enum class BlockTransition : std::uint8_t {
+  /// The writer repeated the block after a failed write. The caller must skip it.
+  kRepetition,
+  kContinuation,
+  /// Blocks of the same run are missing before it.
+  kOmission,
+  kDaemonRestart,
+  /// These three start a new run of the counter.
+  kCounterRestart,
+  kReboot,
+  kFirstBlock,
+};
+
+/// Walks the blocks of one machine in their stored order, and maps their counter values to UTC.
+class SpanDater {
+ public:
+  [[nodiscard]] BlockTransition start_block(const HistoryBlock& block);
+
+  /// Call after start_block(). Visits the alarms, and the parts of the spans that no earlier block
+  /// covers, in order. Returns the period of those parts.
+  Period visit_records(const HistoryBlock& block, const auto& handle_span,
+                       const auto& handle_alarm) {
+    auto alarm = block.alarms.begin();
+    const auto visit_alarms_before = [&](CounterTicks counter) {
+      for (; alarm != block.alarms.end() && alarm->counter < counter; ++alarm) {
+        handle_alarm(*alarm);
+      }
+    };
+    std::optional<UnixTime> begin_time;
+    for (ServedSpan span : block.spans) {
+      // A restarted daemon records the page's ring again.
+      span.begin_counter = std::max(span.begin_counter, covered_counter_);
+      if (span.begin_counter < span.end_counter) {
+        visit_alarms_before(span.begin_counter);
+        adopt_reference(span.segment);
+        handle_span(span);
+        if (!begin_time) {
+          begin_time = estimate_time(span.begin_counter);
+        }
+      }
+    }
+    visit_alarms_before(std::numeric_limits<CounterTicks>::max());
+    covered_counter_ = block.end_counter;
+    const UnixTime end_time = estimate_time(block.end_counter);
+    return {begin_time.value_or(end_time), end_time};
+  }
+
+  /// Maps a counter value near the last span to UTC, also where the host was unsynchronized.
+  [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const;
+
+ private:
+  [[nodiscard]] BlockTransition find_transition(const HistoryBlock& block) const;
+  void adopt_reference(const Segment& segment);
+
+  // The current run of the counter.
+  std::optional<std::string> boot_id_;
+  std::uint64_t run_id_ = 0;
+  CounterTicks covered_counter_ = 0;
+  CounterTicks reference_counter_ = 0;
+  std::int64_t reference_time_ns_ = 0;
+  double reference_ns_per_tick_ = 1;
+  bool has_estimated_reference_ = false;
+};
+
+}  // namespace curlew

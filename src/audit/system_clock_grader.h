@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "audit/audit_report.h"
+#include "audit/span_dater.h"
+
+namespace curlew {
+
+/// Grades the system clock by its largest possible error: its recorded offset plus the bound. The
+/// time between two samples gets the worse of their grades.
+class SystemClockGrader {
+ public:
+  /// Keeps `dater`. Ignores the times outside `requested_period`.
+  SystemClockGrader(const SpanDater& dater, const Period& requested_period, Duration tolerance)
+      : dater_(dater), requested_period_(requested_period), tolerance_(tolerance) {}
+
+  /// Call before the first block of each run of the counter.
+  void start_run() { last_sample_.reset(); }
+
+  /// Call with each span that the dater visits.
+  void add_span(const HistoryBlock& block, const ServedSpan& span);
+
+  void add_contradiction(const Period& period) {
+    timeline_.add_period({period, Grade::kContradicted});
+  }
+
+  [[nodiscard]] SystemClockSummary summarize_period(const Period& period) const;
+
+ private:
+  void add_sample(const Segment& segment, CounterTicks counter, std::int64_t system_time_ns);
+
+  const SpanDater& dater_;
+  Period requested_period_;
+  Duration tolerance_;
+  Timeline timeline_;
+  std::optional<OffsetRange> offset_range_;
+  /// Its period ends at the sample.
+  std::optional<GradedPeriod> last_sample_;
+};
+
+}  // namespace curlew
