@@ -74,3 +74,17 @@ Gathering saved 10% of the user time on four Zen 5 cores, and prefetching was wi
 The arena limit is for memory: on a loaded machine, 32 arenas retained 615 MiB. The rest of the time is
 cache and TLB misses on 4,000 buffers. Files that follow each other in time became slower, 0.85 s
 against 0.67 s for 3 x 10^7 events. Version 1 files take 0.97 s; a quarter of their buffers is held back.
+
+## Disorder
+
+Each input could hold 80 MiB of events while it waited for a late one. A hundred files, each with one event 2 s late,
+took over 1.5 GiB.
+
+| Option | Verdict |
+| --- | --- |
+| Divide the limit among the inputs | The merge then fails on files that it could merge before. |
+| Find the late events in a first pass | Excludes pipes, and one early event makes all the others late. |
+| Sorted runs in a temporary file | Chosen: 288 MiB on that input. The 80 MiB rule is gone. |
+
+`uncertain` stays exact across runs, from one extreme interval end for each run. The test against the pairwise
+definition passes with buffers from 1 byte, where every event is its own run.

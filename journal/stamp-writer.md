@@ -42,3 +42,25 @@ converted packet timestamps, unordered counter reads, a second daemon and every 
 | The same with the whole stamp and the page's identity | Chosen. In one alternating loop on Zen 5, a read took 1.259 ordered counter reads without the stores, 1.275 with them last, and 1.259 with them before the validation. On the loaded machine, `benchmarks/stamps` gave 1.32 (1.29 to 1.33) against 1.30 (1.29 to 1.32). |
 
 The result is one header field for each file, so one other stamp withdraws the order of the whole file.
+
+## After a fork
+
+The parent's idle thread finished the shared file at its maximum age, and the child then lost every event.
+Comparing the shared file offset could not tell that from a second writer, and saw nothing between two files.
+
+| Option | Verdict |
+| --- | --- |
+| No rotation by age until the next append | A program that only starts a child would keep its file open while it is idle. |
+| Finish the file at each fork | One small file for each child. |
+| A generation number in shared memory | Chosen. A process that finds only the end of the file continues in the next one. It also replaces an `lseek` for each write. |
+
+## File numbers and identifiers
+
+A restarted writer reused the names of archived files. It now continues after the highest number in the directory.
+That fails once every file is archived, so the directory also holds the next number as an extended attribute. A state
+file would be matched by users' globs, and numbers from the clock would change the documented names.
+
+To refuse a copy, the merge needs an identifier: two writers can have equal contents, such as one unsynchronized
+event each. A longer header would have raised the documented smallest `max_file_size` and made the files unreadable
+to an older merge during an upgrade. The end record had 8 unused bytes, so the format stays at version 2.
+The cost is that unfinished and compressed files are identified only by name.

@@ -104,8 +104,8 @@ typedef struct curlew_stamp_file curlew_stamp_file;
 
 /* Zero selects the default of each field. */
 typedef struct curlew_stamp_file_options {
-  /* Either limit enables rotation: "a.stamps" becomes "a.00000000.stamps" and so on, skipping the
-   * numbers that exist. The size is in bytes, and at least 168. */
+  /* Either limit enables rotation: "a.stamps" becomes "a.00000000.stamps" and so on, after the
+   * highest number so far. The size is in bytes, and at least 168. */
   uint64_t max_file_size;
   uint64_t max_file_age_ns;
   /* Events take 24 bytes each. The default is 4,194,304, and the maximum 2^32. */
