@@ -27,9 +27,15 @@ void log_alarm(const Alarm& alarm, Log& log) {
 }
 
 void log_status_changes(const HostStatus& previous, const HostStatus& current, Log& log) {
+  // After a restart, the page answers before the host has an estimate.
+  const bool is_serving = is_routine(current.limit) || current.limit == ServiceLimit::kHoldover;
   log_change(previous.limit, current.limit,
-             current.estimate ? "serving time; limit" : "unsynchronized; limit",
+             is_serving ? "serving time; limit" : "unsynchronized; limit",
              get_description(current.limit), log);
+  if (current.vote_count != previous.vote_count && current.vote_count < current.servers.size()) {
+    log.write_line(LogLevel::kInfo, "servers: {}, votes: {}, tolerated liars: {}",
+                   current.servers.size(), current.vote_count, current.tolerated_liar_count);
+  }
   for (std::size_t index = 0; index < previous.servers.size(); ++index) {
     const ServerStatus& server = current.servers[index];
     log_change(previous.servers[index].verdict, server.verdict, server.name, server.reason, log);

@@ -48,6 +48,27 @@ def test_liar_with_two_names_has_one_vote(tmp_path: Path) -> None:
     assert sorted(source["exchange_count"] > 0 for source in sources[:2]) == [False, True]
 
 
+def test_included_paths_and_groups_count_once(tmp_path: Path) -> None:
+    with start_scripted_servers(4) as servers:
+        servers[0].offset_ns = servers[1].offset_ns = 10**9
+        host = Host(tmp_path, get_addresses(servers), 'include = "*.conf"')
+        (tmp_path / "rack.conf").write_text(
+            "".join(
+                f'[[server]]\naddress = "{server.address}"\n{setting}\n'
+                for server, setting in [
+                    (servers[0], 'group = "antenna"'),
+                    (servers[1], 'group = "antenna"'),
+                    (servers[0], 'source_address = "127.0.0.9"'),
+                ]
+            )
+        )
+        with host.start_daemon():
+            expected = ["falseticker", "falseticker", "accepted", "accepted", "falseticker"]
+            wait_until(lambda: host.get_verdicts() == expected, "three paths of one liar")
+            assert host.wait_for_status(state="serving")["tolerated_liar_count"] == 1
+            host.read_checked_time()
+
+
 def test_server_listed_by_its_ipv4_and_ipv6_addresses_has_one_vote(tmp_path: Path) -> None:
     with ScriptedServer() as ipv4_server:
         try:
