@@ -51,7 +51,8 @@ void ContradictionFinder::add_block(const HistoryBlock& block) {
       [this](const AlarmRecord& record) {
         if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
           mark_contradiction(FailureCause::kFaultModel);
-        } else if (record.alarm.is_active && record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
+        } else if (record.alarm.is_active &&
+                   record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
           mark_contradiction(FailureCause::kCounterDiscontinuity);
         }
       });
@@ -128,6 +129,7 @@ void ContradictionFinder::check_time_step(const Segment& segment) {
       may_hold_leap_second({add_to_time(previous.target_time_ns, 0), step.next_time})) {
     return;
   }
+  mark_contradiction(FailureCause::kFaultModel);
   if (!steps_.empty() && std::abs(steps_.back().size_ns + step.size_ns) <=
                              steps_.back().uncertainty_ns + step.uncertainty_ns) {
     periods_by_cause_[FailureCause::kServerStep].add_period(

@@ -32,6 +32,11 @@ CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const au
 
 FailureCauses find_server_causes(const StatusRecord& status) {
   FailureCauses causes;
+  // A host that is acquiring time counts every server as silent until its next reply.
+  if (status.limit == ServiceLimit::kContradiction ||
+      std::ranges::count(status.verdicts, ServerVerdict::kSilent) == std::ssize(status.verdicts)) {
+    return causes;
+  }
   for (const ServerVerdict verdict : status.verdicts) {
     if (verdict == ServerVerdict::kOutlier || verdict == ServerVerdict::kFalseticker ||
         verdict == ServerVerdict::kSelfContradictory) {
@@ -101,7 +106,8 @@ void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segme
         return grade_bound(segment, evaluate_bound(segment, counter)) == entry.grade;
       });
       last_bound = evaluate_bound(segment, part_end - 1);
-      entry.period.end = std::max(period.begin, std::min(dater_.estimate_time(part_end), period.end));
+      entry.period.end =
+          std::max(period.begin, std::min(dater_.estimate_time(part_end), period.end));
     }
     entry.max_bound = std::max(first_bound, last_bound).value_or(Duration::zero());
     if (entry.grade >= Grade::kAboveTolerance) {

@@ -51,7 +51,7 @@ class CaptureStampReader final : public StampReader {
         CURLEW_ASSIGN_OR_RETURN(
             window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
       }
-      append_packet(batch, packet, window->restamper);
+      append_packet(batch, packet, *window);
     }
     add_warnings();
     CURLEW_RETURN_IF_ERROR(next_packet_);
@@ -77,20 +77,20 @@ class CaptureStampReader final : public StampReader {
   }
 
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
-                     const SystemTimeRestamper& restamper) {
+                     const HostHistory::Window& window) {
     ++packet_count_;
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const Reading reading =
-        restamper.convert_system_time(UnixTime{Duration{packet.time_ns}}, packet.resolution_ns);
+        window.convert_system_time(UnixTime{Duration{packet.time_ns}}, packet.resolution_ns);
     if (const auto stamp = reading.get_stamp();
         stamp && append_synchronized(batch, *stamp, payload)) {
       correction_ns_ = stamp->time_ns - packet.time_ns;
       correction_end_ns_ = 0;
     } else {
       unknown_count_ += reading.status == ClockStatus::kUnknown ? 1 : 0;
-      slew_warning_ = slew_warning_ ? slew_warning_ : restamper.get_slew_warning();
+      slew_warning_ = slew_warning_ ? slew_warning_ : window.restamper.get_slew_warning();
       if (packet.time_ns >= correction_end_ns_) {
-        find_next_correction(packet.time_ns, restamper);
+        find_next_correction(packet.time_ns, window);
       }
       append_unsynchronized(batch, std::max(get_last_time_ns(), packet.time_ns + correction_ns_),
                             payload);
@@ -106,13 +106,13 @@ class CaptureStampReader final : public StampReader {
 
   /// A packet without a bounded time is sorted by the system clock's error at the end of the gap,
   /// so that the packets after the gap do not precede it. If there is no end, the last error stays.
-  void find_next_correction(std::int64_t system_time_ns, const SystemTimeRestamper& restamper) {
+  void find_next_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
     constexpr std::int64_t kToleranceNs = 100'000;
     constexpr std::int64_t kRetryIntervalNs = 1'000'000'000;
     const std::int64_t max_distance_ns = catalog_.get_window_duration().count();
     const auto try_distance = [&](std::int64_t distance_ns) {
       const std::int64_t time_ns = system_time_ns + distance_ns;
-      const Reading reading = restamper.convert_system_time(UnixTime{Duration{time_ns}});
+      const Reading reading = window.convert_system_time(UnixTime{Duration{time_ns}});
       correction_ns_ = reading.has_time() ? reading.time_ns - time_ns : correction_ns_;
       return reading.has_time();
     };
@@ -135,7 +135,8 @@ class CaptureStampReader final : public StampReader {
     if (unknown_count_ > 0) {
       warnings.push_back(fmt::format(
           "{}: {} of {} packets have no unique record in the history in {}: it was copied too "
-          "early, the system clock was stepped, or curlewd was not running",
+          "early, the system clock was stepped, curlewd was not running, or curlewctl audit grades "
+          "their times as contradicted",
           file_.get_path(), unknown_count_, packet_count_,
           history_.get_state_directory().string()));
     }

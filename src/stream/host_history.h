@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "audit/contradiction_finder.h"
 #include "audit/restamper.h"
 #include "common/result.h"
 
@@ -21,6 +22,14 @@ class HostHistory {
     std::int64_t first_ns;
     std::int64_t last_ns;
     SystemTimeRestamper restamper;
+    std::shared_ptr<const ContradictionFinder> contradiction_finder;
+
+    /// As that of `restamper`, but gives no time that later evidence puts in doubt.
+    [[nodiscard]] Reading convert_system_time(UnixTime time,
+                                              std::uint32_t resolution_ns = 1) const {
+      return contradiction_finder->filter_reading(
+          restamper.convert_system_time(time, resolution_ns));
+    }
 
     [[nodiscard]] bool contains_time(std::int64_t time_ns) const {
       return first_ns <= time_ns && time_ns <= last_ns;
@@ -51,6 +60,7 @@ class HostHistory {
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
   // The first load sets these.
   std::optional<std::string> host_name_;
+  std::shared_ptr<const ContradictionFinder> contradiction_finder_;
   std::vector<std::string> defects_;
 };
 

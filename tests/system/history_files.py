@@ -24,7 +24,11 @@ class Block:
     is_route_compensated: bool = False
     host_name: str = "capture-1"
     machine_id: str = "aa"
+    liar_count: int = 2
     boot_id: str = "boot"
+    reference: bytes = b"GPS\0"
+    # Served time minus true time.
+    served_error_ns: int = 0
     # System time minus true time.
     system_error_ns: int = 0
     # Whether the kernel reported a step before the first sample.
@@ -33,7 +37,7 @@ class Block:
     def encode_span(self) -> bytes:
         begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
         lines = b"".join(
-            struct.pack("<qQ", EPOCH_NS + begin + offset_ns, 1 << 46)
+            struct.pack("<qQ", EPOCH_NS + begin + self.served_error_ns + offset_ns, 1 << 46)
             for offset_ns in (0, 0, -self.bound_ns, self.bound_ns)
         )
         return (
@@ -53,9 +57,9 @@ class Block:
             struct.pack("<I", 1) + self.encode_span(),
             struct.pack("<II", 0, 0),
             encode_string(self.host_name),
-            struct.pack("<BI3d", 1, 2, 500_000, 15_000, 100),
+            struct.pack("<BI3d", 1, self.liar_count, 500_000, 15_000, 100),
             encode_string("192.0.2.1:123"),
-            struct.pack("<BIqqBBq", 1, int.from_bytes(b"GPS\0", "big"), 90_000, 80_000, 0, 1, 5000),
+            struct.pack("<B4sqqBBq", 1, self.reference[::-1], 90_000, 80_000, 0, 1, 5000),
             struct.pack("<I", len(sample_counters)),
             *(
                 struct.pack("<QQqq", counter, counter, system_origin_ns + counter, counter)

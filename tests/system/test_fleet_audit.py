@@ -83,11 +83,71 @@ def test_history_of_another_machine_does_not_count(tmp_path: Path) -> None:
     assert run_program("curlewctl", "audit", tmp_path, "--machine-id", "cc").returncode == 2
 
 
-def test_copied_history_is_a_defect_and_a_repeated_directory_is_refused(tmp_path: Path) -> None:
+def test_copied_history_fails_and_a_repeated_directory_is_refused(tmp_path: Path) -> None:
     directories = [write_history(tmp_path / name, Block(0, 10)) for name in "ab"]
-    assert "also wrote the history in" in query_audit(*directories)["hosts"][1]["defects"][0]
+    hosts = query_audit(*directories)["hosts"]
+    assert [host["within_tolerance"] for host in hosts] == [1, 0]
+    assert "also wrote the history in" in hosts[1]["defects"][0]
     result = run_program("curlewctl", "audit", directories[0], f"{directories[0]}/.")
     assert (result.returncode, "given twice" in result.stderr) == (2, True)
+
+
+def test_default_period_omits_only_the_seconds_in_which_hosts_start_and_flush(tmp_path: Path) -> None:
+    periods = {"a": (0, 100), "b": (2, 91), "late": (30, 100), "stopped": (0, 70)}
+    report = query_audit(
+        *(
+            write_history(tmp_path / name, Block(*period, machine_id=name))
+            for name, period in periods.items()
+        )
+    )
+    assert (report["from"][11:19], report["to"][11:19]) == ("08:00:02", "08:01:31")
+    assert [[period["causes"] for period in host["failed_periods"]] for host in report["hosts"]] == [
+        [],
+        [],
+        [["before_first_record"]],
+        [["after_last_record"]],
+    ]
+
+
+def test_gaps_have_their_causes(tmp_path: Path) -> None:
+    write_history(
+        tmp_path,
+        Block(0, 10),
+        Block(20, 30),
+        Block(40, 100, boot_id="next"),
+        Block(100, 110, boot_id="next", served_error_ns=5 * SECOND_NS),
+    )
+    (host,) = query_audit(tmp_path)["hosts"]
+    assert [period["causes"] for period in host["failed_periods"]] == [
+        ["missing_records"],
+        ["reboot"],
+        ["fault_model"],
+        ["time_jump"],
+    ]
+
+
+def test_local_clocks_are_not_traceable(tmp_path: Path) -> None:
+    write_history(
+        tmp_path, Block(0, 10, liar_count=0), Block(10, 20, liar_count=0, reference=b"LOCL")
+    )
+    report = query_audit(tmp_path)
+    assert report["untraceable_host_count"] == 1
+    assert report["hosts"][0]["untraceable"]["duration_ns"] == 10 * SECOND_NS
+    for arguments in ([tmp_path], ["--html", tmp_path], ["--state-dir", tmp_path]):
+        result = run_program("curlewctl", "audit", "--fail-on-violation", *arguments)
+        assert (result.returncode, "Passed" in result.stdout) == (3, False)
+        assert "Not traceable to UTC" in result.stdout
+    for option in ("--allow-untraceable", "--to=2027-01-15T08:00:10Z"):
+        assert run_program("curlewctl", "audit", "--fail-on-violation", option, tmp_path).returncode == 0
+
+
+def test_system_clock_is_graded_by_its_offset_plus_the_bound(tmp_path: Path) -> None:
+    write_history(
+        tmp_path, Block(0, 12, system_error_ns=60_000), Block(12, 22, system_error_ns=-61_000)
+    )
+    report = query_audit(tmp_path)
+    assert (report["failed_host_count"], report["failed_system_clock_count"]) == (0, 1)
+    assert report["hosts"][0]["system_clock"] == {"within_tolerance": 0.5, "max_error_ns": 101_000}
 
 
 def test_version_1_history_is_audited_in_a_fleet(tmp_path: Path) -> None:
@@ -118,13 +178,20 @@ def test_page_shows_names_as_text_and_fits_paper_and_a_phone(
 ) -> None:
     page_path = tmp_path / "audit.html"
     page_path.write_text(run_program("curlewctl", "audit", "--html", *fleet).stdout)
+    browser.set_window_size(1400, 800)
     browser.get(page_path.as_uri())
     text = browser.find_element(By.TAG_NAME, "body").text
     assert "Failed: 3 of 4 hosts" in text
     assert f"{MARKUP_NAME} bb FAILED 40.000000%" in text
+    assert f"capture-1 ({fleet[2]})" in text
+    assert "There is no record. The host's history ends here" in text
     # A landscape Letter page has 965 px between its margins.
     for media, width in (("print", 965), ("screen", 390)):
         browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": media})
         metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
         browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
         assert browser.execute_script("return document.documentElement.scrollWidth") <= width
+        assert browser.execute_script(
+            "return [...document.querySelectorAll('td')].every(cell =>"
+            " cell.getBoundingClientRect().right <= innerWidth && cell.scrollWidth <= cell.clientWidth)"
+        )

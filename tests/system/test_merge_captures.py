@@ -147,3 +147,13 @@ def test_refuses_bad_arguments(
     result = run_merge(fleet_directory, *arguments)
     assert (result.returncode, result.stdout) == (2, "")
     assert expected_message in result.stderr
+
+
+def test_packet_with_a_contradicted_time_gets_no_interval(tmp_path: Path) -> None:
+    write_history(tmp_path / "a", Block(0, 10, served_error_ns=-SECOND_NS), Block(10, 20))
+    packets = [(EPOCH_NS + second * SECOND_NS, make_frame("data")) for second in (5, 15)]
+    (tmp_path / "a/feed.pcap").write_bytes(encode_pcap(packets))
+    result = run_merge(tmp_path, "a/feed.pcap", "-o", "all.pcapng")
+    assert "1 of 2 packets have no unique record" in result.stderr
+    comments = read_fields(tmp_path / "all.pcapng", "frame.comment")
+    assert ["earliest_ns=" in comment for (comment,) in comments] == [False, True]

@@ -146,3 +146,20 @@ def test_existing_file_is_not_replaced(state_directory: Path) -> None:
     path.write_bytes(contents)
     result = run_restamp(state_directory, path, "--output", path)
     assert (result.returncode, result.stdout, path.read_bytes()) == (2, "", contents)
+
+
+@pytest.mark.parametrize(("column", "origin"), [("counter", 0), ("system_time_ns", EPOCH_NS)])
+def test_time_that_a_later_boot_contradicts_is_unknown(
+    tmp_path: Path, column: str, origin: int
+) -> None:
+    write_history(
+        tmp_path,
+        Block(0, 10, served_error_ns=SECOND_NS),
+        Block(100, 110, served_error_ns=SECOND_NS, boot_id="next"),
+        Block(110, 120, boot_id="next"),
+    )
+    for boot_id, second, expected in (("boot", 5, (1, "unknown")), ("next", 115, (0, "synchronized"))):
+        text = f"{column}\n{origin + second * SECOND_NS}\n"
+        result = run_restamp(tmp_path, "--boot-id", boot_id, "-", text=text)
+        assert (result.returncode, *read_column(result.stdout, "status")) == expected
+        assert ("contradicted" in result.stderr) == (result.returncode == 1)

@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/history_option.h"
 #include "apps/curlewctl/restamp_table.h"
+#include "audit/contradiction_finder.h"
 #include "audit/history_files.h"
 #include "audit/restamper.h"
 #include "common/text.h"
@@ -34,14 +36,17 @@ std::string normalize_boot_id(std::string_view boot_id) {
 }
 
 /// Calls `add_block` for the blocks of --boot-id, or else of the machine that wrote the newest.
-/// Returns the history's defects.
+/// Returns the history's defects. If `finder` is set, it gets the contradictions of all boots of
+/// that machine.
 Result<std::vector<std::string>> load_history(const RestampOptions& options, bool requires_one_boot,
-                                              const BlockHandler& add_block) {
+                                              const BlockHandler& add_block,
+                                              ContradictionFinder* finder) {
   const std::filesystem::path directory = options.state_directory / kHistoryDirectoryName;
-  const std::string machine_id = find_newest_machine_id(directory);
+  std::string machine_id = find_newest_machine_id(directory);
   const std::string selected_id = normalize_boot_id(options.boot_id.value_or(""));
   std::vector<std::string> boot_ids;
   std::string boot_list;
+  std::map<std::string, ContradictionFinder> finders_by_machine_id;
   const auto handle_block = [&](const HistoryBlock& block) {
     const CounterIdentity& identity = block.counter_identity;
     const std::string boot_id = normalize_boot_id(identity.boot_id);
@@ -50,7 +55,11 @@ Result<std::vector<std::string>> load_history(const RestampOptions& options, boo
       boot_list += fmt::format("\n  {}  from {}  on machine {}", identity.boot_id,
                                format_time(block.system_time), identity.machine_id);
     }
+    if (finder != nullptr) {
+      finders_by_machine_id[identity.machine_id].add_block(block);
+    }
     if (options.boot_id ? boot_id == selected_id : identity.machine_id == machine_id) {
+      machine_id = identity.machine_id;
       add_block(block);
     }
   };
@@ -61,19 +70,34 @@ Result<std::vector<std::string>> load_history(const RestampOptions& options, boo
         "--boot-id must name the boot in which the input was recorded. The history has:{}",
         boot_list);
   }
+  if (finder != nullptr) {
+    *finder = std::move(finders_by_machine_id[machine_id]);
+  }
   return defects;
 }
 
-/// Returns RestampPlan::read_blocks, whose first pass prints the history's defects.
-auto make_block_reader(const RestampOptions& options, bool requires_one_boot) {
-  return [&options, requires_one_boot,
-          is_first_pass = true](const BlockHandler& add_block) mutable -> Result<> {
+/// Returns a converter that gives no time which later evidence puts in doubt. Prints the history's
+/// defects. The last two arguments are as in RestampPlan.
+Result<ValueConverter> prepare_checked_conversion(const RestampOptions& options,
+                                                  bool requires_one_boot, const RestampTable& table,
+                                                  const auto& get_end_value,
+                                                  const auto& make_restamper) {
+  const auto finder = std::make_shared<ContradictionFinder>();
+  const auto read_blocks = [&options, requires_one_boot, finder, is_first_pass = true](
+                               const BlockHandler& add_block) mutable -> Result<> {
     CURLEW_ASSIGN_OR_RETURN(const auto defects,
-                            load_history(options, requires_one_boot, add_block));
+                            load_history(options, requires_one_boot, add_block,
+                                         is_first_pass ? finder.get() : nullptr));
     if (std::exchange(is_first_pass, false) && !defects.empty()) {
       fmt::print(stderr, "warning: {}\n", fmt::join(defects, "\nwarning: "));
     }
     return {};
+  };
+  CURLEW_ASSIGN_OR_RETURN(
+      ValueConverter convert_value,
+      prepare_conversion(table.get_values(), {read_blocks, get_end_value, make_restamper}));
+  return [finder, convert_value = std::move(convert_value)](std::size_t index, RestampValue value) {
+    return finder->filter_reading(convert_value(index, value));
   };
 }
 
@@ -88,13 +112,13 @@ Result<> restamp_counters(const RestampOptions& options, const RestampTable& tab
         [restamper](RestampValue counter) { return restamper->convert_counter(counter.value); }};
   };
   // Counter values repeat in every boot, so a default could give a plausible but wrong time.
-  const RestampPlan plan{make_block_reader(options, true), get_end_counter, make_restamper};
-  CURLEW_ASSIGN_OR_RETURN(const ValueConverter convert_counter,
-                          prepare_conversion(table.get_values(), plan));
+  CURLEW_ASSIGN_OR_RETURN(
+      const ValueConverter convert_counter,
+      prepare_checked_conversion(options, true, table, get_end_counter, make_restamper));
   if (const std::size_t unknown_count = table.print_rows(convert_counter); unknown_count != 0) {
     return make_failure(
         "{} of {} counter values have no unique record in the history, which curlewd writes every "
-        "10 s",
+        "10 s, or have one that curlewctl audit grades as contradicted",
         unknown_count, table.get_row_count());
   }
   return {};
@@ -120,15 +144,15 @@ Result<ValueConverter> load_system_times(const RestampOptions& options, const Re
     return RangeRestamper{[restamper](const HistoryBlock& block) { restamper->add_block(block); },
                           convert_time};
   };
-  return prepare_conversion(table.get_values(),
-                            {make_block_reader(options, false), get_end_time_ns, make_restamper});
+  return prepare_checked_conversion(options, false, table, get_end_time_ns, make_restamper);
 }
 
 Result<> print_system_times(const RestampTable& table, const ValueConverter& convert_time) {
   if (const std::size_t unknown_count = table.print_rows(convert_time); unknown_count != 0) {
     return make_failure(
         "{} of {} system times have no unique record in the history: they are from the last 10 s, "
-        "the system clock was stepped, or curlewd 0.2.0 or later was not running",
+        "the system clock was stepped, curlewd 0.2.0 or later was not running, or curlewctl audit "
+        "grades them as contradicted",
         unknown_count, table.get_row_count());
   }
   return {};
