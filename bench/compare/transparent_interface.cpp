@@ -40,7 +40,7 @@ class TransparentInterface final : public HostInterface {
       return std::nullopt;
     }
     return HostRequest{socket_index, *datagram.kernel_time - measure_realtime_origin(clock_),
-                       datagram.bytes};
+                       datagram.sender.get_port(), datagram.bytes};
   }
 
   bool send_reply(const HostReply& reply) override {
@@ -51,6 +51,8 @@ class TransparentInterface final : public HostInterface {
     }
     const HostFrame& frame = frames_[reply.host_index];
     const UdpSocket& socket = sockets_[reply.host_index];
+    SocketAddress host_address = reply.host_address;
+    host_address.set_port(reply.source_port);
     const UnixTime epoch = context_.plan.scenario.start_time;
     // A hold under poll_lockstep becomes server residence time.
     const Duration receive_shift =
@@ -70,7 +72,7 @@ class TransparentInterface final : public HostInterface {
     if (!trailer->fine_root_field.empty()) {
       append_fine_root_distance(decode_fine_root_distance(trailer->fine_root_field), packet);
     }
-    const bool is_sent = socket.send_datagram(packet.get_bytes(), reply.host_address);
+    const bool is_sent = socket.send_datagram(packet.get_bytes(), host_address);
     static_cast<void>(receive_batch_.receive_datagrams(discard_socket_));
     return is_sent;
   }

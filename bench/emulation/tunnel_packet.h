@@ -22,8 +22,9 @@ struct TunnelHeader {
   std::int64_t wire_time = 0;
   /// For an adaptive liar: the ends of the host's interval minus true time, in nanoseconds.
   std::array<std::int64_t, 2> context{};
-  /// The relay's own state: the request's source port, and its latency in the host.
+  /// The request's emulated port. One real socket carries all flows.
   std::uint16_t source_port = 0;
+  /// The relay's own state.
   std::uint32_t request_host_latency_ns = 0;
 
   bool operator==(const TunnelHeader&) const = default;

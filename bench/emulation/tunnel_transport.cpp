@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "bench/emulation/tunnel_packet.h"
+#include "bench/sim/source_ports.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
@@ -15,13 +16,20 @@ class TunnelTransport final : public ClientTransport {
       : socket_(std::move(socket)),
         relay_address_(relay_address),
         clocks_(std::move(clocks)),
-        host_index_(host_index) {}
+        host_index_(host_index),
+        ports_(socket_.get_local_address().get_port()) {}
 
   [[nodiscard]] int get_descriptor() const override { return socket_.get_descriptor(); }
 
+  [[nodiscard]] bool carries_all_flows() const override { return true; }
+  void set_flow_id(FlowId flow_id) override { source_port_ = ports_.open_port(flow_id); }
+
   bool send_request(ByteView bytes) override {
     const auto counter = static_cast<std::int64_t>(clocks_.read_counter());
-    encode_tunnel_packet({.host_index = host_index_, .request_time = counter, .wire_time = counter},
+    encode_tunnel_packet({.host_index = host_index_,
+                          .request_time = counter,
+                          .wire_time = counter,
+                          .source_port = source_port_},
                          bytes, datagram_);
     send_batch_.add_datagram(datagram_, relay_address_);
     return send_batch_.send_datagrams(socket_) == 0;
@@ -36,6 +44,7 @@ class TunnelTransport final : public ClientTransport {
     const std::optional<TunnelPacket> packet = decode_tunnel_packet(datagrams.front().bytes);
     // A wire time in the future belongs to an earlier boot. Empty bytes count as malformed.
     if (!packet || packet->header.host_index != host_index_ ||
+        !ports_.is_open(packet->header.source_port) ||
         static_cast<std::uint64_t>(packet->header.wire_time) > now) {
       return ReceivedReply{.counter_receive = now};
     }
@@ -49,6 +58,9 @@ class TunnelTransport final : public ClientTransport {
   SocketAddress relay_address_;
   TransportClocks clocks_;
   std::uint32_t host_index_;
+  /// They start at the real port, which differs after a restart.
+  sim::SourcePorts ports_;
+  sim::SourcePort source_port_ = 0;
   ReceiveBatch receive_batch_{1};
   SendBatch send_batch_{1};
   Bytes datagram_;

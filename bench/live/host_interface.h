@@ -5,6 +5,7 @@
 #include <span>
 
 #include "bench/sim/server_model.h"
+#include "bench/sim/source_ports.h"
 #include "platform/udp/datagram_batch.h"
 
 namespace curlew {
@@ -12,12 +13,15 @@ namespace curlew {
 struct HostRequest {
   std::size_t host_index = 0;
   sim::ScenarioTime send_time{};
+  sim::SourcePort source_port = 0;
   ByteView payload;
 };
 
 struct HostReply {
   std::size_t host_index = 0;
+  /// The sender of the latest request, and the port of the answered one.
   SocketAddress host_address;
+  sim::SourcePort source_port = 0;
   /// The host's transmit timestamp. It precedes the departure if the host cannot learn of a hold.
   sim::ScenarioTime send_time{};
   /// When the request left the host.

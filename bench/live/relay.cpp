@@ -64,7 +64,6 @@ struct Path {
   sim::NetworkPath network;
   /// Tells the relay what the server process will do.
   sim::ServerModel server;
-  /// Each request has its own source port.
   SocketAddress host_address;
   Bytes previous_reply;
   /// The send times of recent held requests by departure time, unless the host learns the latter.
@@ -80,7 +79,7 @@ struct Packet {
   ScenarioTime departure_time{};
   /// When this packet reaches the server or the host.
   ScenarioTime arrival_time{};
-  std::uint16_t source_port = 0;
+  sim::SourcePort source_port = 0;
   Duration request_host_latency{};
   Duration reply_host_latency{};
   Bytes payload;
@@ -142,7 +141,7 @@ class Relay {
         const std::optional<HostRequest> request = hosts_.decode_request(index, datagram);
         if (request && paths_.contains(request->host_index)) {
           paths_.at(request->host_index).host_address = datagram.sender;
-          schedule_request(*request, datagram.sender.get_port());
+          schedule_request(*request);
         }
       }
     }
@@ -156,15 +155,15 @@ class Relay {
     }
   }
 
-  void schedule_request(const HostRequest& request, std::uint16_t source_port) {
+  void schedule_request(const HostRequest& request) {
     Path& path = paths_.at(request.host_index);
     traffic_.request_count += is_scored(request.send_time) ? 1 : 0;
     Packet packet{.host_index = request.host_index,
                   .departure_time = path.network.draw_departure_time(request.send_time),
-                  .source_port = source_port,
+                  .source_port = request.source_port,
                   .payload = {request.payload.begin(), request.payload.end()}};
     const sim::Arrival arrival =
-        path.network.draw_arrival(Direction::kForward, packet.departure_time, source_port);
+        path.network.draw_arrival(Direction::kForward, packet.departure_time, request.source_port);
     packet.arrival_time = arrival.time;
     packet.request_host_latency = arrival.host_latency;
     if (packet.arrival_time == sim::kNever) {
@@ -280,11 +279,10 @@ class Relay {
   void deliver_reply(const Packet& packet) {
     const Path& path = paths_.at(packet.host_index);
     const auto held = path.send_times.find(packet.departure_time);
-    SocketAddress host_address = path.host_address;
-    host_address.set_port(packet.source_port);
     if (!hosts_.send_reply(
             {.host_index = packet.host_index,
-             .host_address = host_address,
+             .host_address = path.host_address,
+             .source_port = packet.source_port,
              .send_time = held != path.send_times.end() ? held->second : packet.departure_time,
              .departure_time = packet.departure_time,
              .arrival_time = packet.arrival_time,

@@ -39,7 +39,8 @@ class TunnelInterface final : public HostInterface {
     const sim::ScenarioTime now = plan_.clock.read_time();
     const std::optional<sim::ScenarioTime> send_time =
         get_machine(host_index).get_counter(now).find_time(packet->header.wire_time, now);
-    return send_time ? std::optional(HostRequest{host_index, *send_time, packet->payload})
+    return send_time ? std::optional(HostRequest{host_index, *send_time, packet->header.source_port,
+                                                 packet->payload})
                      : std::nullopt;
   }
 
@@ -51,7 +52,8 @@ class TunnelInterface final : public HostInterface {
     const ExchangeCounters counters = find_counters(reply, counter);
     encode_tunnel_packet({.host_index = static_cast<std::uint32_t>(reply.host_index),
                           .request_time = static_cast<std::int64_t>(counters.counter_send),
-                          .wire_time = static_cast<std::int64_t>(counters.counter_receive)},
+                          .wire_time = static_cast<std::int64_t>(counters.counter_receive),
+                          .source_port = reply.source_port},
                          reply.payload, datagram_);
     return socket_.send_datagram(datagram_, reply.host_address);
   }

@@ -8,12 +8,14 @@
 
 namespace curlew::sim {
 
-/// Identifies a source port of one path. A simulated host never uses a closed port again.
-using SourcePort = std::uint32_t;
+using SourcePort = std::uint16_t;
 
 /// The sockets that a simulated daemon has open for one server.
 class SourcePorts {
  public:
+  /// Ports are numbered in sequence.
+  explicit SourcePorts(SourcePort first_port = 0) : next_port_(first_port) {}
+
   /// Returns the port of `flow_id`. A new flow replaces the least recently used of kMaxFlowCount.
   SourcePort open_port(FlowId flow_id) {
     auto socket = std::ranges::find(sockets_, flow_id, &Socket::flow_id);
@@ -40,7 +42,7 @@ class SourcePorts {
 
   /// The most recently used comes first.
   std::vector<Socket> sockets_;
-  SourcePort next_port_ = 0;
+  SourcePort next_port_;
 };
 
 }  // namespace curlew::sim

@@ -27,7 +27,7 @@ HostNetwork::HostNetwork(const sim::Scenario& scenario, std::size_t host_index,
     paths_.push_back({static_cast<std::uint32_t>(index), scenario.servers[index].service_time,
                       scenario.servers[index].transmit_latency,
                       sim::NetworkPath(scenario, host_index, index),
-                      sim::ServerModel(scenario, host_index, index)});
+                      sim::ServerModel(scenario, host_index, index), sim::SourcePorts()});
   }
 }
 

@@ -14,10 +14,13 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
   const auto transport =
       open_tunnel_transport(peer.get_local_address(), {[] { return 900U; }}, 42).value();
   const Bytes payload{1, 2, 3};
+  transport->set_flow_id(7);
   ASSERT_TRUE(transport->send_request(payload));
   const ReceivedDatagram request = wait_for_datagram(peer, batch);
   EXPECT_EQ(request.bytes.size(), kTunnelHeaderSize + payload.size());
-  EXPECT_EQ(decode_tunnel_packet(request.bytes).value().header, (TunnelHeader{42, 900, 900}));
+  const std::uint16_t port = request.sender.get_port();
+  EXPECT_EQ(decode_tunnel_packet(request.bytes).value().header,
+            (TunnelHeader{42, 900, 900, {}, port}));
 
   const auto deliver_tunnel_packet = [&](const TunnelHeader& header) {
     Bytes datagram;
@@ -25,12 +28,18 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
     EXPECT_TRUE(peer.send_datagram(datagram, request.sender));
     return wait_for_reply(*transport);
   };
-  const ReceivedReply reply = deliver_tunnel_packet({42, 700, 800});
+  const ReceivedReply reply = deliver_tunnel_packet({42, 700, 800, {}, port});
   EXPECT_TRUE(std::ranges::equal(reply.bytes, payload));
   EXPECT_EQ(reply.counter_send, 700U);
   EXPECT_EQ(reply.counter_receive, 800U);
-  EXPECT_TRUE(deliver_tunnel_packet({.host_index = 43, .wire_time = 800}).bytes.empty());
-  EXPECT_TRUE(deliver_tunnel_packet({.host_index = 42, .wire_time = 901}).bytes.empty());
+  EXPECT_TRUE(deliver_tunnel_packet({43, 700, 800, {}, port}).bytes.empty());
+  EXPECT_TRUE(deliver_tunnel_packet({42, 700, 901, {}, port}).bytes.empty());
+
+  for (FlowId flow_id = 8; flow_id < 8 + kMaxFlowCount; ++flow_id) {
+    EXPECT_FALSE(deliver_tunnel_packet({42, 700, 800, {}, port}).bytes.empty());
+    transport->set_flow_id(flow_id);
+  }
+  EXPECT_TRUE(deliver_tunnel_packet({42, 700, 800, {}, port}).bytes.empty());
 }
 
 class TunnelHandlerTest : public testing::Test {

@@ -103,6 +103,44 @@ def test_host_settings_and_conditions_give_the_score_of_simulate(tmp_path: Path)
     assert score["requests_per_path_second"] == pytest.approx(2, rel=0.2)
 
 
+def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
+    tmp_path: Path,
+) -> None:
+    servers = ", ".join(
+        f'{{name = "{group}-{network}", site = "a", group = "{group}", network = "{network}", '
+        'transmit_latency = "300us"}'
+        for group in "xyz"
+        for network in ("red", "blue")
+    )
+    scenario = tmp_path / "deployment.toml"
+    scenario.write_text(
+        f"""
+        name = "deployment"
+        duration = "310s"
+        warmup = "300s"
+        dscp = 46
+        priority_dscp = 46
+        hardware_timestamps = true
+        site = [{{name = "a", hosts = 8}}]
+        server = [{servers}]
+        link = [{{between = ["a", "a"], delay = "20us"}}]
+        condition = [
+          {{kind = "latency", delay = "300us", awake_delay = "300us"}},
+          {{kind = "congestion", standing = "300us"}},
+          {{kind = "route_change", forward = "3ms", servers = ["x-red", "y-red", "z-blue"]}},
+        ]
+        """
+    )
+    with start_live_bench(scenario) as bench:
+        score = read_score(bench, expected_exit_code=0)
+    result = run_program("curlew-bench", "simulate", scenario, "--json", cwd=tmp_path)
+
+    # Each feature removes at least 300 us.
+    assert score["bound_us"]["p50"] < 100
+    expected_bound_us = json.loads(result.stdout)["bound_us"]["p50"]
+    assert score["bound_us"]["p50"] == pytest.approx(expected_bound_us, rel=0.3)
+
+
 def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_path: Path) -> None:
     directories = []
     for signal_number in (signal.SIGKILL, signal.SIGINT):
