@@ -20,8 +20,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The end of the warmup runs in real time, so that every daemon is up before the first probe.
-constexpr Duration kMinLeadTime = 4s;
+/// The end of the warmup runs in real time, so that every daemon is up and in interleaved mode
+/// before the first probe.
+constexpr Duration kMinLeadTime = 8s;
 
 /// The hand-over is a restart, which widens the bound for about this long. A run waits for that to
 /// end, for at most a tenth of its scored duration.

@@ -108,7 +108,7 @@ def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
 ) -> None:
     servers = ", ".join(
         f'{{name = "{group}-{network}", site = "a", group = "{group}", network = "{network}", '
-        'transmit_latency = "300us"}'
+        'transmit_latency = "60us", fine_root_distance = true}'
         for group in "xyz"
         for network in ("red", "blue")
     )
@@ -116,8 +116,8 @@ def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
     scenario.write_text(
         f"""
         name = "deployment"
-        duration = "310s"
-        warmup = "300s"
+        duration = "70m10s"
+        warmup = "70m"
         dscp = 46
         priority_dscp = 46
         hardware_timestamps = true
@@ -135,8 +135,8 @@ def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
         score = read_score(bench, expected_exit_code=0)
     result = run_program("curlew-bench", "simulate", scenario, "--json", cwd=tmp_path)
 
-    # Each feature removes at least 300 us.
-    assert score["bound_us"]["p50"] < 100
+    # Without any one of the features, the bound would be at least 50 us plus the queues.
+    assert score["bound_us"]["p50"] < 60
     expected_bound_us = json.loads(result.stdout)["bound_us"]["p50"]
     assert score["bound_us"]["p50"] == pytest.approx(expected_bound_us, rel=0.3)
 
