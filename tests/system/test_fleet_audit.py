@@ -114,7 +114,7 @@ def test_gaps_have_their_causes(tmp_path: Path) -> None:
         tmp_path,
         Block(0, 10),
         Block(20, 30),
-        Block(40, 100, boot_id="next"),
+        *(Block(second, second + 10, boot_id="next") for second in range(40, 100, 10)),
         Block(100, 110, boot_id="next", served_error_ns=5 * SECOND_NS),
     )
     (host,) = query_audit(tmp_path)["hosts"]
