@@ -1,6 +1,9 @@
 #include "apps/curlewctl/survey/bound_prediction.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
 
 #include "apps/curlewctl/advice/path_description.h"
 
@@ -19,6 +22,17 @@ Duration compute_bound(const Estimate& estimate, Duration age) {
   };
   return std::max(estimate.time - bound.earliest + compute_drift(bound.max_rate, estimate.rate),
                   bound.latest - estimate.time + compute_drift(estimate.rate, bound.min_rate));
+}
+
+/// Keeps the last exchange of each train, which leaves the highest rate at which a daemon polls.
+/// The result is in order of arrival.
+void thin_exchanges(std::vector<SurveyExchange>& exchanges) {
+  std::ranges::stable_sort(exchanges, std::greater{}, &Exchange::counter_receive);
+  std::set<std::pair<std::size_t, std::uint32_t>> trains;
+  std::erase_if(exchanges, [&trains](const SurveyExchange& exchange) {
+    return !trains.emplace(exchange.server_index, exchange.train_index).second;
+  });
+  std::ranges::reverse(exchanges);
 }
 
 std::optional<Duration> find_median(std::vector<Duration> values) {
@@ -49,7 +63,7 @@ BoundPrediction predict_bound(std::vector<SurveyExchange> exchanges,
                               std::span<const MinDelays> min_delays, EstimatorSettings settings) {
   settings.use_route_floors = false;
   const std::unique_ptr<Estimator> estimator = make_feed_forward_estimator(settings);
-  std::ranges::stable_sort(exchanges, {}, &Exchange::counter_receive);
+  thin_exchanges(exchanges);
   const CounterTime start = exchanges.front().counter_receive;
   const Duration span = exchanges.back().counter_receive - start;
   const Duration interval =
