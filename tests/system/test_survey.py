@@ -60,7 +60,10 @@ def test_declarations_hold_for_the_shortest_route_and_can_be_included(tmp_path: 
     assert table.keys() == {"name", "min_forward_delay", "min_reverse_delay"}
     assert 1.5 < float(table["min_forward_delay"].removesuffix("ms")) < 2
     (tmp_path / "rack.toml").write_text(output)
-    assert json.loads(host.run_control("check-config", host.config_path, "--json").stdout)["advice"] == ""
+    assert (
+        json.loads(host.run_control("check-config", host.config_path, "--json").stdout)["advice"]
+        == ""
+    )
 
 
 def test_path_behind_a_standing_queue_gets_no_proposal(tmp_path: Path) -> None:
