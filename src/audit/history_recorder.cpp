@@ -71,6 +71,13 @@ void HistoryRecorder::record_clock_sample(const ClockSample& sample, bool is_ste
   }
 }
 
+void HistoryRecorder::record_max_slew(std::optional<std::uint32_t> max_slew_ppm) {
+  if (max_slew_ppm != block_.max_slew_ppm && !block_.clock_samples.empty()) {
+    close_block();
+  }
+  block_.max_slew_ppm = max_slew_ppm;
+}
+
 void HistoryRecorder::record_alarm(const Alarm& alarm, CounterTicks now) {
   record_page(now);
   block_.alarms.push_back({now, alarm});

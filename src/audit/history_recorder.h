@@ -27,6 +27,8 @@ class HistoryRecorder {
                      CounterTicks now);
   /// `is_step_reported` is as for SystemClockMap::add_sample(), and is stored as a repetition.
   void record_clock_sample(const ClockSample& sample, bool is_step_reported = false);
+  /// Applies to the clock samples that follow.
+  void record_max_slew(std::optional<std::uint32_t> max_slew_ppm);
   void record_alarm(const Alarm& alarm, CounterTicks now);
 
   /// Returns whether take_blocks() should be called: every 10 s, after an alarm, and before the

@@ -93,7 +93,7 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
   for (std::size_t index = 0; index < samples.size(); ++index) {
     const bool is_step_reported =
         index + 1 < samples.size() && samples[index + 1] == samples[index];
-    boots_.back().clock_map.add_sample(samples[index], is_step_reported);
+    boots_.back().clock_map.add_sample(samples[index], is_step_reported, block.max_slew_ppm);
   }
 }
 

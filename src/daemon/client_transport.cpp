@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "daemon/hardware_timestamper.h"
 #include "ntp/packet.h"
 #include "platform/udp/datagram_batch.h"
 
@@ -17,6 +18,8 @@ struct SentRequest {
   Bytes bytes;
   TransportSample sample_before_send;
   std::uint64_t counter_send = 0;
+  HardwareTimestamper::Readings nic_readings_before_send;
+  std::optional<HardwareTimestamp> hardware_time;
 };
 
 bool is_reply_to(ByteView reply_bytes, ByteView request_bytes) {
@@ -50,7 +53,14 @@ class KernelTransport final : public ClientTransport {
     std::ranges::rotate(requests_, requests_.end() - 1);
     SentRequest& request = requests_.front();
     request.bytes.assign(bytes.begin(), bytes.end());
-    send_batch_.add_datagram(bytes, server_address_, {.request_timestamp = true});
+    HardwareTimestamper* const timestamper = clocks_.hardware_timestamper.get();
+    send_batch_.add_datagram(
+        bytes, server_address_,
+        {.request_timestamp = true, .request_hardware_timestamp = timestamper != nullptr});
+    if (timestamper != nullptr) {
+      request.hardware_time.reset();
+      request.nic_readings_before_send = timestamper->read_clocks(clocks_);
+    }
     request.sample_before_send = clocks_.take_sample();
     request.counter_send = request.sample_before_send.reading.counter.latest;
     if (send_batch_.send_datagrams(socket_) != 0) {
@@ -72,14 +82,39 @@ class KernelTransport final : public ClientTransport {
     if (request == nullptr) {
       return ReceivedReply{.bytes = datagram.bytes, .counter_receive = clocks_.read_counter()};
     }
-    return ReceivedReply{
+    ReceivedReply reply{
         .bytes = datagram.bytes,
         .counter_receive =
             clocks_.locate_packet(datagram.kernel_time, request->sample_before_send).latest,
         .counter_send = request->counter_send};
+    if (clocks_.hardware_timestamper) {
+      narrow_with_hardware_timestamps(*request, datagram, reply);
+    }
+    return reply;
   }
 
  private:
+  void narrow_with_hardware_timestamps(const SentRequest& request, const ReceivedDatagram& datagram,
+                                       ReceivedReply& reply) {
+    HardwareTimestamper& timestamper = *clocks_.hardware_timestamper;
+    std::ignore = timestamper.read_clocks(clocks_);
+    const auto locate_timestamp = [&](const std::optional<HardwareTimestamp>& timestamp) {
+      return HardwareTimestamper::locate_timestamp(timestamp, request.nic_readings_before_send);
+    };
+    const std::optional<CounterRange> arrival = locate_timestamp(datagram.hardware_time);
+    if (arrival && !request.hardware_time) {
+      timestamper.wait_for_timestamp(get_descriptor(), [&] {
+        read_transmit_timestamps();
+        return request.hardware_time.has_value();
+      });
+    }
+    const ExchangeCounters counters =
+        apply_hardware_timestamps({request.counter_send, reply.counter_receive},
+                                  locate_timestamp(request.hardware_time), arrival);
+    reply = {reply.bytes, counters.counter_receive, counters.counter_send,
+             counters.has_hardware_send, counters.has_hardware_receive};
+  }
+
   [[nodiscard]] SentRequest* find_request(ByteView packet, bool (*is_match)(ByteView, ByteView)) {
     const auto match = std::ranges::find_if(
         requests_, [&](const SentRequest& request) { return is_match(packet, request.bytes); });
@@ -88,15 +123,18 @@ class KernelTransport final : public ClientTransport {
 
   void read_transmit_timestamps() {
     while (true) {
-      const auto datagrams = receive_batch_.receive_transmit_timestamps(socket_);
+      const auto datagrams = timestamp_batch_.receive_transmit_timestamps(socket_);
       if (datagrams.empty()) {
         return;
       }
-      if (SentRequest* const request = find_request(datagrams.front().bytes, is_frame_of)) {
+      const ReceivedDatagram& datagram = datagrams.front();
+      SentRequest* const request = find_request(datagram.bytes, is_frame_of);
+      if (request != nullptr && datagram.hardware_time) {
+        request->hardware_time = datagram.hardware_time;
+      } else if (request != nullptr) {
         // Stacked devices can each report the request. The reply is later than all of them.
         request->counter_send =
-            clocks_.locate_packet(datagrams.front().kernel_time, request->sample_before_send)
-                .earliest;
+            clocks_.locate_packet(datagram.kernel_time, request->sample_before_send).earliest;
       }
     }
   }
@@ -105,6 +143,8 @@ class KernelTransport final : public ClientTransport {
   SocketAddress server_address_;
   TransportClocks clocks_;
   ReceiveBatch receive_batch_{1};
+  /// Separate, because a late timestamp is read while the reply is held.
+  ReceiveBatch timestamp_batch_{1};
   SendBatch send_batch_{1};
   /// The latest first.
   std::vector<SentRequest> requests_;
@@ -117,7 +157,10 @@ Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddre
                                                                const TransportOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
                           UdpSocket::open_connected_socket(
-                              server_address, {.use_kernel_timestamps = true, .dscp = options.dscp},
+                              server_address,
+                              {.use_kernel_timestamps = true,
+                               .use_hardware_timestamps = clocks.hardware_timestamper != nullptr,
+                               .dscp = options.dscp},
                               options.source_address));
   return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
 }

@@ -20,10 +20,13 @@ struct ReceivedReply {
   std::uint64_t counter_receive = 0;
   /// Not after the departure of the request that `bytes` answers; unset if unknown.
   std::optional<std::uint64_t> counter_send;
+  /// Whether each of the two rests on a NIC's timestamp.
+  bool has_hardware_send = false;
+  bool has_hardware_receive = false;
 };
 
 /// A client's socket for one server, with packet times in raw counter ticks. Several requests may
-/// be outstanding. Never blocks.
+/// be outstanding. Never blocks, except for up to 1 ms for a NIC's late transmit timestamp.
 class ClientTransport {
  public:
   virtual ~ClientTransport() = default;
@@ -50,7 +53,8 @@ struct TransportOptions {
   std::optional<SocketAddress> source_address;
 };
 
-/// Plain NTP over UDP, with kernel timestamps where the network driver supplies them.
+/// Plain NTP over UDP, with kernel timestamps where the network driver supplies them, and hardware
+/// timestamps if `clocks` has a timestamper.
 [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_kernel_transport(
     const SocketAddress& server_address, TransportClocks clocks,
     const TransportOptions& options = {});

@@ -13,6 +13,7 @@ Result<DaemonConfig> reload_config(const ConfigLoader& load_config, const Daemon
       {"log_level", config.log_level != current.log_level},
       {"trace_file", config.trace_file != current.trace_file},
       {"chrony_socket", config.chrony_socket != current.chrony_socket},
+      {"hardware_timestamps", config.hardware_timestamps != current.hardware_timestamps},
       {"history", config.history.is_enabled != current.history.is_enabled ||
                       config.history.max_byte_count != current.history.max_byte_count},
   });

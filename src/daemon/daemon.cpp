@@ -7,6 +7,7 @@
 #include "common/system_clock.h"
 #include "daemon/chrony_output.h"
 #include "daemon/history_output.h"
+#include "daemon/nic_monitor.h"
 #include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
@@ -60,8 +61,13 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
       suspend_monitor_([this] { return context_.platform.get_suspended_duration(); }),
       page_(std::move(page)),
       scale_(page_.description.ticks_per_second),
-      clocks_{[this] { return page_.counter.read_ticks(); },
-              static_cast<double>(scale_.get_ticks_per_second())},
+      clocks_{.read_counter = [this] { return page_.counter.read_ticks(); },
+              .ticks_per_second = static_cast<double>(scale_.get_ticks_per_second()),
+              .get_max_slew_ppm = [this] { return config_.max_slew_ppm; },
+              .hardware_timestamper =
+                  config_.hardware_timestamps.empty()
+                      ? nullptr
+                      : std::make_shared<HardwareTimestamper>(scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
       storage_(context.platform.open_state_directory(config_.state_directory), completions_),
       host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
@@ -208,6 +214,10 @@ void Daemon::add_outputs() {
   if (config_.history.is_enabled) {
     outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, status_, page_,
                                                        log_, storage_.get_worker(), completions_));
+  }
+  if (clocks_.hardware_timestamper) {
+    outputs_.push_back(std::make_unique<NicMonitor>(
+        config_.hardware_timestamps, clocks_.hardware_timestamper, log_, completions_));
   }
   if (!config_.trace_file.empty()) {
     outputs_.push_back(std::make_unique<TraceOutput>(config_, scale_, log_, completions_));

@@ -1,11 +1,14 @@
 #include "daemon/daemon_config.h"
 
+#include <net/if.h>
 #include <sys/un.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
 
+#include "client/clock_sample.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "daemon/chrony_config.h"
@@ -25,6 +28,8 @@ constexpr Duration kMaxPollInterval = 16s;
 constexpr Duration kMaxDeclaredDuration = 1s;
 // The longest DNS name with a port.
 constexpr std::size_t kMaxNameSize = 260;
+// The daemon reads the clock of each one twice in every exchange.
+constexpr std::size_t kMaxInterfaceCount = 8;
 constexpr std::size_t kMaxSocketPathSize = sizeof(sockaddr_un::sun_path) - 1;
 constexpr std::int64_t kMaxUnsigned32 = std::numeric_limits<std::uint32_t>::max();
 
@@ -156,6 +161,11 @@ class ConfigReader {
     config_.min_poll_interval = read_optional_duration(root.find_key("min_poll_interval"),
                                                        kMinPollInterval, config_.poll_interval);
     config_.dscp = static_cast<std::uint8_t>(root.find_key("dscp").get_integer(0, kMaxDscp));
+    if (const TomlValue value = root.find_key("max_slew_ppm"); value.is_present()) {
+      config_.max_slew_ppm =
+          static_cast<std::uint32_t>(std::ceil(value.get_number(0, kMaxSlewPpm)));
+    }
+    read_hardware_timestamps(root.find_key("hardware_timestamps"));
     config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
@@ -222,6 +232,18 @@ class ConfigReader {
       config_.warnings.push_back(
           fmt::format("chrony_config: {}; the feed pauses whenever it could form a timing loop",
                       result.error().message));
+    }
+  }
+
+  void read_hardware_timestamps(const TomlValue& list) {
+    for (const TomlValue& value : list.get_elements(0, kMaxInterfaceCount)) {
+      const std::string name = value.get_string();
+      if (name.empty() || name.size() >= IFNAMSIZ || name.starts_with('.') ||
+          name.find_first_of("/:* ") != std::string::npos || has_control_character(name)) {
+        value.report_error(
+            fmt::format("must be the name of a network interface, of 1 to {} bytes", IFNAMSIZ - 1));
+      }
+      config_.hardware_timestamps.push_back(name);
     }
   }
 

@@ -60,6 +60,10 @@ struct DaemonConfig {
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
   std::uint8_t dscp = 0;
+  /// The operator's limit on slews of the system clock.
+  std::optional<std::uint32_t> max_slew_ppm;
+  /// The names of the interfaces whose NICs' timestamps are used.
+  std::vector<std::string> hardware_timestamps;
   OscillatorEnvelope envelope;
   bool use_route_floors = true;
   /// The bound that the host must keep. Only the alerts use it.

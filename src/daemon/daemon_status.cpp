@@ -75,6 +75,12 @@ void visit_extension(MaybeConst<DaemonStatus> auto& status, std::uint32_t versio
               server.diagnostics.reverse_queueing, server.diagnostics.route_increase);
     }
   }
+  if (version > 2) {
+    for (auto& link : status.links) {
+      auto& use = link.hardware_timestamps;
+      visitor(use.has_send, use.has_receive, use.reply_count, use.send_count, use.receive_count);
+    }
+  }
 }
 
 struct StatusFormat : FixedWidthFormat {

@@ -14,11 +14,30 @@ inline constexpr std::uint32_t kStatusVersion = 3;
 /// The previous release, whose daemon runs until an upgrade restarts it.
 inline constexpr std::uint32_t kOldestStatusVersion = 2;
 
+/// Which exchanges with one server rested on a NIC's timestamps.
+struct HardwareTimestampUse {
+  /// These two describe the latest exchange.
+  bool has_send = false;
+  bool has_receive = false;
+  std::uint64_t reply_count = 0;
+  std::uint64_t send_count = 0;
+  std::uint64_t receive_count = 0;
+
+  void record_reply(bool is_send_from_nic, bool is_receive_from_nic) {
+    has_send = is_send_from_nic;
+    has_receive = is_receive_from_nic;
+    ++reply_count;
+    send_count += has_send ? 1 : 0;
+    receive_count += has_receive ? 1 : 0;
+  }
+};
+
 struct LinkStatus {
   /// The numeric address in use; empty until the name resolves.
   std::string address;
   /// The current resolver or socket error; otherwise empty.
   std::string error;
+  HardwareTimestampUse hardware_timestamps;
 };
 
 /// What one curlewd process reports about itself.
@@ -34,7 +53,7 @@ struct DaemonStatus {
   HostStatus host;
   /// One for each element of `host.servers`.
   std::vector<LinkStatus> links;
-  /// The current errors of the history, the trace and the chrony socket.
+  /// The current errors of the history, the trace, the chrony socket and the NICs.
   std::vector<std::string> output_errors;
   std::string program_version;
   /// Number of finished reloads of the configuration, failed ones included.

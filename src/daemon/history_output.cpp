@@ -10,6 +10,7 @@ HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& set
                              const DaemonStatus& status, PublishedPage& page, Log& log,
                              Worker& worker, CompletionQueue& completions)
     : Output(log, "history"),
+      config_(config),
       daemon_status_(status),
       counter_(page.counter),
       worker_(worker),
@@ -44,6 +45,7 @@ bool HistoryOutput::finish_writing(SteadyTime deadline) {
 }
 
 void HistoryOutput::record_clock_sample(bool is_step_reported) {
+  recorder_.record_max_slew(config_.max_slew_ppm);
   recorder_.record_clock_sample(sample_system_clock([this] { return counter_.read_ticks(); },
                                                     daemon_status_.ticks_per_second),
                                 is_step_reported);

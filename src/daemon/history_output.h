@@ -14,7 +14,8 @@ namespace curlew {
 class HistoryOutput final : public Output {
  public:
   /// `page` must already have its PageWriter. `worker` is that of the state directory. The
-  /// servers are read from `settings` and `status` at each handle_status().
+  /// servers are read from `settings` and `status`, and the slew limit from `config`, at each
+  /// handle_status().
   HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
                 const DaemonStatus& status, PublishedPage& page, Log& log, Worker& worker,
                 CompletionQueue& completions);
@@ -30,6 +31,7 @@ class HistoryOutput final : public Output {
   void record_clock_sample(bool is_step_reported = false);
   void flush_blocks();
 
+  const DaemonConfig& config_;
   const DaemonStatus& daemon_status_;
   const CounterSource& counter_;
   Worker& worker_;

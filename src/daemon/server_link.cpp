@@ -76,6 +76,9 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   ClientTransport* const transport = sockets_.find_transport(descriptor);
   std::optional<ReceivedReply> reply =
       transport != nullptr ? transport->receive_reply() : std::nullopt;
+  if (reply && reply->counter_send) {
+    hardware_timestamps_.record_reply(reply->has_hardware_send, reply->has_hardware_receive);
+  }
   if (reply && nts_client_) {
     reply->bytes = nts_client_->unwrap_reply(reply->bytes);
   }
@@ -92,10 +95,10 @@ void ServerLink::record_exchange() {
 LinkStatus ServerLink::get_status() const {
   for (const ErrorTracker* const tracker : {&nts_error_, &socket_error_}) {
     if (!tracker->get_error().empty()) {
-      return {address_text_, tracker->get_error()};
+      return {address_text_, tracker->get_error(), hardware_timestamps_};
     }
   }
-  return {address_text_, lookup_.get_error()};
+  return {address_text_, lookup_.get_error(), hardware_timestamps_};
 }
 
 std::optional<SocketAddress> ServerLink::prepare_request(SteadyTime now) {

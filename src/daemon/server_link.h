@@ -73,6 +73,7 @@ class ServerLink {
   SocketAddress nts_destination_;
   FlowSockets sockets_;
   std::uint32_t own_reference_id_ = 0;
+  HardwareTimestampUse hardware_timestamps_;
   SilenceDetector silence_detector_;
   bool has_address_failed_ = false;
   /// Addresses for which no socket could be opened, since the last timeout.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "client/clock_sample.h"
@@ -13,6 +14,8 @@ namespace curlew {
 /// Returns a function whose result increases whenever the kernel has reported a step of the system
 /// clock since its previous call, also if the step was undone. Throws without a free descriptor.
 [[nodiscard]] std::function<std::uint64_t()> make_step_counter();
+
+class HardwareTimestamper;
 
 /// The state of the system clock before a request is sent.
 struct TransportSample {
@@ -29,6 +32,8 @@ struct TransportClocks {
   std::function<std::uint64_t()> count_clock_steps = make_step_counter();
   /// The operator's limit on slews of the system clock.
   std::function<std::optional<std::uint32_t>()> get_max_slew_ppm = [] { return std::nullopt; };
+  /// Null if only software timestamps are used.
+  std::shared_ptr<HardwareTimestamper> hardware_timestamper;
 
   [[nodiscard]] ClockReading read_system_clock_bracketed() const;
   [[nodiscard]] TransportSample take_sample() const;

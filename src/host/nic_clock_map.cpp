@@ -39,11 +39,12 @@ std::optional<CounterRange> NicClockMap::locate_timestamp(std::int64_t nic_time_
           kMaxExchangeNs * ticks_per_ns_) {
     return std::nullopt;
   }
-  const auto nearest_reading_ns =
-      static_cast<double>(std::min(nic_time_ns - before.value, after.value - nic_time_ns));
-  // The timestamp and the reading are each truncated to a nanosecond.
+  const auto [near_ns, far_ns] = std::minmax({static_cast<double>(nic_time_ns - before.value),
+                                              static_cast<double>(after.value - nic_time_ns)});
+  // After a step, only the farther reading may be valid. The times are truncated to nanoseconds.
   const double margin_ticks =
-      (nearest_reading_ns * kMaxNicRateError / (1 - kMaxNicRateError) + 1) * ticks_per_ns_;
+      (std::max(near_ns * kMaxNicSlew, far_ns * kMaxNicRateError) / (1 - kMaxNicSlew) + 1) *
+      ticks_per_ns_;
   return EventLocator(before, after, ticks_per_ns_)
       .locate_event(nic_time_ns, {margin_ticks, margin_ticks});
 }

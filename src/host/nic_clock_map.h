@@ -7,14 +7,18 @@
 
 namespace curlew {
 
-/// Hardware timestamps require a NIC clock within this fraction of its nominal frequency.
-inline constexpr double kMaxNicRateError = 0.01;
+/// Hardware timestamps are used while the NIC clock's mean frequency, relative to the counter's, is
+/// within this fraction of the nominal one.
+inline constexpr double kMaxNicRateError = 1e-3;
+/// The margin for changes of frequency during an exchange, which its two readings may not show.
+inline constexpr double kMaxNicSlew = 0.01;
 
 /// Locates the timestamps of one NIC clock on the counter. It does no I/O.
 ///
 /// Read the clock before each request and after each reply, and pass every reading to
-/// add_reading(). The result holds under any steps and slews of one direction during the exchange,
-/// and under any changes of frequency within kMaxNicRateError.
+/// add_reading(). No interface reports adjustments of a NIC clock, so a result assumes one of these
+/// for its exchange: all steps and slews beyond kMaxNicRateError have one direction; or there is no
+/// step, and the frequency stays within kMaxNicSlew.
 class NicClockMap {
  public:
   /// `ticks_per_second` is the counter's nominal frequency.

@@ -76,6 +76,8 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
     tolerated_liars = 0
     min_poll_interval = "500ms"
     dscp = 46
+    max_slew_ppm = 83333.333
+    hardware_timestamps = ["bond0.7", "eth2"]
     server = [{address = "127.0.0.1", min_delay = "20us", max_error = "1us"},
               {address = "127.0.0.2", min_reverse_delay = "170us"}, {address = "127.0.0.3"}]
   )")
@@ -83,6 +85,8 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
   EXPECT_EQ(config.tolerated_liars, 0U);
   EXPECT_EQ(config.min_poll_interval, 500ms);
   EXPECT_EQ(config.dscp, 46);
+  EXPECT_EQ(config.max_slew_ppm, 83'334U);
+  EXPECT_EQ(config.hardware_timestamps, (std::vector<std::string>{"bond0.7", "eth2"}));
   EXPECT_EQ(config.servers.at(0).min_delays, (MinDelays{20us, 20us}));
   EXPECT_EQ(config.servers.at(0).max_error, 1us);
   EXPECT_EQ(config.servers.at(1).min_delays, (MinDelays{0us, 170us}));
@@ -104,6 +108,9 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
       {"poll_interval = '1ms'\n" + server, "1: poll_interval: .*100ms"},
       {"min_poll_interval = '2s'\n" + server, "1: min_poll_interval: .*1s"},
       {"tolerated_liars = 1\n" + server, "1: tolerated_liars: .*3 servers, got 1"},
+      {"max_slew_ppm = -1\n" + server, "1: max_slew_ppm: .*150000"},
+      {"hardware_timestamps = true\n" + server, "1: hardware_timestamps: .*array"},
+      {"hardware_timestamps = ['../x']\n" + server, "1: hardware_timestamps.*interface"},
       {"dscp = 64\n" + server, "1: dscp: .*63"},
       {server + "min_delay = '1us'\nmin_forward_delay = '2us'", "4: .*conflicts with min_delay"},
       {server + "min_delay = '2s'", "3: .*min_delay: .*1s"},

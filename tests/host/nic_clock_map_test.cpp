@@ -81,13 +81,14 @@ TEST_F(NicClockMapTest, RangeHasTheWholeBracketOfAOneSidedRead) {
 TEST_F(NicClockMapTest, HoldsOrRefusesUnderAStepAndChangesOfFrequency) {
   int located_count = 0;
   for (int iteration = 0; iteration < 100'000 && !HasFailure(); ++iteration) {
+    slew_rate = draw_sign() * kMaxNicRateError * 0.99;
     const ClockReading before = read_clock(draw_uniform());
     std::vector<Event> events;
     const bool has_step = iteration % 2 == 0;
     for (int index = 0; index < 4; ++index) {
       events.push_back(advance_time(200'000 * draw_uniform()));
       if (!has_step) {
-        slew_rate = draw_sign() * kMaxNicRateError;
+        slew_rate = draw_sign() * kMaxNicSlew;
       } else if (index == iteration / 2 % 4) {
         step_ns += std::llround(draw_sign() * std::pow(10, 10 * draw_uniform()));
       }
@@ -99,7 +100,7 @@ TEST_F(NicClockMapTest, HoldsOrRefusesUnderAStepAndChangesOfFrequency) {
     slew_rate = 0;
     advance_time(20e6);
   }
-  EXPECT_GT(located_count, 250'000);
+  EXPECT_GT(located_count, 100'000);
 }
 
 TEST_F(NicClockMapTest, RefusesAFastSlewThatReversesDuringTheExchange) {

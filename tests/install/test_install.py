@@ -181,9 +181,9 @@ def test_unit_from_package_is_valid_and_hardened(
     unit = tmp_path / f"{name}.service"
     text = (package_root / "usr/lib/systemd/system" / unit.name).read_text()
     # Any other program, such as kill, would need a package dependency.
-    assert not re.findall(r"^Exec\w+=(?![+-]?(?:curlew|sh )).*", text, flags=re.M)
+    assert not re.findall(r"^Exec\w+=(?![+-]*(?:curlew|sh )).*", text, flags=re.M)
     unit.write_text(
-        re.sub(r"^(Exec\w+=)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
+        re.sub(r"^(Exec\w+=[+-]*)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
     )
     assert unit.name not in run_tool("systemd-analyze", "verify", "--man=no", unit)
     # Fails above an exposure of 2.0 on systemd's scale of 0 to 10.

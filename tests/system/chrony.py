@@ -35,7 +35,9 @@ class Chronyd:
 
 
 @contextlib.contextmanager
-def start_chronyd(*directives: str, warning_log: IO[str] | None = None) -> Iterator[Chronyd]:
+def start_chronyd(
+    *directives: str, warning_log: IO[str] | None = None, env: dict[str, str] | None = None
+) -> Iterator[Chronyd]:
     """Yields once chronyd answers commands. It serves no port unless `directives` name one."""
     with tempfile.TemporaryDirectory(prefix="curlew-chronyd-") as directory:
         socket_path = Path(directory) / "command.sock"
@@ -48,6 +50,7 @@ def start_chronyd(*directives: str, warning_log: IO[str] | None = None) -> Itera
             *directives,
             stdin=subprocess.DEVNULL,
             stderr=warning_log,
+            env=env,
         ) as process:
             chronyd = Chronyd(process.pid, socket_path)
             wait_until(lambda: socket_path.exists() and chronyd.query_fields("tracking"), "chronyd")

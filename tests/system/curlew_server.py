@@ -15,11 +15,11 @@ class CurlewServer:
 
 
 @contextlib.contextmanager
-def start_curlew_server(*arguments: object) -> Iterator[CurlewServer]:
-    """Yields once the server has bound its port on 127.0.0.1."""
+def start_curlew_server(*arguments: object, host: str = "127.0.0.1") -> Iterator[CurlewServer]:
+    """Yields once the server has bound its port on `host`."""
     with start_program(
         "curlew-server",
-        *("--listen", "127.0.0.1:0", *arguments),
+        *("--listen", f"{host}:0", *arguments),
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
     ) as process:

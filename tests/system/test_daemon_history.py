@@ -48,7 +48,7 @@ def test_restamp_repeats_the_answers_served_before_during_and_after_a_crash(tmp_
 
 def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path) -> None:
     with start_local_servers(3) as addresses:
-        host = Host(tmp_path, addresses)
+        host = Host(tmp_path, addresses, "max_slew_ppm = 10")
         with host.start_daemon() as daemon:
             host.wait_for_sync()
             times_ns = []
@@ -59,9 +59,11 @@ def test_restamp_converts_a_system_time_from_the_recorded_samples(tmp_path: Path
             daemon.wait(timeout=60)
 
     text = "system_time_ns\n" + "".join(f"{time_ns}\n" for time_ns in times_ns)
-    arguments = ["restamp", "--max-slew-ppm=10", "--state-dir", host.state_directory, "-"]
+    arguments = ["restamp", "--state-dir", host.state_directory, "-"]
+    overridden = run_program("curlewctl", *arguments, "--max-slew-ppm=150000", input=text)
+    assert "unsynchronized" in overridden.stdout
     result = run_program("curlewctl", *arguments, input=text)
-    assert result.returncode == 0, result.stderr
+    assert (result.returncode, result.stderr) == (0, "")
     rows = [row for row in csv.DictReader(result.stdout.splitlines()) if row["time_ns"]]
     assert rows
     # The servers serve the system clock, so it is the true time.

@@ -18,6 +18,7 @@ struct GlobalOptions {
 void add_status_commands(Command& program, const GlobalOptions& global);  // now, status, sources
 void add_wait_sync_command(Command& program, const GlobalOptions& global);
 void add_check_config_command(Command& program, const GlobalOptions& global);
+void add_nic_commands(Command& program, const GlobalOptions& global);  // enable-nic, check-nic
 void add_survey_command(Command& program, const GlobalOptions& global);
 void add_accept_jump_command(Command& program, const GlobalOptions& global);
 void add_metrics_command(Command& program, const GlobalOptions& global);

@@ -13,6 +13,7 @@ void define_program(Command& program) {
   add_status_commands(program, options);
   add_wait_sync_command(program, options);
   add_check_config_command(program, options);
+  add_nic_commands(program, options);
   add_survey_command(program, options);
   add_accept_jump_command(program, options);
   add_metrics_command(program, options);

@@ -40,7 +40,8 @@ Result<SurveyReport> run_survey(const DaemonConfig& config, const SurveyOptions&
   }
   fmt::print(stderr, "measuring {} for {}\n", format_count(std::ssize(config.servers), "server"),
              format_duration(duration));
-  return make_survey_report(config, options.settings, measure_paths(config, duration));
+  CURLEW_ASSIGN_OR_RETURN(const PathMeasurements measurements, measure_paths(config, duration));
+  return make_survey_report(config, options.settings, measurements);
 }
 
 void warn_of_missing_proposal(const std::string& server_name, const std::string& error) {

@@ -27,15 +27,30 @@ void parse_control_messages(msghdr& header, ReceivedDatagram& datagram) {
   datagram.destination.reset();
   datagram.is_unicast = true;
   datagram.kernel_time.reset();
+  datagram.hardware_time.reset();
+  // A reply through a bond or VLAN has that device in its packet information.
+  int packet_interface_index = 0;
+  int physical_interface_index = 0;
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
        control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPING) {
-      // The first of three timespecs is the software timestamp.
-      if (const auto time = copy_object<timespec>(CMSG_DATA(control)); time.tv_sec != 0) {
-        datagram.kernel_time = UnixTime{std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec}};
+      const auto [software, unused, hardware] =
+          copy_object<std::array<timespec, 3>>(CMSG_DATA(control));
+      if (software.tv_sec != 0) {
+        datagram.kernel_time =
+            UnixTime{std::chrono::seconds{software.tv_sec} + Duration{software.tv_nsec}};
       }
+      if (hardware.tv_sec != 0 || hardware.tv_nsec != 0) {
+        datagram.hardware_time = {.nic_time_ns =
+                                      hardware.tv_sec * 1'000'000'000 + hardware.tv_nsec};
+      }
+    } else if (control->cmsg_level == SOL_SOCKET &&
+               control->cmsg_type == SCM_TIMESTAMPING_PKTINFO) {
+      physical_interface_index =
+          static_cast<int>(copy_object<scm_ts_pktinfo>(CMSG_DATA(control)).if_index);
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       const auto info = copy_object<in_pktinfo>(CMSG_DATA(control));
+      packet_interface_index = info.ipi_ifindex;
       // For a broadcast or multicast, ipi_spec_dst is an address of the receiving interface.
       datagram.is_unicast = info.ipi_spec_dst.s_addr == info.ipi_addr.s_addr ||
                             info.ipi_spec_dst.s_addr == INADDR_ANY;
@@ -43,12 +58,17 @@ void parse_control_messages(msghdr& header, ReceivedDatagram& datagram) {
           to_socket_address(sockaddr_in{.sin_family = AF_INET, .sin_addr = info.ipi_addr});
     } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
       const auto info = copy_object<in6_pktinfo>(CMSG_DATA(control));
+      packet_interface_index = static_cast<int>(info.ipi6_ifindex);
       datagram.is_unicast = !IN6_IS_ADDR_MULTICAST(&info.ipi6_addr);
       datagram.destination = to_socket_address(sockaddr_in6{
           .sin6_family = AF_INET6,
           .sin6_addr = info.ipi6_addr,
           .sin6_scope_id = IN6_IS_ADDR_LINKLOCAL(&info.ipi6_addr) ? info.ipi6_ifindex : 0});
     }
+  }
+  if (datagram.hardware_time) {
+    datagram.hardware_time->interface_index =
+        physical_interface_index != 0 ? physical_interface_index : packet_interface_index;
   }
 }
 
@@ -151,8 +171,11 @@ void SendBatch::add_datagram(ByteView bytes, const SocketAddress& peer_address,
     append_source_address(header, *options.source);
   }
   if (options.request_timestamp) {
-    append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING,
-                           std::uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
+    std::uint32_t flags = SOF_TIMESTAMPING_TX_SOFTWARE;
+    if (options.request_hardware_timestamp) {
+      flags |= SOF_TIMESTAMPING_TX_HARDWARE;
+    }
+    append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING, flags);
   }
 }
 

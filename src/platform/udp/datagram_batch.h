@@ -16,6 +16,13 @@ namespace curlew {
 /// Longer datagrams are received as empty ones. No unfragmented Ethernet packet is longer.
 inline constexpr std::size_t kMaxDatagramSize = 1'500;
 
+/// The time of a packet on the clock of the NIC that it passed.
+struct HardwareTimestamp {
+  /// 0 if the kernel did not report it.
+  int interface_index = 0;
+  std::int64_t nic_time_ns = 0;
+};
+
 struct ReceivedDatagram {
   ByteView bytes;
   SocketAddress sender;
@@ -25,6 +32,9 @@ struct ReceivedDatagram {
   bool is_unicast = true;
   /// CLOCK_REALTIME at arrival or, for a sent datagram, at departure.
   std::optional<UnixTime> kernel_time;
+  /// Needs a socket with `use_hardware_timestamps`. For a sent datagram, it comes in a message of
+  /// its own.
+  std::optional<HardwareTimestamp> hardware_time;
 };
 
 /// Buffers for receiving up to `capacity` datagrams in one system call. A result is valid until the
@@ -45,7 +55,7 @@ class ReceiveBatch {
  private:
   struct Buffer {
     iovec vector;
-    /// Holds a timestamp, a destination address and an extended error.
+    /// Holds a timestamp, a destination address, and an extended error or an interface.
     alignas(cmsghdr) std::array<std::uint8_t, 192> control;
     std::array<std::uint8_t, kMaxDatagramSize> payload;
   };
@@ -64,6 +74,8 @@ struct SendOptions {
   std::optional<SocketAddress> source;
   /// Needs a socket with `use_kernel_timestamps`.
   bool request_timestamp = false;
+  /// Needs `request_timestamp`, and a socket with `use_hardware_timestamps`.
+  bool request_hardware_timestamp = false;
 };
 
 /// Collects up to `capacity` datagrams and sends them in one system call.

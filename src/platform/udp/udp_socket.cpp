@@ -83,8 +83,16 @@ Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& opt
   }
   // The remaining options are best effort: callers see their effect.
   if (options.use_kernel_timestamps) {
-    result.set_option(SOL_SOCKET, SO_TIMESTAMPING,
-                      SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE);
+    constexpr int kSoftwareFlags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE;
+    // The options give a sent packet both timestamps, and report the NIC of each timestamp.
+    constexpr int kHardwareFlags = SOF_TIMESTAMPING_RAW_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE |
+                                   SOF_TIMESTAMPING_OPT_TX_SWHW | SOF_TIMESTAMPING_OPT_CMSG |
+                                   SOF_TIMESTAMPING_OPT_PKTINFO;
+    result.set_option(SOL_SOCKET, SO_TIMESTAMPING, kSoftwareFlags);
+    if (options.use_hardware_timestamps) {
+      result.set_option(SOL_SOCKET, SO_TIMESTAMPING, kSoftwareFlags | kHardwareFlags);
+      result.enable_packet_info(family);
+    }
   }
   if (options.forbid_fragmentation && family == AF_INET) {
     result.set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
@@ -97,15 +105,18 @@ Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& opt
 }
 
 Result<> UdpSocket::bind_address(const SocketAddress& local_address) const {
-  if (local_address.is_wildcard() &&
-      !(local_address.get_family() == AF_INET ? set_option(IPPROTO_IP, IP_PKTINFO, 1)
-                                              : set_option(IPPROTO_IPV6, IPV6_RECVPKTINFO, 1))) {
+  if (local_address.is_wildcard() && !enable_packet_info(local_address.get_family())) {
     return make_errno_failure("cannot enable destination addresses on a UDP socket");
   }
   if (bind(get_descriptor(), local_address.get_native(), local_address.get_native_size()) != 0) {
     return make_errno_failure("cannot bind a UDP socket to {}", local_address.to_string());
   }
   return {};
+}
+
+bool UdpSocket::enable_packet_info(int family) const {
+  return family == AF_INET ? set_option(IPPROTO_IP, IP_PKTINFO, 1)
+                           : set_option(IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
 bool UdpSocket::set_option(int level, int name, int value) const {

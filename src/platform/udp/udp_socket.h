@@ -15,6 +15,8 @@ inline constexpr std::uint8_t kMaxDscp = 63;
 struct UdpSocketOptions {
   /// Asks the kernel for software timestamps. Where it has none, datagrams carry none.
   bool use_kernel_timestamps = false;
+  /// Also asks for those of NICs that are configured to take them. Needs `use_kernel_timestamps`.
+  bool use_hardware_timestamps = false;
   /// Zero keeps the system default. Without CAP_NET_ADMIN, net.core.rmem_max is the limit.
   int receive_buffer_size = 0;
   /// Saves the kernel the choice of an IPv4 identification for each datagram.
@@ -57,6 +59,7 @@ class UdpSocket {
 
   [[nodiscard]] static Result<UdpSocket> open_socket(int family, const UdpSocketOptions& options);
   [[nodiscard]] Result<> bind_address(const SocketAddress& local_address) const;
+  bool enable_packet_info(int family) const;
   bool set_option(int level, int name, int value) const;
 
   FileDescriptor descriptor_;

@@ -80,6 +80,14 @@ Json make_json(const DaemonStatus& status) {
           {"output_errors", status.output_errors}};
 }
 
+Json make_json(const HardwareTimestampUse& use) {
+  return {{"transmit", use.has_send},
+          {"receive", use.has_receive},
+          {"reply_count", use.reply_count},
+          {"transmit_count", use.send_count},
+          {"receive_count", use.receive_count}};
+}
+
 Json make_json(const ServerStatus& server, const LinkStatus& link) {
   Json reply_counts;
   for (std::size_t index = 0; index < server.reply_counts.size(); ++index) {
@@ -107,6 +115,7 @@ Json make_json(const ServerStatus& server, const LinkStatus& link) {
           {"request_count", server.request_count},
           {"exchange_count", server.exchange_count},
           {"dropped_packet_count", server.dropped_packet_count},
+          {"hardware_timestamps", make_json(link.hardware_timestamps)},
           {"reply_counts", std::move(reply_counts)}};
 }
 

@@ -102,6 +102,12 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
   const std::vector<PathDescription> paths = describe_paths(host);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     add_server_metrics(host.servers[index], compute_route_excess(paths[index], paths), list);
+    const HardwareTimestampUse& use = status.links[index].hardware_timestamps;
+    for (const auto& [direction, count] :
+         {std::pair{"transmit", use.send_count}, {"receive", use.receive_count}}) {
+      list.add_sample("server_hardware_timestamps_total", "Timestamps of a NIC that were used.",
+                      count, {{"server", host.servers[index].name}, {"direction", direction}});
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #include "apps/curlewctl/status/snapshot_formats.h"
 
+#include <fmt/format.h>
+
 #include "common/duration_text.h"
 #include "common/text_table.h"
 #include "common/time_text.h"
@@ -75,6 +77,29 @@ void add_calibration_rows(const HostStatus& host, Rows& rows) {
                                            : "none by this process"});
 }
 
+/// Groups the servers by the timestamps of their last exchange.
+std::string describe_timestamps(const DaemonStatus& status) {
+  constexpr std::array kKindNames = {"hardware", "hardware receive", "hardware transmit",
+                                     "software"};
+  std::array<std::vector<std::string>, kKindNames.size()> server_names;
+  for (std::size_t index = 0; index < status.links.size(); ++index) {
+    const HardwareTimestampUse& use = status.links[index].hardware_timestamps;
+    server_names[(use.has_send ? 0 : 1) + (use.has_receive ? 0 : 2)].push_back(
+        status.host.servers[index].name);
+  }
+  if (server_names.back().size() == status.links.size()) {
+    return kKindNames.back();
+  }
+  std::vector<std::string> parts;
+  for (std::size_t kind = 0; kind < kKindNames.size(); ++kind) {
+    if (!server_names[kind].empty()) {
+      parts.push_back(
+          fmt::format("{} for {}", kKindNames[kind], fmt::join(server_names[kind], ", ")));
+    }
+  }
+  return fmt::to_string(fmt::join(parts, "; "));
+}
+
 void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   const DaemonStatus& status = snapshot.report.status;
   const HostStatus& host = status.host;
@@ -96,6 +121,7 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
       {"Packets", fmt::format("{} sent, {} measured, {} dropped; {:.3g} requests/s",
                               host.progress.request_count, host.progress.exchange_count,
                               host.progress.dropped_packet_count, compute_request_rate_hz(host))});
+  rows.push_back({"Timestamps", describe_timestamps(status)});
   add_calibration_rows(host, rows);
   if (host.pending_leap_time) {
     rows.push_back(

@@ -1,5 +1,6 @@
 #include "apps/curlewctl/survey/path_measurement.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/socket.h>
@@ -9,6 +10,7 @@
 
 #include "client/counter_source.h"
 #include "daemon/client_transport.h"
+#include "daemon/hardware_timestamper.h"
 #include "host/host_settings.h"
 #include "host/server_error_limit.h"
 #include "nts/client_pool.h"
@@ -283,15 +285,24 @@ void wait_for_probes(std::span<const PathProbe> probes, CounterTime deadline) {
 
 }  // namespace
 
-PathMeasurements measure_paths(const DaemonConfig& config, Duration duration) {
+Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration duration) {
   const Duration train_interval =
       std::clamp(duration / kMaxTrainCount,
                  config.min_poll_interval.value_or(config.poll_interval / kDefaultFastPollCount),
                  config.poll_interval);
   PathMeasurements measurements{.errors = {config.servers.size(), "no reply"}};
   // A margin for slews would add to the measured delays.
-  const TransportClocks clocks{.read_counter = read_counter_ns,
-                               .get_max_slew_ppm = [] { return 0U; }};
+  TransportClocks clocks{.read_counter = read_counter_ns, .get_max_slew_ppm = [] { return 0U; }};
+  if (!config.hardware_timestamps.empty()) {
+    NicScan scan = scan_nics(config.hardware_timestamps);
+    if (!scan.errors.empty()) {
+      return make_failure(
+          "hardware_timestamps: {}. Software timestamps would give delays that are too long",
+          fmt::join(scan.errors, "; "));
+    }
+    clocks.hardware_timestamper = std::make_shared<HardwareTimestamper>(clocks.ticks_per_second);
+    clocks.hardware_timestamper->set_nics(std::move(scan.nics));
+  }
   NtsClientPool nts_pool;
   std::vector<PathProbe> probes;
   while (probes.size() < config.servers.size()) {

@@ -21,6 +21,8 @@ struct PathMeasurements {
 /// that a daemon may select under ECMP. Each port carries several trains, which tells a longer
 /// route from a queue. The first request of a train wakes the host and the server, and the calling
 /// thread then spins on the core that receives the replies, so that no wake-up counts as delay.
-[[nodiscard]] PathMeasurements measure_paths(const DaemonConfig& config, Duration duration);
+///
+/// Fails if an interface of `hardware_timestamps` cannot be used.
+[[nodiscard]] Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration duration);
 
 }  // namespace curlew
