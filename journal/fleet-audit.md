@@ -38,3 +38,25 @@ On 200 us round trips, after a step of the oscillator's rate:
 | Step, ppm | 5 or 10 | 17 | 20 | 30 | 50 | 200 |
 | --- | --- | --- | --- | --- | --- | --- |
 | From the first wrong answer to the alarm, s | Never wrong | 14.4 | 10.0 | 5.6 | 3.2 | 1.1 |
+
+## Steps of all servers
+
+Six servers were 3 s ahead for 50 s and then corrected themselves. The audit doubted the last 35 s and passed the rest.
+
+A freeze explains only a step forward. After a step back, either the earlier or the later time is wrong, and no record
+says since when. The audit therefore doubts the whole earlier history, across boots, unless the step pairs with an
+opposite one. Stopping at the boot was rejected, because a reboot does not change what the servers said. A change of
+less than 100 ppm counts as the oscillator's, so that a cooling fault does not fail seven weeks.
+
+`restamp` and `merge` use the same `ContradictionFinder`, so the three commands cannot disagree.
+
+## The default period of a fleet
+
+The union of the hosts' periods failed every healthy host but one, for milliseconds at each end. The intersection would
+hide a host that stopped. The audit intersects only the ends that lie within 12 s of the outermost, which covers the
+10 s between two writes. It finds them from the first and last 64 KiB of each history, and then audits each host once.
+
+## Copies of one history
+
+Equal machine IDs do not prove a copy: containers on one machine share the ID. Two directories are one history if their
+first block in the period is the same, and a host can pass only if it has that block.
