@@ -43,9 +43,10 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
   next_index_ = plan_.size();
 }
 
-void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter,
-                               sim::ScenarioTime send_time, bool is_extra) {
-  if (is_extra) {
+void HostNetwork::plan_request(const DuePoll& poll, bool is_paired, CounterTicks send_counter,
+                               sim::ScenarioTime send_time) {
+  const std::size_t path_index = poll.server_index;
+  if (poll.kind == RequestKind::kExtra) {
     const auto previous =
         std::ranges::find(plan_.rbegin(), plan_.rend(), path_index, &Request::path_index);
     if (previous != plan_.rend() && previous->transit.end > send_time) {
@@ -55,6 +56,17 @@ void HostNetwork::plan_request(std::size_t path_index, CounterTicks send_counter
   ++prediction_.planned_count;
   draw_forward_delay(plan_.emplace_back(path_index, send_counter, send_time));
   queue_last_planned_request();
+  if (const auto [start, end] = plan_.back().transit;
+      is_paired && poll.kind != RequestKind::kFollowUp && end < epoch_end_) {
+    ++prediction_.planned_count;
+    const Path& path = paths_[path_index];
+    if (const sim::ScenarioTime arrival_time = end + path.service_time + 2 * (end - start);
+        arrival_time < epoch_end_) {
+      // No element of plan_ has this index.
+      queues_.add_request(worker_index_, path.server_index, arrival_time, host_index_,
+                          queues_.get_max_request_count() - 1);
+    }
+  }
 }
 
 void HostNetwork::begin_epoch(Tally& tally) {
@@ -121,7 +133,7 @@ void HostNetwork::draw_forward_delay(Request& request) {
 
 void HostNetwork::queue_last_planned_request() {
   const Request& request = plan_.back();
-  if (request.transit.end < epoch_end_ && plan_.size() <= queues_.get_max_request_count()) {
+  if (request.transit.end < epoch_end_ && plan_.size() < queues_.get_max_request_count()) {
     queues_.add_request(worker_index_, paths_[request.path_index].server_index, request.transit.end,
                         host_index_, plan_.size() - 1);
   }

@@ -13,6 +13,7 @@
 #include "bench/simulate/fleet_queues.h"
 #include "bench/simulate/nic_timestamper.h"
 #include "host/counter_identity.h"
+#include "host/polling/poll_scheduler.h"
 
 namespace curlew {
 
@@ -49,11 +50,14 @@ class HostNetwork {
 
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
-  /// Calls come in time order.
-  void plan_request(std::size_t path_index, CounterTicks send_counter, sim::ScenarioTime send_time,
-                    bool is_extra);
+  /// Calls come in time order. The second request of a pair depends on a reply, so only its load
+  /// is planned.
+  void plan_request(const DuePoll& poll, bool is_paired, CounterTicks send_counter,
+                    sim::ScenarioTime send_time);
   void set_queue_wait(std::size_t request_index, Duration wait) {
-    plan_[request_index].queue_wait = wait;
+    if (request_index < plan_.size()) {
+      plan_[request_index].queue_wait = wait;
+    }
   }
 
   /// Call once the queue waits are set. They are recorded in `tally` until the next call.

@@ -20,6 +20,13 @@ namespace {
 constexpr Duration kReviewInterval = std::chrono::seconds{10};
 constexpr Duration kFirstReviewDelay = std::chrono::seconds{1};
 
+/// Returns whether a few microseconds more or less matter to the bound of `estimate`.
+bool is_bound_near_target(const Estimate& estimate) {
+  constexpr Duration kMaxErrorNearTarget = std::chrono::microseconds{150};
+  return std::max(estimate.time - estimate.bound.earliest, estimate.bound.latest - estimate.time) <=
+         kMaxErrorNearTarget;
+}
+
 int get_leap_direction(LeapIndicator leap) {
   return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
@@ -68,8 +75,7 @@ struct Host::State {
         servers(settings, get_saved_servers(plan)),
         identities(restore_identities(plan)),
         saved_state_indexes(assign_servers(settings, identities)),
-        poll_scheduler(settings.servers.size(), settings.poll_interval,
-                       settings.get_min_poll_interval(), settings.seed,
+        poll_scheduler(settings.servers.size(), settings.poll_interval, settings.seed,
                        CounterScale(plan.ticks_per_second).to_counter_time(now)),
         save_scheduler(settings.seed, CounterScale(plan.ticks_per_second).to_counter_time(now)),
         next_review(CounterScale(plan.ticks_per_second).to_counter_time(now) + kFirstReviewDelay),
@@ -105,6 +111,21 @@ struct Host::State {
     }
   }
 
+  void send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
+    ServerState& server = servers.get_server(poll.server_index);
+    if (!poll.is_skipped && servers.admit_request(poll.server_index, poll.kind, counter_time)) {
+      if (poll.is_urgent) {
+        server.association.skip_interleaved_mode();
+      }
+      const NtpPacket request = server.association.make_request(now, nonce_source);
+      ++progress.request_count;
+      const FlowId flow_id = server.poller.start_request(server.association.get_request_count(),
+                                                         poll.kind, counter_time);
+      actions.send_packet(poll.server_index, flow_id, request.get_bytes());
+    }
+    poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), counter_time);
+  }
+
   /// Returns false if the timekeeper drops the measurement.
   bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now) {
     ServerState& server = servers.get_server(server_index);
@@ -127,12 +148,13 @@ struct Host::State {
     if (!server.is_path_confirmed) [[unlikely]] {
       confirm_path(server_index);
     }
-    if (!timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap))) {
+    const std::optional<Exchange> continuous_exchange =
+        timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
+    if (!continuous_exchange) {
       return false;
     }
-    server.fast_poll_policy.add_exchange(exchange, timekeeper.get_published_estimate());
-    poll_scheduler.set_poll_count(server_index, server.get_poll_count(), now);
-    poll_scheduler.set_slow_polling(server_index, server.fast_poll_policy.is_slow());
+    server.poller.add_exchange(measurement.request_index, *continuous_exchange,
+                               timekeeper.get_published_estimate());
     return true;
   }
 
@@ -327,17 +349,7 @@ void Host::handle_timer(CounterTicks now) {
   const CounterTime counter_time = state.advance_counter(now);
   // Requests come first, so that no computation lies between `now` and their departure.
   while (state.poll_scheduler.get_next_due() <= counter_time) {
-    const bool is_extra = state.poll_scheduler.is_next_poll_extra();
-    const std::size_t server_index = state.poll_scheduler.take_due_poll(counter_time);
-    ServerState& server = state.servers.get_server(server_index);
-    if (!state.poll_scheduler.is_poll_skipped(server_index) &&
-        state.servers.admit_request(server_index, is_extra, counter_time)) {
-      const NtpPacket request = server.association.make_request(now, state.nonce_source);
-      ++state.progress.request_count;
-      server.fast_poll_policy.record_send_time(counter_time);
-      state.actions.send_packet(server_index, FlowId{}, request.get_bytes());
-    }
-    state.poll_scheduler.set_poll_count(server_index, server.get_poll_count(), counter_time);
+    state.send_request(state.poll_scheduler.take_due_poll(counter_time), now, counter_time);
   }
   if (!state.pending_rejection_message.empty()) [[unlikely]] {
     state.alarms.raise_alarm(AlarmKind::kCalibrationRejected,
@@ -370,6 +382,15 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   }
   state.progress.dropped_packet_count += is_drop_reason(reply.status) ? 1 : 0;
   state.servers.record_reply(server_index, reply, counter_time);
+  const CounterScale& scale = state.timekeeper.get_scale();
+  const std::optional<CounterTime> transmit_time =
+      transmit_counter ? std::optional{scale.to_counter_time(*transmit_counter)} : std::nullopt;
+  if (!is_drop_reason(reply.status) &&
+      server.poller.record_reply(reply.measurement.answered_request_index, transmit_time,
+                                 scale.to_counter_time(receive_counter))) {
+    state.poll_scheduler.schedule_follow_up(server_index, counter_time);
+  }
+  state.poll_scheduler.set_plan(server_index, server.get_poll_plan(), counter_time);
 }
 
 void Host::handle_save_result(const Result<>& result, CounterTicks now) {
@@ -436,8 +457,8 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   state.apply_identities();
   state.withdrawal_counter = {};
   state.check_assumptions(previous);
-  state.poll_scheduler = {settings.servers.size(), settings.poll_interval,
-                          settings.get_min_poll_interval(), settings.seed, counter_time};
+  state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
+                          counter_time};
 }
 
 void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {
@@ -463,11 +484,10 @@ HostStatus Host::get_status(CounterTicks now) const {
     status.servers[index].vote_index = votes.vote_indexes[index];
     polled_servers[index] = !state_->servers.get_server(index).is_duplicate;
     state_->servers.fill_status(index, counter_time, status.servers[index]);
-    if (state_->servers.get_server(index).get_poll_count() > 1) {
-      status.servers[index].poll_interval = state_->poll_scheduler.get_poll_interval(index);
-    } else if (state_->poll_scheduler.is_slow(index)) {
+    if (const PollPlan& plan = state_->poll_scheduler.get_plan(index);
+        plan.poll_count > 1 || plan.is_halved) {
       status.servers[index].poll_interval =
-          std::max(status.servers[index].poll_interval, 2 * state_->settings.poll_interval);
+          state_->settings.poll_interval * (plan.is_halved ? 2 : 1) / plan.poll_count;
     }
   }
   status.vote_count = votes.count_votes(polled_servers);

@@ -13,8 +13,8 @@
 #include "host/host_observer.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
-#include "host/poll_scheduler.h"
 #include "host/polling/flow_id.h"
+#include "host/polling/poll_scheduler.h"
 #include "ntp/nonce_source.h"
 
 namespace curlew {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -62,6 +63,12 @@ struct HostSettings {
   /// after this counter value describes them.
   std::optional<CounterTicks> page_settings_counter;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
+
+  /// Returns the most requests to one server in a poll interval.
+  [[nodiscard]] int get_max_request_count() const {
+    return static_cast<int>(poll_interval /
+                            std::clamp(get_min_poll_interval(), Duration{1}, poll_interval));
+  }
 
   [[nodiscard]] Duration get_min_poll_interval() const {
     return min_poll_interval.value_or(poll_interval / kDefaultFastPollCount);

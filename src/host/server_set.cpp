@@ -75,7 +75,7 @@ void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       server.settings = server_settings;
       server.association.discard_requests();
       server.declaration_state = DeclarationState::kTrusted;
-      server.fast_poll_policy = {};
+      server.poller.set_max_request_count(settings.get_max_request_count());
       server.exchange_count_at_reload = server.exchange_count;
     }
   }
@@ -127,7 +127,7 @@ void ServerSet::set_address(std::size_t server_index, const std::string& address
   ServerState& server = servers_[server_index];
   server.association.discard_requests();
   server.backoff = {poll_interval_, server_index};
-  server.fast_poll_policy = {};
+  server.poller.reset_path();
   server.error_limit = ServerErrorLimit(find_healthy_distance(address));
   server.reviewed_verdict = SourceVerdict::kSilent;
   server.last_drop.reset();
@@ -179,7 +179,6 @@ void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, Coun
         now - *server.last_exchange > kMinOutlierDuration) {
       server.reviewed_verdict = sources[index].verdict;
     }
-    server.fast_poll_policy.set_has_floor(sources[index].route_compensated);
     std::optional<CounterTime>& since = server.outlier_since;
     since = sources[index].verdict == SourceVerdict::kOutlier ? std::optional{since.value_or(now)}
                                                               : std::nullopt;

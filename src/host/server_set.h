@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "host/calibration.h"
-#include "host/fast_poll_policy.h"
 #include "host/host_settings.h"
 #include "host/host_status.h"
-#include "host/request_backoff.h"
+#include "host/polling/path_poller.h"
+#include "host/polling/request_backoff.h"
 #include "host/server_error_limit.h"
 #include "ntp/client_association.h"
 
@@ -19,15 +19,16 @@ namespace curlew {
 struct ServerState {
   ServerState(const HostSettings& host_settings, std::size_t server_index)
       : backoff(host_settings.poll_interval, server_index),
+        poller(host_settings.get_max_request_count()),
         association(host_settings.servers[server_index].association),
         settings(host_settings.servers[server_index]) {}
 
-  [[nodiscard]] int get_poll_count() const {
-    return backoff.has_rate_limit() || is_duplicate ? 1 : fast_poll_policy.get_poll_count();
+  [[nodiscard]] PollPlan get_poll_plan() const {
+    return backoff.has_rate_limit() || is_duplicate ? PollPlan{} : poller.get_plan();
   }
 
   RequestBackoff backoff;
-  FastPollPolicy fast_poll_policy;
+  PathPoller poller;
   std::optional<CounterTime> last_exchange;
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
@@ -71,16 +72,12 @@ class ServerSet {
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
 
   /// Returns whether a request may be sent at `now`, and if so counts it as sent.
-  [[nodiscard]] bool admit_request(std::size_t server_index, bool is_extra, CounterTime now) {
+  [[nodiscard]] bool admit_request(std::size_t server_index, RequestKind kind, CounterTime now) {
     ServerState& server = servers_[server_index];
-    if (is_extra) {
-      return server.get_poll_count() > 1 && server.fast_poll_policy.admit_extra_request();
+    if (kind != RequestKind::kRegular) {
+      return server.get_poll_plan() != PollPlan{} && !server.poller.is_reply_outstanding();
     }
-    if (server.is_duplicate || !server.backoff.admit_request(now)) {
-      return false;
-    }
-    server.fast_poll_policy.record_regular_request();
-    return true;
+    return !server.is_duplicate && server.backoff.admit_request(now);
   }
 
   /// Drops a measurement of a server that a Curlew host feeds, unless an independent server answers

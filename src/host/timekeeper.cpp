@@ -179,19 +179,19 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
               leap_tracker_.to_utc(estimate->bound.latest) + lead);
 }
 
-bool Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
+std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
   if (!is_in_range(exchange) || exchange.counter_receive > now_) {
-    return false;
+    return std::nullopt;
   }
   const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
   if (!offset) {
-    return false;
+    return std::nullopt;
   }
   Exchange continuous_exchange = exchange;
   continuous_exchange.server_receive += *offset;
   continuous_exchange.server_transmit += *offset;
   if (*offset != Duration::zero() && !is_in_range(continuous_exchange)) {
-    return false;
+    return std::nullopt;
   }
   // The exchange that costs a path its declaration still has it, so that a replay does the same.
   Exchange observed_exchange = exchange;
@@ -204,7 +204,7 @@ bool Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
   if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
     update_page();
   }
-  return true;
+  return continuous_exchange;
 }
 
 void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now) {

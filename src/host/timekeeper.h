@@ -37,8 +37,9 @@ class Timekeeper {
   }
 
   /// `exchange` has UTC server times and the declared minimum delays, and `leap_direction` is as in
-  /// LeapState. Returns false if it is dropped, because a value is out of range or ambiguous.
-  bool add_exchange(const Exchange& exchange, int leap_direction);
+  /// LeapState. Returns the exchange as the estimator got it, or std::nullopt if it is dropped
+  /// because a value is out of range or ambiguous.
+  std::optional<Exchange> add_exchange(const Exchange& exchange, int leap_direction);
 
   /// Returns CounterTime::max() if only an exchange can change the page.
   [[nodiscard]] CounterTime get_next_timer() const { return timer_deadline_; }

@@ -70,6 +70,9 @@ class ClientAssociation {
   /// Returns the next request. `counter_send` must be read before the request is sent.
   [[nodiscard]] NtpPacket make_request(std::uint64_t counter_send, NonceSource& nonce_source);
 
+  /// Makes the next request a basic one, whose measurement does not wait for another poll.
+  void skip_interleaved_mode() { previous_exchange_.reset(); }
+
   /// Validates and counts any received bytes. `counter_receive` must not be before their arrival.
   /// `counter_send`, if set, replaces that of the request that they answer.
   [[nodiscard]] ReplyResult process_reply(ByteView bytes, std::uint64_t counter_receive,

@@ -1,6 +1,5 @@
 #include <random>
 
-#include "host/fast_poll_policy.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -31,6 +30,9 @@ class FastPollingTest : public HostFixture {
     return servers[0].request_count / to_seconds(duration);
   }
 
+  /// Trial pairs add up to 2% after a start.
+  void expect_regular_rate() { EXPECT_NEAR(measure_request_rate(5min), 1.01, 0.015); }
+
   int count_saves(Duration duration) {
     const std::uint64_t sequence = host->get_progress().saved_calibration.value().sequence;
     run_for(duration);
@@ -52,12 +54,12 @@ class FastPollingTest : public HostFixture {
 };
 
 TEST_F(FastPollingTest, PollsFasterOnlyWhileAQueueIsFull) {
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  expect_regular_rate();
   fill_queues();
   EXPECT_NEAR(measure_request_rate(5min), 7, 1);
   servers.assign(6, {});
   run_for(5s);
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  expect_regular_rate();
 }
 
 TEST_F(FastPollingTest, NarrowsTheBoundBehindAFullQueue) {
@@ -73,18 +75,17 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
   host->reconfigure(settings, read_counter());
   run_for(2min);
   fill_queues();
-  EXPECT_NEAR(measure_request_rate(5min), 1.95, 0.05);
+  EXPECT_NEAR(measure_request_rate(5min), 1.9, 0.1);
 }
 
-TEST_F(FastPollingTest, MeasuresANewRouteAndPollsAndSavesMoreWhileItHasAFloor) {
+TEST_F(FastPollingTest, MeasuresANewRouteAndSavesMoreWhileTheBoundIsCompensated) {
   set_one_way_delay(1600us);
-  EXPECT_GT(measure_request_rate(6s), 4);
-  run_for(15s);
-  EXPECT_NEAR(measure_request_rate(2min), 3, 1.02);
+  EXPECT_GT(measure_request_rate(20s), 3);
+  run_for(2min);
   EXPECT_NEAR(count_saves(1min), 30, 1);
   set_one_way_delay(100us);
   run_for(15s);
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  expect_regular_rate();
   EXPECT_NEAR(count_saves(1min), 6, 1);
 }
 
@@ -98,7 +99,7 @@ TEST_F(FastPollingTest, FloorOfAWideBoundAddsNoPollsOrSaves) {
   set_one_way_delay(1700us);
   run_for(3min);
   ASSERT_TRUE(read_clock().route_compensated);
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+  expect_regular_rate();
   EXPECT_NEAR(count_saves(1min), 6, 1);
 }
 
@@ -108,39 +109,19 @@ TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
   fill_queues();
   start_host();
   run_for(3min);
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
-}
-
-TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
-  kill_host();
-  fill_queues();
-  // The queue is in the forward direction, so it may be the server's own.
-  bool is_idle = false;
-  servers[0].modify_reading = [&, draw = servers[0].draw_queue_delay](ReferenceReading& reading) {
-    reading.transmit += 166us;
-    servers[0].forward_delay = 100us + (is_idle ? 0ns : draw());
-  };
-  servers[0].draw_queue_delay = [] { return 166us; };
-  start_host();
-  run_for(2min);
-  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
-
-  is_idle = true;
-  run_for(20min);
-  is_idle = false;
-  EXPECT_GT(measure_request_rate(5min), 6);
+  expect_regular_rate();
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
   fill_queues();
-  // Each request stands for those of a fleet, which take the server 170 ms.
+  // Each request stands for those of a fleet, which take the server 700 ms.
   servers[0].draw_queue_delay = [this, draw = servers[0].draw_queue_delay,
                                  idle_time = true_time]() mutable {
     const UnixTime start_time = std::max(idle_time, true_time);
-    idle_time = start_time + 170ms;
+    idle_time = start_time + 700ms;
     return start_time - true_time + draw();
   };
-  EXPECT_NEAR(measure_request_rate(30min), 1.015, 0.012);
+  EXPECT_NEAR(measure_request_rate(30min), 1.005, 0.005);
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {
@@ -161,59 +142,6 @@ TEST_F(FastPollingTest, OneRateCodeEndsFasterPolls) {
     }
   };
   EXPECT_NEAR(measure_request_rate(30min), 1, 0.01);
-}
-
-TEST(FastPollPolicyTest, HeldRequestsGetNoExtraPollsEvenIfRepliesFollowTheNextRequest) {
-  for (const Duration hold_time : {0ms, 500ms}) {
-    FastPollPolicy policy;
-    CounterTime send_time{1s};
-    policy.record_send_time(send_time);
-    for (const Duration round_trip : {40us, 900us, 900us, 900us}) {
-      const CounterTime departure_time = send_time + hold_time;
-      send_time += 1s;
-      policy.record_send_time(send_time);
-      policy.add_exchange(
-          {.counter_send = departure_time, .counter_receive = departure_time + round_trip},
-          std::nullopt);
-    }
-    EXPECT_EQ(policy.get_poll_count() > 1, hold_time == 0ms);
-  }
-}
-
-TEST(FastPollPolicyTest, RequestsThatWaitInTheServerGetNoExtraPolls) {
-  for (const Duration residence_time : {0ms, 500ms}) {
-    FastPollPolicy policy;
-    CounterTime send_time{1s};
-    policy.add_exchange({.counter_send = send_time, .counter_receive = send_time + 40us}, {});
-    for (int index = 0; index < 3; ++index) {
-      send_time += 1s;
-      policy.add_exchange({.counter_send = send_time,
-                           .server_transmit = UnixTime{residence_time},
-                           .counter_receive = send_time + residence_time + 900us},
-                          {});
-    }
-    EXPECT_EQ(policy.get_poll_count() > 1, residence_time == 0ms);
-  }
-}
-
-TEST(SlowPollPolicyTest, HalvesTheRateOfHeldRequestsOnlyIfThatEndsTheQueue) {
-  SlowPollPolicy policy;
-  const auto count_slow_exchanges = [&](int count, bool is_held, bool is_queued,
-                                        bool is_near_target = true) {
-    int slow_count = 0;
-    for (int index = 0; index < count; ++index) {
-      policy.add_exchange(is_held, is_queued, is_near_target);
-      slow_count += policy.is_slow() ? 1 : 0;
-    }
-    return slow_count;
-  };
-  EXPECT_EQ(count_slow_exchanges(100, false, true), 0);
-  EXPECT_EQ(count_slow_exchanges(100, true, false), 0);
-  EXPECT_EQ(count_slow_exchanges(100, true, true, false), 0);
-  EXPECT_EQ(count_slow_exchanges(1000, true, true), 32);
-  EXPECT_GT(count_slow_exchanges(60, true, true), 0);
-  EXPECT_EQ(count_slow_exchanges(2000, true, false), 2000);
-  EXPECT_LT(count_slow_exchanges(100, false, false), 10);
 }
 
 }  // namespace

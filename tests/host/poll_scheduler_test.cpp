@@ -1,4 +1,4 @@
-#include "host/poll_scheduler.h"
+#include "host/polling/poll_scheduler.h"
 
 #include <gtest/gtest.h>
 
@@ -13,10 +13,10 @@ using namespace std::chrono_literals;
 /// Returns the times of the polls of server 0.
 std::vector<Duration> collect_polls(std::size_t server_count, std::uint64_t seed,
                                     Duration duration) {
-  PollScheduler scheduler(server_count, 1s, 1s, seed, {});
+  PollScheduler scheduler(server_count, 1s, seed, {});
   std::vector<Duration> times;
   for (CounterTime now; (now = scheduler.get_next_due()) < CounterTime{duration};) {
-    if (scheduler.take_due_poll(now) == 0) {
+    if (scheduler.take_due_poll(now).server_index == 0) {
       times.push_back(now.time_since_epoch());
     }
   }
@@ -25,11 +25,11 @@ std::vector<Duration> collect_polls(std::size_t server_count, std::uint64_t seed
 
 TEST(PollSchedulerTest, EachRoundPollsEachServerOnce) {
   for (std::size_t server_count = 1; server_count <= 16; ++server_count) {
-    PollScheduler scheduler(server_count, 1s, 1s, server_count, {});
+    PollScheduler scheduler(server_count, 1s, server_count, {});
     std::vector<int> poll_counts(server_count);
     for (int round_count = 1; round_count <= 10; ++round_count) {
       for (std::size_t slot_index = 0; slot_index < server_count; ++slot_index) {
-        ++poll_counts.at(scheduler.take_due_poll(scheduler.get_next_due()));
+        ++poll_counts.at(scheduler.take_due_poll(scheduler.get_next_due()).server_index);
       }
       ASSERT_EQ(poll_counts, std::vector<int>(server_count, round_count));
     }

@@ -33,7 +33,7 @@ TEST_F(PollingTest, KissCodesSlowOnlyTheirSenders) {
   // Requests at 0, 2, 6, 14, 30, 62, 126, 190 and 254 s, and at 0, 64 and 192 s.
   EXPECT_EQ(servers[0].request_count, 9);
   EXPECT_EQ(servers[1].request_count, 3);
-  EXPECT_NEAR(servers[2].request_count, 300, 1);
+  EXPECT_NEAR(servers[2].request_count, 303, 3);  // With trial pairs.
   EXPECT_EQ(get_verdict(0), ServerVerdict::kKissCode);
   EXPECT_EQ(get_status().servers[1].poll_interval, 256s);
 

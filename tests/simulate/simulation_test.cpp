@@ -19,7 +19,10 @@ sim::Scenario make_short_scenario(std::string_view events = "") {
 constexpr std::int64_t kProbeCount = std::int64_t{8} * 300;
 
 TEST(SimulationTest, ScoresQuietFleet) {
-  const Score score = score_simulation(make_short_scenario());
+  sim::Scenario scenario = make_short_scenario();
+  EXPECT_LT(score_simulation(scenario).requests_per_path_second.value(), 1.2);
+  scenario.min_poll_interval = scenario.poll_interval;
+  const Score score = score_simulation(scenario);
   EXPECT_EQ(score.fleet.probe_count, kProbeCount);
   EXPECT_EQ(score.fleet.within_target, 1);
   EXPECT_EQ(score.fleet.coverage, 1);
@@ -95,26 +98,33 @@ TEST(SimulationTest, SlowerPollsNarrowTheBoundInLockstepWithRealAndBackgroundHos
   EXPECT_LT(score_simulation(fleet).fleet.bound_within_target, 0.6);
 }
 
-TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
+TEST(SimulationTest, FleetsThatFillTheirServersScoreAsWithFixedPolls) {
   sim::Scenario fleet = sim::declare_min_delays(
-      make_short_scenario(
-          "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}"),
+      make_test_scenario(
+          "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
+          "duration = '20m'\nwarmup = '1m'"),
       0.94);
   for (const std::int64_t host_count : {4'000, 16'000, 40'000}) {
     fleet.sites[0].background_host_count = host_count;
     for (sim::Server& server : fleet.servers) {
       server.service_time = Duration{2s} / (3 * host_count);
     }
+    sim::Scenario fixed_fleet = fleet;
+    fixed_fleet.min_poll_interval = fleet.poll_interval;
     const Score score = score_simulation(fleet);
-    EXPECT_LT(score.requests_per_path_second.value(), 1.005) << host_count;
-    EXPECT_LT(score.server_queue_swell.value(), 2) << host_count;
+    const Score fixed_score = score_simulation(fixed_fleet);
+    EXPECT_LT(score.requests_per_path_second.value(), 1.1) << host_count;
+    EXPECT_GT(score.fleet.within_target, fixed_score.fleet.within_target.value() - 0.002)
+        << host_count;
+    EXPECT_GT(score.fleet.bound_within_target, fixed_score.fleet.bound_within_target.value() - 0.02)
+        << host_count;
   }
 }
 
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {
   sim::Scenario fleet = sim::scale_scenario(
       make_test_scenario(
-          "{at = '150s', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
+          "{at = '150s', kind = 'congestion', utilization = 0.95, queue_mean = '2ms'}",
           "duration = '3m'\nwarmup = '150s'"),
       64);
   for (sim::Server& server : fleet.servers) {

@@ -124,9 +124,12 @@ bool HostFixture::was_alarm_raised(AlarmKind kind) const {
   return std::ranges::count(alarms, kind, &Alarm::kind) != 0;
 }
 
-void HostFixture::send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) {
+void HostFixture::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
   TestServer& server = servers[server_index];
   ++server.request_count;
+  if (server.select_route) {
+    server.select_route(flow_id);
+  }
   const UnixTime service_time = true_time + server.draw_forward_delay(random_);
   const UnixTime server_time = to_utc(service_time) + server.server_error;
   ReferenceReading reading{

@@ -28,6 +28,8 @@ struct TestServer : ScriptedPath {
                      .root_distance = 1us},
         modify_reading(std::move(modify)) {}
 
+  /// Called first for each request.
+  std::function<void(FlowId)> select_route;
   /// Applied last to each reply.
   std::function<void(ReferenceReading&)> modify_reading;
   /// Returns the queueing delay of a reply.

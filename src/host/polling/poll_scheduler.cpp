@@ -1,6 +1,7 @@
-#include "host/poll_scheduler.h"
+#include "host/polling/poll_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace curlew {
@@ -19,12 +20,9 @@ constexpr std::int64_t kBurstPauseIntervalCount = 8;
 
 }  // namespace
 
-PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval,
-                             Duration min_poll_interval, std::uint64_t seed, CounterTime now)
-    : server_count_(static_cast<std::int64_t>(server_count)),
-      poll_interval_(poll_interval),
-      max_poll_count_(static_cast<int>(poll_interval /
-                                       std::clamp(min_poll_interval, Duration{1}, poll_interval))) {
+PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
+                             CounterTime now)
+    : server_count_(static_cast<std::int64_t>(server_count)), poll_interval_(poll_interval) {
   std::seed_seq seed_sequence{seed, seed >> 32};
   random_engine_.seed(seed_sequence);
   order_index_ = static_cast<std::int64_t>(random_engine_() % server_count);
@@ -35,12 +33,18 @@ PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval,
   start_burst(now);
 }
 
-std::size_t PollScheduler::take_due_poll(CounterTime now) {
-  if (is_next_poll_extra()) {
+DuePoll PollScheduler::take_due_poll(CounterTime now) {
+  if (follow_up_mask_ != 0) {
+    const std::size_t server_index = std::countr_zero(follow_up_mask_);
+    follow_up_mask_ &= follow_up_mask_ - 1;
+    follow_up_due_ = follow_up_mask_ == 0 ? CounterTime::max() : follow_up_due_;
+    return {server_index, RequestKind::kFollowUp};
+  }
+  if (next_extra_due_ < next_due_) {
     const std::size_t server_index =
         std::ranges::min_element(extra_due_times_) - extra_due_times_.begin();
     schedule_extra_poll(server_index, now);
-    return server_index;
+    return {server_index, RequestKind::kExtra};
   }
   // Even indexes come first. Adjacent servers, which usually share a site, are half a round apart.
   const std::int64_t modulus = (server_count_ - 1) | 1;
@@ -48,24 +52,29 @@ std::size_t PollScheduler::take_due_poll(CounterTime now) {
   order_index_ = order_index_ + 1 == server_count_ ? 0 : order_index_ + 1;
   regular_poll_times_[server_index] = now;
   poll_parities_[server_index].flip();
-  if (extra_poll_counts_[server_index] > 0) {
+  const DuePoll poll{static_cast<std::size_t>(server_index), RequestKind::kRegular,
+                     plans_[server_index].is_halved && poll_parities_[server_index],
+                     plans_[server_index].is_halved || is_burst_round_};
+  if (plans_[server_index].poll_count > 1) {
     schedule_extra_poll(server_index, now);
   }
 
   if (const Duration delay = now - next_due_; delay > kBurstPauseIntervalCount * poll_interval_) {
     schedule_lead_ = std::max(schedule_lead_, Duration::zero()) - delay;
     start_burst(now);
-    return server_index;
+    return poll;
   }
   if (--remaining_slot_count_ == 0) {
     start_round();
   }
   schedule_slot(std::max(slot_end_, now));
-  return server_index;
+  return poll;
 }
 
 void PollScheduler::start_burst(CounterTime now) {
-  extra_poll_counts_ = {};
+  plans_ = {};
+  follow_up_mask_ = 0;
+  follow_up_due_ = CounterTime::max();
   extra_due_times_.fill(next_extra_due_ = CounterTime::max());
   burst_round_duration_ = kFirstBurstRoundDuration;
   start_round();
@@ -74,17 +83,18 @@ void PollScheduler::start_burst(CounterTime now) {
 
 void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime now) {
   const CounterTime start = regular_poll_times_[server_index];
-  const Duration interval = get_poll_interval(server_index);
+  const int poll_count = plans_[server_index].poll_count;
+  const Duration interval = poll_interval_ / poll_count;
   const std::int64_t poll_index = (now - start) / interval + 1;
-  extra_due_times_[server_index] = now >= start && poll_index <= extra_poll_counts_[server_index]
-                                       ? start + poll_index * interval
-                                       : CounterTime::max();
+  extra_due_times_[server_index] =
+      now >= start && poll_index < poll_count ? start + poll_index * interval : CounterTime::max();
   next_extra_due_ = std::ranges::min(extra_due_times_);
 }
 
 void PollScheduler::start_round() {
   Duration round_duration = burst_round_duration_;
-  if (round_duration < poll_interval_) {
+  is_burst_round_ = round_duration < poll_interval_;
+  if (is_burst_round_) {
     burst_round_duration_ *= 2;
   } else {
     schedule_lead_ = std::max(schedule_lead_, Duration::zero());

@@ -1,4 +1,4 @@
-#include "host/request_backoff.h"
+#include "host/polling/request_backoff.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,0 +1,1 @@
+curlew_add_library(curlew_polling curlew_common)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+namespace curlew {
+
+/// Decides whether a poll sends a second request as soon as the first is answered. That request
+/// finds the host and the server awake.
+///
+/// Invariant: polls are pairs while the second round trip is shorter on average. Otherwise a trial
+/// pair follows after a gap that doubles up to kMaxTrialGap polls.
+class PairPolicy {
+ public:
+  [[nodiscard]] bool is_beneficial() const { return mean_gain_us_ > kMinGainUs; }
+  [[nodiscard]] bool is_pair_due() const { return is_beneficial() || single_count_ >= trial_gap_; }
+
+  void record_poll(bool is_pair) {
+    single_count_ = is_pair ? 0 : std::min(single_count_ + 1, kMaxTrialGap);
+  }
+
+  /// `gain_us` is the first round trip of a pair minus the second.
+  void add_pair(double gain_us) {
+    pair_count_ = std::min(pair_count_ + 1, kMaxAveragedPairCount);
+    mean_gain_us_ += (std::clamp(gain_us, -kMaxGainUs, kMaxGainUs) - mean_gain_us_) / pair_count_;
+    trial_gap_ = is_beneficial() ? 1 : std::min(2 * trial_gap_, kMaxTrialGap);
+  }
+
+ private:
+  static constexpr double kMinGainUs = 4;
+  /// Larger differences come from queues.
+  static constexpr double kMaxGainUs = 30;
+  static constexpr int kMaxAveragedPairCount = 64;
+  static constexpr int kMaxTrialGap = 128;
+
+  double mean_gain_us_ = 0;
+  int pair_count_ = 1;
+  int single_count_ = 0;
+  int trial_gap_ = 1;
+};
+
+}  // namespace curlew

@@ -1,0 +1,89 @@
+#include "host/polling/path_poller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace curlew {
+
+PollPlan PathPoller::get_plan() const {
+  const int request_count = rate_controller_.get_request_count();
+  const bool is_paired = request_count > 1 && is_pair_due_;
+  return {.poll_count = is_paired ? request_count / 2 : request_count,
+          .is_halved = rate_controller_.is_rate_halved(),
+          .is_paired = is_paired};
+}
+
+FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, CounterTime now) {
+  FlowId flow_id = requests_[last_request_index_ % requests_.size()].flow_id;
+  if (is_reply_outstanding_) {
+    flow_selector_.record_loss(flow_id);
+    // An outage counts once.
+    if (!was_last_request_lost_) {
+      rate_controller_.record_loss();
+    }
+  }
+  was_last_request_lost_ = std::exchange(is_reply_outstanding_, true);
+  if (kind == RequestKind::kRegular) {
+    is_pair_due_ = pair_policy_.is_pair_due();
+    rate_controller_.start_interval(is_pair_due_ ? 2 : 1);
+  }
+  const bool has_follow_up = kind != RequestKind::kFollowUp && get_plan().is_paired;
+  if (kind != RequestKind::kFollowUp) {
+    flow_id = flow_selector_.select_flow();
+    pair_policy_.record_poll(has_follow_up);
+  }
+  last_request_index_ = request_index;
+  requests_[request_index % requests_.size()] = {.index = request_index,
+                                                 .send_time = now,
+                                                 .flow_id = flow_id,
+                                                 .kind = kind,
+                                                 .has_follow_up = has_follow_up};
+  return flow_id;
+}
+
+bool PathPoller::record_reply(std::uint64_t request_index, std::optional<CounterTime> transmit_time,
+                              CounterTime receive_time) {
+  const Request* const request = find_request(request_index);
+  if (request == nullptr) {
+    return false;
+  }
+  flow_selector_.record_reply(request->flow_id);
+  const CounterTime departure_time = transmit_time.value_or(request->send_time);
+  rate_controller_.record_response_time(departure_time - request->send_time,
+                                        receive_time - departure_time);
+  if (request_index != last_request_index_) {
+    return false;
+  }
+  is_reply_outstanding_ = false;
+  return request->has_follow_up && rate_controller_.get_request_count() > 1;
+}
+
+void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& exchange,
+                              const std::optional<Estimate>& estimate) {
+  Request* const request = find_request(request_index);
+  if (request == nullptr) {
+    return;
+  }
+  const PollSample sample = make_poll_sample(exchange, estimate);
+  request->round_trip_us = sample.get_round_trip_us();
+  if (const Request* const first = find_request(request_index - 1);
+      request->kind == RequestKind::kFollowUp && first != nullptr && first->round_trip_us) {
+    pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
+  }
+  auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);
+  if (request->has_follow_up) {
+    // The time that the host takes to wake up is no queue.
+    queue_delays_us = {};
+  }
+  rate_controller_.add_sample(sample, exchange.counter_receive, queue_delays_us);
+  rate_controller_.record_hold_time(std::max(exchange.counter_send - request->send_time,
+                                             exchange.server_transmit - exchange.server_receive),
+                                    sample);
+}
+
+PathPoller::Request* PathPoller::find_request(std::uint64_t request_index) {
+  Request& request = requests_[request_index % requests_.size()];
+  return request.index == request_index ? &request : nullptr;
+}
+
+}  // namespace curlew

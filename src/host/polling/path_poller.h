@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "host/polling/flow_selector.h"
+#include "host/polling/pair_policy.h"
+#include "host/polling/poll_plan.h"
+#include "host/polling/poll_rate_controller.h"
+#include "ntp/client_association.h"
+
+namespace curlew {
+
+/// Decides how often, and on which flows, the host polls one server address. A `request_index` is
+/// that of the server's ClientAssociation.
+class PathPoller {
+ public:
+  explicit PathPoller(int max_request_count) : rate_controller_(max_request_count) {}
+
+  void set_max_request_count(int count) { rate_controller_.set_max_request_count(count); }
+  /// Forgets what was learned, for a server whose address has changed.
+  void reset_path() { *this = PathPoller(rate_controller_.get_max_request_count()); }
+
+  [[nodiscard]] PollPlan get_plan() const;
+
+  /// While a reply is outstanding only regular polls are sent, so the queue of an overloaded server
+  /// stops all other requests at once.
+  [[nodiscard]] bool is_reply_outstanding() const { return is_reply_outstanding_; }
+
+  /// Counts a request as sent, and returns its flow.
+  [[nodiscard]] FlowId start_request(std::uint64_t request_index, RequestKind kind,
+                                     CounterTime now);
+
+  /// Reports a valid reply. `transmit_time` is when its request left the host, if known. Returns
+  /// whether a follow-up request is due.
+  [[nodiscard]] bool record_reply(std::uint64_t request_index,
+                                  std::optional<CounterTime> transmit_time,
+                                  CounterTime receive_time);
+
+  /// `exchange` is on the time scale of `estimate`, which the host serves.
+  void add_exchange(std::uint64_t request_index, const Exchange& exchange,
+                    const std::optional<Estimate>& estimate);
+
+ private:
+  struct Request {
+    std::uint64_t index = 0;
+    CounterTime send_time;
+    FlowId flow_id = 0;
+    RequestKind kind = RequestKind::kRegular;
+    bool has_follow_up = false;
+    std::optional<double> round_trip_us;
+  };
+
+  /// Returns nullptr for a request that is no longer stored.
+  [[nodiscard]] Request* find_request(std::uint64_t request_index);
+
+  PollRateController rate_controller_;
+  FlowSelector flow_selector_;
+  PairPolicy pair_policy_;
+  std::array<Request, ClientAssociation::kRequestWindowSize> requests_;
+  std::uint64_t last_request_index_ = 0;
+  /// For the current poll interval.
+  bool is_pair_due_ = false;
+  bool is_reply_outstanding_ = false;
+  bool was_last_request_lost_ = false;
+};
+
+}  // namespace curlew

@@ -1,0 +1,144 @@
+#include "host/polling/poll_rate_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "common/min_max.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The demand settles at (1 - u) / u polls if a share u of the samples is unqueued.
+constexpr double kDemandIncrease = 0.5;
+/// A shorter wait is no queue: this many microseconds, or this share of the bound.
+constexpr double kMinQueueDelayUs = 10;
+constexpr double kMinQueueShare = 0.05;
+/// Leaves room below 50 us for the bound to grow until the next unqueued sample.
+constexpr double kSufficientBoundUs = 25;
+/// A path decides an end of the bound if it is within this distance of it, or this share of it.
+constexpr double kDecidingMarginUs = 15;
+constexpr double kDecidingMarginShare = 0.2;
+/// Behind a deeper queue, the recent samples do not show how fast a rare one can be.
+constexpr double kDeepQueueDelayUs = 250;
+
+/// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
+constexpr Duration kMaxResponseTime = 20ms;
+constexpr int kOverloadLateCount = 2;
+/// Tolerable losses for each sample. A server with a short buffer shows its overload as a few
+/// losses behind a standing queue, and a rate limiter as many losses without one.
+constexpr double kQueuedLossAllowance = 1.0 / 32;
+constexpr double kUnqueuedLossAllowance = 0.5;
+constexpr double kOverloadLossCount = 6;
+/// Only an overload shows a server's capacity, and it costs every client some samples. So each one
+/// multiplies the delay between increases, and each increase shortens that delay by a fraction.
+constexpr int kOverloadDelayFactor = 4;
+constexpr int kDelayDecayDivisor = 8;
+constexpr int kMinOverloadDelay = 64;
+constexpr int kMaxOverloadDelay = 1024;
+
+/// Requests that wait longer form bursts, which each further request lengthens.
+constexpr Duration kMaxHoldTime = 10ms;
+/// Holds are over after half this many samples without one.
+constexpr int kMaxHoldScore = 8;
+/// A fleet's holds start together, so its hosts try half the rate together. In samples.
+constexpr int kHalvingTrialLength = 16;
+constexpr int kHalvingRetryCount = 1024;
+constexpr double kMinHalvingGainUs = 30;
+
+}  // namespace
+
+void PollRateController::start_interval(int requests_per_poll) {
+  requests_per_poll_ = requests_per_poll;
+  if (get_demand() > request_limit_ && is_last_reply_timely_ && --remaining_increase_delay_ <= 0) {
+    ++request_limit_;
+    remaining_increase_delay_ = increase_delay_;
+    increase_delay_ -= increase_delay_ / kDelayDecayDivisor;
+  }
+}
+
+void PollRateController::add_sample(const PollSample& sample, CounterTime time,
+                                    const ByDirection<std::optional<double>>& queue_delays_us) {
+  const double elapsed_s = std::abs(to_seconds(time - std::exchange(last_sample_time_, time)));
+  for (const std::size_t index : kDirectionIndexes) {
+    const double distance_us = sample.delays_us[index] + sample.root_distance_us;
+    const double bound_us = sample.bound_distances_us[index];
+    double& tightest_us = tightest_distances_us_[index];
+    tightest_us = select_min(tightest_us + sample.growth_rates_ppm[index] * elapsed_s, distance_us);
+    if (index == 0) {
+      excess_loss_count_ -=
+          select_min(excess_loss_count_,
+                     distance_us <= tightest_us ? kUnqueuedLossAllowance : kQueuedLossAllowance);
+    }
+    if (!queue_delays_us[index]) {
+      continue;
+    }
+    const double queue_us = *queue_delays_us[index];
+    const bool is_queued = queue_us > select_max(kMinQueueDelayUs, kMinQueueShare * bound_us);
+    // Other paths decide the bound if this one is well inside it, or outside even without a queue.
+    const bool is_deciding =
+        tightest_us > bound_us - select_max(kDecidingMarginUs, kDecidingMarginShare * bound_us) &&
+        select_min(tightest_us - kDecidingMarginUs, distance_us - queue_us) < bound_us;
+    const bool is_poll_useful =
+        bound_us > kSufficientBoundUs && is_queued && (is_deciding || queue_us > kDeepQueueDelayUs);
+    double& demand = demands_[index];
+    demand = std::clamp<double>(is_poll_useful ? demand + kDemandIncrease : demand / 2, 1,
+                                max_request_count_);
+  }
+}
+
+void PollRateController::record_hold_time(Duration hold_time, const PollSample& sample) {
+  hold_score_ = std::clamp(hold_score_ + (hold_time > kMaxHoldTime ? 1 : -2), 0, kMaxHoldScore);
+  if (hold_score_ == 0 || (held_sample_count_ == kHalvingRetryCount && !is_rate_halved_)) {
+    held_sample_count_ = 0;
+    halving_gain_us_ = 0;
+    is_rate_halved_ = false;
+    return;
+  }
+  held_sample_count_ = std::min(held_sample_count_ + 1, kHalvingRetryCount);
+  if (held_sample_count_ <= 2 * kHalvingTrialLength) {
+    halving_gain_us_ += (is_rate_halved_ ? -1 : 1) * sample.delays_us[0] / kHalvingTrialLength;
+    is_rate_halved_ = held_sample_count_ == 2 * kHalvingTrialLength
+                          ? halving_gain_us_ > kMinHalvingGainUs
+                          : held_sample_count_ >= kHalvingTrialLength;
+  }
+}
+
+void PollRateController::record_response_time(Duration hold_time, Duration response_time) {
+  is_last_reply_timely_ = hold_time + response_time <= kMaxResponseTime;
+  consecutive_late_count_ = response_time > kMaxResponseTime
+                                ? std::min(consecutive_late_count_, kOverloadLateCount) + 1
+                                : 0;
+  if (consecutive_late_count_ >= kOverloadLateCount) {
+    halve_limit(consecutive_late_count_ == kOverloadLateCount);
+  }
+}
+
+void PollRateController::record_loss() {
+  if (get_request_count() > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
+    excess_loss_count_ = 0;
+    halve_limit(true);
+  }
+}
+
+int PollRateController::get_request_count() const {
+  return hold_score_ == 0 && is_last_reply_timely_ ? std::min(get_demand(), request_limit_) : 1;
+}
+
+int PollRateController::get_demand() const {
+  const auto poll_count = static_cast<int>(select_max(demands_[0], demands_[1]));
+  return std::min(poll_count * requests_per_poll_, max_request_count_);
+}
+
+void PollRateController::halve_limit(bool is_new_overload) {
+  if (is_new_overload) {
+    increase_delay_ =
+        std::clamp(kOverloadDelayFactor * increase_delay_, kMinOverloadDelay, kMaxOverloadDelay);
+  }
+  remaining_increase_delay_ = increase_delay_;
+  request_limit_ = std::max(request_limit_ / 2, 1);
+}
+
+}  // namespace curlew

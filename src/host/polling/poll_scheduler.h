@@ -1,0 +1,92 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <cstddef>
+#include <cstdint>
+#include <random>
+#include <utility>
+
+#include "estimator/exchange.h"
+#include "host/polling/poll_plan.h"
+
+namespace curlew {
+
+struct DuePoll {
+  std::size_t server_index = 0;
+  RequestKind kind = RequestKind::kRegular;
+  /// Whether the server's plan leaves out this poll.
+  bool is_skipped = false;
+  /// Whether the measurement cannot wait for the next poll: in a burst, or at half the rate.
+  bool is_urgent = false;
+};
+
+/// Divides time into rounds with one slot for each server, and polls at a random point of each
+/// slot. It starts with a burst of short rounds, which longer rounds then compensate. Extra polls
+/// divide the interval after a regular poll evenly. A copy predicts the original's polls until its
+/// next set_plan().
+class PollScheduler {
+ public:
+  PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
+                CounterTime now);
+
+  [[nodiscard]] CounterTime get_next_due() const {
+    return std::min(std::min(next_due_, next_extra_due_), follow_up_due_);
+  }
+
+  [[nodiscard]] const PollPlan& get_plan(std::size_t server_index) const {
+    return plans_[server_index];
+  }
+
+  void set_plan(std::size_t server_index, const PollPlan& plan, CounterTime now) {
+    if (std::exchange(plans_[server_index], plan).poll_count != plan.poll_count) [[unlikely]] {
+      schedule_extra_poll(server_index, now);
+    }
+  }
+
+  /// Makes the second request of a pair due at `now`.
+  void schedule_follow_up(std::size_t server_index, CounterTime now) {
+    follow_up_mask_ |= 1U << server_index;
+    follow_up_due_ = now;
+  }
+
+  /// `now` must not be before get_next_due(). Polls missed during a pause are left out.
+  [[nodiscard]] DuePoll take_due_poll(CounterTime now);
+
+  /// `now` may have any value.
+  void start_burst(CounterTime now);
+
+ private:
+  void schedule_extra_poll(std::size_t server_index, CounterTime now);
+  void start_round();
+  void schedule_slot(CounterTime slot_start);
+  [[nodiscard]] double draw_fraction();
+
+  std::minstd_rand random_engine_;
+  std::int64_t server_count_;
+  Duration poll_interval_;
+  /// Position in the polling order.
+  std::int64_t order_index_ = 0;
+  std::int64_t remaining_slot_count_ = 0;
+  /// Duration of the next round of the burst; at least `poll_interval_` once the burst has ended.
+  Duration burst_round_duration_{};
+  /// How far the schedule is ahead of one round per poll interval.
+  Duration schedule_lead_{};
+  bool is_burst_round_ = false;
+  Duration slot_duration_{};
+  /// Position of a poll in its slot, from 0 to 1: a random walk.
+  double slot_phase_ = 0;
+  CounterTime slot_end_;
+  CounterTime next_due_;
+  CounterTime next_extra_due_ = CounterTime::max();
+  CounterTime follow_up_due_ = CounterTime::max();
+  /// By server index.
+  std::uint32_t follow_up_mask_ = 0;
+  std::bitset<kMaxServerCount> poll_parities_;
+  std::array<PollPlan, kMaxServerCount> plans_{};
+  std::array<CounterTime, kMaxServerCount> regular_poll_times_{};
+  std::array<CounterTime, kMaxServerCount> extra_due_times_{};
+};
+
+}  // namespace curlew
