@@ -34,9 +34,24 @@ struct HandOver {
   sim::ScenarioTime time{};
   std::vector<WarmHostState> states;
   HostMachines machines;
+  /// By server index. The warmup uses their addresses, to which a daemon ties its learned state.
+  std::vector<UdpSocket> server_sockets;
 };
 
-HandOver prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& layout) {
+void configure_warmup_host(const sim::Scenario& scenario, const HandOver& hand_over,
+                           std::size_t host_index, std::size_t boot_index, HostSettings& settings) {
+  settings.counter_identity = identify_live_counter(host_index, boot_index);
+  const std::vector server_indexes =
+      scenario.get_server_indexes(scenario.get_site_index(host_index));
+  for (std::size_t index = 0; index < server_indexes.size(); ++index) {
+    ServerSettings& server = settings.servers[index];
+    server.address =
+        hand_over.server_sockets[server_indexes[index]].get_local_address().to_string();
+    server.lookup = {{server.address}};
+  }
+}
+
+Result<HandOver> prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& layout) {
   std::size_t max_host_count = 0;
   for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
     max_host_count = std::max(max_host_count, layout.get_hosts(index).get_host_count());
@@ -47,6 +62,10 @@ HandOver prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& lay
   const sim::HostRange hosts = layout.get_hosts(layout.get_own_index());
   HandOver hand_over{.time = std::max(scenario.warmup - lead_time, 0ns),
                      .machines = HostMachines(hosts.get_host_count())};
+  while (hand_over.server_sockets.size() < scenario.servers.size()) {
+    CURLEW_ASSIGN_OR_RETURN(UdpSocket socket, open_tunnel_socket());
+    hand_over.server_sockets.push_back(std::move(socket));
+  }
 
   sim::Scenario warmup_scenario = scenario;
   warmup_scenario.warmup = hand_over.time;
@@ -54,10 +73,8 @@ HandOver prepare_hand_over(const sim::Scenario& scenario, const ShardLayout& lay
   hand_over.states =
       run_warmup(warmup_scenario,
                  {.hosts = hosts,
-                  .configure_host =
-                      [](std::size_t host_index, std::size_t boot_index, HostSettings& settings) {
-                        settings.counter_identity = identify_live_counter(host_index, boot_index);
-                      },
+                  .configure_host = std::bind_front(configure_warmup_host, std::cref(scenario),
+                                                    std::cref(hand_over)),
                   .report_progress = [&](double fraction) { progress.show_progress(fraction); }});
   WorkerPool(count_available_cores())
       .run_tasks(hosts.get_host_count(), [&](std::size_t offset, std::size_t /*worker_index*/) {
@@ -94,8 +111,9 @@ Result<std::unique_ptr<RunRecorder>> run_fleet(const RunPlan& plan, const ShardL
   const RunSupervisor supervisor;
   CURLEW_ASSIGN_OR_RETURN(const auto fleet, Fleet::create_fleet(plan, recorder_options));
   RunContext& context = fleet->get_context();
-  CURLEW_RETURN_IF_ERROR(fleet->start_network(
-      layout, [&](std::size_t /*server_index*/) { return open_tunnel_interface(plan, machines); }));
+  CURLEW_RETURN_IF_ERROR(fleet->start_network(layout, [&](std::size_t index) {
+    return make_tunnel_interface(plan, machines, std::move(hand_over.server_sockets[index]));
+  }));
   fleet->start_hosts([&](std::size_t host_index, HostEnvironment environment) {
     const std::size_t offset = host_index - plan.hosts.first;
     return make_live_host(context, host_index, std::move(environment), *machines[offset],
@@ -125,7 +143,7 @@ Result<Score> run_live_cluster(const sim::Scenario& scenario, const ShardOptions
   const sim::HostRange hosts = layout.get_hosts(options.shard_index);
   CURLEW_RETURN_IF_ERROR(prepare_machine(scenario, hosts.get_host_count()));
   const RunDescription description = describe_live_run(scenario, layout);
-  HandOver hand_over = prepare_hand_over(scenario, layout);
+  CURLEW_ASSIGN_OR_RETURN(HandOver hand_over, prepare_hand_over(scenario, layout));
 
   CURLEW_ASSIGN_OR_RETURN(
       AgreedStart start,

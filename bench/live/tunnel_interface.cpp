@@ -87,11 +87,14 @@ class TunnelInterface final : public HostInterface {
 
 }  // namespace
 
-Result<std::unique_ptr<HostInterface>> open_tunnel_interface(const RunPlan& plan,
-                                                             const HostMachines& machines) {
-  CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
-                          UdpSocket::open_bound_socket(make_loopback_address(),
-                                                       {.receive_buffer_size = kRelayBufferSize}));
+Result<UdpSocket> open_tunnel_socket() {
+  return UdpSocket::open_bound_socket(make_loopback_address(),
+                                      {.receive_buffer_size = kRelayBufferSize});
+}
+
+std::unique_ptr<HostInterface> make_tunnel_interface(const RunPlan& plan,
+                                                     const HostMachines& machines,
+                                                     UdpSocket socket) {
   return std::make_unique<TunnelInterface>(plan, machines, std::move(socket));
 }
 

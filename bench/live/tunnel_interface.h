@@ -8,9 +8,13 @@
 
 namespace curlew {
 
-/// Returns an interface whose packets carry each host's timestamps in a TunnelHeader. All hosts
-/// share one loopback socket. The references must outlive it.
-[[nodiscard]] Result<std::unique_ptr<HostInterface>> open_tunnel_interface(
-    const RunPlan& plan, const HostMachines& machines);
+/// Returns the loopback socket at which all hosts poll one server.
+[[nodiscard]] Result<UdpSocket> open_tunnel_socket();
+
+/// Returns an interface whose packets carry each host's timestamps in a TunnelHeader. The
+/// references must outlive it.
+[[nodiscard]] std::unique_ptr<HostInterface> make_tunnel_interface(const RunPlan& plan,
+                                                                   const HostMachines& machines,
+                                                                   UdpSocket socket);
 
 }  // namespace curlew

@@ -61,8 +61,8 @@ class ReplayPrinter : public SimulationObserver {
   }
 
   void handle_exchange(const Exchange& exchange) override {
-    append_trace_exchange(line_, scenario_.servers[server_indexes_[exchange.server_index]].name,
-                          exchange);
+    const sim::Server& server = scenario_.servers[server_indexes_[exchange.server_index]];
+    append_trace_exchange(line_, server.name, exchange, server.group);
     print_line();
   }
 
