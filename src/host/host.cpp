@@ -131,8 +131,7 @@ struct Host::State {
     ServerState& server = servers.get_server(server_index);
     // The chrony feed adds an error that no healthy state of the server removes.
     server.root_distance = server.error_limit.limit_error(
-        measurement.root_distance, measurement.has_fine_root_distance,
-        measurement.is_fed_by_curlew ? std::nullopt : server.settings.max_error, now);
+        measurement, measurement.is_fed_by_curlew ? std::nullopt : server.settings.max_error, now);
     const CounterScale& scale = timekeeper.get_scale();
     const Exchange exchange{.server_index = server_index,
                             .counter_send = scale.to_counter_time(measurement.counter_send),

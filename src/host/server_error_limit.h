@@ -1,10 +1,13 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
+#include <array>
+#include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "common/units.h"
+#include "ntp/client_association.h"
 
 namespace curlew {
 
@@ -14,7 +17,8 @@ inline constexpr Duration kRootDistanceResolution{15'259};
 /// Combines one server's advertised root distance with the operator's `max_error`.
 ///
 /// `max_error` describes a healthy server, so it replaces only the root distance that the server
-/// advertises while healthy. Any growth above that, as in holdover, still widens the bound.
+/// advertises while its reference updates it on time. Growth beyond that, as in holdover, still
+/// widens the bound. See journal/server-error-limit.md.
 class ServerErrorLimit {
  public:
   /// `healthy_distance` is an earlier result of get_healthy_distance() for the same server.
@@ -22,46 +26,50 @@ class ServerErrorLimit {
       : healthy_distance_(healthy_distance) {}
 
   /// Records a reply, and returns the largest error of its timestamps if the server is honest.
-  [[nodiscard]] Duration limit_error(Duration advertised, bool has_fine_resolution,
+  [[nodiscard]] Duration limit_error(const Measurement& measurement,
                                      std::optional<Duration> max_error, CounterTime now) {
-    const Duration distance =
-        has_fine_resolution ? advertised : std::max(advertised, kRootDistanceResolution);
-    if (!max_error) {
-      return distance;
-    }
-    if (!last_distance_) {
-      constant_since_ = now;
-    } else if (distance != *last_distance_) {
-      constant_since_.reset();
-    }
-    // A root distance falls only when the server's reference updates it.
-    if (distance < 2 * kRootDistanceResolution ||
-        (distance < last_distance_ && distance <= kMaxHealthyDistance)) {
-      healthy_distance_ = std::min(healthy_distance_.value_or(distance), distance);
-    }
-    last_distance_ = distance;
-    lowest_distance_ = std::min(lowest_distance_, distance);
-    if (healthy_distance_) {
-      healthy_distance_ = std::min(*healthy_distance_, lowest_distance_);
-      return std::min(distance, *max_error + distance - *healthy_distance_);
-    }
-    const bool is_constant = constant_since_ && now - *constant_since_ >= kMinConstantDuration;
-    return is_constant ? std::min(distance, *max_error) : distance;
+    const Duration distance = measurement.has_fine_root_distance
+                                  ? measurement.root_distance
+                                  : std::max(measurement.root_distance, kRootDistanceResolution);
+    return max_error ? apply_max_error(measurement, distance, *max_error, now) : distance;
   }
 
+  /// Returns the lowest root distance of a server that has shown an update from its reference.
   [[nodiscard]] std::optional<Duration> get_healthy_distance() const { return healthy_distance_; }
 
  private:
-  /// Twice the minimum that ntpd and NTPsec advertise. Above it, they are still converging.
-  static constexpr Duration kMaxHealthyDistance = std::chrono::milliseconds{2};
-  /// In holdover, RFC 5905 adds 15 us each second, which shows within this duration.
-  static constexpr Duration kMinConstantDuration = std::chrono::milliseconds{2100};
+  /// The replies of one resolution. Rounding makes those of two resolutions incomparable.
+  struct Series {
+    std::optional<Duration> last_distance;
+    Duration last_increase{};
+  };
+
+  /// The latest reply of a server that had a reference.
+  struct ReferencedReply {
+    CounterTime counter;
+    Duration error{};
+    std::uint8_t stratum = 0;
+  };
+
+  static constexpr std::size_t kPeakCount = 4;
+
+  [[nodiscard]] Duration apply_max_error(const Measurement& measurement, Duration distance,
+                                         Duration max_error, CounterTime now);
+  void record_distance(Duration distance, Series& series, bool has_reference);
+  /// Returns the highest root distance of the healthy server. Requires `healthy_distance_`.
+  [[nodiscard]] Duration get_healthy_peak() const;
 
   std::optional<Duration> healthy_distance_;
-  std::optional<Duration> last_distance_;
   Duration lowest_distance_ = Duration::max();
-  /// Set while every reply has had the same root distance, which then says nothing about health.
-  std::optional<CounterTime> constant_since_;
+  /// Coarse, then fine.
+  std::array<Series, 2> series_;
+  /// A ring of the root distances just before the latest updates.
+  std::array<Duration, kPeakCount> peaks_{};
+  std::size_t update_count_ = 0;
+  std::optional<CounterTime> first_counter_;
+  bool is_constant_ = true;
+  UnixTime last_server_receive_;
+  std::optional<ReferencedReply> referenced_reply_;
 };
 
 }  // namespace curlew

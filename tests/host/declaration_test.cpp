@@ -1,46 +1,12 @@
 #include <gmock/gmock.h>
 
 #include "apps/curlewctl/advice/bound_diagnosis.h"
-#include "host/server_error_limit.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
-
-/// Returns the errors for one reply a second, with a `max_error` of 5 us.
-std::vector<Duration> limit_errors(std::vector<Duration> distances,
-                                   ServerErrorLimit limit = ServerErrorLimit()) {
-  CounterTime now;
-  for (Duration& distance : distances) {
-    distance = limit.limit_error(distance, false, 5us, now += 1s);
-  }
-  return distances;
-}
-
-TEST(ServerErrorLimitTest, OnlyACoarseRootDistanceHasAMinimum) {
-  EXPECT_EQ(ServerErrorLimit().limit_error(1us, false, std::nullopt, {}), 15'259ns);
-  EXPECT_EQ(ServerErrorLimit().limit_error(1us, true, std::nullopt, {}), 1us);
-  EXPECT_EQ(ServerErrorLimit().limit_error(1us, true, 5us, {}), 1us);
-  EXPECT_THAT(limit_errors({0us}), ElementsAre(5us));
-}
-
-TEST(ServerErrorLimitTest, GrowthAboveTheHealthyDistanceCounts) {
-  EXPECT_THAT(limit_errors({1200us, 1215us, 1000us, 1015us, 9000us}),
-              ElementsAre(1200us, 1215us, 5us, 20us, 8005us));
-  EXPECT_THAT(limit_errors({1200us}, ServerErrorLimit(1ms)), ElementsAre(205us));
-}
-
-TEST(ServerErrorLimitTest, ServerThatIsFirstSeenInHoldoverIsNotHealthy) {
-  const std::vector<Duration> distances = {5000us, 5015us, 5030us, 5045us, 5060us, 3000us};
-  EXPECT_EQ(limit_errors(distances), distances);
-}
-
-TEST(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
-  EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
-}
 
 using DeclarationTest = HostFixture;
 

@@ -234,9 +234,7 @@ class PathProbe {
                                    train_start_times_.begin() - 1);
     output_.exchanges.push_back(
         {{server_index_, departure, measurement.server_receive, measurement.server_transmit,
-          arrival,
-          error_limit_.limit_error(measurement.root_distance, measurement.has_fine_root_distance,
-                                   max_error, arrival)},
+          arrival, error_limit_.limit_error(measurement, max_error, arrival)},
          train_index,
          get_port_index(train_index)});
   }

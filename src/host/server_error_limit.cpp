@@ -1,0 +1,84 @@
+#include "host/server_error_limit.h"
+
+#include <span>
+#include <utility>
+
+#include "ntp/local_reference.h"
+
+namespace curlew {
+namespace {
+
+/// Twice the minimum that ntpd and NTPsec advertise. Above it, they are still converging.
+constexpr Duration kMaxHealthyDistance = std::chrono::milliseconds{2};
+/// The growth of the root dispersion between updates in RFC 5905.
+constexpr Rate kDispersionRate{15'000};
+/// In holdover, that growth shows within this duration.
+constexpr Duration kMinConstantDuration = std::chrono::milliseconds{2100};
+/// That growth in the 64 s for which ntpd polls a reference clock by default.
+constexpr Duration kMaxHealthyGrowth = std::chrono::milliseconds{1};
+/// No server is this close to a reference through another server.
+constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
+
+}  // namespace
+
+Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Duration distance,
+                                           Duration max_error, CounterTime now) {
+  const bool has_reference =
+      !is_local_reference(measurement.stratum, measurement.reference_id) &&
+      !(referenced_reply_ && measurement.stratum > referenced_reply_->stratum &&
+        measurement.root_distance < kMaxOrphanDistance);
+  if (!has_reference && referenced_reply_) {
+    // An orphan advertises no dispersion, although it is in holdover.
+    const double seconds = std::max(to_seconds(now - referenced_reply_->counter), 0.0);
+    return std::max(distance,
+                    referenced_reply_->error + round_to_duration(seconds * kDispersionRate.ppb));
+  }
+  // A reply that overtook another is no decrease.
+  if (std::exchange(last_server_receive_, measurement.server_receive) <=
+      measurement.server_receive) {
+    record_distance(distance, series_[measurement.has_fine_root_distance ? 1 : 0], has_reference);
+  }
+  first_counter_ = first_counter_.value_or(now);
+
+  Duration error = distance;
+  if (healthy_distance_ && has_reference) {
+    error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), Duration{}));
+  } else if (!healthy_distance_ && is_constant_ && now - *first_counter_ >= kMinConstantDuration) {
+    error = std::min(distance, max_error);
+  }
+  if (has_reference) {
+    referenced_reply_ = {now, error, measurement.stratum};
+  }
+  return error;
+}
+
+void ServerErrorLimit::record_distance(Duration distance, Series& series, bool has_reference) {
+  const Duration last_distance = std::exchange(series.last_distance, distance).value_or(distance);
+  is_constant_ &= distance == last_distance;
+  if (!has_reference) {
+    return;
+  }
+  // A root distance falls only when the server's reference updates it.
+  const bool is_update = distance < last_distance && distance <= kMaxHealthyDistance;
+  if (is_update) {
+    // The distance kept growing between the last reply and the update.
+    peaks_[update_count_++ % kPeakCount] =
+        last_distance + std::min(series.last_increase, 2 * kRootDistanceResolution);
+  }
+  series.last_increase = std::max(distance - last_distance, Duration{});
+  lowest_distance_ = std::min(lowest_distance_, distance);
+  if (healthy_distance_ || is_update || distance < 2 * kRootDistanceResolution) {
+    healthy_distance_ = std::min(healthy_distance_.value_or(distance), lowest_distance_);
+  }
+}
+
+Duration ServerErrorLimit::get_healthy_peak() const {
+  // One peak may be the end of a holdover, so the lowest of several counts.
+  if (update_count_ < 2) {
+    return *healthy_distance_;
+  }
+  return std::clamp(std::ranges::min(std::span(peaks_).first(std::min(update_count_, kPeakCount))),
+                    *healthy_distance_, *healthy_distance_ + kMaxHealthyGrowth);
+}
+
+}  // namespace curlew

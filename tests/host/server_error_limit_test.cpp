@@ -1,0 +1,105 @@
+#include "host/server_error_limit.h"
+
+#include <gmock/gmock.h>
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+
+/// One reply a second from a server with a `max_error` of 5 us.
+class ServerErrorLimitTest : public testing::Test {
+ protected:
+  Duration limit_error(Duration distance) {
+    reply.root_distance = distance;
+    reply.server_receive += 1s;
+    return limit.limit_error(reply, 5us, now += 1s);
+  }
+
+  std::vector<Duration> limit_errors(std::vector<Duration> distances) {
+    for (Duration& distance : distances) {
+      distance = limit_error(distance);
+    }
+    return distances;
+  }
+
+  /// Returns the errors from one update of an NTPsec server to the next.
+  std::vector<Duration> run_update_interval(std::size_t second_count) {
+    std::vector<Duration> errors;
+    for (Duration distance = 1ms; errors.size() < second_count; distance += 15us) {
+      errors.push_back(limit_error(distance));
+    }
+    return errors;
+  }
+
+  ServerErrorLimit limit;
+  Measurement reply{.reference_id = make_reference_id("GPS"), .stratum = 1};
+  CounterTime now;
+};
+
+TEST_F(ServerErrorLimitTest, OnlyACoarseRootDistanceHasAMinimum) {
+  reply.root_distance = 1us;
+  EXPECT_EQ(ServerErrorLimit().limit_error(reply, std::nullopt, {}), 15'259ns);
+  EXPECT_EQ(ServerErrorLimit().limit_error(reply, 5us, {}), 5us);
+  reply.has_fine_root_distance = true;
+  EXPECT_EQ(ServerErrorLimit().limit_error(reply, std::nullopt, {}), 1us);
+  EXPECT_EQ(ServerErrorLimit().limit_error(reply, 5us, {}), 1us);
+}
+
+TEST_F(ServerErrorLimitTest, GrowthAboveTheHealthyDistanceCounts) {
+  EXPECT_THAT(limit_errors({1200us, 1215us, 1000us, 1015us, 9000us}),
+              ElementsAre(1200us, 1215us, 5us, 20us, 8005us));
+  limit = ServerErrorLimit(1ms);
+  EXPECT_EQ(limit_error(1200us), 205us);
+}
+
+TEST_F(ServerErrorLimitTest, ServerThatIsFirstSeenInHoldoverIsNotHealthy) {
+  const std::vector<Duration> distances = {5000us, 5015us, 5030us, 5045us, 5060us, 3000us};
+  EXPECT_EQ(limit_errors(distances), distances);
+}
+
+TEST_F(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
+  EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
+}
+
+TEST_F(ServerErrorLimitTest, ChangeOfResolutionIsNoUpdate) {
+  EXPECT_EQ(limit_error(412us), 412us);
+  reply.has_fine_root_distance = true;
+  EXPECT_THAT(limit_errors({401us, 402us, 403us}), ElementsAre(401us, 402us, 403us));
+}
+
+TEST_F(ServerErrorLimitTest, OvertakenReplyIsNoUpdate) {
+  reply.has_fine_root_distance = true;
+  EXPECT_THAT(limit_errors({401us, 403us}), ElementsAre(401us, 403us));
+  reply.server_receive -= 1100ms;
+  EXPECT_THAT(limit_errors({402us, 404us}), ElementsAre(402us, 404us));
+}
+
+TEST_F(ServerErrorLimitTest, GrowthBetweenRegularUpdatesIsFreeAndAMissedUpdateIsNot) {
+  run_update_interval(16);
+  run_update_interval(16);
+  EXPECT_THAT(run_update_interval(16), Each(5us));
+  // A holdover does not become the regular interval, even if it repeats.
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    EXPECT_EQ(run_update_interval(57).back(), 5us + 40 * 15us);
+  }
+}
+
+TEST_F(ServerErrorLimitTest, OrphanIsInHoldoverAndLeavesTheHealthyDistance) {
+  for (const std::uint32_t reference_id : {0x7f00'0001U, make_reference_id("GPS")}) {
+    limit = ServerErrorLimit();
+    EXPECT_THAT(limit_errors({1015us, 1000us, 1300us}), ElementsAre(1015us, 5us, 305us));
+    const Measurement healthy_reply = reply;
+    reply.stratum = 5;
+    reply.reference_id = reference_id;
+    EXPECT_THAT(limit_errors({0us, 0us}), ElementsAre(320us, 335us));
+    reply.stratum = healthy_reply.stratum;
+    reply.reference_id = healthy_reply.reference_id;
+    EXPECT_EQ(limit_error(1000us), 5us);
+  }
+}
+
+}  // namespace
+}  // namespace curlew
