@@ -23,6 +23,7 @@ constexpr double kDecidingMarginUs = 15;
 constexpr double kDecidingMarginShare = 0.2;
 /// Behind a deeper queue, the recent samples do not show how fast a rare one can be.
 constexpr double kDeepQueueDelayUs = 250;
+constexpr double kDeepQueueDemandIncrease = 2;
 
 /// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kMaxResponseTime = 20ms;
@@ -81,11 +82,13 @@ void PollRateController::add_sample(const PollSample& sample, CounterTime time,
     const bool is_deciding =
         tightest_us > bound_us - select_max(kDecidingMarginUs, kDecidingMarginShare * bound_us) &&
         select_min(tightest_us - kDecidingMarginUs, distance_us - queue_us) < bound_us;
+    const bool is_deep = queue_us > kDeepQueueDelayUs;
     const bool is_poll_useful =
-        bound_us > kSufficientBoundUs && is_queued && (is_deciding || queue_us > kDeepQueueDelayUs);
+        bound_us > kSufficientBoundUs && is_queued && (is_deciding || is_deep);
+    const double increase = is_deep ? kDeepQueueDemandIncrease : kDemandIncrease;
     double& demand = demands_[index];
-    demand = std::clamp<double>(is_poll_useful ? demand + kDemandIncrease : demand / 2, 1,
-                                max_request_count_);
+    demand =
+        std::clamp<double>(is_poll_useful ? demand + increase : demand / 2, 1, max_request_count_);
   }
 }
 
