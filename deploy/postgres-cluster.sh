@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: postgres-cluster.sh start|url|status --directory DIRECTORY [OPTION...]
-# Runs a replicated PostgreSQL result store. See --help and docs/reference/results.md.
+# Runs a replicated PostgreSQL result store. See --help and bench/docs/results.md.
 set -euo pipefail
 deploy_directory=$(dirname "$(readlink -f "$0")")
 

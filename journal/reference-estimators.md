@@ -10,7 +10,7 @@ with references that fail because of their algorithms and not because of poor se
 
 With the RFC's `MINDISP`, `rfc5905` would never answer under the 1 ms limit. With its default 16 s
 poll, `radclock` would get a sixteenth of the exchanges. Neither was built that way;
-`docs/reference/reference-estimators.md` lists the departures. As a control, on `quiet` at 32 hosts the p99.9
+`bench/docs/reference-estimators.md` lists the departures. As a control, on `quiet` at 32 hosts the p99.9
 error is 1.7 us for Curlew, 8.1 us for `rfc5905`, 9.4 us for `mean` and 64 us for `radclock`. The
 likely cause of the last figure is its 1,024 s window against the 20-minute temperature cycle, and
 about 60 us of its errors below are this and not the fault.

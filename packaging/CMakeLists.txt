@@ -78,6 +78,8 @@ curlew_install_compressed(${changelog} ${documentation_directory}/changelog.gz p
 curlew_install_compressed(${changelog} ${documentation_directory}-bench/changelog.gz bench)
 install(FILES curlewd.toml prometheus/alerts.yml DESTINATION ${data_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${data_directory} COMPONENT bench)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/docs/ DESTINATION ${documentation_directory}-bench
+        COMPONENT bench)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples
         DESTINATION ${documentation_directory})
 

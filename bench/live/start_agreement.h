@@ -19,7 +19,7 @@ struct RunStart {
   bool operator==(const RunStart&) const = default;
 };
 
-/// The status that each shard sends periodically to every other. docs/reference/live.md has the
+/// The status that each shard sends periodically to every other. bench/docs/live.md has the
 /// layout.
 struct Beacon {
   /// Checksum of the scenario and the options that must be equal on all shards.

@@ -5,7 +5,7 @@
 #include "estimator/estimator.h"
 
 // Estimators that the bench compares with the production one.
-// docs/reference/reference-estimators.md lists where they depart from their sources.
+// bench/docs/reference-estimators.md lists where they depart from their sources.
 namespace curlew {
 
 /// Fits a line through all recent exchanges, whatever their delay or server.

@@ -106,13 +106,12 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
       {"Bound within 50 us", describe_share(fleet.bound_within_target),
        "Share of all probes answered with a bound of at most 50 us."},
       {"Proved within 50 us", describe_share(fleet.proved_within_target),
-       "Share of all probes answered with such a bound that does not rest on learned delay "
-       "floors."},
+       "Share of all probes answered with such a bound that is not route-compensated."},
       {"Bound within 100 us", describe_share(fleet.bound_within_100us),
        "Share of all probes answered with a bound of at most 100 us."},
-      {"Answered from learned floors", describe_share(fleet.route_compensated_share),
-       "Share of all probes whose bound rests on the learned minimum one-way delays of a changed "
-       "route."},
+      {"Route-compensated answers", describe_share(fleet.route_compensated_share),
+       "Share of all probes whose bound assumes that a detour or a queue changed the delay, and "
+       "not the time."},
       {"Error, us", describe_quantiles(fleet.error_us),
        "Distance of an answer's time from true time."},
       {"Bound, us", describe_quantiles(fleet.bound_us),

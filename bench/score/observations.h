@@ -14,7 +14,7 @@ struct ProbeAnswer {
   UnixTime latest;
   Rate rate;
   std::optional<double> rate_bound_ppb;  ///< Empty if the time service gives none.
-  bool route_compensated = false;        ///< The bound rests on learned delay floors.
+  bool route_compensated = false;        ///< As in Reading.
 };
 
 /// One request for the time, with the ground truth at that instant.

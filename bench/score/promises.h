@@ -17,7 +17,7 @@ struct BrokenPromise {
 [[nodiscard]] std::vector<BrokenPromise> list_broken_promises(const TallyData& data,
                                                               std::size_t host_index);
 
-/// Decides the five promises by the rules of docs/reference/score.md.
+/// Decides the five promises by the rules of bench/docs/score.md.
 [[nodiscard]] std::array<PromiseVerdict, 5> evaluate_promises(const TallyData& data,
                                                               const StorageSummary& storage);
 

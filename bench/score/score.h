@@ -26,7 +26,7 @@ struct Quantiles {
 /// A fraction from 0 to 1; empty if its denominator is 0.
 using Share = std::optional<double>;
 
-/// Probe statistics of the fleet or of one site. docs/reference/score.md defines each figure.
+/// Probe statistics of the fleet or of one site. bench/docs/score.md defines each figure.
 struct ProbeSummary {
   std::int64_t probe_count = 0;
   Share within_target;

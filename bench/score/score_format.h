@@ -8,7 +8,7 @@
 
 namespace curlew {
 
-/// Returns the JSON object of docs/reference/score.md, with a final newline.
+/// Returns the JSON object of bench/docs/score.md, with a final newline.
 [[nodiscard]] std::string format_score_json(const Score& score);
 
 /// Returns a JSON array of those objects.

@@ -11,7 +11,7 @@
 #include "bench/score/run_description.h"
 
 // The contents of a Tally. The order in each tie_fields() is the stored format of
-// docs/reference/results.md.
+// bench/docs/results.md.
 namespace curlew {
 namespace accumulators {
 
@@ -68,7 +68,7 @@ struct ProofCell {
   Sum probe_count;
   Sum bound_within_100us_count;
   Sum route_compensated_count;
-  /// Bounds within the target that do not rest on learned delay floors.
+  /// Bounds within the target that are not route-compensated.
   Sum proved_within_target_count;
   Histogram<kScorePrecisionBits> rate_bound_ppt;
 

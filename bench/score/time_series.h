@@ -15,7 +15,7 @@ struct SeriesColumn {
   std::vector<std::optional<double>> values;
 };
 
-/// Returns the columns that docs/reference/score.md lists, which have equal lengths. The first is
+/// Returns the columns that bench/docs/score.md lists, which have equal lengths. The first is
 /// "time_s", the scenario time at which each period starts.
 [[nodiscard]] std::vector<SeriesColumn> compute_time_series(const RunDescription& run,
                                                             const Tally& tally);

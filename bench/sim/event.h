@@ -9,7 +9,7 @@
 
 #include "common/units.h"
 
-// The fields of these types are the keys of docs/reference/scenarios.md.
+// The fields of these types are the keys of bench/docs/events.md.
 
 namespace curlew::sim {
 

@@ -14,7 +14,7 @@
 #include "common/units.h"
 #include "estimator/exchange.h"
 
-// The fields and their defaults are the keys of docs/reference/scenarios.md. Every model keeps
+// The fields and their defaults are the keys of bench/docs/scenarios.md. Every model keeps
 // references into its Scenario, which must outlive it, and is deterministic for a seed, host and
 // server.
 

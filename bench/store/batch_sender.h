@@ -45,7 +45,7 @@ class BatchSender {
   std::jthread thread_;  // Last, so that it ends before the other members.
 };
 
-/// Writes the acknowledgement line of docs/reference/results.md, unless standard error is a
+/// Writes the acknowledgement line of bench/docs/results.md, unless standard error is a
 /// terminal.
 void log_acknowledgement(const Batch& batch);
 

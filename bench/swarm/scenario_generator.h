@@ -14,7 +14,7 @@ enum class ScenarioFamily : std::uint8_t {
   kGeneral,
   /// Three sites with independent delays, and faults that end in time for check_recovery().
   kRecovery,
-  /// Delay moves from one direction to the other, on paths so short that no answer needs floors.
+  /// Delay moves from one direction to the other, on paths too short to need route compensation.
   kOppositeRamps,
 };
 

@@ -8,7 +8,9 @@ import pytest
 from programs import SOURCE_DIRECTORY, run_program
 
 DOCS_DIRECTORY = SOURCE_DIRECTORY / "docs"
-PAGES = [*SOURCE_DIRECTORY.glob("*.md"), *DOCS_DIRECTORY.rglob("*.md")]
+BENCH_DOCS_DIRECTORY = SOURCE_DIRECTORY / "bench/docs"
+MANUAL_PAGES = [*DOCS_DIRECTORY.rglob("*.md"), *BENCH_DOCS_DIRECTORY.glob("*.md")]
+PAGES = [*SOURCE_DIRECTORY.glob("*.md"), *MANUAL_PAGES]
 MAN_PAGES = list((SOURCE_DIRECTORY / "packaging/man").iterdir())
 
 
@@ -46,20 +48,22 @@ def test_links_resolve() -> None:
     assert broken_links == []
 
 
-def test_readme_links_every_page() -> None:
-    targets = {target for target, _ in list_links(SOURCE_DIRECTORY / "README.md")}
-    assert set(DOCS_DIRECTORY.rglob("*.md")) - targets == set()
+def test_readmes_link_every_page() -> None:
+    readmes = [SOURCE_DIRECTORY / "README.md", BENCH_DOCS_DIRECTORY / "README.md"]
+    targets = {target for readme in readmes for target, _ in list_links(readme)}
+    assert set(MANUAL_PAGES) - targets == set()
 
 
 def test_man_pages_name_installed_pages() -> None:
-    names = re.findall(r"/usr/share/doc/curlew/(\S+\.md)", read_pages(*MAN_PAGES))
+    directories = {"curlew": DOCS_DIRECTORY, "curlew-bench": BENCH_DOCS_DIRECTORY}
+    names = re.findall(r"/usr/share/doc/([\w-]+)/(\S+\.md)", read_pages(*MAN_PAGES))
     assert names
-    assert [name for name in names if not (DOCS_DIRECTORY / name).exists()] == []
+    assert [name for package, name in names if not (directories[package] / name).exists()] == []
 
 
 @pytest.mark.parametrize("program", ["curlewd", "curlew-server", "curlewctl", "curlew-bench"])
 def test_every_option_and_subcommand_is_documented(program: str) -> None:
-    text = read_pages(*DOCS_DIRECTORY.rglob("*.md"))
+    text = read_pages(*MANUAL_PAGES)
     terms = set(list_help_terms(program)) - {"--help", "--version"}
     assert terms
     assert terms - set(re.findall(r"[a-z-]+", text)) == set()

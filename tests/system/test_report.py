@@ -156,7 +156,7 @@ def test_shows_when_and_where_a_promise_broke(
     assert sorted(map(int, read_texts(browser, ".failing-hosts td:first-child"))) == [*range(12)]
     assert "Coverage" in read_texts(browser, ".chart h3")
     labels = read_texts(browser, ".figures .term, .quantiles .term")
-    assert {"Bound within 100 us", "Rate bound, ppb", "Answered from learned floors"} < set(labels)
+    assert {"Bound within 100 us", "Rate bound, ppb", "Route-compensated answers"} < set(labels)
     assert set(labels) < set(read_texts(browser, "dt"))
     assert "_" not in "".join(labels)
 

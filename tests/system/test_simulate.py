@@ -14,7 +14,7 @@ STORM_PATH = SOURCE_DIRECTORY / "scenarios" / "storm.toml"
 
 @pytest.fixture(name="example_path")
 def write_documented_example(tmp_path: Path) -> Path:
-    manual = (SOURCE_DIRECTORY / "docs/reference/scenarios.md").read_text(encoding="utf-8")
+    manual = (SOURCE_DIRECTORY / "bench/docs/scenarios.md").read_text(encoding="utf-8")
     path = tmp_path / "detour.toml"
     path.write_text(re.findall(r"```toml\n(.*?)```", manual, re.DOTALL)[0])
     return path

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from check_promises.checks.verdict import Verdict
 from check_promises.record import Answer, Event, Record
 
-# The tolerance of docs/reference/score.md for exchanges that precede the first answer.
+# The tolerance of bench/docs/score.md for exchanges that precede the first answer.
 _RATE_TOLERANCE_PPB = 2000
 _RATE_TOLERANCE_PPB_PER_S = 100
 # A daemon that starts this soon after a save may wait for the ceiling, and relearn meanwhile.

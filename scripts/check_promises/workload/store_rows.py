@@ -1,4 +1,4 @@
-"""Reads a result store with the database's own client. See docs/reference/results.md."""
+"""Reads a result store with the database's own client. See bench/docs/results.md."""
 
 import contextlib
 import sqlite3
