@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
+#include <utility>
 
 namespace curlew {
 namespace {
@@ -36,23 +37,34 @@ void Restamper::add_block(const HistoryBlock& block) {
   }
 }
 
-Reading Restamper::convert_counter(CounterTicks counter) const {
-  const Reading unknown{.counter = counter, .status = ClockStatus::kUnknown};
-  std::optional<Reading> reading;
+Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
+  Cursor cursor{.begin_counter = counter, .end_counter = std::numeric_limits<CounterTicks>::max()};
   for (const Run& run : runs_) {
-    if (counter >= run.last_span.end_counter && counter < run.unrecorded_end_counter) {
-      return unknown;
+    if (counter < run.last_span.end_counter) {
+      cursor.end_counter = std::min(cursor.end_counter, run.last_span.end_counter);
+    } else if (counter < run.unrecorded_end_counter) {
+      return {};
     }
     const auto span = std::ranges::upper_bound(run.spans, counter, {}, &ServedSpan::end_counter);
-    if (span == run.spans.end() || span->begin_counter > counter) {
+    if (span == run.spans.end()) {
       continue;
     }
-    if (reading) {
-      return unknown;
+    const bool has_counter = span->begin_counter <= counter;
+    if (has_counter && std::exchange(cursor.segment, &span->segment) != nullptr) {
+      return {};
     }
-    reading = evaluate_segment(span->segment, counter);
+    cursor.end_counter =
+        std::min(cursor.end_counter, has_counter ? span->end_counter : span->begin_counter);
   }
-  return reading.value_or(unknown);
+  return cursor;
+}
+
+Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
+  if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
+    cursor = find_segment(counter);
+  }
+  return cursor.segment != nullptr ? evaluate_segment(*cursor.segment, counter)
+                                   : Reading{.counter = counter, .status = ClockStatus::kUnknown};
 }
 
 Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
@@ -97,21 +109,27 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
   }
 }
 
-Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t resolution_ns) const {
+Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t resolution_ns,
+                                                 Cursor& cursor) const {
   const std::int64_t time_ns = time.time_since_epoch().count();
   const auto is_candidate = [time_ns](const Boot& boot) {
     return boot.clock_map.may_contain(time_ns);
   };
   const auto boot = std::ranges::find_if(boots_, is_candidate);
-  const std::optional<SampleInterval> interval =
-      boot != boots_.end() && std::none_of(boot + 1, boots_.end(), is_candidate)
-          ? boot->clock_map.find_interval(time_ns, resolution_ns)
-          : std::nullopt;
+  if (boot == boots_.end() || std::any_of(boot + 1, boots_.end(), is_candidate)) {
+    return {.status = ClockStatus::kUnknown};
+  }
+  const std::optional<SampleInterval>& interval = cursor.interval;
+  if (cursor.clock_map != &boot->clock_map || cursor.resolution_ns != resolution_ns || !interval ||
+      !interval->contains(time_ns)) {
+    cursor = {&boot->clock_map, resolution_ns,
+              boot->clock_map.find_interval(time_ns, resolution_ns)};
+  }
   if (!interval) {
     return {.status = ClockStatus::kUnknown};
   }
   const auto convert_counter = [&](CounterTicks counter) {
-    return boot->restamper.convert_counter(counter);
+    return boot->restamper.convert_counter(counter, cursor.counter_cursor);
   };
   const CounterRange range = interval->locate_time(time_ns);
   const Reading reading = convert_counter_range(range, convert_counter);

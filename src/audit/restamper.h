@@ -14,6 +14,14 @@ namespace curlew {
 /// Converts recorded counter values of one boot to the answers that the clock page gave for them.
 class Restamper {
  public:
+  /// Saves the search for a value shortly after the last one. It serves one complete restamper.
+  struct Cursor {
+    /// Alone answers for the values in [begin_counter, end_counter).
+    const Segment* segment = nullptr;
+    CounterTicks begin_counter = 0;
+    CounterTicks end_counter = 0;
+  };
+
   /// Keeps in memory only the history of the counter values from `min_counter` to `max_counter`.
   Restamper(CounterTicks min_counter, CounterTicks max_counter)
       : min_counter_(min_counter), max_counter_(max_counter) {}
@@ -23,7 +31,11 @@ class Restamper {
 
   /// Returns the status kUnknown if no block covers `counter`, or if readers may have got different
   /// answers for it: the counter restarted and passed it twice, or a deleted page still answered.
-  [[nodiscard]] Reading convert_counter(CounterTicks counter) const;
+  [[nodiscard]] Reading convert_counter(CounterTicks counter) const {
+    Cursor cursor;
+    return convert_counter(counter, cursor);
+  }
+  [[nodiscard]] Reading convert_counter(CounterTicks counter, Cursor& cursor) const;
 
  private:
   /// What one page file served during one run of the counter.
@@ -37,6 +49,8 @@ class Restamper {
   };
 
   Run& select_run(const HistoryBlock& block);
+  /// Returns an empty cursor if `counter` has no unique answer.
+  [[nodiscard]] Cursor find_segment(CounterTicks counter) const;
 
   CounterTicks min_counter_;
   CounterTicks max_counter_;
@@ -46,6 +60,14 @@ class Restamper {
 /// Converts times of the system clock to the bounded times of the same instants.
 class SystemTimeRestamper {
  public:
+  /// As Restamper::Cursor.
+  struct Cursor {
+    const SystemClockMap* clock_map = nullptr;
+    std::uint32_t resolution_ns = 0;
+    std::optional<SampleInterval> interval;
+    Restamper::Cursor counter_cursor;
+  };
+
   /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
   /// `max_slew_ppm` is as for SystemTimeConverter::declare_max_slew(), and overrides the recorded
   /// one.
@@ -58,7 +80,12 @@ class SystemTimeRestamper {
 
   /// `time` was rounded down to a multiple of `resolution_ns`. Returns the status kUnknown if no
   /// block covers it, or if the system clock may have shown it more than once.
-  [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns = 1) const;
+  [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns = 1) const {
+    Cursor cursor;
+    return convert_system_time(time, resolution_ns, cursor);
+  }
+  [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns,
+                                            Cursor& cursor) const;
 
   /// Returns advice for the user if a conversion so far had no answer for lack of a declared slew.
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;

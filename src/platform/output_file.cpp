@@ -50,6 +50,13 @@ OutputFile::~OutputFile() {
 }
 
 Result<> OutputFile::write_text(std::string_view text) {
+  // Starting the writeback early overlaps it with the work that precedes commit_file().
+  constexpr std::size_t kWritebackSize = std::size_t{16} << 20;
+  if (dirty_size_ >= kWritebackSize && !temporary_path_.empty()) {
+    ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    dirty_size_ = 0;
+  }
+  dirty_size_ += text.size();
   return write_all(descriptor_, view_as_bytes(text), path_);
 }
 

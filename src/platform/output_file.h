@@ -33,6 +33,7 @@ class OutputFile {
   std::filesystem::path path_;
   std::filesystem::path temporary_path_;  ///< Empty if `path_` is written directly.
   FileDescriptor descriptor_;
+  std::size_t dirty_size_ = 0;  ///< The bytes written since the last writeback started.
 };
 
 /// Writes `contents` as an OutputFile.

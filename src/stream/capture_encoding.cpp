@@ -22,7 +22,7 @@ std::string encode_numbers(Numbers... numbers) {
 
 /// At least four bytes must follow the padded ones in `output`.
 char* write_padded(char* output, std::string_view bytes) {
-  std::memset(std::ranges::copy(bytes, output).out, 0, 4);
+  std::memset(output + bytes.copy(output, bytes.size()), 0, 4);
   return output + pad_to_word(bytes.size());
 }
 

@@ -42,6 +42,7 @@ class CaptureStampReader final : public StampReader {
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
     std::shared_ptr<const HostHistory::Window> window;
+    SystemTimeRestamper::Cursor cursor;
     for (; next_packet_ && *next_packet_; next_packet_ = read_packet()) {
       if (batch.get_byte_count() >= byte_count) {
         return true;
@@ -50,8 +51,9 @@ class CaptureStampReader final : public StampReader {
       if (!window || !window->contains_time(packet.time_ns)) [[unlikely]] {
         CURLEW_ASSIGN_OR_RETURN(
             window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
+        cursor = {};
       }
-      append_packet(batch, packet, *window);
+      append_packet(batch, packet, *window, cursor);
     }
     add_warnings();
     CURLEW_RETURN_IF_ERROR(next_packet_);
@@ -77,11 +79,11 @@ class CaptureStampReader final : public StampReader {
   }
 
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
-                     const HostHistory::Window& window) {
+                     const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const Reading reading =
-        window.convert_system_time(UnixTime{Duration{packet.time_ns}}, packet.resolution_ns);
+        window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
     if (const auto stamp = reading.get_stamp();
         stamp && append_synchronized(batch, *stamp, payload)) {
       correction_ns_ = stamp->time_ns - packet.time_ns;
@@ -110,9 +112,10 @@ class CaptureStampReader final : public StampReader {
     constexpr std::int64_t kToleranceNs = 100'000;
     constexpr std::int64_t kRetryIntervalNs = 1'000'000'000;
     const std::int64_t max_distance_ns = catalog_.get_window_duration().count();
+    SystemTimeRestamper::Cursor cursor;
     const auto try_distance = [&](std::int64_t distance_ns) {
       const std::int64_t time_ns = system_time_ns + distance_ns;
-      const Reading reading = window.convert_system_time(UnixTime{Duration{time_ns}});
+      const Reading reading = window.convert_system_time(time_ns, 1, cursor);
       correction_ns_ = reading.has_time() ? reading.time_ns - time_ns : correction_ns_;
       return reading.has_time();
     };

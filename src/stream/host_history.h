@@ -25,10 +25,10 @@ class HostHistory {
     std::shared_ptr<const ContradictionFinder> contradiction_finder;
 
     /// As that of `restamper`, but gives no time that later evidence puts in doubt.
-    [[nodiscard]] Reading convert_system_time(UnixTime time,
-                                              std::uint32_t resolution_ns = 1) const {
+    [[nodiscard]] Reading convert_system_time(std::int64_t time_ns, std::uint32_t resolution_ns,
+                                              SystemTimeRestamper::Cursor& cursor) const {
       return contradiction_finder->filter_reading(
-          restamper.convert_system_time(time, resolution_ns));
+          restamper.convert_system_time(UnixTime{Duration{time_ns}}, resolution_ns, cursor));
     }
 
     [[nodiscard]] bool contains_time(std::int64_t time_ns) const {

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/prefetch.h"
 #include "platform/recording_guard.h"
 #include "stream/capture_encoding.h"
 #include "stream/decimal_digits.h"
@@ -22,7 +23,7 @@ constexpr std::size_t kMaxCommentNameSize = 4096;
 using CommentBuffer = std::array<char, 3 * kMaxCommentNameSize>;
 
 char* write_text(char* output, std::string_view text) {
-  return std::ranges::copy(text, output).out;
+  return output + text.copy(output, text.size());
 }
 
 std::string_view format_comment(const CommentLayout& layout, const StampedEvent& event,
@@ -44,7 +45,14 @@ std::string_view encode_packets(std::span<const CommentLayout> layouts, const Ev
   TimeFormatter formatter;
   CommentBuffer comment_buffer;
   std::size_t size = 0;
-  for (const StampedEvent& event : batch.events) {
+  for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    // Consecutive packets come from different captures, so their bytes are far apart.
+    constexpr std::size_t kPrefetchDistance = 8;
+    constexpr std::size_t kMaxPrefetchSize = 256;
+    const StampedEvent& later_event =
+        batch.events[std::min(index + kPrefetchDistance, batch.events.size() - 1)];
+    prefetch_range(std::span(batch.get_text(later_event).substr(0, kMaxPrefetchSize)));
+    const StampedEvent& event = batch.events[index];
     const std::string_view text = batch.get_text(event);
     PacketPrefix prefix{};
     std::memcpy(&prefix, text.data(), sizeof prefix);
