@@ -13,7 +13,7 @@ namespace {
 /// the maximum segment lifetime of the Internet protocols.
 constexpr Duration kMaxPacketLifetime = std::chrono::minutes{2};
 
-constexpr auto get_arrival_time = [](const IncomingReply& reply) { return reply.arrival.time; };
+constexpr auto kGetArrivalTime = [](const IncomingReply& reply) { return reply.arrival.time; };
 
 }  // namespace
 
@@ -109,7 +109,7 @@ void HostNetwork::transmit_request(Request& request, FlowId flow_id, ByteView pa
 }
 
 void HostNetwork::remove_next_reply() {
-  std::ranges::pop_heap(replies_, std::greater{}, get_arrival_time);
+  std::ranges::pop_heap(replies_, std::greater{}, kGetArrivalTime);
   replies_.pop_back();
 }
 
@@ -178,7 +178,7 @@ void HostNetwork::add_reply(const Request& request, sim::Arrival arrival, const 
                       .request_host_latency = request.flow_delay.host_latency,
                       .packet = packet});
   if (replies_.size() > 1) {
-    std::ranges::push_heap(replies_, std::greater{}, get_arrival_time);
+    std::ranges::push_heap(replies_, std::greater{}, kGetArrivalTime);
   }
 }
 
