@@ -29,10 +29,13 @@ th, td { padding: 0.2em 1.2em 0.2em 0; border-bottom: 1px solid #bbb; text-align
 .long { min-width: 10em; overflow-wrap: anywhere; }
 thead th { border-bottom: 2px solid #111; vertical-align: bottom; }
 tr, dl div { break-inside: avoid; }
+nav { display: flex; flex-wrap: wrap; gap: 0.5em 1.2em; margin-top: 1em; }
 dl { margin: 0; columns: 28em; }
 dt { font-weight: bold; }
 dd { margin: 0; padding-bottom: 0.4em; }
 @media screen and (max-width: 75rem) {
+  tbody th { width: 8em; padding-right: 0.5em; }
+  td { padding-right: 0; }
   .records thead { display: none; }
   .records, .records tbody, .records tr { display: block; }
   .records tr { padding: 0.4em 0; border-top: 1px solid #bbb; }
@@ -45,6 +48,7 @@ dd { margin: 0; padding-bottom: 0.4em; }
 @page { size: landscape; margin: 12mm; @bottom-right { content: counter(page) " / " counter(pages); font: 8pt sans-serif; } }
 @media print {
   body { max-width: none; margin: 0; padding: 0; font-size: 8pt; }
+  nav { display: none; }
 }
 </style>
 <h1>Curlew clock audit</h1>
@@ -78,7 +82,8 @@ same tolerance, and does not decide whether a host passes.</dd></div>
 constexpr std::size_t kLongCellSize = 24;
 
 /// A narrow screen shows `label` beside the cell, in place of the table's header.
-std::string format_cell(std::string_view tag, const std::string& text, std::string_view label = {}) {
+std::string format_cell(std::string_view tag, const std::string& text,
+                        std::string_view label = {}) {
   const std::string_view word_class = text.find(' ') == std::string::npos ? " class=word" : "";
   return fmt::format("<{0}{1}{2}>{3}</{0}>", tag,
                      text.size() > kLongCellSize ? " class=long" : word_class,
@@ -86,8 +91,10 @@ std::string format_cell(std::string_view tag, const std::string& text, std::stri
                      kainjow::mustache::html_escape(text));
 }
 
-void write_html_table(const AuditTable& table, const TextSink& write_text) {
-  write_text(fmt::format("<h2>{}</h2>\n<p>{}</p>\n", table.title, table.explanation));
+void write_html_table(const AuditTable& table, std::size_t table_index,
+                      const TextSink& write_text) {
+  write_text(fmt::format("<h2 id=table{}>{}</h2>\n<p>{}</p>\n", table_index, table.title,
+                         table.explanation));
   if (table.rows.empty()) {
     write_text("<p><b>None recorded.</b></p>\n");
     return;
@@ -120,9 +127,16 @@ void write_audit_html(const FleetReport& report, const TextSink& write_text) {
     write_text("<tr>" + format_cell("th", row[0]) + format_cell("td", row[1]) + "</tr>\n");
   }
   write_text("</table>\n");
+  const std::vector<AuditTable> tables = make_fleet_tables(report);
+  write_text("<nav>\n");
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    write_text(fmt::format("<a href=#table{}>{} ({})</a>\n", index, tables[index].title,
+                           tables[index].rows.size()));
+  }
+  write_text("</nav>\n");
   write_text(kDefinitions);
-  for (const AuditTable& table : make_fleet_tables(report)) {
-    write_html_table(table, write_text);
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    write_html_table(tables[index], index, write_text);
   }
   write_text("</html>\n");
 }

@@ -51,6 +51,11 @@ std::string format_milliseconds(std::chrono::sys_time<std::chrono::milliseconds>
   return text.erase(text.find('.') + 4, 6);
 }
 
+std::string format_total(Duration total) {
+  return format_duration(total < std::chrono::seconds{1} ? total
+                                                         : round<std::chrono::milliseconds>(total));
+}
+
 std::string format_begin(const Period& period) {
   return format_milliseconds(floor<std::chrono::milliseconds>(period.begin));
 }
@@ -72,7 +77,7 @@ std::string format_result(const AuditedHost& host) {
 
 std::string format_system_clock(const SystemClockSummary& summary) {
   return summary.max_error == Duration::zero()
-             ? "no record"
+             ? "not measured"
              : fmt::format("{} within tolerance; error up to {}", format_share(summary.durations),
                            format_duration(ceil<std::chrono::microseconds>(summary.max_error)));
 }
@@ -84,7 +89,7 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
                        const GradeDurations& durations) {
   const auto format_part = [&durations](GradeDurations::Total part) {
     return fmt::format("{} ({})",
-                       part <= Duration::max() ? format_duration(Duration{part})
+                       part <= Duration::max() ? format_total(Duration{part})
                                                : fmt::format("{}d", part / std::chrono::days{1}),
                        format_percentage(durations, part));
   };
@@ -102,26 +107,28 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
 }
 
 AuditTable make_day_table(const FleetReport& report) {
-  AuditTable table{"Days", "The time of all hosts together, for each day.", {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
+  AuditTable table{"Days",
+                   "The time of all hosts together, for each day.",
+                   {"UTC day", "Within tolerance", "Proved", "Failed hosts", "Worst host"}};
   for (const FleetTotals& day : report.days) {
     const AuditedHost& host = report.hosts[day.worst_host_index];
     const GradeDurations worst = host.sum_days(day.period);
     table.rows.push_back(
-        {format_days(day.period),
-         format_share(day.durations),
+        {format_days(day.period), format_share(day.durations),
          format_percentage(day.durations, day.durations.get_duration(Grade::kProved)),
          std::to_string(day.failed_host_count),
-         worst.is_compliant()
-             ? "-"
-             : fmt::format("{} ({})", host.get_label(),
-                           format_share(worst))});
+         worst.is_compliant() ? "-"
+                              : fmt::format("{} ({})", host.get_label(), format_share(worst))});
   }
   return table;
 }
 
 AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_host_count) {
-  AuditTable table{"Failed periods",
-                   "When each failed host was outside the tolerance, and why; worst host first. A row can join nearby failures. At every other time, the host was within the tolerance.", {"Host", "From", "To", "Time failed", "Largest bound", "What happened"}};
+  AuditTable table{
+      "Failed periods",
+      "When each failed host was outside the tolerance, and why; worst host first. A row can join "
+      "nearby failures. At every other time, the host was within the tolerance.",
+      {"Host", "From", "To", "Time failed", "Largest bound", "What happened"}};
   const std::size_t max_period_count =
       std::max<std::size_t>(kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1);
   for (const AuditedHost* host : hosts) {
@@ -144,7 +151,9 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
     table.header.insert(table.header.begin(), "Configuration");
   }
   AuditTable host_table{"Hosts",
-"The result of each host, worst first. Configuration refers to the tables Servers and Declared fault models.", {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
+                        "The result of each host, worst first. Configuration refers to the tables "
+                        "Servers and Declared fault models.",
+                        {"Host", "Machine ID", "Result", "Within tolerance", "Proved",
                          "Largest bound", "System clock", "System clock offset", "Configuration"}};
   std::map<std::vector<AuditRow>, std::string> labels_by_configuration;
   int configuration_count = 0;
@@ -164,12 +173,11 @@ std::vector<AuditTable> make_host_tables(const HostList& hosts) {
       }
     }
     const GradeDurations& durations = host->durations;
-    host_table.rows.push_back({host->get_label(), host->machine_id,
-                               format_result(*host),
-format_share(durations),
-                               format_percentage(durations, durations.get_duration(Grade::kProved)),
-                               format_max_bound(host->max_bound),
-                               format_system_clock(host->system_clock), format_offset_range(host->system_clock.offset), entry->second});
+    host_table.rows.push_back(
+        {host->get_label(), host->machine_id, format_result(*host), format_share(durations),
+         format_percentage(durations, durations.get_duration(Grade::kProved)),
+         format_max_bound(host->max_bound), format_system_clock(host->system_clock),
+         format_offset_range(host->system_clock.offset), entry->second});
   }
   tables.insert(tables.begin(), std::move(host_table));
   return tables;
@@ -177,7 +185,9 @@ format_share(durations),
 
 AuditTable make_traceability_table(const HostList& hosts) {
   AuditTable table{"Not traceable to UTC",
-                   "In these periods, more of a host's servers than may be wrong named their own clock as their reference. The host's bound then holds those servers' time, which can be any distance from UTC.",
+                   "In these periods, more of a host's servers than may be wrong named their own "
+                   "clock as their reference. The host's bound then holds those servers' time, "
+                   "which can be any distance from UTC.",
                    {"Host", "From", "To"}};
   for (const AuditedHost* host : hosts) {
     if (const std::optional<Period>& period = host->untraceable_period) {
@@ -210,7 +220,8 @@ AuditTable make_rejection_table(const HostList& hosts) {
     }
   }
   AuditTable table{"Rejected servers",
-                   "Servers that hosts did not use for a time. A host passes all the same while its other servers keep the bound within the tolerance.",
+                   "Servers that hosts did not use for a time. A host passes all the same while "
+                   "its other servers keep the bound within the tolerance.",
                    {"Server", "Address", "Hosts", "Longest on", "Time there", "Why"}};
   for (const auto& [server, totals] : totals_by_server) {
     table.rows.push_back({server[0], server[1], std::to_string(totals.hosts.size()),
@@ -222,9 +233,11 @@ AuditTable make_rejection_table(const HostList& hosts) {
 }
 
 AuditTable make_event_table(const HostList& hosts) {
-  AuditTable table{"Alarms, restarts and pauses",
-                   "What the time service of each host reported or went through, from the first to the last occurrence. An event fails a host only if it appears under Failed periods.",
-                   {"Host", "From", "To", "Times", "What happened"}};
+  AuditTable table{
+      "Alarms, restarts and pauses",
+      "What the time service of each host reported or went through, from the first to the last "
+      "occurrence. An event fails a host only if it appears under Failed periods.",
+      {"Host", "From", "To", "Times", "What happened"}};
   for (const AuditedHost* host : hosts) {
     const auto add_row = [&](const EventSummary& events, std::string_view description) {
       table.rows.push_back({host->get_label(), format_begin(events.period),
@@ -242,7 +255,10 @@ AuditTable make_event_table(const HostList& hosts) {
 }
 
 AuditTable make_defect_table(const HostList& hosts) {
-  AuditTable table{"Defects", "Parts of a history that are unreadable or not the host's own. They do not count as a record.", {"Host", "Defect"}};
+  AuditTable table{"Defects",
+                   "Parts of a history that are unreadable or copied from another host, which do "
+                   "not count as a record, and hosts that share a machine ID.",
+                   {"Host", "Defect"}};
   for (const AuditedHost* host : hosts) {
     for (const std::string& defect : host->defects) {
       table.rows.push_back({host->get_label(), defect});
@@ -265,17 +281,27 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
   };
   std::vector<AuditFinding> findings;
   if (const std::size_t count = report.totals.failed_host_count; count != 0) {
-    findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} for the whole period.", format_hosts(count), tolerance)});
+    findings.push_back(
+        {false, fmt::format("Failed: {} cannot show a bound within {} for the whole period.",
+                            format_hosts(count), tolerance)});
   } else if (report.untraceable_host_count == 0) {
-    findings.push_back({true, fmt::format("Passed: {} stayed within {} for the whole period.", hosts, tolerance)});
+    findings.push_back(
+        {true, fmt::format("Passed: {} stayed within {} for the whole period.", hosts, tolerance)});
   }
   if (const std::size_t count = report.untraceable_host_count; count != 0) {
-    findings.push_back({false, fmt::format("Not traceable to UTC: {} followed servers that had only their local clocks.", format_hosts(count))});
+    findings.push_back(
+        {false,
+         fmt::format("Not traceable to UTC: {} followed servers that had only their local clocks.",
+                     format_hosts(count))});
   }
   if (const std::size_t count = report.failed_system_clock_count; count != 0) {
-    findings.push_back({false, fmt::format("System clock: {} cannot show that it stayed within {}.", format_hosts(count), tolerance)});
+    findings.push_back({false, fmt::format("System clock: {} cannot show that it stayed within {}.",
+                                           format_hosts(count), tolerance)});
   } else {
-    findings.push_back({report.untraceable_host_count == 0, fmt::format("System clock: it stayed within {} of the servers' time on every host.", tolerance)});
+    findings.push_back(
+        {report.untraceable_host_count == 0,
+         fmt::format("System clock: it stayed within {} of the servers' time on every host.",
+                     tolerance)});
   }
   return findings;
 }
@@ -303,14 +329,21 @@ std::vector<AuditRow> make_summary_rows(const FleetReport& report) {
 }
 
 std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
-  AuditTable servers{"Servers",
-"The time servers of each configuration. A reference is the source that a server names for its own time; stratum 1 is directly attached. The operator declared that no packet to or from the server is faster than the delays, and that the healthy server is within the error. Servers of one group count as one.", {"Server", "Address", "References", "Declared forward delay", "Declared reverse delay", "Declared error", "Group"}};
+  AuditTable servers{
+      "Servers",
+      "The time servers of each configuration. A reference is the source that a server names for "
+      "its own time; stratum 1 is directly attached. The operator declared that no packet to or "
+      "from the server is faster than the delays, and that the healthy server is within the error. "
+      "Servers of one group count as one.",
+      {"Server", "Address", "References", "Declared forward delay", "Declared reverse delay",
+       "Declared error", "Group"}};
   for (const ServerSummary& server : host.servers) {
     std::vector<std::string> references;
     references.reserve(server.references.size());
     for (const ServerReference& reference : server.references) {
       references.push_back(
-          fmt::format("{} (stratum {}{})", format_reference(reference), reference.stratum, is_local_reference(reference.stratum, reference.id) ? ", local clock" : ""));
+          fmt::format("{} (stratum {}{})", format_reference(reference), reference.stratum,
+                      is_local_reference(reference.stratum, reference.id) ? ", local clock" : ""));
     }
     std::ranges::sort(references);
     const auto format_delay = [&server](Duration delay) {
@@ -321,11 +354,16 @@ std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
     const auto& [min_delays, max_error] = server.declarations;
     servers.rows.push_back({server.name, server.address, join_names(references),
                             format_delay(min_delays.forward), format_delay(min_delays.reverse),
-                            max_error ? format_duration(*max_error) : "-", server.group.empty() ? "-" : server.group});
+                            max_error ? format_duration(*max_error) : "-",
+                            server.group.empty() ? "-" : server.group});
   }
   AuditTable fault_models{
       "Declared fault models",
-"Every bound assumes these limits: how many servers may be wrong in any way, how far the oscillator's frequency may be from its nominal and from its long-term value, and how fast it may change. 1 ppm is 1 us in each second.", {"Wrong servers in any 3 minutes", "Nominal rate error", "Deviation from baseline", "Rate change"}};
+      "Every bound assumes these limits: how many servers may be wrong in any way, how far the "
+      "oscillator's frequency may be from its nominal and from its long-term value, and how fast "
+      "it may change. 1 ppm is 1 us in each second.",
+      {"Wrong servers in any 3 minutes", "Nominal rate error", "Deviation from baseline",
+       "Rate change"}};
   for (const HostDeclarations& declarations : host.declarations) {
     fault_models.rows.push_back(
         {std::to_string(declarations.tolerated_liar_count),
@@ -344,8 +382,11 @@ std::vector<AuditTable> make_fleet_tables(const FleetReport& report) {
   });
   std::vector<AuditTable> tables = {
       make_failed_period_table(hosts, report.totals.failed_host_count),
-      make_traceability_table(hosts), make_event_table(hosts), make_rejection_table(hosts),
-      make_defect_table(hosts), make_day_table(report)};
+      make_traceability_table(hosts),
+      make_event_table(hosts),
+      make_rejection_table(hosts),
+      make_defect_table(hosts),
+      make_day_table(report)};
   std::ranges::move(make_host_tables(hosts), std::back_inserter(tables));
   return tables;
 }

@@ -91,9 +91,9 @@ void Auditor::add_block(const HistoryBlock& block) {
     return;
   }
   if (host.first_block_id.empty()) {
-    host.first_block_id =
-        fmt::format("{} {} {} {} {}", host.machine_id, block.counter_identity.boot_id,
-                    block.host_name, block.end_counter, block.system_time.time_since_epoch().count());
+    host.first_block_id = fmt::format(
+        "{} {} {} {} {}", host.machine_id, block.counter_identity.boot_id, block.host_name,
+        block.end_counter, block.system_time.time_since_epoch().count());
   }
   if (block.declarations && std::ranges::count(host.declarations, *block.declarations) == 0) {
     host.declarations.push_back(*block.declarations);
@@ -106,7 +106,8 @@ Result<AuditReport> Auditor::finish_report() {
                           select_period(settings_, span_grader_.get_recorded_period()));
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
-      timeline_.add_period({.period = part, .grade = Grade::kContradicted, .causes = to_causes(cause)});
+      timeline_.add_period(
+          {.period = part, .grade = Grade::kContradicted, .causes = to_causes(cause)});
       system_clock_grader_.add_contradiction(part);
     }
   });
@@ -143,8 +144,9 @@ void Auditor::add_transition(const HistoryBlock& block, BlockTransition transiti
                              const Period& period) {
   const Period gap{last_block_end_, period.begin};
   if (transition == BlockTransition::kDaemonRestart) {
-    const UnixTime start_time =
-        block.statuses.empty() ? period.begin : dater_.estimate_time(block.statuses.front().counter);
+    const UnixTime start_time = block.statuses.empty()
+                                    ? period.begin
+                                    : dater_.estimate_time(block.statuses.front().counter);
     add_interruption(FailureCause::kDaemonRestart, {last_block_end_, start_time});
     return;
   }
@@ -164,7 +166,8 @@ void Auditor::add_transition(const HistoryBlock& block, BlockTransition transiti
 void Auditor::add_pauses(const HistoryBlock& block) {
   for (const ClockSample& sample : block.clock_samples) {
     const CounterTicks counter = sample.counter.latest;
-    const CounterTicks last_counter = std::exchange(last_sample_counter_, counter).value_or(counter);
+    const CounterTicks last_counter =
+        std::exchange(last_sample_counter_, counter).value_or(counter);
     if (const Period period{dater_.estimate_time(last_counter), dater_.estimate_time(counter)};
         period.get_duration() > kMaxClockSampleInterval) {
       add_interruption(FailureCause::kDaemonPause, period);
@@ -176,8 +179,9 @@ void Auditor::add_interruption(FailureCause cause, const Period& period) {
   if (period.end >= requested_period_.begin && period.begin < requested_period_.end) {
     report_.host.interruptions[cause].add_event({std::min(period.begin, period.end), period.end});
   }
-  add_cause(cause, {period.begin,
-                    period.end + (cause == FailureCause::kReboot ? Duration{} : kRecoveryDuration)});
+  add_cause(cause,
+            {period.begin,
+             period.end + (cause == FailureCause::kReboot ? Duration{} : kRecoveryDuration)});
 }
 
 void Auditor::add_cause(FailureCause cause, const Period& period) {
@@ -187,6 +191,19 @@ void Auditor::add_cause(FailureCause cause, const Period& period) {
 }
 
 void Auditor::add_graded_period(GradedPeriod part) {
+  if (part.grade != Grade::kGap) {
+    part.causes &= ~kGapCauses;
+  }
+  // A daemon that was not running has no recent reply from any server.
+  if ((part.causes &
+       (to_causes(FailureCause::kDaemonRestart) | to_causes(FailureCause::kDaemonPause)))
+          .any()) {
+    part.causes &= ~to_causes(FailureCause::kUnavailableServer);
+  }
+  // A start does not explain a failure that outlasts it.
+  if (part.grade == Grade::kGap || part.period.get_duration() > kRecoveryDuration) {
+    part.causes &= ~to_causes(FailureCause::kDaemonStart);
+  }
   if (part.grade == Grade::kGap && part.period.end > last_block_end_ &&
       part.period.end == requested_period_.end) {
     part.causes |= to_causes(FailureCause::kAfterLastRecord);

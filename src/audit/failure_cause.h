@@ -37,6 +37,9 @@ using FailureCauses = std::bitset<kFailureCauseCount>;
   return 1U << static_cast<unsigned>(cause);
 }
 
+inline constexpr FailureCauses kGapCauses{(1U << static_cast<unsigned>(FailureCause::kFaultModel)) -
+                                          1};
+
 /// Returns a snake_case identifier, such as "daemon_pause".
 [[nodiscard]] std::string_view get_name(FailureCause cause);
 

@@ -14,8 +14,7 @@ constexpr Duration kContextDuration = std::chrono::minutes{1};
 /// Returns whether `span`, which is recorded next after `previous`, starts a new page file. A
 /// daemon that finds the old file records its ring again, which reaches back to `previous`.
 bool is_start_of_page(const ServedSpan& span, const ServedSpan& previous) {
-  return span.begin_counter >= previous.end_counter && span.segment.span_ticks == 0 &&
-         span.begin_counter == span.segment.start_counter;
+  return span.begin_counter >= previous.end_counter && span.is_start_of_page();
 }
 
 }  // namespace
