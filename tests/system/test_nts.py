@@ -9,6 +9,7 @@ import socket
 import stat
 import threading
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -122,7 +123,13 @@ def test_each_faulty_server_is_silent_with_its_cause(
     tmp_path: Path, authority: CertificateAuthority, directives: list[str]
 ) -> None:
     issue = authority.issue_certificate
+    expired_authority = CertificateAuthority(tmp_path / "expired-authority.pem", (-900, -400))
+    authority.path.write_text(authority.path.read_text() + expired_authority.path.read_text())
+    authority_expiry = (datetime.now(UTC) - timedelta(days=400)).year
     directives_by_cause = {
+        f"certificate expired at {authority_expiry}": expired_authority.issue_certificate(
+            tmp_path / "orphan.pem"
+        ),
         "unable to get local issuer": CertificateAuthority(
             tmp_path / "other.pem"
         ).issue_certificate(tmp_path / "untrusted.pem"),
