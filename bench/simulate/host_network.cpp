@@ -36,6 +36,7 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
   epoch_end_ = epoch_end;
   worker_index_ = worker_index;
   plan_.clear();
+  planned_follow_up_count_ = 0;
   for (const DeferredRequest& deferred : deferred_requests_) {
     plan_.push_back(deferred.request);
     queue_last_planned_request();
@@ -59,6 +60,7 @@ void HostNetwork::plan_request(const DuePoll& poll, bool is_paired, CounterTicks
   if (const auto [start, end] = plan_.back().transit;
       is_paired && poll.kind != RequestKind::kFollowUp && end < epoch_end_) {
     ++prediction_.planned_count;
+    ++planned_follow_up_count_;
     const Path& path = paths_[path_index];
     if (const sim::ScenarioTime arrival_time = end + path.service_time + 2 * (end - start);
         arrival_time < epoch_end_) {
@@ -90,7 +92,11 @@ void HostNetwork::send_request(std::size_t path_index, FlowId flow_id, ByteView 
     transmit_request(plan_[next_index_++], flow_id, packet);
     return;
   }
-  ++unplanned_request_count_;
+  if (planned_follow_up_count_ > 0) {
+    --planned_follow_up_count_;
+  } else {
+    ++unplanned_request_count_;
+  }
   Request request(path_index, send_counter, send_time);
   draw_forward_delay(request);
   if (request.transit.end < epoch_end_) {

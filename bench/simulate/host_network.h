@@ -147,6 +147,8 @@ class HostNetwork {
   BoundReader read_bound_;
   LoadPrediction prediction_;
   LoadPrediction last_prediction_;
+  /// Second requests of pairs whose load is in the plan, and that have not been sent.
+  std::int64_t planned_follow_up_count_ = 0;
   std::int64_t unplanned_request_count_ = 0;
 };
 

@@ -1,3 +1,4 @@
+#include <cmath>
 #include <random>
 
 #include "host/world/host_fixture.h"
@@ -130,6 +131,43 @@ TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {
     servers[0].is_reachable = true_time - std::exchange(request_time, true_time) >= 500ms;
   };
   EXPECT_NEAR(measure_request_rate(30min), 1.02, 0.015);
+}
+
+// NTPsec's default limit is a score of 1 request a second, averaged with a time constant of 20 s.
+TEST_F(FastPollingTest, RateLimitedServersKeepAnsweringAHostThatStartsBehindAQueue) {
+  kill_host();
+  fill_queues();
+  int limited_count = 0;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].modify_reading = [&, index, score = 0.0,
+                                     last_time = true_time](ReferenceReading& reading) mutable {
+      const Duration gap = true_time - std::exchange(last_time, true_time);
+      score = score * std::exp(-to_seconds(gap) / 20) + 1.0 / 20;
+      limited_count += score >= 1 ? 1 : 0;
+      // Half of the servers send no kiss codes.
+      servers[index].is_reachable = score < 1 || index % 2 == 0;
+      if (score >= 1) {
+        reading.stratum = 0;
+        reading.reference_id = make_reference_id("RATE");
+      }
+    };
+  }
+  start_host();
+  run_for(10min);
+  limited_count = 0;
+  EXPECT_GT(measure_request_rate(30min), 0.3);
+  EXPECT_EQ(limited_count, 0);
+}
+
+TEST_F(FastPollingTest, PollsAHundredTimesASecondIfPermitted) {
+  settings.min_poll_interval = 10ms;
+  for (ServerSettings& server : settings.servers) {
+    server.min_delays = {};
+  }
+  host->reconfigure(settings, read_counter());
+  fill_queues();
+  run_for(2min);
+  EXPECT_NEAR(measure_request_rate(30s), 75, 25);
 }
 
 TEST_F(FastPollingTest, OneRateCodeEndsFasterPolls) {
