@@ -1,18 +1,6 @@
 #include "audit/span_dater.h"
 
-#include <algorithm>
-
-#include "client/segment_builder.h"
-
 namespace curlew {
-
-UnixTime add_to_time(std::int64_t time_ns, double offset_ns) {
-  constexpr auto kMaxOffsetNs = static_cast<double>(kMaxTimeNs);
-  const std::int64_t sum_ns =
-      std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs) +
-      static_cast<std::int64_t>(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
-  return UnixTime{Duration{std::clamp(sum_ns, -kMaxTimeNs, kMaxTimeNs)}};
-}
 
 /// Before a run's first estimate, uses the block's first estimate, or else the system clock.
 BlockTransition SpanDater::start_block(const HistoryBlock& block) {
@@ -37,13 +25,6 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block) {
         1e9 / static_cast<double>(block.counter_identity.nominal_ticks_per_second);
   }
   return transition;
-}
-
-UnixTime SpanDater::estimate_time(CounterTicks counter) const {
-  const double ticks = counter >= reference_counter_
-                           ? static_cast<double>(counter - reference_counter_)
-                           : -static_cast<double>(reference_counter_ - counter);
-  return add_to_time(reference_time_ns_, ticks * reference_ns_per_tick_);
 }
 
 BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {

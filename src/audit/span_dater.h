@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -7,6 +8,7 @@
 
 #include "audit/history_block.h"
 #include "audit/timeline.h"
+#include "client/segment_builder.h"
 
 namespace curlew {
 
@@ -16,7 +18,13 @@ namespace curlew {
 }
 
 /// Saturates at kMaxTimeNs on each side.
-[[nodiscard]] UnixTime add_to_time(std::int64_t time_ns, double offset_ns);
+[[nodiscard]] inline UnixTime add_to_time(std::int64_t time_ns, double offset_ns) {
+  constexpr auto kMaxOffsetNs = static_cast<double>(kMaxTimeNs);
+  const std::int64_t sum_ns =
+      std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs) +
+      static_cast<std::int64_t>(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
+  return UnixTime{Duration{std::clamp(sum_ns, -kMaxTimeNs, kMaxTimeNs)}};
+}
 
 /// Returns the nanoseconds in one tick that the estimate of `segment` assumes.
 [[nodiscard]] inline double get_ns_per_tick(const Segment& segment) {
@@ -73,7 +81,12 @@ class SpanDater {
   }
 
   /// Maps a counter value near the last span to UTC, also where the host was unsynchronized.
-  [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const;
+  [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const {
+    const double ticks = counter >= reference_counter_
+                             ? static_cast<double>(counter - reference_counter_)
+                             : -static_cast<double>(reference_counter_ - counter);
+    return add_to_time(reference_time_ns_, ticks * reference_ns_per_tick_);
+  }
 
  private:
   [[nodiscard]] BlockTransition find_transition(const HistoryBlock& block) const;
