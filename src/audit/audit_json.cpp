@@ -91,7 +91,7 @@ Json make_server_json(const ServerSummary& server) {
   const auto& [min_delays, max_error] = server.declarations;
   Json object = {{"name", server.name},
                  {"address", server.address},
-{"group", server.group},
+                 {"group", server.group},
                  {"references", make_array(server.references, make_reference_json)},
                  {"min_forward_delay_ns", min_delays.forward.count()},
                  {"min_reverse_delay_ns", min_delays.reverse.count()},
@@ -117,7 +117,8 @@ Json make_system_clock_json(const SystemClockSummary& summary) {
 Json make_events_json(const auto& events_by_kind) {
   Json array = Json::array();
   for (const auto& [kind, events] : events_by_kind) {
-    array.push_back(make_period_json(events.period, {{"kind", get_name(kind)}, {"count", events.count}}));
+    array.push_back(
+        make_period_json(events.period, {{"kind", get_name(kind)}, {"count", events.count}}));
   }
   return array;
 }
@@ -127,18 +128,19 @@ Json make_host_json(const AuditedHost& host) {
   Json object = {{"host_name", host.host_name},
                  {"machine_id", host.machine_id},
                  {"state_dir", host.state_directory.string()}};
-  object.update(
-      make_shares_json(host.period, host.durations,
-                       {{"max_bound_ns", make_bound_json(host.max_bound)},
-                        {"min_system_offset_ns", offset ? Json(offset->min.count()) : Json()},
-                        {"max_system_offset_ns", offset ? Json(offset->max.count()) : Json()},
-                        {"system_clock", make_system_clock_json(host.system_clock)},
-{"untraceable", host.untraceable_period ? make_period_json(*host.untraceable_period) : Json()},
-{"interruptions", make_events_json(host.interruptions)},
-{"violation_count", host.violation_count},
-                        {"declarations", make_array(host.declarations, make_declarations_json)},
-                        {"servers", make_array(host.servers, make_server_json)},
-                        {"defects", host.defects}}));
+  object.update(make_shares_json(
+      host.period, host.durations,
+      {{"max_bound_ns", make_bound_json(host.max_bound)},
+       {"min_system_offset_ns", offset ? Json(offset->min.count()) : Json()},
+       {"max_system_offset_ns", offset ? Json(offset->max.count()) : Json()},
+       {"system_clock", make_system_clock_json(host.system_clock)},
+       {"untraceable",
+        host.untraceable_period ? make_period_json(*host.untraceable_period) : Json()},
+       {"interruptions", make_events_json(host.interruptions)},
+       {"violation_count", host.violation_count},
+       {"declarations", make_array(host.declarations, make_declarations_json)},
+       {"servers", make_array(host.servers, make_server_json)},
+       {"defects", host.defects}}));
   return object;
 }
 
@@ -152,7 +154,7 @@ Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals
                                             {"kinds", list_names<Grade>(failed.grades)},
                                             {"max_bound_ns", make_bound_json(failed.max_bound)},
                                             {"reasons", list_names<ServiceLimit>(failed.limits)},
-{"causes", list_names<FailureCause>(failed.causes)}});
+                                            {"causes", list_names<FailureCause>(failed.causes)}});
   });
   Json& alarm_counts = object["alarm_counts"] = Json::object();
   for (const auto& [kind, events] : host.alarms) {
@@ -201,7 +203,10 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
 }
 
 void write_audit_json(const FleetReport& report, const TextSink& write_text) {
-  Json members = {{"tolerance_ns", report.tolerance.count()}, {"host_count", report.hosts.size()}, {"untraceable_host_count", report.untraceable_host_count}, {"failed_system_clock_count", report.failed_system_clock_count}};
+  Json members = {{"tolerance_ns", report.tolerance.count()},
+                  {"host_count", report.hosts.size()},
+                  {"untraceable_host_count", report.untraceable_host_count},
+                  {"failed_system_clock_count", report.failed_system_clock_count}};
   members.update(make_totals_json(report.totals));
   JsonObjectWriter writer(members, write_text);
   writer.start_array("days");

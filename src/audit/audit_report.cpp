@@ -24,7 +24,12 @@ double GradeDurations::get_share(Total part) const {
 }
 
 FailedPeriod to_failed_period(const GradedPeriod& part) {
-  return {part.period, part.period.get_duration(), 1U << static_cast<unsigned>(part.grade), part.max_bound, part.limits, part.causes};
+  return {part.period,
+          part.period.get_duration(),
+          1U << static_cast<unsigned>(part.grade),
+          part.max_bound,
+          part.limits,
+          part.causes};
 }
 
 void join_failed_periods(std::vector<FailedPeriod>& periods, std::size_t max_count) {

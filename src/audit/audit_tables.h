@@ -28,7 +28,8 @@ struct AuditFinding {
   std::string text;
 };
 
-/// Returns the findings on the tolerance, on traceability if it is lacking, and on the system clocks.
+/// Returns the findings on the tolerance, on traceability if it is lacking, and on the system
+/// clocks.
 [[nodiscard]] std::vector<AuditFinding> make_findings(const FleetReport& report);
 
 /// Each row has a label and a value.

@@ -67,20 +67,23 @@ void append_sentences(const std::bitset<kCount>& values, const auto& get_sentenc
 
 std::string describe_failure(const FailedPeriod& failed) {
   std::string text;
-  append_sentences(failed.grades, [](std::size_t index) { return kGradeSentences[index]; }, text);
+  append_sentences(
+      failed.grades, [](std::size_t index) { return kGradeSentences[index]; }, text);
   append_sentences(
       failed.causes,
       [](std::size_t index) { return get_description(static_cast<FailureCause>(index)); }, text);
   // The daemon reports no limit while the bound is within 50 us, and the width of the paths is no
   // news beside another cause.
-  const FailureCauses server_causes = to_causes(FailureCause::kUnavailableServer) | to_causes(FailureCause::kWrongServer);
+  const FailureCauses server_causes =
+      to_causes(FailureCause::kUnavailableServer) | to_causes(FailureCause::kWrongServer);
   std::bitset<kServiceLimitCount> limits = failed.limits;
   limits.reset(static_cast<std::size_t>(ServiceLimit::kDistantQuorum));
   if (limits.none() && failed.grades[static_cast<std::size_t>(Grade::kAboveTolerance)] &&
       (failed.causes & ~server_causes).none()) {
     limits.set(static_cast<std::size_t>(ServiceLimit::kDistantQuorum));
   }
-  append_sentences(limits, [](std::size_t index) { return kLimitSentences[index]; }, text);
+  append_sentences(
+      limits, [](std::size_t index) { return kLimitSentences[index]; }, text);
   return text;
 }
 
@@ -90,7 +93,8 @@ std::string_view describe_alarm(AlarmKind kind) {
 
 std::string describe_rejections(const std::bitset<kServerVerdictCount>& verdicts) {
   std::string text;
-  append_sentences(verdicts, [](std::size_t index) { return kVerdictSentences[index]; }, text);
+  append_sentences(
+      verdicts, [](std::size_t index) { return kVerdictSentences[index]; }, text);
   return text;
 }
 

@@ -9,7 +9,8 @@ namespace {
 constexpr auto kCauseLabels = std::to_array<std::pair<std::string_view, std::string_view>>({
     {"no_history", "The host has no usable history of its own; see Defects."},
     {"before_first_record", "The host's history starts later."},
-    {"after_last_record", "The host's history ends here: its time service stopped, or the copy is old."},
+    {"after_last_record",
+     "The host's history ends here: its time service stopped, or the copy is old."},
     {"reboot", "The machine was off or rebooting."},
     {"missing_records", "A part of the history is missing or damaged."},
     {"time_jump", "Time jumped forward, as when a virtual machine is frozen."},

@@ -66,8 +66,9 @@ std::optional<Period> find_common_period(std::span<const std::filesystem::path> 
                                          const AuditSettings& settings) {
   std::vector<std::optional<Period>> periods(state_directories.size());
   visit_in_parallel(periods.size(), [&](std::size_t index) {
-    const Result<AuditReport> report = audit_history_ends(
-        state_directories[index], {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
+    const Result<AuditReport> report =
+        audit_history_ends(state_directories[index],
+                           {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
     if (report) {
       periods[index] = get_period_after_start(report->host);
     }
@@ -118,7 +119,8 @@ void compare_identities(std::vector<AuditedHost>& hosts) {
           fmt::format("the history is a copy: machine ID {} also wrote the history in {}",
                       host.machine_id, original->state_directory.string()));
     }
-    if (const auto* first = find_first(hosts_by_machine_id, host.machine_id, host); first != &host) {
+    if (const auto* first = find_first(hosts_by_machine_id, host.machine_id, host);
+        first != &host) {
       host.defects.push_back(fmt::format("machine ID {} also wrote the history in {}",
                                          host.machine_id, first->state_directory.string()));
     }
@@ -160,8 +162,9 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_directories,
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
-  const std::optional<Period> common_period =
-      settings.begin && settings.end ? std::nullopt : find_common_period(state_directories, settings);
+  const std::optional<Period> common_period = settings.begin && settings.end
+                                                  ? std::nullopt
+                                                  : find_common_period(state_directories, settings);
   const Result<Period> period = select_period(settings, common_period);
   AuditSettings host_settings = settings;
   if (period) {
@@ -191,7 +194,8 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
   for (std::size_t index = 0; index < report.hosts.size(); ++index) {
     add_host(report.totals, index, report.hosts[index].durations);
     report.untraceable_host_count += report.hosts[index].untraceable_period ? 1 : 0;
-    report.failed_system_clock_count += report.hosts[index].system_clock.durations.is_compliant() ? 0 : 1;
+    report.failed_system_clock_count +=
+        report.hosts[index].system_clock.durations.is_compliant() ? 0 : 1;
     for (FleetTotals& day : report.days) {
       add_host(day, index, report.hosts[index].sum_days(day.period));
     }

@@ -30,7 +30,8 @@ struct FleetReport {
   std::vector<AuditedHost> hosts;
 };
 
-/// Audits the hosts in parallel. A host without a readable history of its own has a defect and one gap. Fails if a directory is repeated, if no host has a history, or if the period is empty.
+/// Audits the hosts in parallel. A host without a readable history of its own has a defect and one
+/// gap. Fails if a directory is repeated, if no host has a history, or if the period is empty.
 [[nodiscard]] Result<FleetReport> audit_fleet(
     std::span<const std::filesystem::path> state_directories, const AuditSettings& settings);
 

@@ -58,8 +58,8 @@ std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& 
            summary.group == record.group && summary.declarations == record.declarations;
   });
   if (server == servers.end()) {
-    server = servers.insert(server,
-                            {record.name, record.address, record.group, record.declarations, period});
+    server = servers.insert(
+        server, {record.name, record.address, record.group, record.declarations, period});
   }
   server->period = server->period.extend_over(period);
   server->is_declaration_disproved |= record.is_declaration_disproved;

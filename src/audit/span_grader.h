@@ -13,7 +13,10 @@ class SpanGrader {
   /// Keeps the references. Ignores the times outside `requested_period`.
   SpanGrader(const SpanDater& dater, Timeline& timeline, const Period& requested_period,
              Duration tolerance)
-      : dater_(dater), timeline_(timeline), requested_period_(requested_period), tolerance_(tolerance) {}
+      : dater_(dater),
+        timeline_(timeline),
+        requested_period_(requested_period),
+        tolerance_(tolerance) {}
 
   /// Call with each span that the dater visits.
   void add_span(const HistoryBlock& block, const ServedSpan& span);

@@ -47,7 +47,8 @@ void Timeline::visit_periods(const Period& period,
         part.period.end = std::min(part.period.end, entry->period.end);
         part.max_bound = std::max(part.max_bound, entry->max_bound);
         part.limits |= entry->limits;
-        (entry->grade == Grade::kContradicted ? contradiction_causes : part.causes) |= entry->causes;
+        (entry->grade == Grade::kContradicted ? contradiction_causes : part.causes) |=
+            entry->causes;
         if (entry->grade != Grade::kGap) {
           worst_grade = std::max(worst_grade, entry->grade);
           has_record = has_record || entry->grade != Grade::kContradicted;

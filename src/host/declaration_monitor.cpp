@@ -224,9 +224,11 @@ TimeInterval DeclarationMonitor::get_proved_interval(CounterTime counter) const 
 Interval<Duration> DeclarationMonitor::get_true_elapsed(CounterTime begin, CounterTime end) const {
   const Bound& bound = *proved_bound_;
   const double mean_age_s =
-      to_seconds(std::chrono::abs(begin - bound.counter) + std::chrono::abs(end - bound.counter)) / 2;
-  const DriftInterval drift = DriftInterval{to_drift(bound.max_rate), to_drift(bound.min_rate)}.widen_by(
-      bound.rate_change_limit_ppb_per_s * mean_age_s);
+      to_seconds(std::chrono::abs(begin - bound.counter) + std::chrono::abs(end - bound.counter)) /
+      2;
+  const DriftInterval drift =
+      DriftInterval{to_drift(bound.max_rate), to_drift(bound.min_rate)}.widen_by(
+          bound.rate_change_limit_ppb_per_s * mean_age_s);
   const double seconds = to_seconds(end - begin);
   const auto [min_gain_ns, max_gain_ns] = std::minmax({drift.low * seconds, drift.high * seconds});
   return {end - begin + round_to_duration(min_gain_ns - 1),

@@ -106,7 +106,8 @@ class DeclarationMonitor {
   [[nodiscard]] Duration get_max_round_trip(const Exchange& exchange) const;
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
-  /// Returns false if the path's earlier limits exclude `exchange` even without its declared delays.
+  /// Returns false if the path's earlier limits exclude `exchange` even without its declared
+  /// delays.
   bool update_declared_limits(const Exchange& exchange);
   void set_state(Path& path, DeclarationState state);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.

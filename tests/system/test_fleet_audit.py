@@ -92,7 +92,9 @@ def test_copied_history_fails_and_a_repeated_directory_is_refused(tmp_path: Path
     assert (result.returncode, "given twice" in result.stderr) == (2, True)
 
 
-def test_default_period_omits_only_the_seconds_in_which_hosts_start_and_flush(tmp_path: Path) -> None:
+def test_default_period_omits_only_the_seconds_in_which_hosts_start_and_flush(
+    tmp_path: Path,
+) -> None:
     periods = {"a": (0, 100), "b": (2, 91), "late": (30, 100), "stopped": (0, 70)}
     report = query_audit(
         *(
@@ -101,7 +103,9 @@ def test_default_period_omits_only_the_seconds_in_which_hosts_start_and_flush(tm
         )
     )
     assert (report["from"][11:19], report["to"][11:19]) == ("08:00:02", "08:01:31")
-    assert [[period["causes"] for period in host["failed_periods"]] for host in report["hosts"]] == [
+    assert [
+        [period["causes"] for period in host["failed_periods"]] for host in report["hosts"]
+    ] == [
         [],
         [],
         [["before_first_record"]],
@@ -138,7 +142,10 @@ def test_local_clocks_are_not_traceable(tmp_path: Path) -> None:
         assert (result.returncode, "Passed" in result.stdout) == (3, False)
         assert "Not traceable to UTC" in result.stdout
     for option in ("--allow-untraceable", "--to=2027-01-15T08:00:10Z"):
-        assert run_program("curlewctl", "audit", "--fail-on-violation", option, tmp_path).returncode == 0
+        assert (
+            run_program("curlewctl", "audit", "--fail-on-violation", option, tmp_path).returncode
+            == 0
+        )
 
 
 def test_system_clock_is_graded_by_its_offset_plus_the_bound(tmp_path: Path) -> None:

@@ -43,7 +43,9 @@ def fleet_directory(tmp_path: Path) -> Path:
     for host, error_ns in SYSTEM_ERRORS_NS.items():
         block = Block(10, 20, host_name=f"host-{host}", system_error_ns=error_ns)
         write_history(tmp_path / host, block)
-    first, second = ([make_packet("a", ms) for ms in times] for times in ([11_000], [13_000, 15_000]))
+    first, second = (
+        [make_packet("a", ms) for ms in times] for times in ([11_000], [13_000, 15_000])
+    )
     (tmp_path / CAPTURE_NAMES[0]).write_bytes(encode_pcap(first, tick_ns=1000, order=">"))
     (tmp_path / CAPTURE_NAMES[1]).write_bytes(gzip.compress(encode_pcap(second)))
     capture = PcapngEncoder()

@@ -158,7 +158,10 @@ def test_time_that_a_later_boot_contradicts_is_unknown(
         Block(100, 110, served_error_ns=SECOND_NS, boot_id="next"),
         Block(110, 120, boot_id="next"),
     )
-    for boot_id, second, expected in (("boot", 5, (1, "unknown")), ("next", 115, (0, "synchronized"))):
+    for boot_id, second, expected in (
+        ("boot", 5, (1, "unknown")),
+        ("next", 115, (0, "synchronized")),
+    ):
         text = f"{column}\n{origin + second * SECOND_NS}\n"
         result = run_restamp(tmp_path, "--boot-id", boot_id, "-", text=text)
         assert (result.returncode, *read_column(result.stdout, "status")) == expected

@@ -47,14 +47,16 @@ Result<bool> print_audit(const AuditOptions& options, const AuditSettings& setti
     CURLEW_ASSIGN_OR_RETURN(const AuditReport report,
                             audit_host(options.state_directory, settings));
     print_report(report);
-    return report.host.durations.is_compliant() && (options.allows_untraceable_time || !report.host.untraceable_period);
+    return report.host.durations.is_compliant() &&
+           (options.allows_untraceable_time || !report.host.untraceable_period);
   }
   const auto directories = options.fleet_directories.empty()
                                ? std::span(&options.state_directory, 1)
                                : std::span(options.fleet_directories);
   CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(directories, settings));
   options.use_html ? write_audit_html(report, print_text) : print_report(report);
-  return report.totals.durations.is_compliant() && (options.allows_untraceable_time || report.untraceable_host_count == 0);
+  return report.totals.durations.is_compliant() &&
+         (options.allows_untraceable_time || report.untraceable_host_count == 0);
 }
 
 Result<int> run_audit(const AuditOptions& options, bool use_json) {
