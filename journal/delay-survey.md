@@ -19,3 +19,44 @@ exceeded a true delay, with the percentage slack at zero.
 A server that is wrong by less than its path hides looks like an asymmetric route. Capping each direction
 at half of the round trip would cover that, but leaves 100 us of bound in the example. The survey
 instead names each path whose directions differ by more than 10 us.
+
+## Queues, wake-ups and multipath members
+
+The proof above covers the packets that the survey saw. It fails for later ones if every packet waited: in a
+queue, for a sleeping core, or on a longer multipath member.
+
+The survey now sends each server eight trains of three requests a second. Each of 96 ports carries five trains, a
+second apart. After a train's first reply, the thread moves to the core that received it (`SO_INCOMING_CPU`)
+and spins. `/dev/cpu_dma_latency` would keep every core awake, but needs root and affects the whole machine.
+
+| Test for a standing queue | Assessment |
+| --- | --- |
+| A share of all packets within 10 us of the minimum | Not built. A busy member among 16 gives 1%, and a queue that varies by 500 us gives 2%. |
+| Three ports reach the minimum, and 10% of their other trains do; three trains a port | Accepted 3 of 80 uniform queues of 500 and 2,500 us, on one chance pair each |
+| Three ports reach it twice, 10% of the other trains do, and they span a third of the survey; five trains a port | Chosen. It accepted none of those 80, and refused none of 40 paths with four unequal members at a load of 0.67. |
+
+Only a train's last packet counts, because three draws from a uniform queue would triple the share.
+
+These are forward proposals in us on a kernel network with a 100 Mbit/s, 3 ms queue, on a loaded machine. Each
+cell has three surveys of three servers. A spinning relay made the long path, whose true delay was about 207 us.
+
+| Path and load | 3ce8539 | Now |
+| --- | --- | --- |
+| Long, idle | 190 to 196 | 189 to 191 |
+| Long, 60 Mbit/s of UDP | 191 to 197 | 189 to 191 |
+| Long, four CUBIC flows | 191 to 892 | Refused |
+| Long, four flows each way | 565 to 1,029 | Refused |
+| Long, one flow with a 24 KiB window | 338 to 597 | Refused |
+| 3 us; CUBIC, Reno, BBR, or windows of 12 to 24 KiB | 0 to 1,369 | 0 |
+
+On the short path the eightfold rate alone finds an empty queue. A queue that varies by less than about 100 us
+puts 10% of the packets within 10 us of its minimum, and still passes as distance.
+
+## The prediction
+
+The advice used to assume empty queues. The survey now runs the production estimator on its own exchanges.
+The first version used all three packets of each train, three times what a daemon may send.
+
+It first named the queued direction from its own delays at the centre of each window's polygon. A reverse queue
+that filled half of a window moved the centre, and was named as a forward queue. The estimator's queueing figures
+replaced that, so `status` and the survey share one diagnosis.
