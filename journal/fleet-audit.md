@@ -60,3 +60,12 @@ hide a host that stopped. The audit intersects only the ends that lie within 12 
 
 Equal machine IDs do not prove a copy: containers on one machine share the ID. Two directories are one history if their
 first block in the period is the same, and a host can pass only if it has that block.
+
+## The page
+
+200 real daemons ran for 140 s against scripted servers, ten with each of 16 faults and 40 without. In Chromium, no cell was
+clipped at 390 px, where each row becomes a list of labelled values, or on the 59 printed pages. Reading it showed causes beside
+the wrong grade, such as "had just started" on a failure of two minutes, so each cause now applies to certain grades only.
+
+The causes, the step check and the system clock's grade cost time: 20 days of one host took 0.52 to 0.62 s instead of 0.49 s, and
+1.3 to 1.5 s instead of 1.1 s with a crossing every second, on a loaded machine.

@@ -4,6 +4,41 @@
 #include <optional>
 
 namespace curlew {
+namespace {
+
+/// Combines the entries that cover one instant.
+class EntryCombiner {
+ public:
+  void add_entry(const GradedPeriod& entry) {
+    combined_.max_bound = std::max(combined_.max_bound, entry.max_bound);
+    combined_.limits |= entry.limits;
+    (entry.grade == Grade::kContradicted ? contradiction_causes_ : combined_.causes) |=
+        entry.causes;
+    if (entry.grade != Grade::kGap) {
+      combined_.grade = std::max(combined_.grade, entry.grade);
+      has_record_ = has_record_ || entry.grade != Grade::kContradicted;
+    }
+  }
+
+  [[nodiscard]] GradedPeriod make_part(const Period& period) const {
+    GradedPeriod part = combined_;
+    part.period = period;
+    part.grade = has_record_ ? part.grade : Grade::kGap;
+    if (part.grade >= Grade::kUnsynchronized) {
+      part.max_bound = {};
+    } else if (part.grade == Grade::kContradicted) {
+      part.causes = contradiction_causes_;
+    }
+    return part;
+  }
+
+ private:
+  GradedPeriod combined_{.grade = Grade::kProved};
+  FailureCauses contradiction_causes_;
+  bool has_record_ = false;
+};
+
+}  // namespace
 
 std::string_view get_name(Grade grade) {
   constexpr std::array<std::string_view, kGradeCount> kNames = {
@@ -32,38 +67,21 @@ void Timeline::visit_periods(const Period& period,
     for (; !future_runs.empty() && future_runs.back().begin <= time; future_runs.pop_back()) {
       open_runs.push_back(future_runs.back());
     }
-    GradedPeriod part{.period = {time, period.end}};
-    if (!future_runs.empty()) {
-      part.period.end = std::min(period.end, future_runs.back().begin);
-    }
-    Grade worst_grade = Grade::kProved;
-    bool has_record = false;
-    FailureCauses contradiction_causes;
+    UnixTime end =
+        future_runs.empty() ? period.end : std::min(period.end, future_runs.back().begin);
+    EntryCombiner combiner;
     for (Run& run : open_runs) {
       const GradedPeriod* entry = advance_run(run, time);
       if (entry != nullptr && entry->period.begin > time) {
-        part.period.end = std::min(part.period.end, entry->period.begin);
+        end = std::min(end, entry->period.begin);
       } else if (entry != nullptr) {
-        part.period.end = std::min(part.period.end, entry->period.end);
-        part.max_bound = std::max(part.max_bound, entry->max_bound);
-        part.limits |= entry->limits;
-        (entry->grade == Grade::kContradicted ? contradiction_causes : part.causes) |=
-            entry->causes;
-        if (entry->grade != Grade::kGap) {
-          worst_grade = std::max(worst_grade, entry->grade);
-          has_record = has_record || entry->grade != Grade::kContradicted;
-        }
+        end = std::min(end, entry->period.end);
+        combiner.add_entry(*entry);
       }
     }
     std::erase_if(open_runs, [](const Run& run) { return run.pending_entries.empty(); });
-    part.grade = has_record ? worst_grade : Grade::kGap;
-    if (part.grade >= Grade::kUnsynchronized) {
-      part.max_bound = {};
-    } else if (part.grade == Grade::kContradicted) {
-      part.causes = contradiction_causes;
-    }
-    handle_period(part);
-    time = part.period.end;
+    handle_period(combiner.make_part({time, end}));
+    time = end;
   }
 }
 

@@ -200,5 +200,6 @@ def test_page_shows_names_as_text_and_fits_paper_and_a_phone(
         assert browser.execute_script("return document.documentElement.scrollWidth") <= width
         assert browser.execute_script(
             "return [...document.querySelectorAll('td')].every(cell =>"
-            " cell.getBoundingClientRect().right <= innerWidth && cell.scrollWidth <= cell.clientWidth)"
+            " cell.getBoundingClientRect().right <= innerWidth"
+            " && cell.scrollWidth <= cell.clientWidth)"
         )
