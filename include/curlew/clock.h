@@ -88,10 +88,12 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
       [[maybe_unused]] Stamp& stamp) const noexcept {
 #if defined(__x86_64__)
-    record_page();
-    // After a failed validation, read() replaces the recorded stamp.
-    return try_read_stamp(get_page(), get_tsc_key(), Tsc{}, stamp,
-                          [](const Stamp& candidate) { record_stamp(candidate); });
+    if (!try_read_stamp(get_page(), get_tsc_key(), Tsc{}, stamp, [this] { record_page(); }))
+        [[unlikely]] {
+      return false;
+    }
+    record_stamp(stamp);
+    return true;
 #else
     return false;
 #endif

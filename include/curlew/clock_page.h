@@ -56,31 +56,31 @@ static_assert(sizeof(ClockPage) == 8256);
   return static_cast<std::int64_t>(left - right) < 0;
 }
 
-struct StampIgnorer {
-  void operator()(const Stamp& /*stamp*/) const noexcept {}
+struct NoWork {
+  void operator()() const noexcept {}
 };
 
 /// The common case of a read: the newest segment answers, no commit is in progress and the writer
 /// has not exited. Returns false otherwise. `counter.read_ticks()` must follow earlier loads, and
 /// `counter.order_load()` must return its argument such that a load from it follows the counter
-/// read. `observe_stamp` gets the stamp before its validation, where stores add no latency.
-template <typename Memory = SharedMemory, typename Counter, typename Observer = StampIgnorer>
+/// read. `overlapped_work` runs while the counter read is in flight, where it adds no latency.
+template <typename Memory = SharedMemory, typename Counter, typename Work = NoWork>
 [[nodiscard, gnu::always_inline]] inline bool try_read_stamp(
     const ClockPage& page, std::uint64_t counter_key, const Counter& counter, Stamp& stamp,
-    const Observer& observe_stamp = {}) noexcept {
+    const Work& overlapped_work = {}) noexcept {
   const std::uint64_t head = Memory::load(page.head);
   if (Memory::load(page.counter_key) != counter_key) [[unlikely]] {
     return false;
   }
   const std::uint64_t ticks = counter.read_ticks();
+  overlapped_work();
   const Segment& segment = page.get_segment(head / 2);
-  if (!evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp))
-      [[unlikely]] {
-    return false;
-  }
-  observe_stamp(stamp);
-  return Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&
-         (Memory::load(page.writer_state) & kWriterExitedFlag) == 0;
+  const auto is_page_unchanged = [&] {
+    return Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&
+           (Memory::load(page.writer_state) & kWriterExitedFlag) == 0;
+  };
+  return evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp,
+                                is_page_unchanged);
 }
 
 }  // namespace curlew

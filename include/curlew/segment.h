@@ -84,21 +84,31 @@ template <typename Memory = SharedMemory>
                        ticks);
 }
 
+struct AlwaysValid {
+  constexpr bool operator()() const noexcept { return true; }
+};
+
 /// Computes the stamp `ticks` after the start of `segment`. Returns false, with `stamp`
-/// unspecified, if the segment has no answer there.
-template <typename Memory = SharedMemory>
-[[nodiscard, gnu::always_inline]] inline bool evaluate_stamp(const Segment& segment,
-                                                             std::uint64_t ticks,
-                                                             Stamp& stamp) noexcept {
+/// unspecified, if the segment has no answer there or `is_valid` returns false. That is called
+/// after the last load from `segment`, where it adds no latency to the multiplications.
+template <typename Memory = SharedMemory, typename Validator = AlwaysValid>
+[[nodiscard, gnu::always_inline]] inline bool evaluate_stamp(
+    const Segment& segment, std::uint64_t ticks, Stamp& stamp,
+    const Validator& is_valid = {}) noexcept {
   if (ticks >= Memory::load(segment.span_ticks)) [[unlikely]] {
     return false;
   }
   const std::uint64_t spread = scale_ticks(ticks, Memory::load(segment.curvature));
   const std::int64_t time = evaluate_time<Memory>(segment, ticks);
-  const std::int64_t earliest = evaluate_line(Memory::load(segment.earliest_ns),
-                                              Memory::load(segment.earliest_slope) - spread, ticks);
-  const std::int64_t latest = evaluate_line(Memory::load(segment.latest_ns),
-                                            Memory::load(segment.latest_slope) + spread, ticks);
+  const std::uint64_t earliest_slope = Memory::load(segment.earliest_slope) - spread;
+  const std::uint64_t latest_slope = Memory::load(segment.latest_slope) + spread;
+  const std::int64_t earliest_origin = Memory::load(segment.earliest_ns);
+  const std::int64_t latest_origin = Memory::load(segment.latest_ns);
+  if (!is_valid()) [[unlikely]] {
+    return false;
+  }
+  const std::int64_t earliest = evaluate_line(earliest_origin, earliest_slope, ticks);
+  const std::int64_t latest = evaluate_line(latest_origin, latest_slope, ticks);
   const auto is_within_bound = [&] {
     return get_distance_ns(stamp.earliest_ns, time) <= kMaxBoundNs &&
            get_distance_ns(time, stamp.latest_ns) <= kMaxBoundNs;

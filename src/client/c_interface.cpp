@@ -31,7 +31,12 @@ curlew_clock* curlew_open(const char* runtime_dir) {
 void curlew_close(curlew_clock* clock) { delete clock; }
 
 int curlew_now(curlew_clock* clock, curlew_stamp* stamp) {
-  return clock->try_read_inline(*stamp) ? 0 : clock->read_stamp(*stamp);
+  // A local stamp stays in registers.
+  if (curlew_stamp result; clock->try_read_inline(result)) [[likely]] {
+    *stamp = result;
+    return 0;
+  }
+  return clock->read_stamp(*stamp);
 }
 
 int curlew_read(curlew_clock* clock, curlew_reading* reading) {
