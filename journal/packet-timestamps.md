@@ -31,7 +31,7 @@ The first three options were rejected by calculation and not built.
 
 With a steady clock, the chosen range extends less than 100 ns from the event in a 200 us exchange.
 It held the event in all of 500,000 random steps (1 ns to 3 years) and slews (up to 10%). Two
-opposite steps within one exchange can defeat it, if they leave the timestamp inside that exchange.
+opposite steps or slews within one exchange defeat it alone; `system-time-conversion.md` has what covers those.
 
 ## Interleaved mode
 

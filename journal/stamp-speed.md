@@ -72,3 +72,23 @@ the arithmetic. It was wrong: every variant was slower. Medians of three idle ru
 | The same, subtracting it from the counter's low half | 27.7 |
 | Load the page's head after `lfence` too | 29.5 |
 | `rdtscp` | 27.7 |
+
+## The 3% that release 0.2.0 added
+
+0.2.0 added the check for a dead writer and the record of the thread's last read. One process loaded each variant's
+library and called `curlew_now` in 3,000 alternating rounds of 10,000 calls. The figures are medians of the ratio to
+0.1.0 within a round, which repeat within 0.01 on a loaded machine.
+
+| Variant | Over 0.1.0 |
+| --- | --- |
+| 0.2.0 | 1.036 |
+| Without the stamp's record; the page's record; the writer's check (none is an option) | 1.016; 1.020; 1.023 |
+| A local stamp, in place of reloading the caller's | 1.036 |
+| Two to four saved registers instead of six, by various means | 1.029 to 1.047 |
+| The page's record between `rdtsc` and the first use of its result | 1.024 |
+| **That, a local stamp, and the validation before the last two multiplications** | 1.001 to 1.008 |
+| That, and the segment's start subtracted from the counter's low half | 0.989 to 0.996 |
+
+The guess that the saved registers were the cost was wrong. The next `lfence` waits for each instruction that retires
+after the last multiplication, so the gain comes from moving work before it. The inline `Clock::now` went from 1.015 to
+0.998. The last variant needs a counter type with two halves in the public headers, and an earlier trial of it lost.

@@ -74,6 +74,10 @@ The daemon's own exchanges had the same fault twice. Their margin was 1,000 ppm,
 reply was read made `now()` 379 us wrong. They now use the kernel's limit, or the declared one, and read the kernel's
 step notification before the request and after each timestamp.
 
+Three daemons of each kind polled six loopback servers side by side, on a busy machine whose cores did not sleep. Without a
+declaration their median half widths were 4.7 to 5.2 us, the same as with 10 ppm, and their time was 0.6 to 0.7 us early
+instead of 0.1 us. A wake-up from an idle state takes longer, and costs in proportion.
+
 The limit of 15% covers each of the kernel's two fast mechanisms: 10% through the tick length and 12.5% in the
 phase-locked loop. Both at their maximum in one direction would give 22.6%, twice the 11% beyond which the kernel
 warns of overflows in its own timekeeping. A mean rate beyond 15% is refused as a step.
