@@ -1,7 +1,6 @@
 #pragma once
 
 #include "curlew/clock.h"
-#include "daemon/daemon_status.h"
 #include "daemon/output.h"
 
 namespace curlew {
@@ -10,19 +9,14 @@ namespace curlew {
 /// restart at any time.
 class ChronyOutput final : public Output {
  public:
-  /// `config` and the addresses in `status` are read at each handle_status().
-  ChronyOutput(const DaemonConfig& config, const DaemonStatus& status, Log& log);
+  /// `config` must outlive the output.
+  ChronyOutput(const DaemonConfig& config, Log& log);
 
-  /// Sends one sample if the clock has a fresh quorum, and no timing loop could go undetected.
+  /// Sends one sample if the clock has a fresh quorum.
   void handle_status(const HostStatus& status, CounterTicks now) override;
 
  private:
-  /// Returns a server that may descend from a chronyd whose `refclock` line does not mark it as
-  /// fed.
-  [[nodiscard]] const ServerStatus* find_possible_descendant(const HostStatus& status) const;
-
   const DaemonConfig& config_;
-  const DaemonStatus& daemon_status_;
   FileDescriptor socket_;
   Clock clock_;
 };

@@ -223,7 +223,7 @@ void Daemon::add_outputs() {
     outputs_.push_back(std::make_unique<TraceOutput>(config_, scale_, log_, completions_));
   }
   if (!config_.chrony_socket.empty()) {
-    outputs_.push_back(std::make_unique<ChronyOutput>(config_, status_, log_));
+    outputs_.push_back(std::make_unique<ChronyOutput>(config_, log_));
   }
 }
 

@@ -223,15 +223,9 @@ class ConfigReader {
   void read_chrony_config(const TomlValue& value) {
     std::filesystem::path path = "/etc/chrony/conf.d/curlew.conf";
     read_path(value, path);
-    if (config_.chrony_socket.empty()) {
-      return;
-    }
-    const Result<> result = check_refclock_line(path, config_.chrony_socket);
-    config_.is_chrony_feed_marked = result.has_value();
-    if (!result) {
-      config_.warnings.push_back(
-          fmt::format("chrony_config: {}; the feed pauses whenever it could form a timing loop",
-                      result.error().message));
+    if (!config_.chrony_socket.empty() && !value.has_error()) {
+      // Without the line's options, a timing loop has the packets of a healthy hierarchy.
+      check_result(value, check_refclock_line(path, config_.chrony_socket));
     }
   }
 

@@ -74,8 +74,6 @@ struct DaemonConfig {
   /// An empty path turns the output off.
   std::filesystem::path trace_file;
   std::filesystem::path chrony_socket;
-  /// Whether check_refclock_line() succeeded.
-  bool is_chrony_feed_marked = false;
   HistoryConfig history;
 
   /// Returns each server's vote. Lookups can show that there are fewer.

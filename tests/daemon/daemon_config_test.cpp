@@ -51,7 +51,7 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
 }
 
-TEST_F(DaemonConfigTest, WarnsUnlessTheRefclockLineMarksTheFeed) {
+TEST_F(DaemonConfigTest, RefusesAFeedThatTheRefclockLineDoesNotMark) {
   const std::pair<std::string_view, bool> cases[] = {
       {"refclock SOCK /run/a.sock refid CRLW poll 2 prefer delay 0.002 stratum 11", true},
       {"\xEF\xBB\xBF\r\n\tRefClock SOCK /run/a.sock Stratum 12 DELAY 3e-3\r\n", true},
@@ -66,8 +66,10 @@ TEST_F(DaemonConfigTest, WarnsUnlessTheRefclockLineMarksTheFeed) {
       chrony_socket = "/run/a.sock"
       chrony_config = "chrony.conf"
       server = [{address = "127.0.0.1"}])");
-    EXPECT_EQ(config.value().is_chrony_feed_marked, is_marked) << text;
-    EXPECT_EQ(config->warnings.empty(), is_marked) << text;
+    ASSERT_EQ(config.has_value(), is_marked) << text;
+    if (!is_marked) {
+      EXPECT_THAT(config.error().message, ContainsRegex("3: chrony_config: .*0.002 stratum 11"));
+    }
   }
 }
 

@@ -71,3 +71,11 @@ def build_server_directives(port: int) -> list[str]:
         *("bindaddress 127.0.0.1", "bindaddress ::1", "allow 127.0.0.0/8", "allow ::1"),
         "local stratum 1",
     ]
+
+
+def write_feed_settings(
+    directory: Path, socket_path: str, options: str = "delay 0.002 stratum 11"
+) -> str:
+    """Writes the `refclock` line that curlewd checks, and returns curlewd's settings for the feed."""
+    (directory / "chrony.conf").write_text(f"refclock SOCK {socket_path} {options}\n")
+    return f'chrony_socket = "{socket_path}"\nchrony_config = "{directory}/chrony.conf"'

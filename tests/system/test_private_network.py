@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from chrony import write_feed_settings
 from curlew_daemon import Host
 from curlew_server import start_curlew_server
 from programs import run_program, wait_until
@@ -91,7 +92,7 @@ def check_server_that_follows_this_hosts_chronyd_is_rejected(directory: Path) ->
     run_shell("ip link set lo up; ip address add 192.0.2.1/32 dev lo")
     with ScriptedServer("192.0.2.1") as server:
         server.header = server.header._replace(stratum=2, reference_id=bytes([192, 0, 2, 1]))
-        host = Host(directory, [server.address], 'chrony_socket = "/nonexistent/socket"')
+        host = Host(directory, [server.address], write_feed_settings(directory, "/nonexistent/socket"))
         with host.start_daemon():
             wait_until(
                 lambda: "chrony feed" in host.run_control("sources", "--json").stdout, "the reason"

@@ -1,15 +1,14 @@
 """The chrony feed cannot keep a host synchronized to itself."""
 
-import calendar
 import contextlib
 import re
 import tempfile
 import time
 from pathlib import Path
 
-from chrony import Chronyd, start_chronyd
+from chrony import Chronyd, start_chronyd, write_feed_settings
 from curlew_daemon import Host
-from programs import SOURCE_DIRECTORY, find_free_port, wait_until
+from programs import SOURCE_DIRECTORY, find_free_port, run_program, wait_until
 from scripted_server import ScriptedServer
 
 
@@ -43,17 +42,11 @@ def start_loop(
     return host, reference, chain
 
 
-def test_the_feed_pauses_in_a_loop_that_its_refclock_line_does_not_mark(tmp_path: Path) -> None:
-    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
-        directive = f"refclock SOCK {directory}/sock refid CRLW poll 0 filter 1 prefer"
-        host, _, chain = start_loop(stack, tmp_path, f"{directory}/sock", directive)
-        wait_until(lambda: "paused" in str(host.query_json("status")["output_errors"]), "the pause")
-
-        def is_feed_stale() -> bool:
-            reference_time = chain[0].query_fields("tracking")["Ref time (UTC)"]
-            return calendar.timegm(time.strptime(reference_time)) < time.time() - 5
-
-        wait_until(is_feed_stale, "5 s without a sample")
+def test_the_daemon_refuses_a_feed_that_its_refclock_line_does_not_mark(tmp_path: Path) -> None:
+    settings = write_feed_settings(tmp_path, "/nonexistent/sock", "refid CRLW")
+    host = Host(tmp_path, ["127.0.0.1:1"], settings)
+    result = run_program("curlewd", "--config", host.config_path)
+    assert result.returncode == 2 and '"delay 0.002 stratum 11"' in result.stderr
 
 
 def test_a_loop_through_three_chronyds_ends_in_holdover(tmp_path: Path) -> None:
