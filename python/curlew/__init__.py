@@ -4,4 +4,12 @@ from curlew._clock import Clock, Reading, Stamp, Status
 from curlew._stamp_writer import StampWriter
 from curlew._system_time import StampBatch, SystemTimeConverter
 
-__all__ = ["Clock", "Reading", "Stamp", "StampBatch", "StampWriter", "Status", "SystemTimeConverter"]
+__all__ = [
+    "Clock",
+    "Reading",
+    "Stamp",
+    "StampBatch",
+    "StampWriter",
+    "Status",
+    "SystemTimeConverter",
+]

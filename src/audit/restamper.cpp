@@ -133,7 +133,9 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
   const CounterRange range = interval->locate_time(time_ns);
   const Reading reading = convert_counter_range(range, convert_counter);
   const std::atomic_ref needs_declared_slew(needs_declared_slew_);
-  if (!reading.has_time() && !interval->declared_rate_variation && !needs_declared_slew &&
+  // A narrow range lacks an answer because of the served bound, or at the end of a record.
+  if (!reading.has_time() && !needs_declared_slew &&
+      range.get_width() > boot->identity.nominal_ticks_per_second / 10'000 &&
       convert_counter(range.get_midpoint()).has_time()) {
     needs_declared_slew = true;
   }
@@ -144,9 +146,9 @@ std::optional<std::string_view> SystemTimeRestamper::get_slew_warning() const {
   if (!std::atomic_ref(needs_declared_slew_)) {
     return std::nullopt;
   }
-  return "system times have no bounded time because no limit on slews of the system clock is "
-         "declared. Set max_slew_ppm in curlewd.toml, or pass --max-slew-ppm for a history that "
-         "was recorded without it: 10 for a chronyd with \"maxslewrate 10\"";
+  return "system times have no bounded time because slews of the system clock have no declared "
+         "limit, or too large a one. Set max_slew_ppm in curlewd.toml, or pass --max-slew-ppm for "
+         "a history that was recorded without it: 10 for a chronyd with \"maxslewrate 10\"";
 }
 
 }  // namespace curlew

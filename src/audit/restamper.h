@@ -87,7 +87,8 @@ class SystemTimeRestamper {
   [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns,
                                             Cursor& cursor) const;
 
-  /// Returns advice for the user if a conversion so far had no answer for lack of a declared slew.
+  /// Returns advice for the user if a conversion so far had no answer because of the margin for
+  /// slews.
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;
 
  private:

@@ -83,6 +83,7 @@ def test_bound_of_a_system_time_covers_any_slew_or_the_declared_one(state_direct
     result = run_program(*command, "--max-slew-ppm=1000", input=text)
     assert int(read_column(result.stdout, "latest_ns")[0]) - TRUE_TIMES_NS[1] >= 540_000
     assert result.stderr == ""
+    assert "max_slew_ppm" in run_program(*command, "--max-slew-ppm=83334", input=text).stderr
 
 
 @pytest.mark.parametrize("later_boot_id", ["boot", "next"])
