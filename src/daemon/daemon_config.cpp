@@ -23,6 +23,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMinPollInterval = 100ms;
+constexpr Duration kMinFastPollInterval = 10ms;
 // Leaves about ten samples of each server in the 3-minute window of the vote.
 constexpr Duration kMaxPollInterval = 16s;
 constexpr Duration kMaxDeclaredDuration = 1s;
@@ -159,7 +160,7 @@ class ConfigReader {
         root.find_key("poll_interval")
             .get_duration(kMinPollInterval, kMaxPollInterval, config_.poll_interval);
     config_.min_poll_interval = read_optional_duration(root.find_key("min_poll_interval"),
-                                                       kMinPollInterval, config_.poll_interval);
+                                                       kMinFastPollInterval, config_.poll_interval);
     config_.dscp = static_cast<std::uint8_t>(root.find_key("dscp").get_integer(0, kMaxDscp));
     if (const TomlValue value = root.find_key("max_slew_ppm"); value.is_present()) {
       config_.max_slew_ppm =

@@ -76,7 +76,7 @@ TEST_F(DaemonConfigTest, RefusesAFeedThatTheRefclockLineDoesNotMark) {
 TEST_F(DaemonConfigTest, ReadsDeclarations) {
   const DaemonConfig config = load_text(R"(
     tolerated_liars = 0
-    min_poll_interval = "500ms"
+    min_poll_interval = "10ms"
     dscp = 46
     max_slew_ppm = 83333.333
     hardware_timestamps = ["bond0.7", "eth2"]
@@ -85,7 +85,7 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
   )")
                                   .value();
   EXPECT_EQ(config.tolerated_liars, 0U);
-  EXPECT_EQ(config.min_poll_interval, 500ms);
+  EXPECT_EQ(config.min_poll_interval, 10ms);
   EXPECT_EQ(config.dscp, 46);
   EXPECT_EQ(config.max_slew_ppm, 83'334U);
   EXPECT_EQ(config.hardware_timestamps, (std::vector<std::string>{"bond0.7", "eth2"}));
@@ -108,6 +108,7 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
   const std::string server = "[[server]]\naddress = '127.0.0.1'\n";
   const std::vector<std::pair<std::string, std::string>> cases{
       {"poll_interval = '1ms'\n" + server, "1: poll_interval: .*100ms"},
+      {"min_poll_interval = '9ms'\n" + server, "1: min_poll_interval: .*10ms"},
       {"min_poll_interval = '2s'\n" + server, "1: min_poll_interval: .*1s"},
       {"tolerated_liars = 1\n" + server, "1: tolerated_liars: .*3 servers, got 1"},
       {"max_slew_ppm = -1\n" + server, "1: max_slew_ppm: .*150000"},

@@ -57,8 +57,8 @@ TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
     return std::pair{request_count, interval_count};
   };
   EXPECT_EQ(count_intervals_to_increase(), std::pair(4, 64));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(2, 224));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(1, 784));
+  EXPECT_EQ(count_intervals_to_increase(), std::pair(2, 448));
+  EXPECT_EQ(count_intervals_to_increase(), std::pair(1, 3136));
 }
 
 TEST_F(PollRateControllerTest, LossesHalveTheLimitOnlyBehindAStandingQueue) {

@@ -34,11 +34,11 @@ constexpr double kQueuedLossAllowance = 1.0 / 32;
 constexpr double kUnqueuedLossAllowance = 0.5;
 constexpr double kOverloadLossCount = 6;
 /// Only an overload shows a server's capacity, and it costs every client some samples. So each one
-/// multiplies the delay between increases, and each increase shortens that delay by a fraction.
+/// multiplies the delay of later increases, and each increase shortens it by a fraction.
 constexpr int kOverloadDelayFactor = 4;
 constexpr int kDelayDecayDivisor = 8;
-constexpr int kMinOverloadDelay = 64;
-constexpr int kMaxOverloadDelay = 1024;
+constexpr int kMinOverloadDelay = 256;
+constexpr int kMaxOverloadDelay = 4096;
 
 /// Requests that wait longer form bursts, which each further request lengthens.
 constexpr Duration kMaxHoldTime = 10ms;
@@ -55,7 +55,7 @@ void PollRateController::start_interval(int requests_per_poll) {
   requests_per_poll_ = requests_per_poll;
   if (get_demand() > request_limit_ && is_last_reply_timely_ && --remaining_increase_delay_ <= 0) {
     ++request_limit_;
-    remaining_increase_delay_ = increase_delay_;
+    remaining_increase_delay_ = increase_delay_ / request_limit_;
     increase_delay_ -= increase_delay_ / kDelayDecayDivisor;
   }
 }
@@ -114,15 +114,15 @@ void PollRateController::record_response_time(Duration hold_time, Duration respo
   consecutive_late_count_ = response_time > kMaxResponseTime
                                 ? std::min(consecutive_late_count_, kOverloadLateCount) + 1
                                 : 0;
-  if (consecutive_late_count_ >= kOverloadLateCount) {
-    halve_limit(consecutive_late_count_ == kOverloadLateCount);
+  if (consecutive_late_count_ == kOverloadLateCount) {
+    halve_limit();
   }
 }
 
 void PollRateController::record_loss() {
   if (get_request_count() > 1 && ++excess_loss_count_ >= kOverloadLossCount) {
     excess_loss_count_ = 0;
-    halve_limit(true);
+    halve_limit();
   }
 }
 
@@ -135,13 +135,11 @@ int PollRateController::get_demand() const {
   return std::min(poll_count * requests_per_poll_, max_request_count_);
 }
 
-void PollRateController::halve_limit(bool is_new_overload) {
-  if (is_new_overload) {
-    increase_delay_ =
-        std::clamp(kOverloadDelayFactor * increase_delay_, kMinOverloadDelay, kMaxOverloadDelay);
-  }
-  remaining_increase_delay_ = increase_delay_;
+void PollRateController::halve_limit() {
   request_limit_ = std::max(request_limit_ / 2, 1);
+  increase_delay_ =
+      std::clamp(kOverloadDelayFactor * increase_delay_, kMinOverloadDelay, kMaxOverloadDelay);
+  remaining_increase_delay_ = increase_delay_ / request_limit_;
 }
 
 }  // namespace curlew

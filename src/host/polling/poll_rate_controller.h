@@ -46,7 +46,7 @@ class PollRateController {
   static constexpr int kFirstIncreaseDelay = 8;
 
   [[nodiscard]] int get_demand() const;
-  void halve_limit(bool is_new_overload);
+  void halve_limit();
 
   int max_request_count_;
   int requests_per_poll_ = 1;
@@ -57,7 +57,8 @@ class PollRateController {
   CounterTime last_sample_time_;
 
   int request_limit_ = 1;
-  /// In poll intervals in which the demand exceeds the limit.
+  /// In poll intervals in which the demand exceeds the limit. An increase waits for the first value
+  /// divided by the limit.
   int increase_delay_ = 1;
   int remaining_increase_delay_ = kFirstIncreaseDelay;
   int consecutive_late_count_ = 0;
