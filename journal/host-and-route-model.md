@@ -51,3 +51,5 @@ carries an emulated port instead.
 | No locks in a simulated server's interleaved table (`storm`) | 3.7%; 5.31 and 5.33 s | 5.18 and 5.18 s |
 | Correlated noise: Gaussian knots from a table, and slow octaves summed into one line | 12.6% | 9.3% |
 | The index of a rehash or a load change is kept while it holds | 6.1% | 3.2% |
+| An unplanned request searches only the requests that waited | 4.4% in `send_packet` | 2.8%; not visible in the timings |
+| Branch-free lookup of a flow's port (not kept) | 3.7% | 4.4% |

@@ -104,23 +104,26 @@ Duration FleetQueues::estimate_wait(std::size_t server_index,
   const auto key = static_cast<std::uint64_t>((arrival_time - resolved_epoch_start_).count())
                    << kTimeShift;
   const Slice& slice = servers_[server_index].slices[key >> (64 - kSliceBits)];
-  if (slice.keys.empty()) {
-    return Duration::zero();
-  }
   // The previous request's wait is an unbiased sample, unless it is from an earlier lockstep
-  // window.
+  // window. Few requests wait, so only they are searched.
   constexpr Duration kMaxGap = std::chrono::milliseconds{500};
-  auto neighbor = std::ranges::upper_bound(slice.keys, key);
-  if (neighbor == slice.keys.end() ||
-      (neighbor != slice.keys.begin() &&
-       arrival_time - get_arrival_time(*std::prev(neighbor)) < kMaxGap)) {
-    --neighbor;
+  const auto has_reached = [&](std::size_t key_index) {
+    return key_index == 0 ||
+           (key_index < slice.keys.size() &&
+            (key >= slice.keys[key_index] ||
+             arrival_time - get_arrival_time(slice.keys[key_index - 1]) >= kMaxGap));
+  };
+  const std::vector<DelayedRequest>& delayed = slice.delayed_requests;
+  const std::size_t next_index =
+      std::ranges::upper_bound(delayed, key, {}, &DelayedRequest::key) - delayed.begin();
+  for (std::size_t index = std::max<std::size_t>(next_index, 1) - 1;
+       index <= next_index && index < delayed.size(); ++index) {
+    const DelayedRequest& request = delayed[index];
+    if (has_reached(request.key_index) && !has_reached(request.key_index + 1)) {
+      return request.dequeue_time - get_arrival_time(request.key);
+    }
   }
-  const auto delayed =
-      std::ranges::lower_bound(slice.delayed_requests, *neighbor, {}, &DelayedRequest::key);
-  return delayed != slice.delayed_requests.end() && delayed->key == *neighbor
-             ? delayed->dequeue_time - get_arrival_time(*neighbor)
-             : Duration::zero();
+  return Duration::zero();
 }
 
 double FleetQueues::get_delayed_share() const {
@@ -155,11 +158,12 @@ void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_inde
 
 void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
   slice.delayed_requests.clear();
-  for (const std::uint64_t key : slice.keys) {
+  for (std::size_t key_index = 0; key_index < slice.keys.size(); ++key_index) {
+    const std::uint64_t key = slice.keys[key_index];
     const sim::ScenarioTime arrival_time = get_arrival_time(key);
     const sim::ScenarioTime dequeue_time = queue.enqueue_request(arrival_time);
     if (dequeue_time > arrival_time) {
-      slice.delayed_requests.push_back({key, dequeue_time});
+      slice.delayed_requests.push_back({key, key_index, dequeue_time});
     }
   }
 }
@@ -176,7 +180,7 @@ void FleetQueues::join_slices(ServerState& server) const {
 }
 
 void FleetQueues::report_waits(const Slice& slice, const WaitHandler& handle_wait) const {
-  for (const auto [key, dequeue_time] : slice.delayed_requests) {
+  for (const auto& [key, key_index, dequeue_time] : slice.delayed_requests) {
     handle_wait(key % (1 << kTimeShift) >> request_bits_, key % get_max_request_count(),
                 dequeue_time - get_arrival_time(key));
   }

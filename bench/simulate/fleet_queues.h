@@ -73,6 +73,7 @@ class FleetQueues {
 
   struct DelayedRequest {
     std::uint64_t key;
+    std::size_t key_index;
     sim::ScenarioTime dequeue_time;
   };
 

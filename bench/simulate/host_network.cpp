@@ -176,13 +176,15 @@ void HostNetwork::queue_last_planned_request() {
 }
 
 void HostNetwork::add_reply(const Request& request, sim::Arrival arrival, const NtpPacket& packet) {
-  replies_.push_back({.arrival = arrival,
-                      .path_index = request.path_index,
-                      .port = request.port,
-                      .was_request_held = request.transmit_counter != request.send_counter,
-                      .request_departure = {request.transit.start, request.transmit_counter},
-                      .request_host_latency = request.flow_delay.host_latency,
-                      .packet = packet});
+  // A temporary would stall on store forwarding.
+  IncomingReply& reply = replies_.emplace_back();
+  reply.arrival = arrival;
+  reply.path_index = request.path_index;
+  reply.port = request.port;
+  reply.was_request_held = request.transmit_counter != request.send_counter;
+  reply.request_departure = {request.transit.start, request.transmit_counter};
+  reply.request_host_latency = request.flow_delay.host_latency;
+  reply.packet = packet;
   if (replies_.size() > 1) {
     std::ranges::push_heap(replies_, std::greater{}, kGetArrivalTime);
   }
