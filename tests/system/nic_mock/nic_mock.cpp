@@ -37,7 +37,7 @@
 
 #include "mock_nic_clock.h"
 
-#define CALL_NEXT(function) reinterpret_cast<decltype(&function)>(::dlsym(RTLD_NEXT, #function))
+#define CALL_NEXT(function) reinterpret_cast<decltype(&(function))>(::dlsym(RTLD_NEXT, #function))
 
 namespace curlew {
 namespace {
