@@ -69,6 +69,9 @@ scenario states. Such fleets, with a margin of two, now have epochs of at most 1
 | 250 ms | 378 ms | 1.092 | 92 |
 | 20 ms | 378 ms | 1.094 | 327 |
 
+The single poll rule, which came later, does not overload these servers, and gives 378 ms without the limit
+too. The limit stays, because the bench must be able to show that a rule does.
+
 ## Epoch length
 
 4,000 hosts, the first 20 minutes of storm, one thread, CPU seconds of three runs on a loaded machine:

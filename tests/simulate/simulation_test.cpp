@@ -161,6 +161,24 @@ TEST(SimulationTest, PlannedPollsDoNotKeepOverloadingAServerAfterTheHostsBackOff
   EXPECT_LT(measure_max_wait_us({}), 3 * measure_max_wait_us({.max_epoch_length = 50ms}));
 }
 
+TEST(SimulationTest, PlansOnlyASecondAheadIfTheFastestPollsCanOverloadAServer) {
+  const auto measure_longest_epoch_s = [](Duration service_time) {
+    sim::Scenario scenario = make_short_scenario();
+    scenario.min_poll_interval = 125ms;
+    scenario.servers[0].service_time = service_time;
+    double time_s = 0;
+    double longest_s = 0;
+    const auto record_epoch = [&](double fraction) {
+      const double start_s = std::exchange(time_s, fraction * to_seconds(scenario.duration));
+      longest_s = std::max(longest_s, time_s - start_s);
+    };
+    static_cast<void>(score_simulation(scenario, {.report_progress = record_epoch}));
+    return longest_s;
+  };
+  EXPECT_NEAR(measure_longest_epoch_s(8ms), 1, 1e-6);
+  EXPECT_GT(measure_longest_epoch_s(7ms), 10);
+}
+
 TEST(SimulationTest, ProbesContinueThroughCrashAndPauseButNotReboot) {
   const Score score = score_simulation(make_short_scenario(
       "{at = '2m', duration = '5s', kind = 'restart', mode = 'crash'},"
