@@ -1,1 +1,1 @@
-curlew_add_library(curlew_estimator curlew_bound curlew_point curlew_route curlew_common)
+curlew_add_library(curlew_estimator curlew_bound curlew_point curlew_common)

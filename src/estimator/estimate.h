@@ -16,7 +16,7 @@ struct Bound {
   double rate_change_limit_ppb_per_s = 0;
   /// Answers after this counter value have no fresh quorum: their status is holdover.
   CounterTime fresh_until;
-  /// The limits depend on learned one-way delay floors.
+  /// The limits rest on the path assumption, because an end is carried on the local clock.
   bool route_compensated = false;
 };
 
@@ -25,6 +25,8 @@ struct Estimate {
   UnixTime time;
   Rate rate;
   Bound bound;
+  /// The bound that causality proves. It differs from `bound` only if that is route_compensated.
+  Bound proved_bound = bound;
 };
 
 }  // namespace curlew

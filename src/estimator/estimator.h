@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "common/byte_stream.h"
+#include "estimator/block_summary.h"
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
-#include "estimator/path_summary.h"
 
 namespace curlew {
 
@@ -29,7 +29,7 @@ struct EstimatorSettings {
   /// Number of configured servers, from 1 to kMaxServerCount.
   std::size_t server_count = 0;
   OscillatorEnvelope envelope;
-  /// Whether the bound may subtract learned one-way delay floors.
+  /// Whether the bound may carry a proved end on the local clock through a detour or a queue.
   bool use_route_floors = true;
   /// At most get_tolerated_liar_count(get_vote_count()), which is also the default.
   std::optional<std::size_t> tolerated_liars;

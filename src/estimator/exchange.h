@@ -31,8 +31,11 @@ struct Exchange {
   /// The server's maximum error, taken as given: the caller allows for the wire's resolution.
   Duration root_distance{};
   MinDelays min_delays;
-  /// Whether a round trip has disproved `min_delays`, possibly before this estimator existed.
-  bool is_declaration_disproved = false;
+
+  /// Returns the time on the network, on the counter's scale. A liar can make it negative.
+  [[nodiscard]] Duration get_round_trip() const {
+    return (counter_receive - counter_send) - (server_transmit - server_receive);
+  }
 };
 
 /// Returns how many of `server_count` configured servers may lie.

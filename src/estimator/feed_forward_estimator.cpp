@@ -1,36 +1,32 @@
 #include "estimator/feed_forward_estimator.h"
 
 #include <utility>
-#include <vector>
 
 #include "estimator/bound/bound_estimator.h"
 #include "estimator/point/point_estimator.h"
+#include "estimator/served_bound.h"
 
 namespace curlew {
 namespace {
 
-/// Joins the two layers. The causal limits do not depend on the point estimate. Its rate helps to
-/// detect route changes and can widen the compensated limits, and its time selects the served
-/// bound.
+/// Joins the two layers. The causal bound never reads the estimate, which is clamped into it. Where
+/// it is too wide to serve, the interval that the local clock carries replaces its far end.
 class FeedForwardEstimator final : public Estimator {
  public:
   FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
-      : route_trackers_(settings.server_count),
+      : uses_carried_interval_(settings.use_route_floors),
         bound_estimator_(settings),
         point_estimator_(settings, parameters) {}
 
   void add_exchange(const Exchange& exchange) override {
-    const RouteChange route_change = route_trackers_[exchange.server_index].add_exchange(
-        exchange, point_estimator_.get_rate(), point_estimator_.get_rate_error());
-    bound_estimator_.add_exchange(exchange, route_change);
+    bound_estimator_.add_exchange(exchange);
     point_estimator_.set_known_liar(exchange.server_index,
                                     bound_estimator_.is_self_contradictory(exchange.server_index));
-    point_estimator_.add_exchange(exchange, route_change);
+    point_estimator_.add_exchange(exchange);
   }
 
   std::optional<Estimate> update_estimate(CounterTime now) override {
-    const std::optional<Bound> bound =
-        bound_estimator_.update_bound(now, point_estimator_.get_rate());
+    const std::optional<Bound> bound = bound_estimator_.update_bound(now);
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
       point_estimator_.handle_counter_discontinuity();
@@ -39,12 +35,15 @@ class FeedForwardEstimator final : public Estimator {
       return std::nullopt;
     }
     Estimate estimate = point_estimator_.update_estimate(*bound);
-    estimate.bound = bound_estimator_.select_served_bound(estimate.time);
+    if (uses_carried_interval_) {
+      estimate.bound = select_served_bound(estimate, point_estimator_.get_carried_limits(),
+                                           point_estimator_.is_declared());
+    }
+    is_route_compensated_ = estimate.bound.route_compensated;
     return estimate;
   }
 
   void handle_counter_discontinuity() override {
-    route_trackers_.assign(route_trackers_.size(), {});
     bound_estimator_.handle_counter_discontinuity();
     point_estimator_.handle_counter_discontinuity();
   }
@@ -67,11 +66,20 @@ class FeedForwardEstimator final : public Estimator {
   EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
     EstimatorDiagnostics diagnostics = bound_estimator_.get_diagnostics(now);
     point_estimator_.extend_diagnostics(diagnostics);
+    for (SourceDiagnostics& source : diagnostics.sources) {
+      source.route_compensated =
+          is_route_compensated_ && source.verdict == SourceVerdict::kAccepted;
+    }
     return diagnostics;
   }
 
+  BlockSummary get_path_summary(std::size_t server_index) const override {
+    return point_estimator_.get_path_summary(server_index);
+  }
+
  private:
-  std::vector<RouteTracker> route_trackers_;
+  bool uses_carried_interval_;
+  bool is_route_compensated_ = false;
   BoundEstimator bound_estimator_;
   point::PointEstimator point_estimator_;
   std::uint64_t contradiction_count_ = 0;

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 
+#include "common/min_max.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
@@ -28,6 +31,13 @@ class VoteMap {
     return vote_indexes_[server_index];
   }
 
+  /// Returns the same votes, of which `liar_count` may lie. That is less than get_vote_count().
+  [[nodiscard]] VoteMap tolerate_liars(std::size_t liar_count) const {
+    VoteMap votes = *this;
+    votes.liar_count_ = liar_count;
+    return votes;
+  }
+
   /// Returns the number of votes with a server whose index satisfies `predicate`.
   [[nodiscard]] std::size_t count_votes(const auto& predicate) const {
     std::bitset<kMaxServerCount> votes;
@@ -36,12 +46,37 @@ class VoteMap {
         votes[vote_indexes_[index]] = true;
       }
     }
-    return votes.none() ? 0 : votes.count();
+    return votes.count();
   }
 
   /// Returns whether the servers whose index satisfies `predicate` include an honest one.
   [[nodiscard]] bool has_quorum(const auto& predicate) const {
     return count_votes(predicate) > liar_count_;
+  }
+
+  /// Returns whether enough of the servers voted on a saved bound to include an honest one.
+  [[nodiscard]] bool has_saved_quorum(const RestoreContext& context) const {
+    const auto& indexes = context.saved_server_indexes;
+    return has_quorum([&](std::size_t index) { return index < indexes.size() && indexes[index]; });
+  }
+
+  /// Returns the lowest upper limit that holds if each honest server's `get_limit(index)` does.
+  [[nodiscard]] double find_honest_limit(const auto& get_limit) const {
+    std::array<double, kMaxServerCount> limits;
+    std::fill_n(limits.begin(), vote_count_, std::numeric_limits<double>::infinity());
+    for (std::size_t index = 0; index < server_count_; ++index) {
+      double& limit = limits[vote_indexes_[index]];
+      limit = select_min(limit, get_limit(index));
+    }
+    // The first passes of a selection sort, which has no data-dependent branches.
+    for (std::size_t rank = 0; rank <= liar_count_; ++rank) {
+      for (std::size_t index = rank + 1; index < vote_count_; ++index) {
+        const double lower = select_min(limits[rank], limits[index]);
+        limits[index] = select_max(limits[rank], limits[index]);
+        limits[rank] = lower;
+      }
+    }
+    return limits[liar_count_];
   }
 
  private:

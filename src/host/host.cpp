@@ -20,13 +20,6 @@ namespace {
 constexpr Duration kReviewInterval = std::chrono::seconds{10};
 constexpr Duration kFirstReviewDelay = std::chrono::seconds{1};
 
-/// Returns whether a few microseconds more or less matter to the bound of `estimate`.
-bool is_bound_near_target(const Estimate& estimate) {
-  constexpr Duration kMaxErrorNearTarget = std::chrono::microseconds{150};
-  return std::max(estimate.time - estimate.bound.earliest, estimate.bound.latest - estimate.time) <=
-         kMaxErrorNearTarget;
-}
-
 int get_leap_direction(LeapIndicator leap) {
   return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
@@ -102,10 +95,6 @@ struct Host::State {
   /// Call after each event that may have published an estimate.
   void observe_timekeeper() {
     progress.first_published_rate = timekeeper.get_first_published_rate();
-    if (timekeeper.is_route_compensated() && !was_route_compensated) {
-      save_scheduler.request_early_save();
-    }
-    was_route_compensated = timekeeper.is_route_compensated();
     if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
       record_declarations();
     }
@@ -254,10 +243,7 @@ struct Host::State {
     if (save_scheduler.is_saving() || !progress.first_published_rate) {
       return false;
     }
-    save_scheduler.record_save_start(
-        timekeeper.get_counter_time(),
-        timekeeper.is_route_compensated() &&
-            is_bound_near_target(*timekeeper.get_published_estimate()));
+    save_scheduler.record_save_start(timekeeper.get_counter_time());
     ++calibration.sequence;
     calibration.servers = servers.save_servers(identities.get_servers());
     calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
@@ -289,7 +275,6 @@ struct Host::State {
   PollScheduler poll_scheduler;
   SaveScheduler save_scheduler;
   CounterTime next_review;
-  bool was_route_compensated = false;
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
   HostProgress progress;

@@ -29,11 +29,10 @@ class SaveScheduler {
     deadline_ = now + kSaveInterval;
   }
 
-  /// `has_tight_floors` shortens the interval to the next save.
-  void record_save_start(CounterTime now, bool has_tight_floors) {
+  void record_save_start(CounterTime now) {
     restart_interval(now);
     is_saving_ = true;
-    next_interval_ = has_tight_floors ? kFloorSaveInterval : kSaveInterval;
+    next_interval_ = kSaveInterval;
   }
 
   void record_save_end() {
@@ -52,8 +51,6 @@ class SaveScheduler {
  private:
   /// Limits the disk load of a flapping route.
   static constexpr Duration kMinSaveSpacing = std::chrono::seconds{1};
-  /// After a crash, a floor loses about 3 us for each second since the last save.
-  static constexpr Duration kFloorSaveInterval = std::chrono::seconds{2};
   /// The golden section of the range of phases, in nanoseconds: consecutive seeds spread evenly.
   static constexpr std::uint64_t kPhaseMultiplier = 5'562'305'899;
 

@@ -23,6 +23,8 @@ constexpr Duration kAcquisitionDuration = 20s;
 constexpr Duration kWaitMargin{2 * kMaxBoundNs};
 /// Between reviews of suspect declarations, and from a contradiction to the first one.
 constexpr Duration kDeclarationReviewInterval = 5s;
+/// A new bound from exchanges that are this much longer than usual may be too wide to serve.
+constexpr Duration kMaxReacquiredExcess = 500us;
 /// The limit that Exchange states.
 constexpr Duration kMaxRootDistance = 16s;
 
@@ -143,7 +145,8 @@ void Timekeeper::start_withdrawal() {
 }
 
 void Timekeeper::reacquire_bound() {
-  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) == 0) {
+  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) == 0 &&
+      votes_.count_votes(slow_servers_) <= votes_.liar_count) {
     declaration_monitor_.forget_proved_bound();
     discard_bound();
     has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
@@ -200,6 +203,11 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   }
   check_declaration(continuous_exchange);
   estimator_->add_exchange(continuous_exchange);
+  if (const BlockSummary summary = estimator_->get_path_summary(exchange.server_index);
+      summary.block_count > 0) {
+    slow_servers_[exchange.server_index] =
+        exchange.get_round_trip() > summary.shortest_round_trip + kMaxReacquiredExcess;
+  }
   observer_.handle_exchange(observed_exchange);
   if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
     update_page();
@@ -273,9 +281,7 @@ void Timekeeper::update_page() {
     handle_missing_estimate();
     return;
   }
-  if (!estimate->bound.route_compensated) {
-    declaration_monitor_.record_proved_bound(estimate->bound);
-  }
+  declaration_monitor_.record_proved_bound(estimate->proved_bound);
   if (now_ >= declaration_review_counter_) {
     review_declarations();
   }

@@ -59,8 +59,8 @@ class Timekeeper {
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
-  /// As withdraw_bound(), but the page's answers have no deadline. Does nothing behind a detour,
-  /// where a new bound would be too wide to serve.
+  /// As withdraw_bound(), but the page's answers have no deadline. Does nothing behind a detour or
+  /// a queue, where a new bound would be too wide to serve.
   void reacquire_bound();
 
   /// As the functions of Host with the same names.
@@ -87,9 +87,6 @@ class Timekeeper {
   }
   [[nodiscard]] const std::optional<Estimate>& get_published_estimate() const {
     return published_estimate_;
-  }
-  [[nodiscard]] bool is_route_compensated() const {
-    return published_estimate_ && published_estimate_->bound.route_compensated;
   }
 
  private:
@@ -137,6 +134,8 @@ class Timekeeper {
   HostObserver& observer_;
   /// The servers whose latest exchange lies outside the published bound.
   ServerMask disagreeing_servers_;
+  /// The servers whose latest exchange was too long for reacquire_bound().
+  ServerMask slow_servers_;
   /// On the continuous scale. While it is unset, `withholding_limit_` is the reason.
   std::optional<Estimate> published_estimate_;
   std::optional<Rate> first_published_rate_;

@@ -1,1 +1,1 @@
-curlew_add_test(bound_test curlew_bound rapidcheck)
+curlew_add_test(bound_test curlew_estimator rapidcheck)

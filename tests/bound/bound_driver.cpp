@@ -9,8 +9,7 @@ using namespace std::chrono_literals;
 BoundDriver::BoundDriver(const EstimatorSettings& initial_settings)
     : ScriptedNetwork(initial_settings.server_count),
       settings(initial_settings),
-      estimator(settings),
-      route_trackers_(paths.size()) {
+      estimator(make_feed_forward_estimator(settings)) {
   for (std::size_t index = 0; index < paths.size(); ++index) {
     saved_server_indexes.emplace_back(index);
   }
@@ -22,7 +21,8 @@ int BoundDriver::run_for(Duration duration, const std::function<void()>& prepare
     if (prepare_second) {
       prepare_second();
     }
-    run_second([&](const Exchange& exchange) { add_exchange(exchange); }, [&] { update_bound(); });
+    run_second([&](const Exchange& exchange) { estimator->add_exchange(exchange); },
+               [&] { update_bound(); });
     unanswered_count += max_error_ > 1ms ? 1 : 0;
   }
   return unanswered_count;
@@ -30,24 +30,13 @@ int BoundDriver::run_for(Duration duration, const std::function<void()>& prepare
 
 void BoundDriver::poll_server(std::size_t server_index) {
   if (const std::optional<Exchange> exchange = make_exchange(server_index)) {
-    add_exchange(*exchange);
+    estimator->add_exchange(*exchange);
   }
-}
-
-void BoundDriver::add_exchange(const Exchange& exchange) {
-  const RouteChange change =
-      route_trackers_[exchange.server_index].add_exchange(exchange, rate, Rate{500});
-  estimator.add_exchange(exchange, filter_route_change ? filter_route_change(change) : change);
 }
 
 void BoundDriver::update_bound() {
-  bound = estimator.update_bound(counter, likely_rate);
-  if (checks_narrowest_bound) {
-    check_coverage();
-  }
-  if (bound) {
-    bound = estimator.select_served_bound(std::clamp(true_time, bound->earliest, bound->latest));
-  }
+  const std::optional<Estimate> estimate = estimator->update_estimate(counter);
+  bound = estimate ? std::optional(estimate->bound) : std::nullopt;
   max_error_ =
       bound ? std::max(true_time - bound->earliest, bound->latest - true_time) : Duration::max();
   check_coverage();
@@ -66,15 +55,14 @@ void BoundDriver::check_coverage() const {
 Bytes BoundDriver::save_state() const {
   Bytes state;
   ByteWriter writer(state);
-  estimator.save_state(writer);
+  estimator->save_state(writer);
   return state;
 }
 
 bool BoundDriver::restart_from(ByteView state, bool is_same_boot) {
-  estimator = BoundEstimator(settings);
-  std::ranges::fill(route_trackers_, RouteTracker{});
+  estimator = make_feed_forward_estimator(settings);
   ByteReader reader(state);
-  return estimator.restore_state(
+  return estimator->restore_state(
       reader,
       {.is_same_boot = is_same_boot, .now = counter, .saved_server_indexes = saved_server_indexes});
 }

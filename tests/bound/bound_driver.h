@@ -1,15 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "estimator/bound/bound_estimator.h"
+#include "estimator/estimator.h"
 #include "support/scripted_network.h"
 
 namespace curlew {
 
-/// Drives a BoundEstimator with exchanges whose ground truth the test sets through the public
+/// Drives the estimator with exchanges whose ground truth the test sets through the public
 /// members. Every bound that excludes the true time or rate fails the running test.
 class BoundDriver : public ScriptedNetwork {
  public:
@@ -30,25 +31,20 @@ class BoundDriver : public ScriptedNetwork {
   /// Returns the larger distance from true time to an end of the last bound, if there is one.
   [[nodiscard]] Duration get_max_error() const { return max_error_; }
 
+  [[nodiscard]] EstimatorDiagnostics get_diagnostics() const {
+    return estimator->get_diagnostics(counter);
+  }
+
   EstimatorSettings settings;
-  BoundEstimator estimator;
+  std::unique_ptr<Estimator> estimator;
   std::vector<std::optional<std::size_t>> saved_server_indexes;
-  /// The bound that is served with an exact estimate.
   std::optional<Bound> bound;
   /// False while a test is outside the fault model and the estimator cannot know it yet.
   bool checks_coverage = true;
-  /// The narrowest bound limits the estimate, even while a wider one is served.
-  bool checks_narrowest_bound = true;
-  /// The estimated rate that each update receives.
-  std::optional<Rate> likely_rate;
-  /// Replaces what the route tracker reports, if set.
-  std::function<RouteChange(const RouteChange&)> filter_route_change;
 
  private:
-  void add_exchange(const Exchange& exchange);
   void check_coverage() const;
 
-  std::vector<RouteTracker> route_trackers_;
   Duration max_error_ = Duration::max();
 };
 

@@ -25,8 +25,7 @@ TEST(CausalBoundTest, NeedsMoreServersThanMayLie) {
     network.paths[index].is_reachable = false;
   }
   EXPECT_EQ(network.run_for(60s), 60);
-  EXPECT_EQ(network.estimator.get_diagnostics(network.counter).acquisition_state,
-            AcquisitionState::kNoQuorum);
+  EXPECT_EQ(network.get_diagnostics().acquisition_state, AcquisitionState::kNoQuorum);
   network.paths[2].is_reachable = true;
   EXPECT_EQ(network.run_for(60s), 0);
 }
@@ -63,7 +62,7 @@ TEST(CausalBoundTest, CoversOscillatorAtLimitsOfEnvelope) {
     std::ranges::fill(network.paths, ScriptedPath{.is_reachable = false});
     EXPECT_EQ(network.run_for(1min, change_rate), 0);
     network.run_for(2min, change_rate);
-    EXPECT_EQ(network.estimator.get_contradiction_count(), 0);
+    EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
   }
 }
 
@@ -122,7 +121,7 @@ TEST(CausalBoundTest, ReportsVerdictOfEachServer) {
   network.run_for(1min);
   network.paths[2].server_error = 0ms;
   network.run_for(1min);
-  const auto sources = network.estimator.get_diagnostics(network.counter).sources;
+  const auto sources = network.get_diagnostics().sources;
   EXPECT_EQ(sources[0].verdict, SourceVerdict::kSilent);
   EXPECT_FALSE(sources[0].earliest);
   EXPECT_EQ(sources[1].verdict, SourceVerdict::kFalseticker);
@@ -131,17 +130,17 @@ TEST(CausalBoundTest, ReportsVerdictOfEachServer) {
   EXPECT_EQ(sources[3].verdict, SourceVerdict::kAccepted);
   EXPECT_NEAR(to_microseconds(sources[3].min_round_trip.value()), 310, 20);
   network.run_for(2min);
-  EXPECT_EQ(network.estimator.get_verdict(2), SourceVerdict::kAccepted);
+  EXPECT_EQ(network.get_diagnostics().sources[2].verdict, SourceVerdict::kAccepted);
 }
 
 TEST(CausalBoundTest, ExchangeThatCompletesAfterUpdateStillVotes) {
-  BoundEstimator estimator({.server_count = 1});
-  EXPECT_FALSE(estimator.update_bound(CounterTime{12s}));
-  estimator.add_exchange({.counter_send = CounterTime{10s},
-                          .server_receive = UnixTime{100s},
-                          .server_transmit = UnixTime{100s},
-                          .counter_receive = CounterTime{10s}});
-  const Bound bound = estimator.update_bound(CounterTime{12s}).value();
+  const auto estimator = make_feed_forward_estimator({.server_count = 1});
+  EXPECT_FALSE(estimator->update_estimate(CounterTime{12s}));
+  estimator->add_exchange({.counter_send = CounterTime{10s},
+                           .server_receive = UnixTime{100s},
+                           .server_transmit = UnixTime{100s},
+                           .counter_receive = CounterTime{10s}});
+  const Bound bound = estimator->update_estimate(CounterTime{12s}).value().bound;
   // 2 s at 500 ppm.
   EXPECT_NEAR(to_microseconds(bound.latest - UnixTime{102s}), 1001, 1);
   EXPECT_NEAR(to_microseconds(bound.earliest - UnixTime{102s}), -1000, 1);

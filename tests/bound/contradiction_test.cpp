@@ -18,9 +18,7 @@ class ContradictionTest : public testing::Test, public BoundDriver {
     }
   }
 
-  AcquisitionState get_state() const {
-    return estimator.get_diagnostics(counter).acquisition_state;
-  }
+  AcquisitionState get_state() const { return get_diagnostics().acquisition_state; }
 
   void expect_recovery() {
     EXPECT_LE(run_for(1min), 4);
@@ -38,20 +36,20 @@ TEST_F(ContradictionTest, ThreeLiarsGiveNoBoundInAnyOrderOfReplies) {
     advance_time(160ms);
   }
   EXPECT_EQ(get_state(), AcquisitionState::kContradiction);
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
   set_liars({});
   expect_recovery();
 }
 
 TEST_F(ContradictionTest, ThreeLiarsThatAnswerFirstAtStartAreNotFollowed) {
   set_liars({0, 1, 2});
-  estimator = BoundEstimator(settings);
+  estimator = make_feed_forward_estimator(settings);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     poll_server(index);
     update_bound();
     EXPECT_FALSE(bound);
   }
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
 }
 
 TEST_F(ContradictionTest, OneRemainingLiarCannotKeepAWrongBound) {
@@ -82,7 +80,7 @@ TEST_F(ContradictionTest, PairsThatAlternateWithinLiarWindowAreCounted) {
   EXPECT_EQ(run_for(30s), 0);
   set_liars({2, 3});
   EXPECT_EQ(run_for(1s), 1);
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
   expect_recovery();
 }
 
@@ -96,7 +94,6 @@ TEST_F(ContradictionTest, PairsThatAreOneLiarWindowApartAreTolerated) {
 }
 
 TEST_F(ContradictionTest, SmallLiesOfAlternatingPairsEndWithLies) {
-  checks_narrowest_bound = false;
   for (const Duration pause : {1s, 0s}) {
     paths[0].server_error = paths[1].server_error = 280us;
     run_for(3s);
@@ -116,30 +113,30 @@ TEST_F(ContradictionTest, SmallLiesOfAlternatingPairsEndWithLies) {
 TEST_F(ContradictionTest, RecoversFromFrozenCounter) {
   true_time += 10s;
   expect_recovery();
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
 }
 
 TEST_F(ContradictionTest, RecoversFromCounterJump) {
   counter += 1h;
   expect_recovery();
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
 }
 
 TEST_F(ContradictionTest, RecoversFromRateStepPastEnvelope) {
   rate.ppb += 100'000;
   checks_coverage = false;
   run_for(10s);
-  EXPECT_EQ(estimator.get_contradiction_count(), 1);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 1);
   checks_coverage = true;
   expect_recovery();
 }
 
 TEST_F(ContradictionTest, ReportedDiscontinuityIsNoContradiction) {
-  estimator.handle_counter_discontinuity();
+  estimator->handle_counter_discontinuity();
   counter = CounterTime{};
   rate.ppb = -300'000;
   EXPECT_EQ(run_for(1min), 0);
-  EXPECT_EQ(estimator.get_contradiction_count(), 0);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 0);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "bound/bound_driver.h"
+#include <random>
+
+#include "estimator/bound/bound_estimator.h"
 
 namespace curlew {
 namespace {
@@ -53,22 +55,35 @@ TEST(ExtremeInputTest, BoundsStayOrderedAndStateStaysRestorable) {
   int bound_count = 0;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     ExtremeExchangeSource source(seed);
-    BoundDriver network({.server_count = 1 + seed % 7});
+    const EstimatorSettings settings{.server_count = 1 + seed % 7};
+    BoundEstimator bound_estimator(settings);
+    const auto estimator = make_feed_forward_estimator(settings);
     for (int step = 0; step < 3'000; ++step) {
-      const Exchange exchange = source.draw_exchange(network.paths.size());
-      network.counter = exchange.counter_receive;
-      network.estimator.add_exchange(exchange);
+      const Exchange exchange = source.draw_exchange(settings.server_count);
+      const CounterTime now = exchange.counter_receive;
+      bound_estimator.add_exchange(exchange);
+      estimator->add_exchange(exchange);
       if (step % 97 == 0) {
-        ASSERT_TRUE(network.restart_from(network.save_state())) << seed;
+        Bytes state;
+        ByteWriter writer(state);
+        bound_estimator.save_state(writer);
+        bound_estimator = BoundEstimator(settings);
+        ByteReader reader(state);
+        ASSERT_TRUE(bound_estimator.restore_state(reader, {true, now, {0, 1, 2, 3, 4, 5, 6}}))
+            << seed;
       }
-      if (const std::optional<Bound> bound = network.estimator.update_bound(network.counter)) {
-        ++bound_count;
-        ASSERT_LE(bound->earliest, bound->latest) << seed;
-        ASSERT_LE(bound->min_rate.ppb, bound->max_rate.ppb) << seed;
+      const std::optional<Estimate> estimate = estimator->update_estimate(now);
+      for (const auto& bound : {bound_estimator.update_bound(now),
+                                estimate ? std::optional(estimate->bound) : std::nullopt}) {
+        if (bound) {
+          ++bound_count;
+          ASSERT_LE(bound->earliest, bound->latest) << seed;
+          ASSERT_LE(bound->min_rate.ppb, bound->max_rate.ppb) << seed;
+        }
       }
     }
   }
-  EXPECT_GT(bound_count, 100'000);
+  EXPECT_GT(bound_count, 200'000);
 }
 
 }  // namespace

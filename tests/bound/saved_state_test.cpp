@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Starts five minutes into a detour on every path, where only saved floors give an answer.
+/// Starts five minutes into a detour on every path, where only the carried interval gives an
+/// answer.
 class SavedStateTest : public testing::Test, public BoundDriver {
  protected:
   void SetUp() override {
@@ -23,18 +24,16 @@ TEST_F(SavedStateTest, SameBootResumesWithoutGap) {
   advance_time(15s);
   ASSERT_TRUE(restart_from(save_state()));
   update_bound();
-  const Bound narrowest = estimator.update_bound(counter).value();
-  EXPECT_LT(std::max(true_time - narrowest.earliest, narrowest.latest - true_time), 500us);
+  EXPECT_LT(get_max_error(), 900us);
   EXPECT_EQ(run_for(10min), 0);
 }
 
-TEST_F(SavedStateTest, FloorsFollowReorderedServers) {
+TEST_F(SavedStateTest, CarriedPathsFollowReorderedServers) {
   std::ranges::reverse(paths);
   std::ranges::reverse(saved_server_indexes);
   saved_server_indexes[0].reset();
   ASSERT_TRUE(restart_from(save_state()));
   EXPECT_EQ(run_for(10min), 0);
-  EXPECT_TRUE(estimator.get_diagnostics(counter).sources[5].route_compensated);
 }
 
 TEST_F(SavedStateTest, StateOfOtherServersIsIgnored) {
@@ -48,7 +47,7 @@ TEST_F(SavedStateTest, StateOfOtherBootIsIgnored) {
   rate.ppb = -400'000;
   ASSERT_TRUE(restart_from(save_state(), false));
   EXPECT_EQ(run_for(60s), 60);
-  EXPECT_EQ(estimator.get_contradiction_count(), 0);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 0);
 }
 
 TEST_F(SavedStateTest, StateFromLaterCounterValueIsIgnored) {
@@ -65,7 +64,7 @@ TEST_F(SavedStateTest, StaleStateKeepsCoverageAfterUnseenSwap) {
     ASSERT_TRUE(restart_from(state));
     run_for(30s);
     EXPECT_TRUE(bound);
-    EXPECT_EQ(estimator.get_contradiction_count(), 0);
+    EXPECT_EQ(get_diagnostics().contradiction_count, 0);
   }
 }
 
@@ -73,22 +72,23 @@ TEST_F(SavedStateTest, TruncatedStateIsRejectedAndChangesNothing) {
   const Bytes state = save_state();
   for (std::size_t size = 0; size < state.size(); ++size) {
     ASSERT_FALSE(restart_from(ByteView(state).first(size))) << size;
-    ASSERT_FALSE(estimator.update_bound(counter)) << size;
+    ASSERT_FALSE(estimator->update_estimate(counter)) << size;
   }
 }
 
 // The calibration's checksum rejects corrupt bytes. This test is for the sanitizers.
 TEST_F(SavedStateTest, RecoversFromAnyCorruptByte) {
   checks_coverage = false;
+  const ScriptedNetwork network = static_cast<const ScriptedNetwork&>(*this);
   const Bytes state = save_state();
   for (std::size_t offset = 0; offset < state.size(); ++offset) {
     for (const std::uint8_t mask : Bytes{0x20, 0x7f, 0x80}) {
       Bytes corrupt = state;
       corrupt[offset] ^= mask;
-      BoundDriver copy = static_cast<const BoundDriver&>(*this);
-      std::ignore = copy.restart_from(corrupt);
-      copy.run_for(20s);
-      ASSERT_TRUE(copy.bound) << offset;
+      static_cast<ScriptedNetwork&>(*this) = network;
+      std::ignore = restart_from(corrupt);
+      run_for(20s);
+      ASSERT_TRUE(bound) << offset;
     }
   }
 }

@@ -79,11 +79,11 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
   EXPECT_NEAR(measure_request_rate(5min), 1.9, 0.1);
 }
 
-TEST_F(FastPollingTest, MeasuresANewRouteAndSavesMoreWhileTheBoundIsCompensated) {
+TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
   set_one_way_delay(1600us);
   EXPECT_GT(measure_request_rate(20s), 3);
   run_for(2min);
-  EXPECT_NEAR(count_saves(1min), 30, 1);
+  EXPECT_NEAR(count_saves(1min), 6, 1);
   set_one_way_delay(100us);
   run_for(15s);
   expect_regular_rate();

@@ -127,7 +127,6 @@ TEST_P(CorrectedSettingsTest, UnchangedNamesThatDoNotResolveKeepTheHoldover) {
 }
 
 TEST_P(CorrectedSettingsTest, ThreeLiarsAreGrouped) {
-  settings.use_route_floors = false;
   add_liars(3);
   serve_wrong_time();
   settings.servers[0].group = settings.servers[1].group = settings.servers[2].group = "antenna";

@@ -1,1 +1,1 @@
-curlew_add_test(point_test curlew_estimator curlew_point curlew_route)
+curlew_add_test(point_test curlew_estimator curlew_point)

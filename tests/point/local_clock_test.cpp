@@ -16,8 +16,10 @@ class LocalClockTest : public testing::Test {
       time_s += 6;
       const double phase_us = clock.get_trajectory().get_phase_us(time_s);
       const double noise_us = forward_noise_us * (index * 3 % 8) / 7;
-      clock.add_sample(0, {time_s, {forward_us + noise_us - phase_us, reverse_us + phase_us}});
-      clock.close_block(time_s, 0, std::array{0.0});
+      std::array<PathHistory, 1> histories;
+      histories[0].add_sample({time_s, {forward_us + noise_us - phase_us, reverse_us + phase_us}},
+                              0);
+      clock.fit_blocks(histories, time_s, 0, std::array{0.0});
     }
   }
 
@@ -25,7 +27,8 @@ class LocalClockTest : public testing::Test {
     return clock.get_paths()[0].levels[kForward];
   }
 
-  LocalClock clock{kDefaultParameters, 0, std::vector<PathLevels>(1), {}, 0};
+  VoteMap votes{{.server_count = 1}};
+  LocalClock clock{kDefaultParameters, votes, std::vector<PathLevels>(1), {}, 0};
   double time_s = 0;
 };
 
@@ -46,7 +49,7 @@ TEST_F(LocalClockTest, NoiseEndsWithTheCongestion) {
 
 TEST_F(LocalClockTest, NoisyDirectionCountsLessWhileTheRoundTripIsRaised) {
   const auto get_phase_variance_us2 = [this](const Parameters& parameters) {
-    clock = LocalClock(parameters, 0, std::vector<PathLevels>(1), {time_s}, 0);
+    clock = LocalClock(parameters, votes, std::vector<PathLevels>(1), {time_s}, 0);
     add_blocks(96, 20, 20, 20);
     add_blocks(16, 20, 3000, 20);
     return clock.get_filter().get_phase_variance_us2();

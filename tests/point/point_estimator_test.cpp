@@ -43,7 +43,6 @@ TEST_F(PointEstimatorTest, KeepsTimeThroughARouteChangeAtAnyPhaseOfTheBlocks) {
   const auto draw_delays_us = [&] { return std::array{4 * to_seconds(elapsed % 4s), 0.0}; };
   for (auto change_time = 200s; change_time < 240s; ++change_time) {
     estimator = PointEstimator(kSettings);
-    route_trackers.assign(paths.size(), {});
     run_with_queues(change_time, draw_delays_us);
     add_delay_to_all_paths(2100us, 700us);
     ASSERT_LT(run_with_queues(100s, draw_delays_us), 20) << "change at " << change_time.count();
@@ -277,7 +276,7 @@ TEST_F(PointEstimatorTest, KeepsADayOfExchangesInBoundedState) {
   poll_interval = 16s;
   run_for(60h);
   EXPECT_GT(get_diagnostics().baseline_span, 20h);
-  EXPECT_LT(save_state().size(), 12'000U);
+  EXPECT_LT(save_state().size(), 14'500U);
 }
 
 TEST_F(PointEstimatorTest, RejectsTruncatedState) {
@@ -322,7 +321,9 @@ TEST(OffsetVoteTest, AcceptedOffsetsFollowADriftThatAllHonestPathsShare) {
   std::vector<PathOffset> paths(
       6, {.current_us = {15, 3}, .accepted_us = {{0, 3}}, .accepted_duration_s = 1e4});
   paths[0].current_us.value = paths[1].current_us.value = 200;
-  EXPECT_NEAR(vote_on_offset(paths, 2, {}, 0, 5, kDefaultParameters).value, 15, 3);
+  EXPECT_NEAR(
+      vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 5, kDefaultParameters).value, 15,
+      3);
   EXPECT_EQ(paths[0].accepted_us->value, 0);
   EXPECT_NEAR(paths[2].accepted_us->value, 15, 3);
 }

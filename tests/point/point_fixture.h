@@ -13,7 +13,7 @@ namespace curlew::point {
 /// Feeds a PointEstimator from two near and four distant servers, under a bound too wide to help.
 class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
  protected:
-  static constexpr EstimatorSettings kSettings{.server_count = 6};
+  static inline const EstimatorSettings kSettings{.server_count = 6};
 
   PointEstimatorTest() {
     rate = {31'000};
@@ -31,11 +31,7 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
   double run_for(
       std::chrono::seconds duration, const std::function<void()>& change_world = [] {}) {
     double max_error_us = 0;
-    const auto add_exchange = [&](const Exchange& exchange) {
-      estimator.add_exchange(exchange,
-                             route_trackers[exchange.server_index].add_exchange(
-                                 exchange, estimator.get_rate(), estimator.get_rate_error()));
-    };
+    const auto add_exchange = [&](const Exchange& exchange) { estimator.add_exchange(exchange); };
     const auto update_estimate = [&] {
       estimate =
           estimator.update_estimate({counter, true_time - std::chrono::milliseconds{2},
@@ -89,7 +85,6 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
     advance_time(std::chrono::seconds{20});
     counter = is_same_boot ? counter : CounterTime{std::chrono::seconds{5}};
     estimator = PointEstimator(kSettings);
-    route_trackers.assign(paths.size(), {});
     ByteReader reader(state);
     estimator.restore_state(reader, {is_same_boot, counter, {0, 1, 2, 3, 4, 5}, version});
     ASSERT_FALSE(reader.has_failed());
@@ -103,7 +98,6 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
     return diagnostics;
   }
 
-  std::vector<RouteTracker> route_trackers{kSettings.server_count};
   PointEstimator estimator{kSettings};
   Estimate estimate;
 };

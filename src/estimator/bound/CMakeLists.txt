@@ -1,1 +1,1 @@
-curlew_add_library(curlew_bound curlew_route curlew_common)
+curlew_add_library(curlew_bound curlew_common)

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "estimator/bound/fault_model.h"
-#include "estimator/bound/parameters.h"
 
 namespace curlew {
 namespace {
@@ -16,19 +15,9 @@ constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds{500};
 /// unsynchronized status, and it excludes exchanges that were in flight during the fault.
 constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
 
-/// The first byte of the saved state.
-enum class SavedLayers : std::uint8_t { kNone, kCausal, kCausalAndCompensated };
-
-/// Whether enough of the configured servers voted on the saved bound to include an honest one.
-bool has_saved_quorum(const RestoreContext& context, const VoteMap& votes) {
-  const auto& indexes = context.saved_server_indexes;
-  return votes.has_quorum(
-      [&](std::size_t index) { return index < indexes.size() && indexes[index]; });
-}
-
 }  // namespace
 
-void BoundEstimator::add_exchange(Exchange exchange, const RouteChange& change) {
+void BoundEstimator::add_exchange(const Exchange& exchange) {
   if (!has_state_for(exchange.counter_receive)) {
     start_acquisition(exchange.counter_receive);
   }
@@ -36,20 +25,17 @@ void BoundEstimator::add_exchange(Exchange exchange, const RouteChange& change) 
   if (exchange.counter_send < std::max(min_counter_send_, now - kLimitReplacementAge)) {
     return;
   }
-  DeclarationCheck& declaration = declarations_[exchange.server_index];
-  if (declaration.add_exchange(exchange, settings_.envelope)) {
-    handle_withdrawn_declaration(exchange.server_index, now);
+  const MinDelays previous = std::exchange(min_delays_[exchange.server_index], exchange.min_delays);
+  if (exchange.min_delays.forward < previous.forward ||
+      exchange.min_delays.reverse < previous.reverse) {
+    causal_->discard_source_limits(exchange.server_index);
   }
-  exchange.min_delays = declaration.get_usable_delays();
   if (!causal_->add_exchange(exchange)) {
     handle_contradiction(now);
-  } else if (compensated_) {
-    compensated_->add_exchange(exchange, change);
   }
 }
 
-std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
-                                                  std::optional<Rate> likely_rate) {
+std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
   if (!has_state_for(now)) {
     start_acquisition(now);
   }
@@ -64,46 +50,17 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
   }
   is_contradicted_ = false;
 
-  const auto make_bound = [&,
-                           fresh_until = causal_->get_fresh_until()](const BoundSnapshot& limits) {
-    return Bound{.counter = now,
-                 .earliest = limits.time.low,
-                 .latest = limits.time.high,
-                 .min_rate = to_rate(limits.drift.high),
-                 .max_rate = to_rate(limits.drift.low),
-                 .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
-                 .fresh_until = fresh_until,
-                 .route_compensated = limits.time != causal->time || limits.drift != causal->drift};
-  };
-  causal_bound_ = narrowest_bound_ = make_bound(*causal);
-  if (compensated_) {
-    narrowest_bound_ = make_bound(compensated_->update_limits(*causal, likely_rate));
-  } else if (settings_.use_route_floors) {
-    compensated_.emplace(settings_, *causal);
-  }
-  return narrowest_bound_;
-}
-
-Bound BoundEstimator::select_served_bound(UnixTime time) const {
-  const Interval<Duration> errors{time - causal_bound_.earliest, causal_bound_.latest - time};
-  const auto is_declared = [](const DeclarationCheck& check) {
-    return check.get_usable_delays() != MinDelays{};
-  };
-  const bool is_declared_and_detoured =
-      std::max(errors.low, errors.high) > bound::kMaxDeclaredCausalError && compensated_ &&
-      std::ranges::any_of(declarations_, is_declared) && compensated_->has_usable_floor();
-  const Duration max_error =
-      is_declared_and_detoured ? bound::kMaxDeclaredCausalError : bound::kMaxCausalError;
-  const Interval<bool> is_compensated{errors.low > max_error, errors.high > max_error};
-  Bound served = is_compensated.low || is_compensated.high ? narrowest_bound_ : causal_bound_;
-  served.earliest = (is_compensated.low ? narrowest_bound_ : causal_bound_).earliest;
-  served.latest = (is_compensated.high ? narrowest_bound_ : causal_bound_).latest;
-  return served;
+  return Bound{.counter = now,
+               .earliest = causal->time.low,
+               .latest = causal->time.high,
+               .min_rate = to_rate(causal->drift.high),
+               .max_rate = to_rate(causal->drift.low),
+               .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
+               .fresh_until = causal_->get_fresh_until()};
 }
 
 void BoundEstimator::handle_counter_discontinuity() {
   causal_.reset();
-  compensated_.reset();
   min_counter_send_ = {};
 }
 
@@ -113,7 +70,6 @@ bool BoundEstimator::has_state_for(CounterTime counter) const {
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
   causal_.emplace(settings_, counter, is_contradicted_ ? kLiarWindow : kFirstRoundTimeout);
-  compensated_.reset();
 }
 
 void BoundEstimator::handle_contradiction(CounterTime counter) {
@@ -123,29 +79,11 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
   start_acquisition(counter);
 }
 
-void BoundEstimator::handle_withdrawn_declaration(std::size_t server_index, CounterTime counter) {
-  causal_->discard_source_limits(server_index);
-  if (compensated_) {
-    compensated_->discard_path(server_index);
-  }
-  // A path with a false declaration is a liar, so the votes so far hold unless there were too many.
-  if (std::cmp_greater(std::ranges::count_if(declarations_, &DeclarationCheck::is_disproved),
-                       settings_.get_liar_count())) {
-    start_acquisition(counter);
-  }
-}
-
 void BoundEstimator::save_state(ByteWriter& writer) const {
   const std::optional<BoundSnapshot> causal = causal_ ? causal_->get_snapshot() : std::nullopt;
-  if (!causal) {
-    writer.write_number(static_cast<std::uint8_t>(SavedLayers::kNone));
-    return;
-  }
-  writer.write_number(static_cast<std::uint8_t>(compensated_ ? SavedLayers::kCausalAndCompensated
-                                                             : SavedLayers::kCausal));
-  write_snapshot(writer, *causal);
-  if (compensated_) {
-    compensated_->save_state(writer);
+  writer.write_number<std::uint8_t>(causal ? 1 : 0);
+  if (causal) {
+    write_snapshot(writer, *causal);
   }
 }
 
@@ -153,26 +91,19 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (context.format_version == 1) {
     return true;
   }
-  const SavedLayers layers{reader.read_number<std::uint8_t>()};
-  reader.require_valid(layers <= SavedLayers::kCausalAndCompensated);
-  if (layers == SavedLayers::kNone) {
+  // In version 2, a count of 2 announces a second layer after the causal one. It is not read.
+  const auto layer_count = reader.read_number<std::uint8_t>();
+  reader.require_valid(layer_count <= (context.format_version == 2 ? 2 : 1));
+  if (layer_count == 0) {
     return !reader.has_failed();
   }
   const BoundSnapshot causal = read_snapshot(reader);
-  std::optional<CompensatedBound> compensated;
-  if (layers == SavedLayers::kCausalAndCompensated) {
-    compensated = CompensatedBound::restore_state(reader, settings_, context);
-    reader.require_valid(compensated->get_counter() == causal.counter);
-  }
   if (reader.has_failed()) {
     return false;
   }
   if (context.is_same_boot && causal.counter <= context.now &&
-      has_saved_quorum(context, VoteMap(settings_))) {
+      VoteMap(settings_).has_saved_quorum(context)) {
     causal_.emplace(settings_, causal);
-    if (settings_.use_route_floors) {
-      compensated_ = std::move(compensated);
-    }
   }
   return true;
 }
@@ -181,9 +112,6 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
   EstimatorDiagnostics diagnostics;
   diagnostics.contradiction_count = contradiction_count_;
   diagnostics.sources.resize(settings_.server_count);
-  for (std::size_t index = 0; index < settings_.server_count; ++index) {
-    diagnostics.sources[index].is_declaration_disproved = declarations_[index].is_disproved();
-  }
   if (is_contradicted_) {
     diagnostics.acquisition_state = AcquisitionState::kContradiction;
   }
@@ -200,9 +128,6 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
     if (const std::optional<TimeInterval> interval = causal_->get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
-    }
-    if (compensated_) {
-      compensated_->describe_source(index, now, source);
     }
   }
   return diagnostics;

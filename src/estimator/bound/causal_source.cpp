@@ -17,8 +17,11 @@ void CausalSource::record_width(Duration width) {
 
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
   const CounterTime counter = exchange.counter_receive;
-  // The upper clamp keeps one outage from being read as a long poll interval.
-  poll_interval_ = std::clamp(counter - last_counter_, kMinPollInterval, 2 * poll_interval_);
+  // The upper clamp keeps one outage from being read as a long poll interval, and the lower one a
+  // pair of requests from being read as a short one.
+  poll_interval_ = std::clamp(counter - last_counter_,
+                              std::max(kMinPollInterval, poll_interval_ - poll_interval_ / 16),
+                              2 * poll_interval_);
   last_counter_ = counter;
 
   const Interval<Duration> integral = integrator.get_integral(counter);
@@ -27,15 +30,20 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
       integrator.normalize_exchange(exchange)
           .advance_by(Interval<Duration>{exchange.min_delays.reverse, -exchange.min_delays.forward})
           .widen_by(origin.root_distance);
-  const TimeInterval measured = normalized.advance_by(integral);
+  const TimeInterval received = normalized.advance_by(integral);
   const CounterTime expiry = exchange.counter_send + kLiarWindow;
-  if (measured.is_empty()) {
+  if (received.is_empty()) {
     mark_expiry_ = expiry;
     discard_limits();
     return;
   }
 
-  const std::optional<TimeInterval> stored = get_interval(counter, integral);
+  // Interleaved mode completes an exchange late. The stored limits hold from the integrator's
+  // counter value on; moved back to `counter`, they would narrow and could exclude true time.
+  const CounterTime now = std::max(counter, integrator.get_counter());
+  const Interval<Duration> current_integral = now == counter ? integral : integrator.get_integral();
+  const TimeInterval measured = normalized.advance_by(current_integral);
+  const std::optional<TimeInterval> stored = get_interval(now, current_integral);
   const bool is_consistent = stored && stored->overlaps_with(measured);
   if (stored && !is_consistent) {
     // The lie may be the older exchange, so the mark expires together with that exchange.
@@ -43,7 +51,7 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   }
   // Limits that are closer together than any round trip cannot both be current. If the exchange is
   // unqueued, the older one is no better evidence, and may be a lie that has ended.
-  record_width(measured.get_width());
+  record_width(received.get_width());
   const Duration tolerance = kMinRetractedShift + min_width_ / 8;
   const bool is_retracted = is_consistent &&
                             stored->intersect_with(measured).get_width() < min_width_ - tolerance &&

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "estimator/point/consensus.h"
 
@@ -107,12 +106,13 @@ double find_queueing_slope_ppm(std::span<const Sample> samples) {
 /// Otherwise the result is near the prior, and its error includes the distance to the fit.
 UncertainValue confirm_slope(UncertainValue fitted_ppm, double prior_ppm,
                              std::span<const UncertainValue> server_slopes_ppm,
-                             std::size_t liar_count) {
-  const auto is_confirming = [&](UncertainValue slope_ppm) {
+                             const VoteMap& votes) {
+  const auto is_confirming = [&](std::size_t index) {
+    const UncertainValue slope_ppm = server_slopes_ppm[index];
     return std::abs(slope_ppm.value - prior_ppm) - std::abs(slope_ppm.value - fitted_ppm.value) >
            slope_ppm.error / 2;
   };
-  if (std::cmp_greater(std::ranges::count_if(server_slopes_ppm, is_confirming), liar_count)) {
+  if (votes.has_quorum(is_confirming)) {
     return fitted_ppm;
   }
   const double slope_ppm = std::clamp(fitted_ppm.value, prior_ppm - kMaxUnconfirmedChangePpm,
@@ -124,12 +124,12 @@ UncertainValue confirm_slope(UncertainValue fitted_ppm, double prior_ppm,
 
 UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                              std::span<const double> server_errors_us, UncertainValue prior_ppm,
-                             double min_ppm, double max_ppm, std::size_t liar_count,
+                             double min_ppm, double max_ppm, const VoteMap& votes,
                              const Parameters& parameters) {
   const bool is_calibrated = prior_ppm.error <= kMaxCalibratedErrorPpm;
   Consensus consensus(kOutlierDensityPerPpm);
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
-  std::vector<UncertainValue> server_slopes_ppm;
+  std::vector<UncertainValue> server_slopes_ppm(samples.size());
   for (std::size_t index = 0; index < samples.size(); ++index) {
     const UncertainValue forward =
         fit_edge_slope(samples[index], kForward, is_calibrated, parameters);
@@ -146,7 +146,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
         find_queueing_slope_ppm(samples[index]) + find_step_slope_ppm(samples[index], mean_ppm) +
             (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2 +
             server_error_ppm};
-    server_slopes_ppm.push_back(mean);
+    server_slopes_ppm[index] = mean;
     // One sharp edge is better than nothing, but it must not overrule a calibration.
     const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
     consensus.add_voter(mean,
@@ -157,7 +157,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
   }
   UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
   if (is_calibrated && min_ppm <= prior_ppm.value && prior_ppm.value <= max_ppm) {
-    slope_ppm = confirm_slope(slope_ppm, prior_ppm.value, server_slopes_ppm, liar_count);
+    slope_ppm = confirm_slope(slope_ppm, prior_ppm.value, server_slopes_ppm, votes);
   }
   return {slope_ppm.value, std::min(slope_ppm.error, max_ppm - min_ppm)};
 }
@@ -214,25 +214,26 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
 double confirm_first_offset(double offset_us, OffsetRange range,
                             std::span<const PathOffset> offsets,
                             std::span<const std::vector<Sample>> samples,
-                            std::span<const Block> blocks, std::size_t liar_count,
+                            std::span<const Block> blocks, const VoteMap& votes,
                             const Parameters& parameters) {
   // The queueing of one exchange, as a share of its round trip.
   constexpr double kQueueingShare = 0.05;
   constexpr double kMaxErrorCount = 3;
-  std::vector<UncertainValue> offsets_us;
+  std::vector<UncertainValue> offsets_us(offsets.size());
   for (std::size_t index = 0; index < offsets.size(); ++index) {
     if (!samples[index].empty()) {
       const auto [value_us, error_us] = offsets[index].current_us;
       const double queueing_us = kQueueingShare * blocks[index].round_trip_us /
                                  std::sqrt(static_cast<double>(samples[index].size()));
-      offsets_us.push_back({value_us, std::sqrt(square(error_us) + square(queueing_us))});
+      offsets_us[index] = {value_us, std::sqrt(square(error_us) + square(queueing_us))};
     }
   }
-  if (offsets_us.size() <= 2 * liar_count) {
+  if (votes.count_votes([&](std::size_t index) { return !samples[index].empty(); }) <=
+      2 * votes.get_liar_count()) {
     return offset_us;
   }
-  std::ranges::sort(offsets_us, {}, &UncertainValue::error);
-  const double honest_error_us = offsets_us[liar_count].error;
+  const double honest_error_us =
+      votes.find_honest_limit([&](std::size_t index) { return offsets_us[index].error; });
   Consensus consensus(parameters.outlier_density_per_us, honest_error_us);
   for (const UncertainValue& path_us : offsets_us) {
     consensus.add_voter(path_us);

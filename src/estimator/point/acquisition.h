@@ -6,6 +6,7 @@
 #include "estimator/point/exchange_store.h"
 #include "estimator/point/local_clock.h"
 #include "estimator/point/offset_vote.h"
+#include "estimator/vote_map.h"
 
 // Fits the first seconds of exchanges in a batch, before the local clock has levels to follow.
 namespace curlew::point {
@@ -15,7 +16,7 @@ namespace curlew::point {
 [[nodiscard]] UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
                                            std::span<const double> server_errors_us,
                                            UncertainValue prior_ppm, double min_ppm, double max_ppm,
-                                           std::size_t liar_count, const Parameters& parameters);
+                                           const VoteMap& votes, const Parameters& parameters);
 
 /// Returns the lowest delays of `samples`, as a clock with `slope_ppm` measures them at `time_s`.
 [[nodiscard]] Block acquire_block(std::span<const Sample> samples, double time_s,
@@ -34,7 +35,7 @@ namespace curlew::point {
 [[nodiscard]] double confirm_first_offset(double offset_us, OffsetRange range,
                                           std::span<const PathOffset> offsets,
                                           std::span<const std::vector<Sample>> samples,
-                                          std::span<const Block> blocks, std::size_t liar_count,
+                                          std::span<const Block> blocks, const VoteMap& votes,
                                           const Parameters& parameters);
 
 }  // namespace curlew::point

@@ -64,12 +64,12 @@ bool is_queueing(const ExchangeStore& store) {
          }) > 1;
 }
 
-UncertainValue fit_slope(std::span<const ExchangeStore> stores,
+UncertainValue fit_slope(std::span<const PathHistory> histories,
                          std::span<const double> server_errors_us, double start_s) {
   Consensus consensus(kLiarDensityPerPpm);
-  for (std::size_t index = 0; index < stores.size(); ++index) {
-    consensus.add_voter(
-        fit_path_slope(stores[index], start_s, server_errors_us[index], get_counter_offset_us));
+  for (std::size_t index = 0; index < histories.size(); ++index) {
+    consensus.add_voter(fit_path_slope(histories[index].get_store(), start_s,
+                                       server_errors_us[index], get_counter_offset_us));
   }
   return consensus.find_value();
 }
@@ -77,18 +77,19 @@ UncertainValue fit_slope(std::span<const ExchangeStore> stores,
 }  // namespace
 
 std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
-                                        std::span<const ExchangeStore> stores,
+                                        std::span<const PathHistory> histories,
                                         std::span<const double> server_errors_us,
                                         double run_start_s) {
   double span_s = 0;
-  for (const ExchangeStore& store : stores) {
+  for (const PathHistory& history : histories) {
+    const ExchangeStore& store = history.get_store();
     if (const std::span<const Block> blocks = get_blocks_since(store, run_start_s);
         !blocks.empty()) {
       span_s =
           std::max(span_s, blocks.back().time_s - std::max(blocks.front().start_s, run_start_s));
     }
   }
-  const UncertainValue slope = fit_slope(stores, server_errors_us, run_start_s);
+  const UncertainValue slope = fit_slope(histories, server_errors_us, run_start_s);
   const bool keeps_previous =
       previous && span_s < previous->span_s / 2 &&
       std::abs(slope.value - previous->slope_ppm) < kMaxThermalDifferencePpm + slope.error;
@@ -102,21 +103,21 @@ double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope
          std::clamp(baseline_slope_ppm - slope_ppm.value, -slope_ppm.error, slope_ppm.error);
 }
 
-bool is_clock_following_queue(std::span<const ExchangeStore> stores,
+bool is_clock_following_queue(std::span<const PathHistory> histories,
                               std::span<const double> server_errors_us, double start_s,
-                              std::size_t liar_count) {
-  std::size_t slow_count = 0;
-  std::size_t fast_count = 0;
-  for (std::size_t index = 0; index < stores.size(); ++index) {
-    if (!is_queueing(stores[index])) {
-      continue;
+                              const VoteMap& votes) {
+  std::array<double, kMaxServerCount> proved_drifts_ppm{};
+  for (std::size_t index = 0; index < histories.size(); ++index) {
+    if (const ExchangeStore& store = histories[index].get_store(); is_queueing(store)) {
+      const auto [drift_ppm, error_ppm] =
+          fit_path_slope(store, start_s, server_errors_us[index], get_clock_offset_us);
+      proved_drifts_ppm[index] = drift_ppm - std::clamp(drift_ppm, -error_ppm, error_ppm);
     }
-    const UncertainValue drift_ppm =
-        fit_path_slope(stores[index], start_s, server_errors_us[index], get_clock_offset_us);
-    slow_count += drift_ppm.value - drift_ppm.error > kMaxClockDriftPpm ? 1 : 0;
-    fast_count += drift_ppm.value + drift_ppm.error < -kMaxClockDriftPpm ? 1 : 0;
   }
-  return std::max(slow_count, fast_count) > liar_count;
+  return std::ranges::any_of(kDirectionSigns, [&](double sign) {
+    return votes.has_quorum(
+        [&](std::size_t index) { return sign * proved_drifts_ppm[index] > kMaxClockDriftPpm; });
+  });
 }
 
 }  // namespace curlew::point

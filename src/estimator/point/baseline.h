@@ -3,7 +3,8 @@
 #include <optional>
 #include <span>
 
-#include "estimator/point/exchange_store.h"
+#include "estimator/point/path_history.h"
+#include "estimator/vote_map.h"
 
 namespace curlew::point {
 
@@ -21,7 +22,7 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
 /// counter was last interrupted, and lets the paths vote. Returns `previous` while that has a much
 /// longer span and the fit does not contradict it.
 [[nodiscard]] std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
-                                                      std::span<const ExchangeStore> stores,
+                                                      std::span<const PathHistory> histories,
                                                       std::span<const double> server_errors_us,
                                                       double run_start_s);
 
@@ -31,8 +32,8 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
 
 /// Returns whether the exchanges since `start_s` prove that the local clock has run at a wrong
 /// rate. It does so when it follows a queue that fills slowly and empties at once.
-[[nodiscard]] bool is_clock_following_queue(std::span<const ExchangeStore> stores,
+[[nodiscard]] bool is_clock_following_queue(std::span<const PathHistory> histories,
                                             std::span<const double> server_errors_us,
-                                            double start_s, std::size_t liar_count);
+                                            double start_s, const VoteMap& votes);
 
 }  // namespace curlew::point

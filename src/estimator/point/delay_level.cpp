@@ -17,20 +17,22 @@ constexpr double kMaxSpreadRatio = 5;
 
 }  // namespace
 
-void DelayLevel::start_route() {
-  start_settling();
-  block_min_us_ = kInfinity;
-  jitter_group_ = {};
-  jitter_group_size_ = 0;
-}
-
-void DelayLevel::update_jitter(const Parameters& parameters) {
-  const LowestValues group = std::exchange(jitter_group_, {});
-  jitter_group_size_ = 0;
-  const double max_spread_us =
-      has_level_ ? kMaxSpreadRatio * (jitter_us_ + parameters.min_noise_us) : kInfinity;
-  jitter_us_ += select_max(parameters.jitter_gain, 1 / ++jitter_group_count_) *
-                (select_min(group.second - group.first, max_spread_us) - jitter_us_);
+void DelayLevel::open_block(const DelayStatistics& delays, const Parameters& parameters) {
+  if (delays.has_stepped) {
+    start_settling();
+  }
+  block_min_us_ = delays.min_us;
+  block_time_s_ = delays.min_time_s;
+  if (delays.group_count > 0) {
+    const double max_spread_us =
+        has_level_ ? kMaxSpreadRatio * (jitter_us_ + parameters.min_noise_us) : kInfinity;
+    jitter_group_count_ += delays.group_count;
+    const double gain =
+        delays.group_count * select_max(parameters.jitter_gain, 1 / jitter_group_count_);
+    jitter_us_ +=
+        select_min(gain, 1.0) *
+        (select_min(delays.spread_sum_us / delays.group_count, max_spread_us) - jitter_us_);
+  }
 }
 
 void DelayLevel::update_edge(const Parameters& parameters) {

@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "estimator/point/parameters.h"
-#include "estimator/point/sample.h"
+#include "estimator/point/path_history.h"
 
 namespace curlew::point {
 
@@ -12,19 +12,8 @@ namespace curlew::point {
 /// route, measured with the local clock. An excess is a delay minus the level.
 class DelayLevel {
  public:
-  void add_delay(double time_s, double delay_us, bool has_stepped, const Parameters& parameters) {
-    if (has_stepped) {
-      start_route();
-    }
-    if (delay_us < block_min_us_) {
-      block_min_us_ = delay_us;
-      block_time_s_ = time_s;
-    }
-    jitter_group_.add_value(delay_us);
-    if (++jitter_group_size_ == kJitterGroupSize) {
-      update_jitter(parameters);
-    }
-  }
+  /// Opens a block with `delays`, which are not empty.
+  void open_block(const DelayStatistics& delays, const Parameters& parameters);
 
   /// Applies a correction of the clock to the delays of the open block.
   void shift_block(double shift_us) { block_min_us_ += shift_us; }
@@ -65,17 +54,11 @@ class DelayLevel {
   static constexpr std::size_t kWindowBlockCount = 8;
 
  private:
-  static constexpr std::size_t kJitterGroupSize = 5;
-
-  void start_route();
-  void update_jitter(const Parameters& parameters);
   void update_edge(const Parameters& parameters);
   void move_level(double shift_us, const Parameters& parameters);
 
   double block_min_us_ = kInfinity;
   double block_time_s_ = 0;
-  LowestValues jitter_group_;
-  std::size_t jitter_group_size_ = 0;
   double jitter_group_count_ = 0;
   double jitter_us_ = 0;
 

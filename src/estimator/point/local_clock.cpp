@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "common/min_max.h"
@@ -30,18 +29,25 @@ struct LocalClock::WeightedResidual {
   }
 };
 
-LocalClock::LocalClock(const Parameters& parameters, std::size_t liar_count,
+LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
                        std::vector<PathLevels> paths, const Trajectory& trajectory,
                        double slope_error_ppm)
     : parameters_(&parameters),
-      liar_count_(liar_count),
+      votes_(votes),
       paths_(std::move(paths)),
       filter_(parameters, trajectory, slope_error_ppm) {}
 
-double LocalClock::close_block(double time_s, double baseline_slope_ppm,
-                               std::span<const double> server_errors_us) {
+double LocalClock::fit_blocks(std::span<const PathHistory> histories, double time_s,
+                              double baseline_slope_ppm, std::span<const double> server_errors_us) {
   for (std::size_t index = 0; index < paths_.size(); ++index) {
-    paths_[index].server_error_us = server_errors_us[index];
+    PathLevels& path = paths_[index];
+    path.server_error_us = server_errors_us[index];
+    if (const RecentBlock& block = histories[index].get_open_block(); !block.is_empty()) {
+      path.last_sample_time_s = block.last_time_s;
+      for (const std::size_t direction : kDirections) {
+        path.levels[direction].open_block(block.directions[direction], *parameters_);
+      }
+    }
   }
   const double elapsed_s = time_s - get_trajectory().time_s;
   const double middle_s = time_s - select_min(elapsed_s, parameters_->block_duration_s) / 2;
@@ -85,7 +91,7 @@ double LocalClock::get_tolerance_us(const PathLevels& path, std::size_t directio
          parameters_->server_error_factor * path.server_error_us;
 }
 
-// The route tracker can miss a step, as during a downtime. No oscillator explains a large one.
+// The step detector can miss a step, as during a downtime. No oscillator explains a large one.
 void LocalClock::discard_impossible_levels(double elapsed_s) {
   const double max_error_us = kMaxCurvaturePpmPerS / 2 * square(elapsed_s + kUnnoticedDriftS) +
                               3 * std::sqrt(filter_.get_phase_variance_us2());
@@ -103,8 +109,9 @@ void LocalClock::discard_impossible_levels(double elapsed_s) {
 // Queues only add delay. A delay below its level therefore shows an error of the clock, except for
 // the part by which the round trip is shorter too.
 double LocalClock::vote_on_correction() const {
-  ErrorVote vote;
-  for (const PathLevels& path : paths_) {
+  ErrorVote vote(votes_);
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    const PathLevels& path = paths_[index];
     if (!path.has_block() || !path.has_levels()) {
       continue;
     }
@@ -115,9 +122,9 @@ double LocalClock::vote_on_correction() const {
                  : level.get_block_excess_us() - select_min(0.0, path.get_round_trip_excess_us()) +
                        parameters_->correction_tolerance_share * get_tolerance_us(path, direction);
     };
-    vote.add_interval({get_limit_us(kForward), get_limit_us(kReverse)});
+    vote.add_interval(index, {get_limit_us(kForward), get_limit_us(kReverse)});
   }
-  return vote.find_advance_us(liar_count_);
+  return vote.find_advance_us();
 }
 
 // A path offers three residuals: for an unqueued request, an unqueued reply, and equal queues.
@@ -156,28 +163,30 @@ void LocalClock::add_measurement(UncertainValue expected_us) {
   std::array<WeightedResidual, kMaxServerCount> residuals;
   std::array<double, kMaxServerCount> server_weights{};
   std::array<double, kMaxServerCount> ranked_weights{};
-  std::size_t count = 0;
-  for (const PathLevels& path : paths_) {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    const PathLevels& path = paths_[index];
     if (path.has_block() && path.has_levels() && !path.is_outvoted) {
       const double variance_us2 = square(parameters_->min_noise_us) +
                                   square(select_min(path.levels[kForward].get_noise_us(),
                                                     path.levels[kReverse].get_noise_us()));
       const double server_variance_us2 = square(path.server_error_us);
-      residuals[count] = measure_path(path, expected_us);
-      server_weights[count] = variance_us2 / (variance_us2 + server_variance_us2);
+      residuals[index] = measure_path(path, expected_us);
+      server_weights[index] = variance_us2 / (variance_us2 + server_variance_us2);
       // An imprecise server is expected to disagree, so it must not lower the limit on the others.
-      ranked_weights[count] =
-          residuals[count].weight + square(square(1 - server_weights[count])) / variance_us2;
-      ++count;
+      ranked_weights[index] =
+          residuals[index].weight + square(square(1 - server_weights[index])) / variance_us2;
     }
   }
-  std::ranges::sort(std::span(ranked_weights).first(count), std::greater{});
+  const double honest_weight =
+      -votes_.find_honest_limit([&](std::size_t index) { return -ranked_weights[index]; });
   const double max_weight =
-      count > liar_count_ ? parameters_->max_weight_ratio * ranked_weights[liar_count_] : kInfinity;
+      honest_weight > 0 ? parameters_->max_weight_ratio * honest_weight : kInfinity;
   WeightedResidual sum;
-  for (std::size_t index = 0; index < count; ++index) {
-    sum.add_scaled(residuals[index],
-                   server_weights[index] * select_min(1.0, max_weight / residuals[index].weight));
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    if (residuals[index].weight > 0) {
+      sum.add_scaled(residuals[index],
+                     server_weights[index] * select_min(1.0, max_weight / residuals[index].weight));
+    }
   }
   if (sum.weight > 0) {
     filter_.add_residual(
@@ -200,21 +209,21 @@ void LocalClock::mark_outvoted_paths(double time_s, double block_duration_s) {
     return path.has_levels() &&
            time_s - path.last_sample_time_s < DelayLevel::kWindowBlockCount * block_duration_s;
   };
-  ErrorVote vote;
-  for (const PathLevels& path : paths_) {
+  ErrorVote vote(votes_);
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    const PathLevels& path = paths_[index];
     if (is_voting(path)) {
-      vote.add_interval(get_edge_limits_us(path));
+      vote.add_interval(index, get_edge_limits_us(path));
     }
   }
-  const double advance_us = vote.find_advance_us(liar_count_);
+  const double advance_us = vote.find_advance_us();
   const auto is_agreeing = [&](const PathLevels& path) {
     const std::array<double, 2> limits_us = get_edge_limits_us(path);
     return advance_us <= limits_us[kForward] && -advance_us <= limits_us[kReverse];
   };
   // A recent error of the clock itself can leave every path's window in disagreement.
-  const bool has_quorum = std::ranges::count_if(paths_, [&](const PathLevels& path) {
-                            return is_voting(path) && is_agreeing(path);
-                          }) > static_cast<std::ptrdiff_t>(liar_count_);
+  const bool has_quorum = votes_.has_quorum(
+      [&](std::size_t index) { return is_voting(paths_[index]) && is_agreeing(paths_[index]); });
   for (PathLevels& path : paths_) {
     if (!path.has_levels()) {
       continue;

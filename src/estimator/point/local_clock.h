@@ -7,6 +7,7 @@
 
 #include "estimator/point/clock_filter.h"
 #include "estimator/point/delay_level.h"
+#include "estimator/vote_map.h"
 
 namespace curlew::point {
 
@@ -38,22 +39,13 @@ void visit_fields(MaybeConst<PathLevels> auto& path, auto& visitor) {
 /// keeps each unqueued one-way delay at its level, so one intact direction is enough.
 class LocalClock {
  public:
-  LocalClock(const Parameters& parameters, std::size_t liar_count, std::vector<PathLevels> paths,
+  LocalClock(const Parameters& parameters, const VoteMap& votes, std::vector<PathLevels> paths,
              const Trajectory& trajectory, double slope_error_ppm);
 
-  /// `sample` is measured with get_trajectory().
-  void add_sample(std::size_t server_index, const Sample& sample) {
-    PathLevels& path = paths_[server_index];
-    path.last_sample_time_s = sample.time_s;
-    for (const std::size_t direction : kDirections) {
-      path.levels[direction].add_delay(sample.time_s, sample.delays_us[direction],
-                                       sample.has_stepped[direction], *parameters_);
-    }
-  }
-
-  /// Fits the samples since the last call. Returns how far that advanced the clock at their time.
-  double close_block(double time_s, double baseline_slope_ppm,
-                     std::span<const double> server_errors_us);
+  /// Fits the open blocks of `histories`, which are measured with get_trajectory() and end at
+  /// `time_s`. Returns how far that advanced the clock at their time.
+  double fit_blocks(std::span<const PathHistory> histories, double time_s,
+                    double baseline_slope_ppm, std::span<const double> server_errors_us);
 
   [[nodiscard]] const ClockFilter& get_filter() const { return filter_; }
   [[nodiscard]] const Trajectory& get_trajectory() const { return filter_.get_trajectory(); }
@@ -74,7 +66,7 @@ class LocalClock {
   void mark_outvoted_paths(double time_s, double block_duration_s);
 
   const Parameters* parameters_;
-  std::size_t liar_count_;
+  VoteMap votes_;
   std::vector<PathLevels> paths_;
   ClockFilter filter_;
 };

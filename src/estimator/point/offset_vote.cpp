@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "estimator/point/consensus.h"
 #include "estimator/point/error_vote.h"
@@ -36,9 +37,9 @@ void accept_offset(PathOffset& path, double drift_variance_us2, double elapsed_s
   path.accepted_drift_variance_us2 = drift_variance_us2;
 }
 
-/// Moves the accepted offsets by the change that all but `liar_count` paths share, which is a drift
-/// of the local clock. None moves beyond its path's current offset.
-void follow_local_clock(std::span<PathOffset> paths, std::size_t liar_count,
+/// Moves the accepted offsets by the change that all paths but the tolerated liars share, which is
+/// a drift of the local clock. None moves beyond its path's current offset.
+void follow_local_clock(std::span<PathOffset> paths, const VoteMap& votes,
                         const Parameters& parameters) {
   constexpr double kOffsetNoiseUs = 3;
   const auto get_change_us = [](const PathOffset& path) {
@@ -46,11 +47,12 @@ void follow_local_clock(std::span<PathOffset> paths, std::size_t liar_count,
                ? path.current_us.value - path.accepted_us->value
                : 0;
   };
-  ErrorVote vote;
-  for (const PathOffset& path : paths) {
-    vote.add_interval({kOffsetNoiseUs + get_change_us(path), kOffsetNoiseUs - get_change_us(path)});
+  ErrorVote vote(votes.tolerate_liars(votes.get_vote_count() - votes.get_liar_count() - 1));
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    const double change_us = get_change_us(paths[index]);
+    vote.add_interval(index, {kOffsetNoiseUs + change_us, kOffsetNoiseUs - change_us});
   }
-  const double drift_us = vote.find_advance_us(paths.size() - liar_count - 1);
+  const double drift_us = vote.find_advance_us();
   if (drift_us == 0) {
     return;
   }
@@ -64,32 +66,47 @@ void follow_local_clock(std::span<PathOffset> paths, std::size_t liar_count,
 }
 
 /// Returns the smallest error that cannot be a liar's.
-double find_honest_error_us(std::span<const PathOffset> paths, std::size_t liar_count) {
+double find_honest_error_us(std::span<const PathOffset> paths, const VoteMap& votes) {
   // Beyond this, a server's vote would count little more than an outlier's.
   constexpr double kMaxErrorUs = 100;
-  std::array<double, kMaxServerCount> errors_us;
-  const auto end = std::ranges::transform(paths, errors_us.begin(), [](const PathOffset& path) {
-                     return path.current_us.error;
-                   }).out;
-  std::sort(errors_us.begin(), end);
-  return std::min(kMaxErrorUs, errors_us[liar_count]);
+  return std::min(kMaxErrorUs, votes.find_honest_limit([&](std::size_t index) {
+    return paths[index].current_us.error;
+  }));
+}
+
+/// Returns whether no other path with the same vote is more precise.
+bool is_best_of_group(std::span<const PathOffset> paths, const VoteMap& votes, std::size_t index) {
+  for (std::size_t other = 0; other < paths.size() && votes.get_vote_count() < paths.size();
+       ++other) {
+    if (votes.get_vote_index(other) == votes.get_vote_index(index) &&
+        std::pair(paths[other].current_us.error, other) <
+            std::pair(paths[index].current_us.error, index)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
 
-UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_count,
-                              OffsetRange range, double drift_variance_us2, double elapsed_s,
+UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes, OffsetRange range,
+                              double drift_variance_us2, double elapsed_s,
                               const Parameters& parameters) {
-  follow_local_clock(paths, liar_count, parameters);
+  follow_local_clock(paths, votes, parameters);
   // If more servers have moved than may lie, it is the local clock that moved.
-  const bool has_clock_moved = std::ranges::count_if(paths, [&](const PathOffset& path) {
-                                 return has_moved(path, parameters);
-                               }) > static_cast<std::ptrdiff_t>(liar_count);
+  const bool has_clock_moved =
+      votes.has_quorum([&](std::size_t index) { return has_moved(paths[index], parameters); });
   Consensus consensus(parameters.outlier_density_per_us,
-                      parameters.min_error_factor * find_honest_error_us(paths, liar_count));
-  for (PathOffset& path : paths) {
-    if (has_clock_moved || !path.accepted_us) {
+                      parameters.min_error_factor * find_honest_error_us(paths, votes));
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    PathOffset& path = paths[index];
+    if (has_clock_moved) {
       path.accepted_us.reset();
+    }
+    if (!is_best_of_group(paths, votes, index)) {
+      continue;
+    }
+    if (!path.accepted_us) {
       consensus.add_voter(path.current_us);
       continue;
     }

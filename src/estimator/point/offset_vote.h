@@ -6,6 +6,7 @@
 
 #include "estimator/point/parameters.h"
 #include "estimator/point/sample.h"
+#include "estimator/vote_map.h"
 
 namespace curlew::point {
 
@@ -35,7 +36,7 @@ struct OffsetRange {
 
 /// Returns the offset that the paths agree on, which is unknown if none has one. Adds those that
 /// agree with it to their `accepted_us`, with the weight of `elapsed_s`, and marks the others.
-[[nodiscard]] UncertainValue vote_on_offset(std::span<PathOffset> paths, std::size_t liar_count,
+[[nodiscard]] UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
                                             OffsetRange range, double drift_variance_us2,
                                             double elapsed_s, const Parameters& parameters);
 

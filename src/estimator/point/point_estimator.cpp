@@ -25,6 +25,8 @@ constexpr double kMaxAcquisitionAgeS = 60;
 /// At the start of a run, a clean exchange can still move the offset far, so blocks are shorter.
 constexpr double kShortBlockPeriodS = 90;
 constexpr double kShortBlockShare = 0.6;
+/// Requests to one server within this time are one poll.
+constexpr double kMaxPairDurationS = 0.1;
 
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
@@ -32,6 +34,8 @@ constexpr double kTypicalSlopePpm = 30;
 constexpr double kTrackedSlopeErrorPpm = 0.03;
 constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxSlopeErrorPpm = 3;
+/// An oscillator inside the default envelope is no further from a long baseline.
+constexpr double kMaxCalibratedSlopeErrorPpm = 30;
 /// Without a calibration, the rate can be wrong by many ppm for about this time.
 constexpr double kRateSettlingS = 40;
 /// The first fit after a pause is the least reliable, so the pause counts as at most this time.
@@ -57,11 +61,6 @@ constexpr double kMinLongTermSpanS = 1800;
 Rate to_rate(double slope_ppm) { return {-1e3 * slope_ppm / (1 + 1e-6 * slope_ppm)}; }
 double to_slope_ppm(Rate rate) { return -1e-3 * rate.ppb / (1 + 1e-9 * rate.ppb); }
 
-/// Unlike std::clamp, it returns `low` for a NaN, which a forged calibration can cause.
-double clamp_number(double value, double low, double high) {
-  return value > low ? std::min(value, high) : low;
-}
-
 Estimate make_estimate(const Bound& bound, OffsetRange range, double offset_us, Rate rate) {
   const double position_ns = clamp_number(1e3 * (offset_us - range.min_us), 0,
                                           to_nanoseconds(bound.latest - bound.earliest));
@@ -80,18 +79,18 @@ bool is_plausible(const Sample& sample, OffsetRange range, double tolerance_us) 
 
 PointEstimator::PointEstimator(const EstimatorSettings& settings, const Parameters& parameters)
     : parameters_(&parameters),
-      liar_count_(settings.get_liar_count()),
+      votes_(settings),
+      max_curvature_ppm_per_s_(1e-3 * settings.envelope.rate_change_limit_ppb_per_s),
       server_errors_(parameters, settings.server_count),
       min_delays_(settings.server_count),
       rate_error_(settings.envelope.max_nominal_error),
-      clock_(parameters, liar_count_, std::vector<PathLevels>(settings.server_count), {}, 0),
-      open_blocks_(settings.server_count),
-      stores_(settings.server_count),
+      clock_(parameters, votes_, std::vector<PathLevels>(settings.server_count), {}, 0),
+      histories_(settings.server_count),
+      carried_(votes_, max_curvature_ppm_per_s_),
       offsets_(settings.server_count) {}
 
-Sample PointEstimator::make_sample(const RoutedExchange& routed, const Origin& origin,
+Sample PointEstimator::make_sample(const Exchange& exchange, const Origin& origin,
                                    const Trajectory& trajectory) {
-  const Exchange& exchange = routed.exchange;
   const Duration send = exchange.counter_send - origin.counter;
   const Duration receive = exchange.counter_receive - origin.counter;
   const double half_duration_s = to_seconds(receive - send) / 2;
@@ -103,7 +102,7 @@ Sample PointEstimator::make_sample(const RoutedExchange& routed, const Origin& o
            to_microseconds(receive - (exchange.server_transmit - origin.time)) + phase_us +
                half_gain_us},
           phase_us,
-          routed.has_stepped};
+          to_microseconds(exchange.root_distance)};
 }
 
 OffsetRange PointEstimator::get_offset_range(const Bound& bound, const Origin& origin,
@@ -113,48 +112,47 @@ OffsetRange PointEstimator::get_offset_range(const Bound& bound, const Origin& o
   return {min_us, min_us + to_microseconds(bound.latest - bound.earliest)};
 }
 
-void PointEstimator::add_exchange(const Exchange& exchange, const RouteChange& route_change) {
+void PointEstimator::add_exchange(const Exchange& exchange) {
   server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
   if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
                           block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
   }
-  const RoutedExchange routed{exchange,
-                              {route_change.forward.has_value(), route_change.reverse.has_value()}};
   if (is_tracking_) {
-    track_exchange(routed);
+    track_exchange(exchange);
     return;
   }
-  first_exchanges_.push_back(routed);
+  first_exchanges_.push_back({exchange});
   const auto get_max_count = [&] {
     const Duration age =
         exchange.counter_receive - first_exchanges_.front().exchange.counter_receive;
-    return stores_.size() * (to_seconds(age) > kMaxAcquisitionAgeS ? 2 * kAcquisitionSampleCount
-                                                                   : kMaxAcquisitionSampleCount);
+    return histories_.size() * (to_seconds(age) > kMaxAcquisitionAgeS ? 2 * kAcquisitionSampleCount
+                                                                      : kMaxAcquisitionSampleCount);
   };
   while (first_exchanges_.size() > get_max_count()) {
     first_exchanges_.pop_front();
   }
 }
 
-void PointEstimator::track_exchange(const RoutedExchange& routed) {
-  const std::size_t index = routed.exchange.server_index;
-  const double time_s = origin_->get_time_s(routed.exchange.counter_receive);
+void PointEstimator::track_exchange(const Exchange& exchange) {
+  const std::size_t index = exchange.server_index;
+  const double time_s = origin_->get_time_s(exchange.counter_receive);
   const double block_duration_s =
       parameters_->block_duration_s *
       (time_s - run_start_s_ < kShortBlockPeriodS ? kShortBlockShare : 1);
-  // With slow polls, a block lasts until a server answers for the second time.
-  if (time_s - block_start_s_ >= block_duration_s && !open_blocks_[index].is_empty()) {
+  // With slow polls, a block lasts until a server answers its second poll.
+  if (const RecentBlock& block = histories_[index].get_open_block();
+      time_s - block_start_s_ >= block_duration_s && !block.is_empty() &&
+      time_s - block.lowest.start_s > kMaxPairDurationS) {
     close_block();
   }
-  const Sample sample = make_sample(routed, *origin_, clock_.get_trajectory());
+  const Sample sample = make_sample(exchange, *origin_, clock_.get_trajectory());
   if (is_plausible(sample, range_,
-                   to_microseconds(routed.exchange.root_distance) + kRangeToleranceUs +
+                   to_microseconds(exchange.root_distance) + kRangeToleranceUs +
                        kRangeGrowthPpm * std::abs(time_s - range_time_s_))) {
     block_end_s_ = std::max(block_end_s_, time_s);
-    clock_.add_sample(index, sample);
-    open_blocks_[index].add_sample(sample);
+    histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb);
   }
 }
 
@@ -164,7 +162,7 @@ void PointEstimator::close_block() {
   block_interval_s_ = elapsed_s;
   block_start_s_ = block_end_s_;
   const double advance_us =
-      clock_.close_block(block_end_s_, get_long_term_slope_ppm(), server_errors_us);
+      clock_.fit_blocks(histories_, block_end_s_, get_long_term_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
   const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
                                  std::sqrt(filter.get_slope_variance_ppm2())};
@@ -172,52 +170,60 @@ void PointEstimator::close_block() {
   slope_correction_ppm_ = find_slope_correction_ppm(slope_ppm, get_long_term_slope_ppm());
   drift_variance_us2_ += parameters_->drift_per_s * filter.get_phase_variance_us2() * elapsed_s;
   range_ = {range_.min_us - advance_us, range_.max_us - advance_us};
+  for (PathHistory& history : histories_) {
+    history.shift_delays(advance_us);
+  }
+  carried_.add_blocks(histories_, block_end_s_, advance_us, slope_ppm,
+                      std::max(slope_ppm.value - min_slope_ppm_, max_slope_ppm_ - slope_ppm.value));
 
-  for (std::size_t index = 0; index < stores_.size(); ++index) {
-    Block block = std::exchange(open_blocks_[index], {});
-    if (block.is_empty()) {
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    if (histories_[index].get_open_block().is_empty()) {
       continue;
     }
-    block.shift_delays(advance_us);
-    block.drift_variance_us2 = drift_variance_us2_;
+    std::array<float, 2> jitters_us;
+    std::array<double, 2> levels_us;
     for (const std::size_t direction : kDirections) {
       const DelayLevel& level = clock_.get_paths()[index].levels[direction];
-      block.jitters_us[direction] = static_cast<float>(
+      jitters_us[direction] = static_cast<float>(
           level.get_jitter_us() + parameters_->noise_jitter_share * level.get_noise_us());
+      levels_us[direction] = level.has_level() ? level.get_level_us() : kInfinity;
     }
-    stores_[index].add_block(block);
+    histories_[index].close_block(drift_variance_us2_, jitters_us, levels_us);
   }
   offset_us_ =
-      find_offset(stores_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
+      find_offset(histories_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
           .value;
 
   if (block_end_s_ >= next_baseline_time_s_) {
-    discard_ended_shortcuts(stores_, offsets_, liar_count_, block_end_s_, *parameters_);
-    baseline_ = update_baseline(baseline_, stores_, server_errors_us, run_start_s_);
+    discard_ended_shortcuts(histories_, offsets_, votes_, block_end_s_, *parameters_);
+    baseline_ = update_baseline(baseline_, histories_, server_errors_us, run_start_s_);
     next_baseline_time_s_ =
         block_end_s_ +
         std::min(kBaselineIntervalShare * (block_end_s_ - run_start_s_), kMaxBaselineIntervalS);
   }
 }
 
-UncertainValue PointEstimator::find_offset(std::span<const ExchangeStore> stores,
+UncertainValue PointEstimator::find_offset(std::span<const PathHistory> histories,
                                            std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s) {
-  for (std::size_t index = 0; index < stores.size(); ++index) {
+  for (std::size_t index = 0; index < histories.size(); ++index) {
     offsets[index].current_us =
         offsets[index].is_known_liar
             ? UncertainValue{}
-            : estimate_path_offset(stores[index].get_blocks(), drift_variance_us2,
+            : estimate_path_offset(histories[index].get_store().get_blocks(), drift_variance_us2,
                                    server_errors_us[index], min_delays_[index], *parameters_);
     offsets[index].is_outvoted =
         offsets[index].is_known_liar || (is_tracking_ && clock_.get_paths()[index].is_outvoted);
   }
-  correct_silent_offsets(stores, offsets, liar_count_);
-  return vote_on_offset(offsets, liar_count_, range, drift_variance_us2, elapsed_s, *parameters_);
+  correct_silent_offsets(histories, offsets, votes_);
+  return vote_on_offset(offsets, votes_, range, drift_variance_us2, elapsed_s, *parameters_);
 }
 
 Estimate PointEstimator::update_estimate(const Bound& bound) {
+  min_slope_ppm_ = to_slope_ppm(bound.max_rate);
+  max_slope_ppm_ = to_slope_ppm(bound.min_rate);
+  carried_limits_ = {};
   Estimate estimate = is_tracking_ ? track_estimate(bound) : acquire_estimate(bound);
   // Queues can move the fitted rate faster than the oscillator can change.
   if (served_rate_) {
@@ -253,8 +259,19 @@ Estimate PointEstimator::track_estimate(const Bound& bound) {
   range_ = get_offset_range(bound, *origin_, trajectory.get_phase_us(range_time_s_));
   const Rate rate = to_rate(trajectory.get_slope_ppm(range_time_s_) + slope_correction_ppm_);
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate);
+  carried_.add_proof(range_time_s_, {range_.max_us, -range_.min_us});
+  carried_limits_ = carried_.get_limits(range_time_s_);
+  const double offset_us = clamp_number(offset_us_, range_.min_us, range_.max_us);
+  for (const std::size_t end : kDirections) {
+    carried_limits_.limits_us[end] -= kDirectionSigns[end] * offset_us;
+    carried_limits_.strict_limits_us[end] -= kDirectionSigns[end] * offset_us;
+  }
   check_local_rate(bound);
   return estimate;
+}
+
+bool PointEstimator::is_declared() const {
+  return std::ranges::any_of(min_delays_, [](MinDelays delays) { return delays != MinDelays{}; });
 }
 
 void PointEstimator::check_local_rate(const Bound& bound) {
@@ -266,17 +283,20 @@ void PointEstimator::check_local_rate(const Bound& bound) {
     return;
   }
   next_rate_check_s_ = block_end_s_ + kRateCheckIntervalS;
-  if (baseline_ && is_clock_following_queue(stores_, server_errors_.update_errors_us(),
-                                            std::max(run_start_s_, block_end_s_ - kRateCheckSpanS),
-                                            liar_count_)) {
+  if (baseline_ &&
+      is_clock_following_queue(histories_, server_errors_.update_errors_us(),
+                               std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), votes_)) {
     const Trajectory& trajectory = clock_.get_trajectory();
-    clock_ = LocalClock(*parameters_, liar_count_, clock_.get_paths(),
+    clock_ = LocalClock(*parameters_, votes_, clock_.get_paths(),
                         {trajectory.time_s, trajectory.phase_us, baseline_->slope_ppm}, 0);
     discard_offset();
   }
 }
 
 Estimate PointEstimator::acquire_estimate(const Bound& bound) {
+  if (!first_exchanges_.empty()) {
+    first_exchanges_.back().bound = bound;
+  }
   const UnixTime middle = bound.earliest + (bound.latest - bound.earliest) / 2;
   const double acquired_s =
       first_exchanges_.empty()
@@ -286,56 +306,56 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   const Origin origin{bound.counter, middle, clock_.get_trajectory().time_s + downtime_s};
 
   const OffsetRange unaligned_range = get_offset_range(bound, origin, 0);
-  const double min_slope_ppm = to_slope_ppm(bound.max_rate);
-  const double max_slope_ppm = to_slope_ppm(bound.min_rate);
-  std::vector<std::vector<Sample>> samples(stores_.size());
-  for (const RoutedExchange& routed : first_exchanges_) {
-    const Sample sample = make_sample(routed, origin, {});
+  std::vector<std::vector<Sample>> samples(histories_.size());
+  for (const auto& [exchange, unused_bound] : first_exchanges_) {
+    const Sample sample = make_sample(exchange, origin, {});
     const double tolerance_us =
-        to_microseconds(routed.exchange.root_distance) +
-        std::max(-min_slope_ppm, max_slope_ppm) * (origin.time_s - sample.time_s);
+        to_microseconds(exchange.root_distance) +
+        std::max(-min_slope_ppm_, max_slope_ppm_) * (origin.time_s - sample.time_s);
     if (is_plausible(sample, unaligned_range, tolerance_us)) {
-      samples[routed.exchange.server_index].push_back(sample);
+      samples[exchange.server_index].push_back(sample);
     }
   }
   const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
   const UncertainValue slope_ppm =
-      acquire_slope(samples, server_errors_us, get_prior_slope(downtime_s), min_slope_ppm,
-                    max_slope_ppm, liar_count_, *parameters_);
+      acquire_slope(samples, server_errors_us, get_prior_slope(downtime_s), min_slope_ppm_,
+                    max_slope_ppm_, votes_, *parameters_);
   set_rate(slope_ppm);
 
   // The stored exchanges are still valid for a clock that continues the earlier one.
-  std::vector<Block> blocks(stores_.size());
+  std::vector<Block> blocks(histories_.size());
   std::ranges::transform(samples, blocks.begin(), [&](const std::vector<Sample>& path_samples) {
     return acquire_block(path_samples, origin.time_s, slope_ppm);
   });
   const UncertainValue phase_us =
       origin_ ? align_with_levels(blocks, clock_.get_paths(), *parameters_) : UncertainValue{0, 0};
   const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
-  std::vector<ExchangeStore> stores = stores_;
-  for (std::size_t index = 0; index < stores.size(); ++index) {
+  std::vector<PathHistory> histories = histories_;
+  for (std::size_t index = 0; index < histories.size(); ++index) {
     if (!blocks[index].is_empty()) {
       blocks[index].shift_delays(phase_us.value);
       blocks[index].drift_variance_us2 = drift_variance_us2;
-      stores[index].add_block(blocks[index]);
+      histories[index].get_store().add_block(blocks[index]);
     }
   }
   std::vector<PathOffset> offsets = offsets_;
   range_ = get_offset_range(bound, origin, phase_us.value);
   range_time_s_ = origin.time_s;
-  offset_us_ = find_offset(stores, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
+  offset_us_ =
+      find_offset(histories, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
   if (!origin_) {
-    offset_us_ = confirm_first_offset(offset_us_, range_, offsets, samples, blocks, liar_count_,
-                                      *parameters_);
+    offset_us_ =
+        confirm_first_offset(offset_us_, range_, offsets, samples, blocks, votes_, *parameters_);
   }
   const Estimate estimate = make_estimate(bound, range_, offset_us_, rate_);
 
-  const auto is_complete = [](const std::vector<Sample>& path_samples) {
+  const auto is_complete = [&](std::size_t index) {
+    const std::vector<Sample>& path_samples = samples[index];
     return path_samples.size() >= kAcquisitionSampleCount &&
            path_samples.back().time_s - path_samples.front().time_s >= kAcquisitionDurationS;
   };
-  if (std::ranges::count_if(samples, is_complete) > static_cast<std::ptrdiff_t>(liar_count_) ||
-      first_exchanges_.size() == kMaxAcquisitionSampleCount * stores_.size()) {
+  if (votes_.has_quorum(is_complete) ||
+      first_exchanges_.size() == kMaxAcquisitionSampleCount * histories_.size()) {
     drift_variance_us2_ = drift_variance_us2;
     start_tracking(origin,
                    {origin.time_s - acquired_s, phase_us.value - slope_ppm.value * acquired_s,
@@ -370,16 +390,26 @@ double PointEstimator::get_long_term_slope_ppm() const {
 void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
                                     double slope_error_ppm) {
   is_tracking_ = true;
+  carried_ = CarriedInterval(
+      votes_, max_curvature_ppm_per_s_, trajectory.time_s,
+      baseline_ && baseline_->span_s > kMinLongTermSpanS
+          ? kMaxCalibratedSlopeErrorPpm + std::abs(trajectory.slope_ppm - baseline_->slope_ppm)
+          : kInfinity);
   slope_correction_ppm_ = 0;
   origin_ = origin;
-  clock_ = LocalClock(*parameters_, liar_count_, std::vector<PathLevels>(stores_.size()),
-                      trajectory, slope_error_ppm);
+  clock_ = LocalClock(*parameters_, votes_, std::vector<PathLevels>(histories_.size()), trajectory,
+                      slope_error_ppm);
   run_start_s_ = block_start_s_ = block_end_s_ = trajectory.time_s;
   next_baseline_time_s_ = origin.time_s;
   next_rate_check_s_ = origin.time_s + 2 * kRateCheckIntervalS;
   block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
-  for (const RoutedExchange& routed : std::exchange(first_exchanges_, {})) {
-    track_exchange(routed);
+  for (const auto& [exchange, bound] : std::exchange(first_exchanges_, {})) {
+    track_exchange(exchange);
+    if (bound) {
+      const OffsetRange range = get_offset_range(
+          *bound, origin, clock_.get_trajectory().get_phase_us(origin.get_time_s(bound->counter)));
+      carried_.add_proof(origin.get_time_s(bound->counter), {range.max_us, -range.min_us});
+    }
   }
 }
 
@@ -392,7 +422,9 @@ void PointEstimator::set_rate(UncertainValue slope_ppm) {
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
   first_exchanges_.clear();
-  std::ranges::fill(open_blocks_, Block{});
+  for (PathHistory& history : histories_) {
+    history = PathHistory(std::move(history.get_store()));
+  }
 }
 
 void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const {
@@ -403,10 +435,23 @@ void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const
     diagnostics.baseline_rate = to_rate(baseline_->slope_ppm);
     diagnostics.baseline_span = round_to_duration(1e9 * baseline_->span_s);
   }
+  for (const auto& [exchange, unused_bound] : first_exchanges_) {
+    std::optional<Duration>& round_trip = diagnostics.sources[exchange.server_index].min_round_trip;
+    round_trip = std::min(round_trip.value_or(Duration::max()),
+                          std::max(exchange.get_round_trip(), Duration{}));
+  }
   for (std::size_t index = 0; index < diagnostics.sources.size(); ++index) {
-    SourceVerdict& verdict = diagnostics.sources[index].verdict;
-    if (verdict == SourceVerdict::kAccepted && is_tracking_ && offsets_[index].is_outlier) {
-      verdict = SourceVerdict::kOutlier;
+    SourceDiagnostics& source = diagnostics.sources[index];
+    if (source.verdict == SourceVerdict::kAccepted && is_tracking_ && offsets_[index].is_outlier) {
+      source.verdict = SourceVerdict::kOutlier;
+    }
+    if (const BlockSummary& summary = histories_[index].get_summary();
+        summary.block_count > 0 && source.verdict != SourceVerdict::kSilent) {
+      source.min_round_trip = summary.route_round_trip;
+      source.forward_queueing = summary.forward_queueing;
+      source.reverse_queueing = summary.reverse_queueing;
+      source.route_increase =
+          std::max(summary.route_round_trip - summary.shortest_round_trip, Duration{});
     }
   }
 }

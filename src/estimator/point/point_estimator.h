@@ -9,10 +9,10 @@
 
 #include "estimator/estimator.h"
 #include "estimator/point/baseline.h"
+#include "estimator/point/carried_interval.h"
 #include "estimator/point/local_clock.h"
 #include "estimator/point/offset_vote.h"
 #include "estimator/point/server_errors.h"
-#include "estimator/route/route_tracker.h"
 
 namespace curlew::point {
 
@@ -24,7 +24,7 @@ class PointEstimator {
   explicit PointEstimator(const EstimatorSettings& settings,
                           const Parameters& parameters = kDefaultParameters);
 
-  void add_exchange(const Exchange& exchange, const RouteChange& route_change);
+  void add_exchange(const Exchange& exchange);
 
   /// Returns the estimate at `bound.counter`, clamped into `bound`.
   [[nodiscard]] Estimate update_estimate(const Bound& bound);
@@ -48,9 +48,15 @@ class PointEstimator {
     offsets_[server_index].is_known_liar = is_known_liar;
   }
 
-  /// The latest rate and its likely maximum error.
-  [[nodiscard]] Rate get_rate() const { return rate_; }
-  [[nodiscard]] Rate get_rate_error() const { return rate_error_; }
+  /// Returns the carried interval, relative to the result of the last update_estimate().
+  [[nodiscard]] const CarriedLimits& get_carried_limits() const { return carried_limits_; }
+
+  /// Whether the operator has declared a minimum delay of any path.
+  [[nodiscard]] bool is_declared() const;
+
+  [[nodiscard]] const BlockSummary& get_path_summary(std::size_t server_index) const {
+    return histories_[server_index].get_summary();
+  }
 
  private:
   /// At `counter`, a clock with phase zero shows `time`, and Sample::time_s has the value `time_s`,
@@ -70,19 +76,20 @@ class PointEstimator {
     Rate rate;
   };
 
-  struct RoutedExchange {
+  struct FirstExchange {
     Exchange exchange;
-    std::array<bool, 2> has_stepped{};
+    /// The last bound before the next exchange.
+    std::optional<Bound> bound;
   };
 
-  [[nodiscard]] static Sample make_sample(const RoutedExchange& routed, const Origin& origin,
+  [[nodiscard]] static Sample make_sample(const Exchange& exchange, const Origin& origin,
                                           const Trajectory& trajectory);
   [[nodiscard]] static OffsetRange get_offset_range(const Bound& bound, const Origin& origin,
                                                     double phase_us);
-  void track_exchange(const RoutedExchange& routed);
+  void track_exchange(const Exchange& exchange);
   void close_block();
   void check_local_rate(const Bound& bound);
-  [[nodiscard]] UncertainValue find_offset(std::span<const ExchangeStore> stores,
+  [[nodiscard]] UncertainValue find_offset(std::span<const PathHistory> histories,
                                            std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
                                            double drift_variance_us2, double elapsed_s);
@@ -96,7 +103,8 @@ class PointEstimator {
   void set_rate(UncertainValue slope_ppm);
 
   const Parameters* parameters_;
-  std::size_t liar_count_;
+  VoteMap votes_;
+  double max_curvature_ppm_per_s_;
   ServerErrors server_errors_;
   std::vector<MinDelays> min_delays_;
   Rate rate_;
@@ -107,7 +115,7 @@ class PointEstimator {
   std::optional<ServedRate> served_rate_;
 
   /// The exchanges since the start, until there are enough for tracking.
-  std::deque<RoutedExchange> first_exchanges_;
+  std::deque<FirstExchange> first_exchanges_;
   bool is_tracking_ = false;
   /// The origin of `clock_`. It is unset until the first acquisition ends, and stale during others.
   std::optional<Origin> origin_;
@@ -115,11 +123,11 @@ class PointEstimator {
   /// The variance of the local clock's drift from true time, summed since its start.
   double drift_variance_us2_ = 0;
 
-  std::vector<Block> open_blocks_;
   double block_start_s_ = 0;
   double block_end_s_ = 0;
   double block_interval_s_ = 0;
-  std::vector<ExchangeStore> stores_;
+  std::vector<PathHistory> histories_;
+  CarriedInterval carried_;
 
   std::optional<Baseline> baseline_;
   /// The counter has run without interruption since this time.
@@ -132,6 +140,11 @@ class PointEstimator {
   double offset_us_ = 0;
   /// The limits of that offset by the latest bound, and the time of that bound.
   OffsetRange range_;
+  /// The limits of the clock's slope by that bound.
+  double min_slope_ppm_ = -kInfinity;
+  double max_slope_ppm_ = kInfinity;
+  /// Relative to the latest estimate.
+  CarriedLimits carried_limits_;
   double range_time_s_ = 0;
 };
 

@@ -14,6 +14,11 @@ inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 [[nodiscard]] constexpr double square(double value) { return value * value; }
 
+/// Unlike std::clamp, it returns `low` for a NaN, which a forged calibration can cause.
+[[nodiscard]] constexpr double clamp_number(double value, double low, double high) {
+  return value > low ? std::min(value, high) : low;
+}
+
 /// A value with its standard error, in one unit.
 struct UncertainValue {
   double value = 0;
@@ -55,8 +60,8 @@ struct Sample {
   std::array<double, 2> delays_us{};
   /// The clock minus the counter at `time_s`.
   double phase_us = 0;
-  /// Whether the route tracker found a step at this exchange.
-  std::array<bool, 2> has_stepped{};
+  /// The server's maximum error.
+  double root_distance_us = 0;
 };
 
 }  // namespace curlew::point

@@ -58,7 +58,9 @@ void PointEstimator::save_state(ByteWriter& writer) const {
   if (origin_) {
     const Trajectory trajectory = get_served_trajectory();
     encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
-            drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, stores_);
+            drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_,
+            carried_, clock_.get_trajectory().slope_ppm,
+            clock_.get_filter().get_slope_variance_ppm2());
   }
 }
 
@@ -68,9 +70,11 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   bool was_tracking = false;
   Origin origin;
   Trajectory trajectory;
+  double fitted_slope_ppm = 0;
+  double slope_variance_ppm2 = 0;
   std::vector<PathLevels> paths;
   std::vector<PathOffset> offsets;
-  std::vector<ExchangeStore> stores;
+  std::vector<PathHistory> histories;
   if (context.format_version == 1) {
     // Version 1 has learned floors instead of exchanges, so only its rates carry over.
     constexpr std::size_t kUnusedFieldsSize = 12;
@@ -83,26 +87,38 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     was_tracking = false;
   } else if (decoder(has_origin); has_origin) {
     decoder(was_tracking, origin.counter, origin.time, origin.time_s, trajectory, offset_us_,
-            drift_variance_us2_, run_start_s_, baseline_, paths, offsets, stores);
+            drift_variance_us2_, run_start_s_, baseline_, paths, offsets, histories);
+    if (context.format_version >= 3) {
+      carried_.get_paths().clear();
+      decoder(carried_, fitted_slope_ppm, slope_variance_ppm2);
+    }
   }
   const Baseline baseline = baseline_.value_or(Baseline{});
-  reader.require_valid(std::abs(trajectory.slope_ppm) < kMaxSlopePpm &&
-                       std::abs(baseline.slope_ppm) < kMaxSlopePpm &&
-                       std::abs(baseline.span_s) < kMaxSpanS);
+  reader.require_valid(
+      std::abs(trajectory.slope_ppm) < kMaxSlopePpm && std::abs(fitted_slope_ppm) < kMaxSlopePpm &&
+      std::abs(baseline.slope_ppm) < kMaxSlopePpm && std::abs(baseline.span_s) < kMaxSpanS);
   if (reader.has_failed() || !has_origin) {
     return;
   }
-  const std::size_t server_count = stores_.size();
+  const std::size_t server_count = histories_.size();
   origin_ = origin;
-  clock_ = LocalClock(*parameters_, liar_count_, select_saved(paths, context, server_count),
-                      trajectory, kSavedSlopeErrorPpm);
   offsets_ = select_saved(offsets, context, server_count);
-  stores_ = select_saved(stores, context, server_count);
+  histories_ = select_saved(histories, context, server_count);
+  carried_.get_paths() = select_saved(carried_.get_paths(), context, server_count);
+  if (!votes_.has_saved_quorum(context)) {
+    carried_ = CarriedInterval(votes_, max_curvature_ppm_per_s_, trajectory.time_s);
+  }
   // The first block has its full length, so the first answers have the saved rate.
   block_start_s_ = origin.get_time_s(context.now);
   block_end_s_ = trajectory.time_s;
   is_tracking_ =
       was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
+  // The served slope lags behind a fast change, and so would a clock that continued with it.
+  Trajectory resumed = trajectory;
+  resumed.slope_ppm =
+      is_tracking_ && context.format_version >= 3 ? fitted_slope_ppm : trajectory.slope_ppm;
+  clock_ = LocalClock(*parameters_, votes_, select_saved(paths, context, server_count), resumed,
+                      std::max(kSavedSlopeErrorPpm, std::sqrt(std::abs(slope_variance_ppm2))));
   // Another boot may have calibrated the counter differently, so its rate error stays the nominal
   // one.
   set_rate({trajectory.slope_ppm, is_tracking_ ? kSavedSlopeErrorPpm : 1e-3 * rate_error_.ppb});

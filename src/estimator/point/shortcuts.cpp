@@ -20,35 +20,38 @@ bool is_refuted(double offset_us, const Block& latest, UncertainValue others_us)
 
 }  // namespace
 
-void discard_ended_shortcuts(std::span<ExchangeStore> stores, std::span<const PathOffset> offsets,
-                             std::size_t liar_count, double time_s, const Parameters& parameters) {
+void discard_ended_shortcuts(std::span<PathHistory> histories, std::span<const PathOffset> offsets,
+                             const VoteMap& votes, double time_s, const Parameters& parameters) {
   std::vector<double> rises_us;
-  rises_us.reserve(stores.size());
-  for (const ExchangeStore& store : stores) {
+  rises_us.reserve(histories.size());
+  for (const PathHistory& history : histories) {
+    const ExchangeStore& store = history.get_store();
     const double recent_us = store.find_min_round_trip_us(time_s - kRouteTimeoutS);
     rises_us.push_back(std::isfinite(recent_us) ? recent_us - store.find_min_round_trip_us() : 0);
   }
-  for (std::size_t index = 0; index < stores.size(); ++index) {
+  for (std::size_t index = 0; index < histories.size(); ++index) {
     if (rises_us[index] <= ExchangeStore::kRouteToleranceUs) {
       continue;
     }
-    std::size_t lengthened_count = 0;
+    const auto is_lengthened = [&](std::size_t other_index) {
+      return rises_us[other_index] > rises_us[index] / 3;
+    };
+    const std::size_t lengthened_count = votes.count_votes(is_lengthened);
     Consensus others(parameters.outlier_density_per_us);
-    for (std::size_t other_index = 0; other_index < stores.size(); ++other_index) {
-      if (rises_us[other_index] > rises_us[index] / 3) {
-        ++lengthened_count;
-      } else {
+    for (std::size_t other_index = 0; other_index < histories.size(); ++other_index) {
+      if (!is_lengthened(other_index)) {
         // A liar's accepted offset is from before its lie.
         others.add_voter(
             offsets[other_index].accepted_us.value_or(offsets[other_index].current_us));
       }
     }
-    ExchangeStore& store = stores[index];
+    ExchangeStore& store = histories[index].get_store();
     const bool is_route_refuted =
         is_refuted(offsets[index].current_us.value, store.get_blocks().back(), others.find_value());
-    // Successive liars can leave faked routes on more than `liar_count` paths.
-    if (lengthened_count <= liar_count ||
-        (is_route_refuted && 2 * lengthened_count <= stores.size() && liar_count > 0)) {
+    // Successive liars can leave faked routes on more paths than may lie.
+    if (lengthened_count <= votes.get_liar_count() ||
+        (is_route_refuted && 2 * lengthened_count <= votes.get_vote_count() &&
+         votes.get_liar_count() > 0)) {
       store.discard_shortcut(store.find_min_round_trip_us() + rises_us[index], is_route_refuted);
     }
   }

@@ -19,6 +19,8 @@ struct BlockSummary {
   Duration median_round_trip{};
   /// The lowest round trip since the last route change.
   Duration route_round_trip{};
+  /// The lowest round trip of the last day.
+  Duration shortest_round_trip{};
   /// The block's lowest delay above the usual lowest one of the route, in each direction.
   Duration forward_queueing{};
   Duration reverse_queueing{};

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "estimator/point/carried_path.h"
+#include "estimator/vote_map.h"
+
+namespace curlew::point {
+
+/// Limits on true time that rest on the path assumption.
+struct CarriedLimits {
+  OffsetLimits limits_us{kInfinity, kInfinity};
+  /// Wider limits, for which no returning delay has taken back what it showed.
+  OffsetLimits strict_limits_us{kInfinity, kInfinity};
+  double slope_error_ppm = kInfinity;
+};
+
+/// Carries the tightest proved limits on true time along with the local clock, and widens them by
+/// the movement that the paths permit. docs/reference/bound.md states the invariant.
+class CarriedInterval {
+ public:
+  /// The clock's first slope is wrong by at most `slope_error_ppm`.
+  CarriedInterval(const VoteMap& votes, double max_curvature_ppm_per_s, double time_s = 0,
+                  double slope_error_ppm = kInfinity);
+
+  /// Adds a causal bound of the open block's time, relative to the local clock.
+  void add_proof(double time_s, const OffsetLimits& limits_us);
+
+  /// Reads the open blocks, which end at `time_s` and include the clock's `advance_us`. The causal
+  /// bound limits the error of `slope_ppm` to `max_slope_error_ppm`.
+  void add_blocks(std::span<const PathHistory> histories, double time_s, double advance_us,
+                  UncertainValue slope_ppm, double max_slope_error_ppm);
+
+  /// Returns the limits at `time_s`, relative to the local clock.
+  [[nodiscard]] CarriedLimits get_limits(double time_s) const;
+
+  /// A path that is replaced with a new one starts from the voted limits.
+  [[nodiscard]] std::vector<CarriedPath>& get_paths() { return paths_; }
+
+  friend void visit_fields(MaybeConst<CarriedInterval> auto& interval, auto& visitor) {
+    visitor(interval.paths_, interval.time_s_, interval.proof_time_s_, interval.slope_error_ppm_);
+    for (auto& end : interval.ends_) {
+      visitor(end.limit_us, end.shown_us, end.peak_us, end.revoked_us, end.proof_us, end.proved_us);
+    }
+  }
+
+ private:
+  struct End {
+    /// The votes on CarriedPath's two limits.
+    double limit_us = kInfinity;
+    double shown_us = kInfinity;
+    /// The recent maximum of `limit_us`, and how far that has moved inward without a proof.
+    double peak_us = kInfinity;
+    double revoked_us = 0;
+    /// The tightest causal limit of the open block.
+    double proof_us = kInfinity;
+    double proved_us = kInfinity;
+  };
+
+  void vote_on_end(std::span<const PathHistory> histories, std::size_t index, double proof_us);
+
+  VoteMap votes_;
+  double max_curvature_ppm_per_s_;
+  std::vector<CarriedPath> paths_;
+  double time_s_;
+  double proof_time_s_ = 0;
+  double slope_error_ppm_;
+  std::array<End, 2> ends_;
+};
+
+}  // namespace curlew::point

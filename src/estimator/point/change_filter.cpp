@@ -1,0 +1,54 @@
+#include "estimator/point/change_filter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace curlew::point {
+namespace {
+
+/// Longer than most bursts of a queue, and than the period of a TCP flow's sawtooth.
+constexpr double kLastingTimeS = 60;
+/// The steadiest paths have this much noise.
+constexpr double kMinDelayNoiseUs = 0.5;
+/// The noise is a mean over this many values, each counted as at most kMaxNoiseRatio times that
+/// mean.
+constexpr double kNoiseValueCount = 10;
+constexpr double kMaxNoiseRatio = 4;
+/// The slope is a mean over this time.
+constexpr double kSlopeTimeS = 22;
+
+}  // namespace
+
+DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool has_stepped,
+                                      double max_slope_change_ppm) {
+  if (value_count_++ == 0) {
+    counted_us_ = previous_us_ = value_us;
+    return {};
+  }
+  const double noise_us = noise_us_ + kMinDelayNoiseUs;
+  const double excess_us =
+      value_us - clamp_number(value_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
+  const bool continues_run = excess_us * run_us_ > 0;
+  run_us_ = continues_run && std::abs(run_us_) < std::abs(excess_us) ? run_us_ : excess_us;
+  run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
+  double change_us = 0;
+  if (has_stepped || run_duration_s_ >= kLastingTimeS) {
+    change_us = has_stepped ? value_us - counted_us_ : run_us_;
+    counted_us_ += change_us;
+    run_us_ = 0;
+  }
+
+  const double difference_us = value_us - std::exchange(previous_us_, value_us);
+  const bool is_noise_known = value_count_ > 3 || has_stepped;
+  noise_us_ +=
+      (select_min(std::abs(difference_us), is_noise_known ? kMaxNoiseRatio * noise_us : kInfinity) -
+       noise_us_) /
+      select_min(kNoiseValueCount, value_count_ - 1);
+  slope_ppm_ +=
+      clamp_number((difference_us - slope_ppm_ * elapsed_s) / select_max(kSlopeTimeS, elapsed_s),
+                   -max_slope_change_ppm, max_slope_change_ppm);
+  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_};
+}
+
+}  // namespace curlew::point

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "estimator/point/sample.h"
+
+namespace curlew::point {
+
+/// What one more value shows of a series of delays.
+struct DelayMovement {
+  /// The change that has now lasted long enough to count.
+  double change_us = 0;
+  /// The part of the value that has not yet counted.
+  double residual_us = 0;
+  /// Mean change from one value to the next.
+  double noise_us = kInfinity;
+  /// Slope over the latest few values.
+  double slope_ppm = 0;
+};
+
+/// Separates the lasting changes of one statistic of a direction's blocks from its noise.
+class ChangeFilter {
+ public:
+  /// A change counts once every value of a minute shows it, and at once if `has_stepped`.
+  /// The slope changes by at most
+  /// `max_slope_change_ppm`, as an oscillator's does, so a step hardly moves it.
+  DelayMovement add_value(double value_us, double elapsed_s, bool has_stepped,
+                          double max_slope_change_ppm);
+
+  friend void visit_fields(MaybeConst<ChangeFilter> auto& filter, auto& visitor) {
+    visitor(filter.value_count_, filter.counted_us_, filter.previous_us_, filter.noise_us_,
+            filter.slope_ppm_, filter.run_us_, filter.run_duration_s_);
+  }
+
+ private:
+  double value_count_ = 0;
+  /// The first value plus the changes that have counted.
+  double counted_us_ = 0;
+  double previous_us_ = 0;
+  double noise_us_ = 0;
+  double slope_ppm_ = 0;
+  /// Of the latest values on one side of `counted_us_`: their smallest excess, and their duration.
+  double run_us_ = 0;
+  double run_duration_s_ = 0;
+};
+
+}  // namespace curlew::point

@@ -1,1 +1,0 @@
-curlew_add_library(curlew_route curlew_common)

@@ -1,0 +1,73 @@
+#include "estimator/served_bound.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+
+namespace curlew {
+namespace {
+
+/// A purpose for which an unproved end is served.
+struct BoundTarget {
+  /// The bound must stay below this until the next update.
+  double max_error_us;
+  /// The end is served at this distance if it can be. The rest lets it outlast a daemon's restart.
+  double served_error_us;
+};
+
+/// A host with declared delays asks for 50 us, and otherwise for the usual regulatory tolerance.
+constexpr std::array<BoundTarget, 2> kDeclaredTargets{{{50, 50}, {100, 100}}};
+constexpr BoundTarget kAnswerTarget{1000, 850};
+/// The next update usually comes within this time.
+constexpr double kUpdateIntervalS = 1.2;
+
+std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& estimate,
+                                 const point::OffsetLimits& errors_us, double slope_error_ppm) {
+  Bound bound = estimate.bound;
+  const double causal_margin_ppm = 1e-3 * std::max(estimate.rate.ppb - bound.min_rate.ppb,
+                                                   bound.max_rate.ppb - estimate.rate.ppb);
+  // A larger error of the rate would have carried true time across the whole served interval.
+  const double margin_ppm =
+      std::max(std::sqrt(4e-3 * target.max_error_us * bound.rate_change_limit_ppb_per_s),
+               2 * slope_error_ppm);
+  const double max_error_us =
+      target.max_error_us - kUpdateIntervalS * std::min(margin_ppm, causal_margin_ppm);
+  for (const std::size_t end : point::kDirections) {
+    UnixTime& limit = end == point::kForward ? bound.latest : bound.earliest;
+    if (to_microseconds(abs(limit - estimate.time)) <=
+        std::min(max_error_us, 0.95 * target.max_error_us)) {
+      continue;
+    }
+    if (!(errors_us[end] <= max_error_us)) {
+      return std::nullopt;
+    }
+    const Duration error =
+        std::min(abs(limit - estimate.time),
+                 round_to_duration(1e3 * std::max(errors_us[end],
+                                                  std::min(max_error_us, target.served_error_us))));
+    limit = end == point::kForward ? estimate.time + error : estimate.time - error;
+    bound.route_compensated = true;
+  }
+  if (bound.route_compensated) {
+    bound.min_rate.ppb = std::max(bound.min_rate.ppb, estimate.rate.ppb - 1e3 * margin_ppm);
+    bound.max_rate.ppb = std::min(bound.max_rate.ppb, estimate.rate.ppb + 1e3 * margin_ppm);
+  }
+  return bound;
+}
+
+}  // namespace
+
+Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& carried,
+                          bool is_declared) {
+  for (const BoundTarget& target : std::span(kDeclaredTargets).first(is_declared ? 2 : 0)) {
+    if (const auto bound =
+            meet_target(target, estimate, carried.strict_limits_us, carried.slope_error_ppm)) {
+      return *bound;
+    }
+  }
+  return meet_target(kAnswerTarget, estimate, carried.limits_us, carried.slope_error_ppm)
+      .value_or(estimate.bound);
+}
+
+}  // namespace curlew

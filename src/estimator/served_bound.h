@@ -1,0 +1,14 @@
+#pragma once
+
+#include "estimator/estimate.h"
+#include "estimator/point/carried_interval.h"
+
+namespace curlew {
+
+/// Returns the bound to serve with `estimate`, whose bound is the causal one. `carried` is relative
+/// to the estimate. An end stays causal unless that would cost the answer or, if `is_declared`, the
+/// 50 us bound.
+[[nodiscard]] Bound select_served_bound(const Estimate& estimate,
+                                        const point::CarriedLimits& carried, bool is_declared);
+
+}  // namespace curlew

@@ -1,0 +1,169 @@
+#include <gtest/gtest.h>
+
+#include "bound/bound_driver.h"
+
+namespace curlew {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CarriedIntervalTest : public testing::Test, public BoundDriver {
+ protected:
+  void SetUp() override { run_for(5min); }
+
+  void start_detour() {
+    add_delay_to_all_paths(3ms, 0ms);
+    EXPECT_EQ(run_for(5min), 0);
+  }
+};
+
+TEST_F(CarriedIntervalTest, DetourOnAllPathsKeepsAFlaggedAnswer) {
+  start_detour();
+  EXPECT_EQ(run_for(2h), 0);
+  EXPECT_NEAR(to_microseconds(get_max_error()), 850, 10);
+  EXPECT_TRUE(bound->route_compensated);
+  add_delay_to_all_paths(-3ms, 0ms);
+  EXPECT_EQ(run_for(1s), 0);
+  EXPECT_FALSE(bound->route_compensated);
+}
+
+TEST_F(CarriedIntervalTest, SettingTurnsItOff) {
+  start_detour();
+  settings.use_route_floors = false;
+  ASSERT_TRUE(restart_from(save_state()));
+  EXPECT_EQ(run_for(60s), 60);
+  EXPECT_FALSE(bound->route_compensated);
+}
+
+TEST_F(CarriedIntervalTest, LiarsCannotConfirmShiftOfDetour) {
+  add_delay_to_all_paths(3ms, 0ms);
+  paths[0] = paths[1] = {.server_error = 1500us};
+  EXPECT_EQ(run_for(20min), 0);
+}
+
+TEST_F(CarriedIntervalTest, DetourSwapsDirectionAtSameRoundTrip) {
+  start_detour();
+  add_delay_to_all_paths(-3ms, 3ms);
+  EXPECT_EQ(run_for(10min), 0);
+}
+
+TEST_F(CarriedIntervalTest, DetourSurvivesOutage) {
+  start_detour();
+  advance_time(90s);
+  EXPECT_EQ(run_for(5min), 0);
+}
+
+TEST_F(CarriedIntervalTest, SwapsDuringLongOutagesEndTheAnswers) {
+  start_detour();
+  for (const Duration outage : {170s, 600s}) {
+    advance_time(outage);
+    add_delay_to_all_paths(-1ms, 1ms);
+    EXPECT_EQ(run_for(60s), 60);
+  }
+}
+
+TEST_F(CarriedIntervalTest, DetourThatStartsDuringARestartKeepsTheAnswer) {
+  const Bytes state = save_state();
+  advance_time(15s);
+  add_delay_to_all_paths(3ms, 0ms);
+  ASSERT_TRUE(restart_from(state));
+  EXPECT_EQ(run_for(30min), 0);
+}
+
+TEST_F(CarriedIntervalTest, DetourSecondsAfterARebootCostsOnlySeconds) {
+  run_for(1h);
+  ASSERT_TRUE(restart_from(save_state(), false));
+  run_for(5s);
+  add_delay_to_all_paths(3ms, 0ms);
+  EXPECT_LE(run_for(30min), 15);
+}
+
+// Each direction's blocks then look like those of a drifting oscillator.
+TEST_F(CarriedIntervalTest, OppositeStaircasesAreNotDrift) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 1us);
+  start_detour();
+  run_for(15min, [&] {
+    add_delay_to_all_paths(elapsed % 7s == 0s ? -18us : 0us, elapsed % 7s == 2s ? 18us : 0us);
+  });
+  EXPECT_EQ(run_for(60s), 60);
+}
+
+TEST(CarriedIntervalStartTest, SlopeLearnedInAFillingQueueCarriesNothing) {
+  BoundDriver driver;
+  driver.run_for(1min, [&] { driver.add_delay_to_all_paths(50us, 60us); });
+  EXPECT_EQ(driver.run_for(1min), 60);
+}
+
+TEST(CarriedIntervalGroupTest, LiarsInOneGroupAreOneVote) {
+  BoundDriver driver({.server_count = 7, .vote_indexes = {0, 0, 0, 1, 2, 3, 4}});
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(3ms, 0ms);
+  driver.run_for(1min);
+  EXPECT_EQ(driver.run_for(25min,
+                           [&] {
+                             for (const std::size_t index : {0, 1, 2}) {
+                               driver.paths[index].server_error -= 1us;
+                             }
+                           }),
+            0);
+}
+
+TEST_F(CarriedIntervalTest, MeasuresDetourUnderCongestion) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 200us);
+  EXPECT_EQ(run_for(5min), 0);
+  start_detour();
+}
+
+TEST_F(CarriedIntervalTest, MeasuresDetourAtSlowPolling) {
+  poll_interval = 16s;
+  EXPECT_EQ(run_for(5min), 0);
+  start_detour();
+}
+
+TEST_F(CarriedIntervalTest, GradualQueueThatTheClockIgnoresKeepsTheAnswer) {
+  EXPECT_EQ(run_for(10min, [&] { add_delay_to_all_paths(3us, 0us); }), 0);
+  EXPECT_EQ(run_for(60s), 0);
+}
+
+TEST_F(CarriedIntervalTest, StepThatDrainsGraduallyKeepsTheAnswer) {
+  start_detour();
+  EXPECT_EQ(run_for(3'000s, [&] { add_delay_to_all_paths(-1us, 0us); }), 0);
+  EXPECT_FALSE(bound->route_compensated);
+}
+
+// These ramps break the path assumption, which the causal bound does not need.
+TEST_F(CarriedIntervalTest, CausalBoundAloneCoversOppositeRamps) {
+  settings.use_route_floors = false;
+  ASSERT_TRUE(restart_from(save_state()));
+  run_for(10min, [&] { add_delay_to_all_paths(2us, 0us); });
+  run_for(2min, [&] { add_delay_to_all_paths(-10us, 7us); });
+  EXPECT_EQ(run_for(60s), 60);
+  EXPECT_EQ(get_diagnostics().contradiction_count, 0);
+}
+
+TEST_F(CarriedIntervalTest, EndedLieDoesNotHelpLaterLiars) {
+  start_detour();
+  paths[0].server_error = paths[1].server_error = -std::chrono::years{41};
+  run_for(1min);
+  paths[0].server_error = paths[1].server_error = 0s;
+  run_for(4min);
+  paths[2] = paths[3] = {.server_error = -200us};
+  EXPECT_EQ(run_for(5min), 0);
+}
+
+TEST_F(CarriedIntervalTest, LargerRootDistanceIsNotCompensated) {
+  set_on_all_paths(&ScriptedPath::root_distance, 2ms);
+  run_for(5min);
+  EXPECT_GT(get_max_error(), 2ms);
+}
+
+TEST_F(CarriedIntervalTest, KnownSlopeExtendsHoldover) {
+  set_on_all_paths(&ScriptedPath::is_reachable, false);
+  EXPECT_EQ(run_for(95s), 0);
+  EXPECT_TRUE(bound->route_compensated);
+  run_for(30s);
+  EXPECT_GT(get_max_error(), 1ms);
+}
+
+}  // namespace
+}  // namespace curlew
