@@ -71,3 +71,22 @@ Putting the signal, resume and completion descriptors behind one epoll descripto
 
 Only fewer wake-ups give a clear gain. Paired polls were rejected all the same: a frozen VM is detected
 after three polls, which would take 0.5 s on average instead of 0.42 s, and its answers are wrong until then.
+
+## Source ports and paired requests
+
+Each server has a socket for each of its eight latest flows, and only those that await a reply are in the `ppoll` set.
+Five daemons of each variant ran beside five chronyds, at a load average of 10 to 50. The figure is the ratio of the
+median CPU times.
+
+| Variant | Wake-ups a second | CPU over chronyd's |
+| --- | --- | --- |
+| Release 0.2.0 | 12.3 to 12.8 | 0.89, 0.92 |
+| A socket for each flow, with one flow | 12.7 | 0.92 |
+| Route selection and pairs on about half of the polls | 15.5 to 15.9 | 1.17, 1.16 |
+| That with shared packet buffers, no scan of idle flows, and one `getrandom` for 32 nonces | 15.9 | 1.16 |
+| The same with `min_poll_interval = "1s"`, which turns pairs off | 11.8 | 0.96 |
+
+The three changes took 4% of the profile together, and gained less than the noise. The first two stay, because they save
+5 KiB for each socket and do not grow with the number of flows. The cost of a pair is its wake-up. Leaving replies in
+the socket until the next poll would halve the wake-ups. It was not built, because it delays the detection of a frozen
+VM by another sixth of a second, and needs kernel timestamps.

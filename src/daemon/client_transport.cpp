@@ -35,6 +35,19 @@ bool is_frame_of(ByteView frame, ByteView request_bytes) {
                             request_bytes);
 }
 
+/// The sockets of one thread share these, which keeps them in the cache.
+struct TransportBuffers {
+  ReceiveBatch replies{1};
+  /// Separate, because a late timestamp is read while the reply is held.
+  ReceiveBatch timestamps{1};
+  SendBatch requests{1};
+};
+
+TransportBuffers& get_transport_buffers() {
+  thread_local TransportBuffers buffers;
+  return buffers;
+}
+
 class KernelTransport final : public ClientTransport {
  public:
   KernelTransport(UdpSocket socket, const SocketAddress& server_address, TransportClocks clocks)
@@ -54,7 +67,8 @@ class KernelTransport final : public ClientTransport {
     SentRequest& request = requests_.front();
     request.bytes.assign(bytes.begin(), bytes.end());
     HardwareTimestamper* const timestamper = clocks_.hardware_timestamper.get();
-    send_batch_.add_datagram(
+    SendBatch& send_batch = get_transport_buffers().requests;
+    send_batch.add_datagram(
         bytes, server_address_,
         {.request_timestamp = true, .request_hardware_timestamp = timestamper != nullptr});
     if (timestamper != nullptr) {
@@ -63,7 +77,7 @@ class KernelTransport final : public ClientTransport {
     }
     request.sample_before_send = clocks_.take_sample();
     request.counter_send = request.sample_before_send.reading.counter.latest;
-    if (send_batch_.send_datagrams(socket_) != 0) {
+    if (send_batch.send_datagrams(socket_) != 0) {
       return false;
     }
     // The timestamp is usually queued already, and reading it now saves a wake-up.
@@ -73,7 +87,7 @@ class KernelTransport final : public ClientTransport {
 
   std::optional<ReceivedReply> receive_reply() override {
     read_transmit_timestamps();
-    const auto datagrams = receive_batch_.receive_datagrams(socket_);
+    const auto datagrams = get_transport_buffers().replies.receive_datagrams(socket_);
     if (datagrams.empty()) {
       return std::nullopt;
     }
@@ -123,7 +137,8 @@ class KernelTransport final : public ClientTransport {
 
   void read_transmit_timestamps() {
     while (true) {
-      const auto datagrams = timestamp_batch_.receive_transmit_timestamps(socket_);
+      const auto datagrams =
+          get_transport_buffers().timestamps.receive_transmit_timestamps(socket_);
       if (datagrams.empty()) {
         return;
       }
@@ -142,10 +157,6 @@ class KernelTransport final : public ClientTransport {
   UdpSocket socket_;
   SocketAddress server_address_;
   TransportClocks clocks_;
-  ReceiveBatch receive_batch_{1};
-  /// Separate, because a late timestamp is read while the reply is held.
-  ReceiveBatch timestamp_batch_{1};
-  SendBatch send_batch_{1};
   /// The latest first.
   std::vector<SentRequest> requests_;
 };

@@ -14,7 +14,7 @@ namespace curlew {
 
 /// The arguments of ClientAssociation::process_reply().
 struct ReceivedReply {
-  /// Valid until the next call of the transport. Not validated.
+  /// Valid until the thread next calls any transport. Not validated.
   ByteView bytes;
   /// Not before the reply's arrival.
   std::uint64_t counter_receive = 0;

@@ -14,8 +14,8 @@ constexpr Duration kMinWaitDuration = std::chrono::milliseconds{20};
 
 Result<ClientTransport*> FlowSockets::start_request(FlowId flow_id, SteadyTime now,
                                                     const TransportOpener& open_transport) {
-  const auto match = std::ranges::find_if(flows_, [flow_id](const Flow& flow) {
-    return !flow.is_expired && (flow.id == flow_id || flow.transport->carries_all_flows());
+  const auto match = std::ranges::find_if(flows_, [&](const Flow& flow) {
+    return !flow.is_expired && (flow.id == flow_id || carries_all_flows_);
   });
   CURLEW_ASSIGN_OR_RETURN(Flow* const flow, match != flows_.end()
                                                 ? Result<Flow*>(&*match)
@@ -25,6 +25,7 @@ Result<ClientTransport*> FlowSockets::start_request(FlowId flow_id, SteadyTime n
     flow->outstanding_count = 0;
   }
   ++flow->outstanding_count;
+  may_await_reply_ = true;
   return flow->transport.get();
 }
 
@@ -34,17 +35,20 @@ void FlowSockets::expire_sockets() {
   }
 }
 
-void FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) const {
+void FlowSockets::append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
+  if (!std::exchange(may_await_reply_, false)) {
+    return;
+  }
   for (const Flow& flow : flows_) {
     if (flow.outstanding_count > 0 || now - flow.last_request_time < kMinWaitDuration) {
-      entries.push_back({flow.transport->get_descriptor(), POLLIN});
+      entries.push_back({flow.descriptor, POLLIN});
+      may_await_reply_ = true;
     }
   }
 }
 
 ClientTransport* FlowSockets::find_transport(int descriptor) {
-  const auto match = std::ranges::find(
-      flows_, descriptor, [](const Flow& flow) { return flow.transport->get_descriptor(); });
+  const auto match = std::ranges::find(flows_, descriptor, &Flow::descriptor);
   receiving_index_ = match - flows_.begin();
   return match != flows_.end() ? match->transport.get() : nullptr;
 }
@@ -70,7 +74,10 @@ Result<FlowSockets::Flow*> FlowSockets::open_flow(FlowId flow_id,
   if (flows_.size() == kMaxFlowCount) {
     flows_.erase(std::ranges::min_element(flows_, {}, &Flow::last_request_time));
   }
-  return &flows_.emplace_back(Flow{.id = flow_id, .transport = std::move(*transport)});
+  carries_all_flows_ = (*transport)->carries_all_flows();
+  return &flows_.emplace_back(Flow{.id = flow_id,
+                                   .descriptor = (*transport)->get_descriptor(),
+                                   .transport = std::move(*transport)});
 }
 
 }  // namespace curlew

@@ -28,7 +28,7 @@ class FlowSockets {
 
   /// Appends an entry for each socket on which a reply may arrive. Unsolicited packets stay queued
   /// on the others, and cost nothing.
-  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) const;
+  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries);
 
   /// Returns nullptr if the socket has been closed since append_poll_entries().
   [[nodiscard]] ClientTransport* find_transport(int descriptor);
@@ -38,6 +38,7 @@ class FlowSockets {
  private:
   struct Flow {
     FlowId id = 0;
+    int descriptor = -1;
     std::unique_ptr<ClientTransport> transport;
     SteadyTime last_request_time;
     int outstanding_count = 0;
@@ -48,6 +49,9 @@ class FlowSockets {
 
   std::vector<Flow> flows_;
   std::size_t receiving_index_ = 0;
+  /// Saves a wake-up the cache misses of reading every flow of every server.
+  bool may_await_reply_ = false;
+  bool carries_all_flows_ = false;
 };
 
 }  // namespace curlew

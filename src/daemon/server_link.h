@@ -44,7 +44,7 @@ class ServerLink {
   /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);
 
-  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) const {
+  void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
     sockets_.append_poll_entries(now, entries);
   }
   /// Reads one packet from the socket of a poll entry.

@@ -39,7 +39,7 @@ class ServerLinkTest : public testing::Test {
     return wait_for_datagram(first_server, batch).sender;
   }
 
-  [[nodiscard]] std::vector<pollfd> get_poll_entries() const {
+  [[nodiscard]] std::vector<pollfd> get_poll_entries() {
     std::vector<pollfd> entries;
     link->append_poll_entries(now + 100ms, entries);
     return entries;

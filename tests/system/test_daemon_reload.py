@@ -23,9 +23,11 @@ def get_sources(host: Host) -> Any:
     return host.query_json("sources")["sources"]
 
 
-def list_sockets(process_id: int) -> set[str]:
-    targets = map(os.path.realpath, Path(f"/proc/{process_id}/fd").iterdir())
-    return {target for target in targets if "socket:" in target}
+def list_peer_ports(process_id: int) -> dict[str, int]:
+    """Returns the port to which each UDP socket of the process is connected, by inode."""
+    targets = " ".join(map(os.path.realpath, Path(f"/proc/{process_id}/fd").iterdir()))
+    rows = map(str.split, Path(f"/proc/{process_id}/net/udp").read_text().splitlines()[1:])
+    return {row[9]: int(row[2][-4:], 16) for row in rows if f"socket:[{row[9]}]" in targets}
 
 
 def test_servers_are_replaced_reordered_and_removed_without_a_gap(tmp_path: Path) -> None:
@@ -38,18 +40,18 @@ def test_servers_are_replaced_reordered_and_removed_without_a_gap(tmp_path: Path
         ):
             host.wait_for_rate()
             unanswered_count = readers.wait_for_answers()["unanswered"]
-            old_indexes = [0, 1, 2]
             for indexes in ([3, 1, 2], [2, 1, 3, 0, 4, 5], [0, 4, 5], [1, 2, 3]):
-                old_sockets = list_sockets(daemon.pid)
+                old_sockets = list_peer_ports(daemon.pid)
                 expected = [addresses[index] for index in indexes]
                 Host(tmp_path, expected, settings)
                 assert reload_daemon(host, daemon)["reload_error"] is None
                 wait_until(lambda: set(host.get_verdicts()) == {"accepted"}, "all servers")
                 assert [source["address"] for source in get_sources(host)] == expected
-                assert len(old_sockets - list_sockets(daemon.pid)) == len(
-                    {*old_indexes} - {*indexes}
-                )
-                old_indexes = indexes
+                ports = {int(address.rpartition(":")[2]) for address in expected}
+                sockets = list_peer_ports(daemon.pid)
+                assert set(sockets.values()) == ports
+                kept_ports = {sockets[inode] for inode in sockets.keys() & old_sockets.keys()}
+                assert kept_ports == ports & set(old_sockets.values())
             assert readers.check_totals()["unanswered"] == unanswered_count
             daemon.terminate()
             assert daemon.wait(60) == 0
