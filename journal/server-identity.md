@@ -43,6 +43,8 @@ bound for 7 s when six servers became three, because two of the three kept paths
   path to its own address. The first of 80,000 events to show it was number 131.
 - Acquiring the bound again after every change of a name's address cost 100 ms of answers at a half-width of 450 us. A
   lookup now does so only if it completes a start or a reload. Later ones add up, and end the bound above the liar count.
+- Resetting the backoff at each new address would let a dual-stack server's RATE codes be forgotten at every failover. It
+  belongs to the machine.
 - Counting a pool name's move as a removed server would have ended holdover 5 s into an outage. A path counts as removed
   only if no entry resolves to its address.
 

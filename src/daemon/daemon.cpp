@@ -11,7 +11,6 @@
 #include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
-#include "host/counter_identification.h"
 #include "platform/directory_lock.h"
 
 namespace curlew {
@@ -31,27 +30,6 @@ constexpr Duration kFileCheckInterval = 2s;
 /// Indexes into the poll entries.
 enum PollIndex : std::size_t { kSignals, kResume, kCompletions, kFirstLink };
 
-HostSettings make_host_settings(const DaemonConfig& config, const CounterDescription& counter,
-                                const std::string& machine_id) {
-  HostSettings settings{.counter_identity = identify_counter(counter, machine_id),
-                        .envelope = config.envelope,
-                        .use_route_floors = config.use_route_floors,
-                        .poll_interval = config.poll_interval,
-                        .min_poll_interval = config.min_poll_interval,
-                        .tolerated_liars = config.tolerated_liars,
-                        .seed = SecureNonceSource().generate_nonce()};
-  for (const ServerConfig& server : config.servers) {
-    settings.servers.push_back({.name = server.name,
-                                .association = server.association,
-                                .min_delays = server.min_delays,
-                                .max_error = server.max_error,
-                                .group = server.group,
-                                .address = server.get_address_text(),
-                                .source_address = server.get_source_text()});
-  }
-  return settings;
-}
-
 }  // namespace
 
 Daemon::Daemon(DaemonContext& context, PublishedPage page)
@@ -70,7 +48,7 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
                       : std::make_shared<HardwareTimestamper>(scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
       storage_(context.platform.open_state_directory(config_.state_directory), completions_),
-      host_settings_(make_host_settings(config_, page_.description, context.machine_id)),
+      host_settings_(make_host_settings()),
       nts_clients_(load_nts_sessions(config_, storage_.get_worker(), log_)),
       links_(make_link_environment()),
       status_{.process_id = ::getpid(),
@@ -202,12 +180,6 @@ LinkEnvironment Daemon::make_link_environment() {
           .nts_clients = &nts_clients_};
 }
 
-void Daemon::copy_lookups_to_settings() {
-  for (std::size_t index = 0; index < links_.size(); ++index) {
-    host_settings_.servers[index].lookup = links_[index].get_lookup().get_result();
-  }
-}
-
 void Daemon::add_outputs() {
   outputs_.push_back(std::make_unique<NtsSessionOutput>(config_, nts_clients_, log_,
                                                         storage_.get_worker(), completions_));
@@ -281,7 +253,8 @@ void Daemon::handle_events() {
       (!links_.has_pending_lookup() || steady_clock::now() >= reload_deadline_)) {
     finish_reload(*std::exchange(pending_config_, std::nullopt));
   }
-  if (std::exchange(needs_address_update_, false)) {
+  // The lookups of a reload take effect together with it.
+  if (!pending_config_ && std::exchange(needs_address_update_, false)) {
     links_.synchronize_addresses(*host_, read_event_counter());
   }
   host_->handle_timer(read_event_counter());
@@ -310,63 +283,6 @@ void Daemon::handle_signals() {
     log_.write_line(LogLevel::kWarn, "{} consented to a time jump{}", sender,
                     has_effect ? "" : ", but none is pending");
     next_status_time_ = {};
-  }
-}
-
-void Daemon::start_reload() {
-  const Result<> posted = reload_worker_.post_task([this, current = config_] {
-    completions_.post_completion([this, config = reload_config(context_.load_config, current)] {
-      handle_loaded_config(config);
-    });
-  });
-  if (!posted) {
-    finish_reload(tl::unexpected(posted.error()));
-  }
-}
-
-void Daemon::handle_loaded_config(const Result<DaemonConfig>& config) {
-  // Each reload is counted, in order.
-  if (pending_config_) {
-    finish_reload(*std::exchange(pending_config_, std::nullopt));
-  }
-  if (!config) {
-    finish_reload(config);
-    return;
-  }
-  // A server whose name has resolved keeps what the host has learned about its address.
-  links_.start_lookups(*config);
-  pending_config_ = *config;
-  reload_deadline_ = steady_clock::now() + kLookupTimeout;
-}
-
-void Daemon::finish_reload(const Result<DaemonConfig>& config) {
-  ++status_.reload_count;
-  status_.reload_error = config ? "" : config.error().message;
-  next_status_time_ = {};
-  if (!config) {
-    log_.write_line(LogLevel::kWarn, "reload failed; keeping the running configuration: {}",
-                    status_.reload_error);
-    return;
-  }
-  const CounterTicks now = read_event_counter();
-  context_.config = *config;
-  page_settings_.apply_config(config_);
-  host_settings_ = make_host_settings(config_, page_.description, context_.machine_id);
-  links_.assign_servers(config_);
-  copy_lookups_to_settings();
-  host_->reconfigure(host_settings_, now);
-  links_.synchronize_addresses(*host_, now);
-  // The previous verdicts have the old indexes.
-  status_.host.servers.clear();
-  publish_status();
-  log_.write_line(LogLevel::kInfo, "reloaded the configuration; servers: {}, tolerated liars: {}",
-                  links_.size(), status_.host.tolerated_liar_count);
-  log_config_warnings();
-}
-
-void Daemon::log_config_warnings() {
-  for (const std::string& warning : config_.warnings) {
-    log_.write_line(LogLevel::kWarn, "{}", warning);
   }
 }
 

@@ -53,6 +53,7 @@ class Daemon final : private HostActions {
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
 
+  [[nodiscard]] HostSettings make_host_settings() const;
   void start_host(const LoadedCalibrations& calibrations);
   /// Replaces the host, as a restart in the same boot does.
   void restart_host(const LoadedCalibrations& calibrations);

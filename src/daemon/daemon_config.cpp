@@ -65,7 +65,7 @@ Result<ServerConfig> parse_server(std::string_view address_text) {
 }
 
 Result<SocketAddress> parse_source_address(std::string_view text) {
-  const Result<SocketAddress> address = parse_socket_address(trim_whitespace(text), 0);
+  Result<SocketAddress> address = parse_socket_address(trim_whitespace(text), 0);
   if (!address || address->get_port() != 0 || address->is_wildcard()) {
     return make_input_error(R"(expected an IP address of this host, without a port, got "{}")",
                             text);

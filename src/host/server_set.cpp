@@ -112,7 +112,7 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
     const ServerIdentity& identity = identities[index];
     ServerState& server = servers_[index];
     if (identity.address != server.address) {
-      set_address(index, identity.address);
+      set_address(index, identity);
     }
     if (identity.is_duplicate) {
       server.association.discard_requests();
@@ -123,16 +123,19 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
   }
 }
 
-void ServerSet::set_address(std::size_t server_index, const std::string& address) {
+void ServerSet::set_address(std::size_t server_index, const ServerIdentity& identity) {
   ServerState& server = servers_[server_index];
   server.association.discard_requests();
-  server.backoff = {poll_interval_, server_index};
+  // A machine's rate limit holds for all of its addresses.
+  if (!identity.has_machine_address(server.address)) {
+    server.backoff = {poll_interval_, server_index};
+  }
   server.poller.reset_path();
-  server.error_limit = ServerErrorLimit(find_healthy_distance(address));
+  server.error_limit = ServerErrorLimit(find_healthy_distance(identity.address));
   server.reviewed_verdict = SourceVerdict::kSilent;
   server.last_drop.reset();
   server.outlier_since.reset();
-  server.address = address;
+  server.address = identity.address;
 }
 
 std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity> identities) const {

@@ -114,7 +114,7 @@ class ServerSet {
   [[nodiscard]] Duration get_poll_interval(const ServerState& server) const;
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void restore_disproof(ServerState& server) const;
-  void set_address(std::size_t server_index, const std::string& address);
+  void set_address(std::size_t server_index, const ServerIdentity& identity);
 
   std::vector<ServerState> servers_;
   Duration poll_interval_{};

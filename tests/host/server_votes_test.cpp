@@ -76,8 +76,9 @@ TEST_F(ServerVotesTest, GroupCountsOnceForAnImplausibleTime) {
   EXPECT_EQ(get_status().limit, ServiceLimit::kImplausibleTime);
 }
 
-TEST_F(ServerVotesTest, NewAddressDoesNotInheritADenial) {
+TEST_F(ServerVotesTest, DenialBelongsToTheMachine) {
   list_machines("0");
+  settings.servers[0].lookup = {{"0.0", "0.1"}};
   start_host();
   machines[0].modify_reading = [](ReferenceReading& reading) {
     reading.leap = LeapIndicator::kUnsynchronized;
@@ -86,6 +87,11 @@ TEST_F(ServerVotesTest, NewAddressDoesNotInheritADenial) {
   };
   run_for(10s);
   ASSERT_EQ(get_status().servers[0].verdict, ServerVerdict::kKissCode);
+  const int request_count = machines[0].request_count;
+  host->select_next_address(0, read_counter());
+  run_for(10s);
+  EXPECT_EQ(machines[0].request_count, request_count);
+
   settings.servers[0].lookup = {{"1.0"}};
   host->reconfigure(settings, read_counter());
   run_for(3s);

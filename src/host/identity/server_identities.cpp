@@ -49,23 +49,17 @@ bool has_many_addresses(const ServerIdentity& server) {
 
 /// A name stands for one machine, unless it has many addresses and shares one with another such
 /// name. Each address of these pool names is a machine.
-ServerMask find_pool_names(Servers servers) {
-  ServerMask pool_names;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    const ServerIdentity& server = servers[index];
-    pool_names[index] =
-        has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& other) {
-          return other.configured_address != server.configured_address &&
-                 has_many_addresses(other) &&
-                 has_common_element(other.lookup.addresses, server.lookup.addresses);
-        });
-  }
-  return pool_names;
+bool is_pool_name(const ServerIdentity& server, Servers servers) {
+  return has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& other) {
+           return other.configured_address != server.configured_address &&
+                  has_many_addresses(other) &&
+                  has_common_element(other.lookup.addresses, server.lookup.addresses);
+         });
 }
 
-std::vector<std::string> get_machine_addresses(const ServerIdentity& server, bool is_pool_name) {
+std::vector<std::string> get_machine_addresses(const ServerIdentity& server) {
   std::vector<std::string> addresses =
-      is_pool_name ? std::vector{server.address} : server.lookup.addresses;
+      server.is_pool_name ? std::vector{server.address} : server.lookup.addresses;
   if (const std::string alias = server.lookup.alias.value_or(""); !alias.empty()) {
     addresses.push_back(alias);
   }
@@ -88,13 +82,13 @@ std::string find_free_address(const ServerIdentity& server,
 }
 
 /// Gives each server one of its addresses, and each pool name a machine of its own if one is free.
-void select_addresses(std::span<ServerIdentity> servers, ServerMask pool_names) {
+void select_addresses(std::span<ServerIdentity> servers) {
   std::vector<std::string> used_addresses;
   // A pool name that has learned its path keeps it, so it selects before those that are searching.
   const auto get_rank = [&](std::size_t index) {
     const ServerIdentity& server = servers[index];
     const bool is_searching = server.path_address.empty() || server.path_address != server.address;
-    return std::pair(pool_names.test(index), is_searching);
+    return std::pair(server.is_pool_name, is_searching);
   };
   std::vector<std::size_t> order(servers.size());
   std::iota(order.begin(), order.end(), std::size_t{0});
@@ -102,18 +96,17 @@ void select_addresses(std::span<ServerIdentity> servers, ServerMask pool_names) 
   for (const std::size_t index : order) {
     ServerIdentity& server = servers[index];
     server.address = find_free_address(
-        server, pool_names[index] ? std::span(used_addresses) : std::span<std::string>());
-    std::ranges::copy(get_machine_addresses(server, pool_names[index]),
-                      std::back_inserter(used_addresses));
+        server, server.is_pool_name ? std::span(used_addresses) : std::span<std::string>());
+    std::ranges::copy(get_machine_addresses(server), std::back_inserter(used_addresses));
   }
 }
 
 /// Sets `is_duplicate` and `vote_index`.
-VoteTable assign_votes(std::span<ServerIdentity> servers, ServerMask pool_names,
+VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
   std::vector<std::vector<std::string>> addresses;
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    addresses.push_back(get_machine_addresses(servers[index], pool_names[index]));
+    addresses.push_back(get_machine_addresses(servers[index]));
   }
   const std::vector<std::size_t> machines =
       find_components(servers.size(), [&](std::size_t first, std::size_t second) {
@@ -147,8 +140,7 @@ VoteTable assign_votes(std::span<ServerIdentity> servers, ServerMask pool_names,
 }
 
 /// Moves each path of `previous` to the server that uses it, and sets `path_address`.
-StateIndexes assign_paths(std::span<ServerIdentity> servers, ServerMask pool_names,
-                          Servers previous) {
+StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
   StateIndexes state_indexes(servers.size());
   const auto take_path = [&](std::size_t index, const std::string& address) {
     const ServerIdentity& server = servers[index];
@@ -156,7 +148,7 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, ServerMask pool_nam
       return candidate.path_address == address && candidate.source_address == server.source_address;
     });
     const std::size_t state_index = match - previous.begin();
-    if (!state_indexes[index] && !server.is_duplicate && server.lookup.has_address(address) &&
+    if (!state_indexes[index] && !server.is_duplicate && server.has_machine_address(address) &&
         match != previous.end() && std::ranges::count(state_indexes, state_index) == 0) {
       state_indexes[index] = state_index;
     }
@@ -165,9 +157,7 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, ServerMask pool_nam
     take_path(index, servers[index].address);
   }
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    if (!pool_names[index]) {
-      take_path(index, servers[index].path_address);
-    }
+    take_path(index, servers[index].path_address);
     servers[index].path_address =
         state_indexes[index] ? previous[*state_indexes[index]].path_address : "";
   }
@@ -246,12 +236,14 @@ StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers
   for (ServerIdentity& server : servers) {
     server.lookup.addresses.resize(std::min(server.lookup.addresses.size(), kMaxAddressCount));
   }
-  const ServerMask pool_names = find_pool_names(servers);
-  select_addresses(servers, pool_names);
-  VoteTable votes = assign_votes(servers, pool_names, tolerated_liars_);
+  for (ServerIdentity& server : servers) {
+    server.is_pool_name = is_pool_name(server, servers);
+  }
+  select_addresses(servers);
+  VoteTable votes = assign_votes(servers, tolerated_liars_);
   // The learned paths may include as many liars as were tolerated then.
   const Servers previous = votes.liar_count >= votes_.liar_count ? Servers(servers_) : Servers();
-  StateIndexes state_indexes = assign_paths(servers, pool_names, previous);
+  StateIndexes state_indexes = assign_paths(servers, previous);
   servers_ = std::move(servers);
   votes_ = std::move(votes);
   return state_indexes;

@@ -47,6 +47,12 @@ struct ServerIdentity {
   /// Whether an earlier server is the same machine, although the configuration does not say so.
   /// Such a server is not polled.
   bool is_duplicate = false;
+  /// Whether each of `lookup.addresses` is another machine. Calibrations do not store it.
+  bool is_pool_name = false;
+
+  [[nodiscard]] bool has_machine_address(const std::string& candidate) const {
+    return is_pool_name ? candidate == address : lookup.has_address(candidate);
+  }
 
   bool operator==(const ServerIdentity&) const = default;
 };
