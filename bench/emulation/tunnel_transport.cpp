@@ -9,6 +9,12 @@
 namespace curlew {
 namespace {
 
+/// A request that comes this soon after the daemon has read a reply is its reaction to that reply.
+/// The emulated counter has 1 GHz.
+constexpr std::uint64_t kMaxReactionTicks = 2'000'000;
+/// A reply that is read later has waited for a paused daemon, and not for the bench.
+constexpr std::uint64_t kMaxBenchLagTicks = 100'000'000;
+
 class TunnelTransport final : public ClientTransport {
  public:
   TunnelTransport(UdpSocket socket, const SocketAddress& relay_address, TransportClocks clocks,
@@ -25,7 +31,7 @@ class TunnelTransport final : public ClientTransport {
   void set_flow_id(FlowId flow_id) override { source_port_ = ports_.open_port(flow_id); }
 
   bool send_request(ByteView bytes) override {
-    const auto counter = static_cast<std::int64_t>(clocks_.read_counter());
+    const auto counter = static_cast<std::int64_t>(take_departure_counter());
     encode_tunnel_packet({.host_index = host_index_,
                           .request_time = counter,
                           .wire_time = counter,
@@ -48,12 +54,28 @@ class TunnelTransport final : public ClientTransport {
         static_cast<std::uint64_t>(packet->header.wire_time) > now) {
       return ReceivedReply{.counter_receive = now};
     }
+    last_reply_ = {static_cast<std::uint64_t>(packet->header.wire_time), now};
     return ReceivedReply{.bytes = packet->payload,
                          .counter_receive = static_cast<std::uint64_t>(packet->header.wire_time),
                          .counter_send = packet->header.request_time};
   }
 
  private:
+  struct ReplyCounters {
+    std::uint64_t arrival;
+    std::uint64_t read;
+  };
+
+  /// The bench delivers a reply milliseconds after its modelled arrival. A reaction leaves at that
+  /// arrival, or it would never find the host awake.
+  std::uint64_t take_departure_counter() {
+    const std::uint64_t now = clocks_.read_counter();
+    const std::optional<ReplyCounters> reply = std::exchange(last_reply_, std::nullopt);
+    const bool is_reaction = reply && now - reply->read < kMaxReactionTicks &&
+                             reply->read - reply->arrival < kMaxBenchLagTicks;
+    return is_reaction ? reply->arrival : now;
+  }
+
   UdpSocket socket_;
   SocketAddress relay_address_;
   TransportClocks clocks_;
@@ -61,6 +83,7 @@ class TunnelTransport final : public ClientTransport {
   /// They start at the real port, which differs after a restart.
   sim::SourcePorts ports_;
   sim::SourcePort source_port_ = 0;
+  std::optional<ReplyCounters> last_reply_;
   ReceiveBatch receive_batch_{1};
   SendBatch send_batch_{1};
   Bytes datagram_;

@@ -77,8 +77,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
   Server& server = servers_[*vote_index];
   discard_retracted_samples(server, exchange);
   if (!rate_bound_ppb_ ||
-      (server.pending &&
-       exchange.counter_receive - server.pending->exchange.counter_receive < kPublicationDelay)) {
+      (server.pending && time - server.pending->delivery_time < kPublicationDelay)) {
     return;
   }
   const std::optional lie_end = liars_.find_last_lie_end(*vote_index, time);
@@ -89,7 +88,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
   if (++server.sample_count > kMinSampleCount) {
     server.published = server.pending;
   }
-  server.pending = {exchange, *rate_bound_ppb_, is_route_compensated_};
+  server.pending = {exchange, time, *rate_bound_ppb_, is_route_compensated_};
   if (lie_end) {
     // The lie may have disproved the declaration.
     server.pending->exchange.min_delays = {};

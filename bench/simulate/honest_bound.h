@@ -34,6 +34,8 @@ class HonestBound {
  private:
   struct Sample {
     Exchange exchange;
+    /// When the estimator got it, which in interleaved mode is a request later.
+    sim::ScenarioTime delivery_time;
     /// Of the last answer before the exchange.
     double rate_bound_ppb;
     bool is_route_compensated;

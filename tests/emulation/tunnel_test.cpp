@@ -42,6 +42,35 @@ TEST(TunnelTransportTest, SuppliesBothCounters) {
   EXPECT_TRUE(deliver_tunnel_packet({42, 700, 800, {}, port}).bytes.empty());
 }
 
+TEST(TunnelTransportTest, ReactionToAReplyLeavesAtItsModelledArrival) {
+  const UdpSocket peer = UdpSocket::open_bound_socket(make_address("127.0.0.1")).value();
+  ReceiveBatch batch(1);
+  std::int64_t now = 0;
+  const auto transport =
+      open_tunnel_transport(peer.get_local_address(), {[&] { return now; }}, 0).value();
+  transport->set_flow_id(0);
+  SocketAddress host_address;
+  const auto send_request = [&] {
+    EXPECT_TRUE(transport->send_request(Bytes(1)));
+    const ReceivedDatagram request = wait_for_datagram(peer, batch);
+    host_address = request.sender;
+    return decode_tunnel_packet(request.bytes).value().header;
+  };
+  constexpr std::int64_t kMillisecond = 1'000'000;
+  for (const auto& [lag_ms, reaction_ms, expected_ms] :
+       {std::array{6, 1, 0}, {6, 3, 9}, {500, 1, 501}}) {
+    const TunnelHeader header = send_request();
+    EXPECT_EQ(header.wire_time, now);
+    Bytes reply;
+    encode_tunnel_packet(header, Bytes(1), reply);
+    ASSERT_TRUE(peer.send_datagram(reply, host_address));
+    now += lag_ms * kMillisecond;
+    EXPECT_FALSE(wait_for_reply(*transport).bytes.empty());
+    now += reaction_ms * kMillisecond;
+    EXPECT_EQ(send_request().wire_time - header.wire_time, expected_ms * kMillisecond);
+  }
+}
+
 class TunnelHandlerTest : public testing::Test {
  protected:
   static constexpr Duration kServiceTime{30};

@@ -43,6 +43,36 @@ TEST(HonestBoundTest, IsATenthAboveTheThirdShortestHonestRoundTrip) {
   EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1105, 5);
 }
 
+TEST(HonestBoundTest, WaitsForPublicationFromTheDeliveryOfAnInterleavedExchange) {
+  const sim::Scenario scenario =
+      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
+  HonestBound bound(scenario, 0);
+  const auto compute_width_us = [&](sim::ScenarioTime time) {
+    const Probe probe{
+        .scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}};
+    return to_microseconds(bound.compute_width(probe, CounterTime{time}).value_or(0s));
+  };
+  const auto deliver_exchanges = [&](sim::ScenarioTime send_time, Duration delay,
+                                     sim::ScenarioTime time) {
+    for (std::size_t index = 2; index < 6; ++index) {
+      const UnixTime server_time{send_time + delay};
+      bound.add_exchange({.server_index = index,
+                          .counter_send = CounterTime{send_time},
+                          .server_receive = server_time,
+                          .server_transmit = server_time,
+                          .counter_receive = CounterTime{send_time + 2 * delay}},
+                         time);
+    }
+  };
+  compute_width_us(0s);
+  for (sim::ScenarioTime time = 2s; time < 60s; time += 2s) {
+    deliver_exchanges(time - 2s, 100us, time);
+  }
+  deliver_exchanges(58s, 10us, 60s);
+  deliver_exchanges(60s, 100us, 60s + 1ms);
+  EXPECT_GT(compute_width_us(60s + 2ms), 200);
+}
+
 TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
   EXPECT_EQ(compute_width(6, 40s), compute_width(6));
   EXPECT_FALSE(compute_width(6, 39s));
