@@ -76,6 +76,6 @@ def build_server_directives(port: int) -> list[str]:
 def write_feed_settings(
     directory: Path, socket_path: str, options: str = "delay 0.002 stratum 11"
 ) -> str:
-    """Writes the `refclock` line that curlewd checks, and returns curlewd's settings for the feed."""
+    """Writes the `refclock` line that curlewd checks, and returns the feed's settings."""
     (directory / "chrony.conf").write_text(f"refclock SOCK {socket_path} {options}\n")
     return f'chrony_socket = "{socket_path}"\nchrony_config = "{directory}/chrony.conf"'

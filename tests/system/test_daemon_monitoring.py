@@ -92,7 +92,11 @@ def test_chronyd_follows_the_sock_output(tmp_path: Path) -> None:
     with tempfile.TemporaryDirectory() as directory, start_scripted_servers(3) as servers:
         for server in servers:
             server.offset_ns = 250_000_000
-        host = Host(tmp_path, get_addresses(servers), write_feed_settings(tmp_path, f"{directory}/curlew.sock"))
+        host = Host(
+            tmp_path,
+            get_addresses(servers),
+            write_feed_settings(tmp_path, f"{directory}/curlew.sock"),
+        )
         with host.start_daemon():
             wait_until(lambda: host.query_json("status").get("output_errors"), "a socket error")
             with start_chronyd(

@@ -92,7 +92,9 @@ def check_server_that_follows_this_hosts_chronyd_is_rejected(directory: Path) ->
     run_shell("ip link set lo up; ip address add 192.0.2.1/32 dev lo")
     with ScriptedServer("192.0.2.1") as server:
         server.header = server.header._replace(stratum=2, reference_id=bytes([192, 0, 2, 1]))
-        host = Host(directory, [server.address], write_feed_settings(directory, "/nonexistent/socket"))
+        host = Host(
+            directory, [server.address], write_feed_settings(directory, "/nonexistent/socket")
+        )
         with host.start_daemon():
             wait_until(
                 lambda: "chrony feed" in host.run_control("sources", "--json").stdout, "the reason"
