@@ -47,3 +47,16 @@ release build, which takes 25 CPU-minutes without it.
 | Fuzzers | 66 | 9 |
 
 The PostgreSQL failover test, which waits for leases, sets the length of the test stage. It now starts first.
+
+## A unity release build
+
+`scripts/build.sh` now makes a new build directory a unity build too. One run of each, without ccache or tests, on a loaded machine:
+
+| | Each file alone | Unity |
+| --- | --- | --- |
+| CPU-minutes | 18.8 | 9.1; the tests add 6.7 |
+| `simulate`, `storm` with 4 hosts, instructions | 8.13 x 10^9 | 8.10 x 10^9 |
+| `simulate`, 24 hosts, CPU seconds in six pairs of runs with equal scores | 6.7 to 7.7 | 6.1 to 7.6 |
+
+`libcurlew` is left out, so its code is byte for byte the same. In the merge, GCC stopped inlining the function that
+appends an event, which cost 13% more instructions; attributes now force it. Only the package build now finds missing includes.

@@ -17,3 +17,7 @@ target_link_options(curlew PRIVATE
 
 # Packing a stamp's fields into a vector register lengthens the critical path of curlew_now().
 set_source_files_properties(c_interface.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
+# The stamp's speed depends on GCC's inlining, so its code is the same in every release build.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  set_target_properties(curlew_client PROPERTIES UNITY_BUILD OFF)
+endif()

@@ -14,8 +14,8 @@ constexpr std::uint32_t kModifiedPcapMagic = 0xa1b2'cd34;
 constexpr std::uint64_t kCaptureNsPerSecond = 1'000'000'000;
 /// The year 2106, past which pcap cannot store a time.
 constexpr std::int64_t kEndOfCaptureSeconds = std::int64_t{1} << 32;
-/// 4,000 inputs take 125 MiB.
-constexpr std::size_t kCaptureBufferSize = std::size_t{32} << 10;
+/// 4,000 inputs take 63 MiB.
+constexpr std::size_t kCaptureBufferSize = std::size_t{16} << 10;
 
 template <typename Number>
 Number load_in_byte_order(std::string_view bytes, std::size_t offset, bool is_big_endian) {

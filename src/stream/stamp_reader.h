@@ -56,9 +56,11 @@ class StampReader {
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
-  /// Returns false if `stamp` is invalid; describe_rejection() gives the cause.
-  [[nodiscard]] bool append_synchronized(EventBatch& batch, const Stamp& stamp,
-                                         std::uint64_t payload) {
+  /// Returns false if `stamp` is invalid; describe_rejection() gives the cause. Without the
+  /// attributes, a unity build calls it for each event.
+  [[nodiscard, gnu::always_inline, gnu::flatten]] bool append_synchronized(EventBatch& batch,
+                                                                           const Stamp& stamp,
+                                                                           std::uint64_t payload) {
     if (stamp.time_ns < stamp.earliest_ns || stamp.time_ns > stamp.latest_ns) {
       return false;
     }
