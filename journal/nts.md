@@ -58,8 +58,8 @@ The added CPU time is 0.02% of a core at six requests a second, so the packet pa
 - 100 daemons with six chronyd servers made 100 handshakes with each server at their first start. They made
   none after being killed and restarted, and none after the servers restarted with `ntsdumpdir`. A handshake
   took about 6 ms of the daemon's CPU time.
-- Through a relay with paired requests from ten source ports, no cookie was reused and no placeholder sent.
-  With 20% loss, one request in seven had a placeholder. A 4 s outage needed no handshake.
+- Through a relay with 65 paired requests a second from 37 source ports, no cookie was reused and no placeholder sent.
+  With 20% loss, one request in four had a placeholder. A 4 s outage needed no handshake.
 - With `ntsrotate 2`, a running daemon needs no second handshake. One that is paused for 7 s gets NAKs and
   needs one, which shows that the keys do rotate in the test.
 - `strace` of a handshake with the system's store showed no system call or address family that the unit's

@@ -80,10 +80,11 @@ class ChronyClient:
 
 
 def measure_clients(namespace: Namespace, directory: Path, arguments: argparse.Namespace) -> None:
+    kinds: list[type[CurlewClient | ChronyClient]] = [CurlewClient, ChronyClient]
     clients = [
         (uses_nts, kind(namespace, directory / f"{kind.name}-{index}-{uses_nts}", authority))
         for index in range(arguments.hosts)
-        for kind in (CurlewClient, ChronyClient)
+        for kind in kinds
         for uses_nts, authority in ((False, None), (True, directory / "authority.pem"))
     ]
     time.sleep(WARMUP_S)
