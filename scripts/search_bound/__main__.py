@@ -4,10 +4,12 @@ import argparse
 import os
 import sys
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from .fabric_generator import draw_fabric_scenario
 from .generator import draw_scenario
 from .replay import VIOLATIONS, WEAKNESSES, Outcome, check_scenario, minimize_scenario
 from .scenario import Scenario, decode_scenario, encode_scenario
@@ -27,8 +29,12 @@ def parse_arguments() -> argparse.Namespace:
     search.add_argument("--count", type=int, default=1000, help="the number of seeds")
     search.add_argument("--jobs", type=int, help="the number of processes; default: all cores")
     search.add_argument("--output-dir", type=Path, help="receives each scenario with a finding")
+    families = search.add_mutually_exclusive_group()
+    families.add_argument(
+        "--fabric", action="store_true", help="draw groups, multipath routes and coupled faults"
+    )
     # Off by default, because floors are known to fail it; see journal/independent-search.md.
-    search.add_argument(
+    families.add_argument(
         "--excess-lie", action="store_true", help="check the recovery from too many liars"
     )
     check = commands.add_parser("check", help="check one scenario")
@@ -54,9 +60,11 @@ def read_scenario(path: Path) -> Scenario:
     return scenario
 
 
-def check_seed(curlewctl: Path, has_excess_lie: bool, seed: int) -> dict[str, Outcome]:
+def check_seed(
+    curlewctl: Path, draw_family: Callable[[int, bool], Scenario], seed: int
+) -> dict[str, Outcome]:
     return {
-        variant: check_scenario(curlewctl, draw_scenario(seed, has_declarations, has_excess_lie))
+        variant: check_scenario(curlewctl, draw_family(seed, has_declarations))
         for variant, has_declarations in VARIANTS.items()
     }
 
@@ -80,21 +88,20 @@ def search_seeds(arguments: argparse.Namespace) -> set[str]:
     seeds = range(arguments.seed, arguments.seed + arguments.count)
     query_counts = {variant: Counter[str]() for variant in VARIANTS}
     trace_counts = {variant: Counter[str]() for variant in VARIANTS}
+    draw_family: Callable[[int, bool], Scenario] = draw_fabric_scenario
+    if not arguments.fabric:
+        draw_family = partial(draw_scenario, has_excess_lie=arguments.excess_lie)
     if arguments.output_dir:
         arguments.output_dir.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        results = executor.map(
-            partial(check_seed, arguments.curlewctl, arguments.excess_lie), seeds
-        )
+        results = executor.map(partial(check_seed, arguments.curlewctl, draw_family), seeds)
         for seed, outcomes in zip(seeds, results, strict=True):
             for variant, outcome in outcomes.items():
                 print_findings(f"{seed}-{variant}", outcome)
                 query_counts[variant].update(outcome.query_counts)
                 trace_counts[variant].update(outcome.findings.keys())
                 if outcome.findings and arguments.output_dir:
-                    text = encode_scenario(
-                        draw_scenario(seed, VARIANTS[variant], arguments.excess_lie)
-                    )
+                    text = encode_scenario(draw_family(seed, VARIANTS[variant]))
                     (arguments.output_dir / f"{seed}-{variant}.json").write_text(text)
     for variant, counts in trace_counts.items():
         print(f"{variant}: {format_shares(query_counts[variant])}")

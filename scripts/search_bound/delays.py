@@ -139,7 +139,7 @@ DELAY_PROCESSES: dict[str, Callable[[Generator, Fault, Floats], Floats]] = {
     "pause_frames": draw_pause_frames,
 }
 # The processes that gain or lose delay gradually at any time, and not only in the fault's ramps.
-WANDERING_KINDS = ("brownian_queue", "time_slot_wait", "window_limited_flows")
+WANDERING_KINDS = ("brownian_queue", "time_slot_wait", "window_limited_flows", "paced_sender")
 RISING_KINDS = (*WANDERING_KINDS, "cubic_flow")
 FALLING_KINDS = (*WANDERING_KINDS, "draining_bursts")
 

@@ -1,5 +1,7 @@
 """Counters whose rate stays inside the default oscillator envelope."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.random import Generator
 
@@ -13,7 +15,9 @@ MAX_DEVIATION = 15e-6 * ENVELOPE_SHARE
 MAX_SLEW_PER_S = 0.1e-6 * ENVELOPE_SHARE
 
 
-def draw_deviations(random: Generator, kind: str, second_count: int) -> Floats:
+def draw_deviations(
+    random: Generator, kind: str, second_count: int, load_changes_s: Sequence[int]
+) -> Floats:
     """Returns the rate's deviation from its baseline at each whole second."""
     # The rate approaches a target with a time constant. Targets change after a mean interval.
     amplitude, time_constant_s, interval_s = {
@@ -22,10 +26,17 @@ def draw_deviations(random: Generator, kind: str, second_count: int) -> Floats:
         "load_steps": (draw_log_uniform(random, 0.5e-6, 6e-6), 60.0, 200.0),
         "max_slew": (MAX_DEVIATION, 1.0, draw_log_uniform(random, 10, 400)),
         "rare_max_slew": (MAX_DEVIATION, 1.0, 700.0),
+        "host_load": (MAX_DEVIATION, 1.0, np.inf),
     }[kind]
+    if kind == "host_load":
+        amplitude *= draw_log_uniform(random, 0.03, 1)
+        time_constant_s = draw_log_uniform(random, 1, 200)
     target = deviation = amplitude * draw_element(random, (-1, 1))
     deviations = []
-    for has_new_target in (random.random(second_count) < 1 / interval_s).tolist():
+    has_new_targets = random.random(second_count) < 1 / interval_s
+    if kind == "host_load":
+        has_new_targets = np.isin(np.arange(second_count), load_changes_s)
+    for has_new_target in has_new_targets.tolist():
         target = -target if has_new_target else target
         slew = (target - deviation) / time_constant_s
         deviation += max(-MAX_SLEW_PER_S, min(MAX_SLEW_PER_S, slew))
@@ -36,10 +47,12 @@ def draw_deviations(random: Generator, kind: str, second_count: int) -> Floats:
 class Oscillator:
     """A rate that is linear within each second, and its exact integral. Positive is fast."""
 
-    def __init__(self, random: Generator, kind: str, duration_s: float) -> None:
+    def __init__(
+        self, random: Generator, kind: str, duration_s: float, load_changes_s: Sequence[int] = ()
+    ) -> None:
         baseline_share = draw_element(random, (-1, 1, *random.uniform(-0.2, 0.2, 6)))
         baseline = baseline_share * (MAX_RATE - MAX_DEVIATION)
-        self.rates = baseline + draw_deviations(random, kind, int(duration_s) + 2)
+        self.rates = baseline + draw_deviations(random, kind, int(duration_s) + 2, load_changes_s)
         self.offsets_s = np.cumsum(np.append(0, (self.rates[:-1] + self.rates[1:]) / 2))
 
     def compute_rates(self, times_s: Floats) -> Floats:

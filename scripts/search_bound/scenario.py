@@ -51,6 +51,8 @@ class Server:
     # The error is a cosine whose amplitude is this signed share of the root distance.
     error_share: float
     error_period_s: float
+    # Servers of one group share a vote.
+    group: str = ""
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class Scenario:
     faults: list[Fault]
     # Until this time, the liar window may hold too many liars, so answers may be wrong.
     fault_model_start_s: float = 0
+    # The seconds at which the oscillator `host_load` reverses its deviation.
+    load_changes_s: Sequence[int] = ()
 
 
 @dataclass

@@ -6,6 +6,7 @@ import numpy as np
 
 from .availability import apply_availability_fault
 from .delays import DELAY_PROCESSES, apply_delay
+from .fabric_faults import CLIENT_REACTIONS, FABRIC_FAULTS, apply_fabric_fault
 from .lies import LIES, apply_lie
 from .oscillator import Oscillator
 from .scenario import FORWARD, REVERSE, Exchanges, Floats, Integers, Mask, Scenario, Server
@@ -21,6 +22,7 @@ CLEAN_MAX_AGE_S = 5
 CLEAN_MAJORITY_DURATION_S = 30
 HEADER = (
     "kind,server,counter_send,server_receive_ns,server_transmit_ns,counter_receive,root_distance_ns"
+    ",group"
 )
 
 
@@ -32,7 +34,7 @@ class Trace:
     query_s: Floats
     true_time_ns: Integers
     true_rate_ppb: Floats
-    # Whether most servers have given recent clean exchanges for CLEAN_MAJORITY_DURATION_S.
+    # Whether most votes have given recent clean exchanges for CLEAN_MAJORITY_DURATION_S.
     has_clean_majority: Mask
     is_inside_fault_model: Mask
 
@@ -66,13 +68,17 @@ def build_exchanges(scenario: Scenario, server_index: int, oscillator: Oscillato
         poll_stride=np.full(count, stride),
         is_lost=np.zeros(count, dtype=np.bool_),
     )
-    # Lies come last, because they depend on the delays.
-    for fault in sorted(scenario.faults, key=lambda fault: fault.kind in LIES):
+    # The client's reactions and then the lies come last, because they depend on the delays.
+    for fault in sorted(
+        scenario.faults, key=lambda fault: (fault.kind in LIES, fault.kind in CLIENT_REACTIONS)
+    ):
         affected = exchanges.select_interval(fault.start_s, fault.end_s)
         if server_index not in fault.servers or len(affected.send_s) < 2:
             continue
         if fault.kind in DELAY_PROCESSES:
             apply_delay(fault, server_index, affected)
+        elif fault.kind in FABRIC_FAULTS:
+            apply_fabric_fault(fault, server_index, server, affected)
         elif fault.kind in LIES:
             apply_lie(fault, server, scenario.has_declarations, affected)
         else:
@@ -101,11 +107,13 @@ def has_recent_event(events_s: Floats, query_s: Floats, max_age_s: float) -> Mas
 
 def build_trace(scenario: Scenario) -> Trace:
     random = np.random.default_rng([scenario.seed, 2])
-    oscillator = Oscillator(random, scenario.oscillator, scenario.duration_s)
+    oscillator = Oscillator(
+        random, scenario.oscillator, scenario.duration_s, scenario.load_changes_s
+    )
     query_count = int(scenario.duration_s / QUERY_INTERVAL_S)
     queries_s = [QUERY_INTERVAL_S * (np.arange(query_count) + random.random(query_count))]
     rows = [HEADER + scenario.has_declarations * ",min_forward_delay_ns,min_reverse_delay_ns"]
-    clean_arrivals_s = []
+    clean_arrivals_s: dict[str | int, Floats] = {}
     for index, server in enumerate(scenario.servers):
         exchanges = build_exchanges(scenario, index, oscillator)
         receive_s, transmit_s, arrival_s = compute_timestamps(server, exchanges)
@@ -116,7 +124,7 @@ def build_trace(scenario: Scenario) -> Trace:
             read_counter(oscillator, arrival_s),
             round_to_ns(exchanges.root_distance_s),
         )
-        row_format = f"exchange,s{index},%d,%d,%d,%d,%d"
+        row_format = f"exchange,s{index},%d,%d,%d,%d,%d,{server.group}"
         if scenario.has_declarations:
             row_format += "".join(f",{int(value * 1e9)}" for value in server.declared_delays_s)
         rows += map(row_format.__mod__, zip(*(column.tolist() for column in columns), strict=True))
@@ -134,22 +142,26 @@ def build_trace(scenario: Scenario) -> Trace:
             & ~exchanges.lie_s.any(axis=0)
             & (exchanges.root_distance_s == server.root_distance_s)
         )
-        clean_arrivals_s.append(arrival_s[is_clean])
+        vote = server.group or index
+        clean_arrivals_s[vote] = np.append(clean_arrivals_s.get(vote, []), arrival_s[is_clean])
 
     for fault in scenario.faults:
         if fault.kind == "restart":
             times_s = np.array([fault.start_s - fault.size_s, fault.end_s])
-            row_format = "restart,,%d,,,%d," + scenario.has_declarations * ",,"
+            row_format = "restart,,%d,,,%d,," + scenario.has_declarations * ",,"
             rows.append(row_format % tuple(read_counter(oscillator, times_s)))
 
     query_s = np.sort(np.concatenate(queries_s))
-    query_format = "query,,,,,%d," + scenario.has_declarations * ",,"
+    query_format = "query,,,,,%d,," + scenario.has_declarations * ",,"
     rows += map(query_format.__mod__, read_counter(oscillator, query_s).tolist())
     clean_counts = np.sum(
-        [has_recent_event(times_s, query_s, CLEAN_MAX_AGE_S) for times_s in clean_arrivals_s],
+        [
+            has_recent_event(times_s, query_s, CLEAN_MAX_AGE_S)
+            for times_s in clean_arrivals_s.values()
+        ],
         axis=0,
     )
-    minority_s = np.append(0, query_s[2 * clean_counts <= len(scenario.servers)])
+    minority_s = np.append(0, query_s[2 * clean_counts <= len(clean_arrivals_s)])
     return Trace(
         text="\n".join(rows) + "\n",
         query_s=query_s,

@@ -3,14 +3,17 @@
 import json
 import os
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 from programs import BUILD_DIRECTORY, PROGRAM_DIRECTORY, SOURCE_DIRECTORY, run_program
+from search_bound.fabric_generator import draw_fabric_scenario
 from search_bound.generator import draw_scenario
 from search_bound.oscillator import Oscillator
+from search_bound.scenario import Scenario
 from search_bound.trace import build_exchanges, compute_timestamps, has_recent_event
 
 SERVER = {
@@ -60,25 +63,33 @@ def test_past_failure_has_no_violation(path: Path) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope() -> None:
+@pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario])
+def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope(
+    draw_family: Callable[[int, bool], Scenario],
+) -> None:
     for seed in range(150):
-        scenario = draw_scenario(seed, has_declarations=True)
+        scenario = draw_family(seed, True)
         duration_s = scenario.duration_s
-        oscillator = Oscillator(np.random.default_rng(seed), scenario.oscillator, duration_s)
+        oscillator = Oscillator(
+            np.random.default_rng(seed), scenario.oscillator, duration_s, scenario.load_changes_s
+        )
         times_s = np.arange(duration_s, dtype=float)
         rates = np.diff(oscillator.compute_offsets(times_s))
         assert np.abs(rates).max() < 500e-6
         assert np.ptp(rates) < 30e-6
         assert np.abs(np.diff(rates)).max() < 0.1e-6
 
-        liar_counts = np.zeros(len(times_s))
+        is_liar_by_vote: dict[str | int, Any] = {}
         for index, server in enumerate(scenario.servers):
             exchanges = build_exchanges(scenario, index, oscillator)
             receive_s, transmit_s, arrival_s = compute_timestamps(server, exchanges)
             forward_s = receive_s - exchanges.send_s - server.declared_delays_s[0]
             reverse_s = arrival_s - transmit_s - server.declared_delays_s[1]
             is_lie = np.minimum(forward_s, reverse_s) < -exchanges.root_distance_s
-            liar_counts += has_recent_event(arrival_s[is_lie], times_s, 181)
+            vote = server.group or index
+            is_liar = has_recent_event(arrival_s[is_lie], times_s, 181)
+            is_liar_by_vote[vote] = is_liar | is_liar_by_vote.get(vote, False)
+        liar_counts = np.sum(list(is_liar_by_vote.values()), axis=0)
         assert liar_counts.max() <= scenario.tolerated_liars, f"seed {seed}"
 
 
