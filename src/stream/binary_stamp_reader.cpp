@@ -125,7 +125,8 @@ class BinaryStampReader final : public StampReader {
                                 sizeof(StampRecord));
   }
 
-  Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
+  /// In a unity build, GCC would otherwise call emplace_back() for each event.
+  [[gnu::flatten]] Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
     constexpr std::uint64_t kBufferRecordCount = 2048;
     if (record_index_ >= end_index_) {
       return false;

@@ -176,16 +176,14 @@ Result<> CaptureReader::parse_interface(std::string_view body) {
   if (body.size() < kFixedSize) {
     return make_packet_error("an interface description is shorter than its fields");
   }
-  CaptureInterface interface {
-    .link_type = load_number<std::uint16_t>(body, 0),
-    .snapshot_size = load_number<std::uint32_t>(body, 4),
-    .section_index = static_cast<std::uint32_t>(timebases_.size())
-  };
+  CaptureInterface described{.link_type = load_number<std::uint16_t>(body, 0),
+                             .snapshot_size = load_number<std::uint32_t>(body, 4),
+                             .section_index = static_cast<std::uint32_t>(timebases_.size())};
   Timebase timebase;
   CURLEW_RETURN_IF_ERROR(
       parse_options(body.substr(kFixedSize), [&](PcapngOption code, std::string_view value) {
         if (code == PcapngOption::kInterfaceName) {
-          interface.name = value.substr(0, std::min(kMaxNameSize, value.find('\0')));
+          described.name = value.substr(0, std::min(kMaxNameSize, value.find('\0')));
         } else if (code == PcapngOption::kTimeResolution) {
           timebase.ticks_per_second = value.size() == 1 ? compute_ticks_per_second(value[0]) : 0;
         } else if (code == PcapngOption::kTimeOffset) {
@@ -201,13 +199,13 @@ Result<> CaptureReader::parse_interface(std::string_view body) {
                                      ? kCaptureNsPerSecond / timebase.ticks_per_second
                                      : 0);
   timebase.interface_index =
-      static_cast<std::uint32_t>(std::ranges::find(interfaces_, interface) - interfaces_.begin());
+      static_cast<std::uint32_t>(std::ranges::find(interfaces_, described) - interfaces_.begin());
   if (timebase.interface_index == kMaxInterfaceCount) {
     return make_packet_error(
         fmt::format("the file exceeds the limit of {} interfaces", kMaxInterfaceCount));
   }
   if (timebase.interface_index == interfaces_.size()) {
-    interfaces_.push_back(std::move(interface));
+    interfaces_.push_back(std::move(described));
   }
   timebases_.push_back(timebase);
   return {};

@@ -66,6 +66,7 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   }
   CURLEW_RETURN_IF_ERROR(identify_sources(readers));
   std::vector<MergeSource> sources;
+  sources.reserve(readers.size());
   for (std::unique_ptr<StampReader>& reader : readers) {
     sources.emplace_back(std::move(reader), shared->options,
                          options.buffer_byte_count / paths.size(), shared->scratch_file);

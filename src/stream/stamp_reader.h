@@ -57,10 +57,9 @@ class StampReader {
 
  protected:
   /// Returns false if `stamp` is invalid; describe_rejection() gives the cause. Without the
-  /// attributes, a unity build calls it for each event.
-  [[nodiscard, gnu::always_inline, gnu::flatten]] bool append_synchronized(EventBatch& batch,
-                                                                           const Stamp& stamp,
-                                                                           std::uint64_t payload) {
+  /// attribute, a unity build calls it for each event.
+  [[nodiscard, gnu::always_inline]] bool append_synchronized(EventBatch& batch, const Stamp& stamp,
+                                                             std::uint64_t payload) {
     if (stamp.time_ns < stamp.earliest_ns || stamp.time_ns > stamp.latest_ns) {
       return false;
     }

@@ -4,8 +4,8 @@ import csv
 import gzip
 import json
 import os
-import sys
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np

@@ -56,8 +56,13 @@ def test_each_event_is_written_once(tmp_path: Path, script: str, is_complete: bo
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], is_complete)
 
 
-def test_second_process_to_continue_the_file_gets_an_error(tmp_path: Path) -> None:
-    script = """
+@pytest.mark.parametrize("max_file_size", [0, 168], ids=["open file", "between rotated files"])
+def test_second_process_to_continue_the_file_gets_an_error(
+    tmp_path: Path, max_file_size: int
+) -> None:
+    script = f"""
+writer = curlew.StampWriter("shared", max_file_size={max_file_size})
+append_event(1)
 if os.fork() == 0:
     append_event(2)
     sys.exit()
@@ -70,7 +75,7 @@ except OSError as error:
 sys.exit("close() succeeded")
 """
     run_script(tmp_path, script)
-    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+    assert merge_event_ids(*tmp_path.glob("shared*")) == ([1, 2], True)
 
 
 @pytest.mark.parametrize("continuing_process", ["child", "parent"])
@@ -88,25 +93,6 @@ os._exit(child_id and os.waitstatus_to_exitcode(os.wait()[1]))
 """
     run_script(tmp_path, script)
     assert merge_event_ids(*tmp_path.glob("aged.*")) == ([1, 2], True)
-
-
-def test_only_one_process_continues_a_finished_rotated_file(tmp_path: Path) -> None:
-    script = """
-writer = curlew.StampWriter("full", max_file_size=168)
-append_event(1)
-if os.fork() == 0:
-    append_event(2)
-    sys.exit()
-os.wait()
-append_event(3)
-try:
-    writer.close()
-except OSError as error:
-    sys.exit(error.errno != errno.EBUSY)
-sys.exit("close() succeeded")
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(*tmp_path.glob("full.*")) == ([1, 2], True)
 
 
 def test_close_syncs_the_directory_of_the_file_after_chdir(tmp_path: Path) -> None:
