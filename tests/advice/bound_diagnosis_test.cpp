@@ -30,12 +30,22 @@ TEST_F(BoundDiagnosisTest, NamesTheQueuedDirection) {
   BoundDiagnosis diagnosis = diagnose(100us);
   EXPECT_EQ(diagnosis.cause, BoundCause::kForwardQueue);
   EXPECT_EQ(diagnosis.description, "requests to b1 wait 480us in queues");
-  EXPECT_EQ(diagnosis.size, 100us);
+  EXPECT_EQ(diagnosis.size, 132us);
 
   std::swap(remote.forward_queueing, remote.reverse_queueing);
   diagnosis = diagnose(100us);
   EXPECT_EQ(diagnosis.cause, BoundCause::kReverseQueue);
   EXPECT_EQ(diagnosis.description, "replies from b1 wait 480us in queues");
+}
+
+TEST_F(BoundDiagnosisTest, StandingQueueIsNoLongerRoute) {
+  *remote.min_round_trip += 1500us;
+  remote.route_increase = 1500us;
+  remote.forward_queueing = 1000us;
+  EXPECT_EQ(diagnose().cause, BoundCause::kForwardQueue);
+  EXPECT_EQ(compute_route_excess(remote, paths), 0us);
+  remote.forward_queueing = 300us;
+  EXPECT_EQ(diagnose().cause, BoundCause::kLongerRoute);
 }
 
 TEST_F(BoundDiagnosisTest, WidthWithoutAQueueIsDrift) {

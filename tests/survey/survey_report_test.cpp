@@ -48,7 +48,7 @@ TEST_F(SurveyReportTest, PredictsAndNamesQueuesThatComeAndGo) {
   };
   const SurveyReport report = make_report();
   EXPECT_NEAR(report.prediction.share_within_target, 0.65, 0.15);
-  EXPECT_THAT(report.diagnosis.value().server_name, testing::StartsWith("b"));
+  EXPECT_EQ(report.diagnosis.value().cause, BoundCause::kReverseQueue);
 }
 
 TEST_F(SurveyReportTest, NamesTheHostsLatencyAndAdvisesNoDeclaration) {

@@ -1,9 +1,26 @@
-"""The Prometheus alert rules."""
+"""The Prometheus alert rules, on recorded series and on running hosts."""
 
+import contextlib
+import http.client
 import json
+import subprocess
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from socket import SOCK_STREAM
+from typing import Any
 
-from prometheus import ALERT_RULES, run_promtool
+from curlew_daemon import Host
+from programs import find_free_port, start_program, wait_until
+from prometheus import ALERT_RULES, PROMETHEUS, run_promtool
+from scripted_server import ScriptedServer, start_scripted_servers
+
+# The longest that the rules support.
+SCRAPE_INTERVAL_S = 15
+HOSTS_PER_SITE = 2
+
+# The summary of each firing alert, by its name, site and server.
+Alerts = dict[tuple[str, str, str], str]
 
 
 def test_alert_rules() -> None:
@@ -35,3 +52,107 @@ def test_one_lying_server_gives_one_alert_for_the_site(tmp_path: Path) -> None:
     document = {"rule_files": [str(ALERT_RULES)], "evaluation_interval": "5s", "tests": [test]}
     path.write_text(json.dumps(document))
     run_promtool("test", "rules", path)
+
+
+def start_site(
+    stack: contextlib.ExitStack, directory: Path, settings: str
+) -> tuple[list[ScriptedServer], list[str]]:
+    """Returns six servers, named s0 to s5, and the exporters' addresses of their hosts."""
+    servers = stack.enter_context(start_scripted_servers(6))
+    settings += '\nlog_level = "warn"\n' + "".join(
+        f'[[server]]\naddress = "{server.address}"\nname = "s{index}"\n'
+        for index, server in enumerate(servers)
+    )
+    addresses = []
+    for host_index in range(HOSTS_PER_SITE):
+        (directory / str(host_index)).mkdir(parents=True)
+        host = Host(directory / str(host_index), [], settings)
+        stack.enter_context(host.start_daemon())
+        host.wait_for_sync()
+        options = ["--serve", "--listen=127.0.0.1:0", f"--runtime-dir={host.runtime_directory}"]
+        exporter = stack.enter_context(
+            start_program("curlewctl", "metrics", *options, stdout=subprocess.PIPE)
+        )
+        assert exporter.stdout is not None
+        addresses.append(exporter.stdout.readline().split()[-1])
+    return servers, addresses
+
+
+@contextlib.contextmanager
+def start_prometheus(
+    directory: Path, site_targets: dict[str, list[str]]
+) -> Iterator[Callable[[str], Any]]:
+    """Yields a function that returns the data of a path of the HTTP API."""
+    groups = [{"targets": value, "labels": {"site": key}} for key, value in site_targets.items()]
+    config = {
+        "global": {"scrape_interval": f"{SCRAPE_INTERVAL_S}s"},
+        "rule_files": [str(ALERT_RULES)],
+        "scrape_configs": [{"job_name": "curlew", "static_configs": groups}],
+    }
+    (directory / "prometheus.yml").write_text(json.dumps(config))
+    address = f"127.0.0.1:{find_free_port(SOCK_STREAM)}"
+
+    def query_api(path: str) -> Any:
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            try:
+                connection.request("GET", f"/api/v1/{path}")
+            except ConnectionRefusedError:
+                return None
+            response = connection.getresponse()
+            return json.load(response)["data"] if response.status == 200 else None
+
+    with start_program(
+        PROMETHEUS,
+        *(f"--config.file={directory}/prometheus.yml", f"--storage.tsdb.path={directory}/data"),
+        *(f"--web.listen-address={address}", "--log.level=warn"),
+    ):
+        wait_until(lambda: query_api("alerts"), "Prometheus")
+        yield query_api
+
+
+def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as stack:
+        servers, faulty_targets = start_site(stack, tmp_path / "faulty", "")
+        # Scripted servers on a loaded machine may not keep the default tolerance.
+        quiet_targets = start_site(stack, tmp_path / "quiet", 'tolerance = "800us"')[1]
+        query_api = stack.enter_context(
+            start_prometheus(tmp_path, {"faulty": faulty_targets, "quiet": quiet_targets})
+        )
+
+        def get_alerts() -> Alerts:
+            return {
+                (labels["alertname"], labels["site"], labels.get("server", "")): summary
+                for labels, summary in (
+                    (alert["labels"], alert["annotations"]["summary"])
+                    for alert in query_api("alerts")["alerts"]
+                )
+            }
+
+        # The hosts learn their routes meanwhile.
+        wait_until(
+            lambda: len(query_api("query?query=up+offset+15s")["result"]) == 2 * HOSTS_PER_SITE,
+            "two scrapes of each host",
+        )
+        assert not [key for key in get_alerts() if key[0].startswith("CurlewServer")]
+
+        servers[0].is_silent = True
+        servers[1].offset_ns = servers[2].offset_ns = 200_000_000
+        for server in servers[3:]:
+            server.forward_delay_ns = 3_000_000
+        fault_time = time.monotonic()
+        expected = {
+            ("CurlewServerUnreachable", "faulty", "s0"),
+            *(("CurlewServerWrong", "faulty", name) for name in ("s1", "s2")),
+            *(("CurlewRouteLonger", "faulty", name) for name in ("s3", "s4", "s5")),
+            ("CurlewBoundWide", "faulty", ""),
+        }
+
+        def get_expected_alerts() -> Alerts:
+            alerts = get_alerts()
+            has_cause = "longer_route" in alerts.get(("CurlewBoundWide", "faulty", ""), "")
+            return alerts if has_cause and expected <= alerts.keys() else {}
+
+        alerts = wait_until(get_expected_alerts, "an alert for each fault", timeout=60)
+        print(f"all alerts fired within {time.monotonic() - fault_time:.0f} s")
+        assert {key for key in alerts if key[0].startswith("CurlewServer")} <= expected
+        assert query_api('query?query=count_over_time(ALERTS{site="quiet"}[1h])')["result"] == []

@@ -19,6 +19,9 @@ static_assert(kCauseNames.size() == kBoundCauseCount);
 /// One way. A network stack and a core's wake-up stay below it, so more is distance.
 constexpr Duration kMaxHostLatency = std::chrono::microseconds{75};
 
+/// Smaller queues are empty often enough for the lowest round trip to be that of the route.
+constexpr Duration kMinStandingQueue = std::chrono::microseconds{300};
+
 /// The parts of one server's half width, by cause.
 struct CauseSizes {
   std::array<Duration, kBoundCauseCount> sizes{};
@@ -50,7 +53,15 @@ CauseSizes split_half_width(const PathDescription& path, std::span<const PathDes
   const Duration server_error = path.root_distance.value_or(Duration::zero());
   sizes[kServerError] = server_error;
 
+  const Duration queueing = path.forward_queueing + path.reverse_queueing;
   Duration delay = path.get_undeclared_delay();
+  // Behind a deep queue, even the lowest round trip has waited. A longer route adds no variation.
+  const bool has_standing_queue = queueing >= std::max(delay / 2, kMinStandingQueue);
+  if (has_standing_queue) {
+    delay = Duration::zero();
+  }
+  Duration variable_part = path.half_width.value_or(Duration::zero()) - delay - server_error;
+
   sizes[kLongerRoute] = take_part(delay, path.route_increase / 2);
   const Duration common_delay = take_part(delay, find_common_delay(paths));
   sizes[common_delay <= kMaxHostLatency ? kHostLatency : kDistance] = common_delay;
@@ -63,10 +74,8 @@ CauseSizes split_half_width(const PathDescription& path, std::span<const PathDes
   sizes[path.is_declared() && !path.is_surveyed ? kLongerRoute : kDistance] += delay;
 
   // Queues also make good exchanges rare, so the drift since the last one counts toward them.
-  Duration variable_part =
-      path.half_width.value_or(Duration::zero()) - path.get_undeclared_delay() - server_error;
   sizes[path.forward_queueing >= path.reverse_queueing ? kForwardQueue : kReverseQueue] =
-      take_part(variable_part, (path.forward_queueing + path.reverse_queueing) / 2);
+      take_part(variable_part, has_standing_queue ? variable_part : queueing / 2);
   sizes[kDrift] = std::max(variable_part, Duration::zero());
   return sizes;
 }

@@ -1,7 +1,6 @@
 #include "apps/curlewctl/survey/bound_prediction.h"
 
 #include <algorithm>
-#include <functional>
 #include <set>
 #include <utility>
 
@@ -24,15 +23,14 @@ Duration compute_bound(const Estimate& estimate, Duration age) {
                   bound.latest - estimate.time + compute_drift(estimate.rate, bound.min_rate));
 }
 
-/// Keeps the last exchange of each train, which leaves the highest rate at which a daemon polls.
-/// The result is in order of arrival.
+/// Keeps the first exchange of each train, which meets the queues as a daemon's poll does, and sorts
+/// by arrival.
 void thin_exchanges(std::vector<SurveyExchange>& exchanges) {
-  std::ranges::stable_sort(exchanges, std::greater{}, &Exchange::counter_receive);
+  std::ranges::stable_sort(exchanges, {}, &Exchange::counter_receive);
   std::set<std::pair<std::size_t, std::uint32_t>> trains;
   std::erase_if(exchanges, [&trains](const SurveyExchange& exchange) {
     return !trains.emplace(exchange.server_index, exchange.train_index).second;
   });
-  std::ranges::reverse(exchanges);
 }
 
 std::optional<Duration> find_median(std::vector<Duration> values) {
