@@ -55,8 +55,26 @@ puts 10% of the packets within 10 us of its minimum, and still passes as distanc
 ## The prediction
 
 The advice used to assume empty queues. The survey now runs the production estimator on its own exchanges.
-The first version used all three packets of each train, three times what a daemon may send.
+
+These are percentages of the time within 50 us behind the 3 ms queue, for one run each:
+
+| Load | From each train's last packet; a daemon two minutes later | From its first packet; a daemon in the same minute |
+| --- | --- | --- |
+| Four CUBIC flows | 100; 6 | 38; 51 |
+| Four BBR flows | 80; 0 | 30; 39 |
+| Four flows each way | 100; 58 | 47; 53 |
+| One flow with a 24 KiB window | 100; 7 | 83; 76 |
+| One flow with a 12 KiB window | 100; 68 | 100; 97 |
+| Long path, 60 Mbit/s of UDP | 100; 100 | 92; 100 |
+
+The columns differ in two ways, and in the daemon's estimator. With the first packet and a daemon two minutes
+later, the mean prediction for CUBIC was 66 against 5. The survey and the TCP flows shared cores, so the survey may itself have
+opened gaps in the queue. A train's later packets are not independent samples of the queue, so the first is used.
 
 It first named the queued direction from its own delays at the centre of each window's polygon. A reverse queue
 that filled half of a window moved the centre, and was named as a forward queue. The estimator's queueing figures
 replaced that, so `status` and the survey share one diagnosis.
+
+Behind a TCP queue the lowest recent round trip rises too, and `status` named a longer route or a missing
+declaration in most samples. A route adds no variation, so a path whose queueing is at least 300 us and a
+quarter of its undeclared round trip now counts as queued.
