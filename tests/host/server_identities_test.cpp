@@ -64,12 +64,12 @@ TEST(ServerIdentitiesTest, DualStackNameJoinsBothOfItsAddressesInAnyOrder) {
 TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
   const Addresses pool{"a", "b", "c", "d"};
   ServerIdentities identities = make_identities(make_resolved_servers({pool, pool, pool}));
-  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "c"}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "c", "b"}));
   for (std::size_t index = 0; index < 3; ++index) {
     std::ignore = identities.confirm_path(index);
   }
   EXPECT_EQ(identities.select_next_address(0), (StateIndexes{std::nullopt, 1, 2}));
-  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"d", "b", "c"}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"d", "c", "b"}));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
 
   identities = make_identities(make_resolved_servers({pool, pool, pool, pool, {"a"}}));

@@ -1,6 +1,7 @@
 #include "host/identity/server_identities.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 #include <utility>
 
@@ -66,38 +67,44 @@ std::vector<std::string> get_machine_addresses(const ServerIdentity& server) {
   return addresses;
 }
 
-/// Returns the server's first address, from `server.address` on, that is not in `used_addresses`.
-/// If all are, the server keeps its address.
-std::string find_free_address(const ServerIdentity& server,
-                              std::span<const std::string> used_addresses) {
+/// Returns whether no other server uses the machine at `address`.
+bool is_address_free(const std::string& address, const ServerIdentity& server, Servers servers) {
+  return std::ranges::none_of(servers, [&](const ServerIdentity& other) {
+    return &other != &server &&
+           (other.has_machine_address(address) || other.lookup.alias == address);
+  });
+}
+
+/// Moves `server` to the address after its own, if it has one. A pool name skips used machines.
+void advance_address(ServerIdentity& server, Servers servers) {
   const std::vector<std::string>& addresses = server.lookup.addresses;
   const std::size_t start = std::ranges::find(addresses, server.address) - addresses.begin();
-  for (std::size_t step = 0; step < addresses.size(); ++step) {
+  for (std::size_t step = 1; step < addresses.size(); ++step) {
     const std::string& address = addresses[(start + step) % addresses.size()];
-    if (std::ranges::find(used_addresses, address) == used_addresses.end()) {
-      return address;
+    if (!server.is_pool_name || is_address_free(address, server, servers)) {
+      server.address = address;
+      return;
     }
   }
-  return addresses.empty() ? "" : addresses[start % addresses.size()];
 }
 
 /// Gives each server one of its addresses, and each pool name a machine of its own if one is free.
 void select_addresses(std::span<ServerIdentity> servers) {
-  std::vector<std::string> used_addresses;
-  // A pool name that has learned its path keeps it, so it selects before those that are searching.
-  const auto get_rank = [&](std::size_t index) {
-    const ServerIdentity& server = servers[index];
-    const bool is_searching = server.path_address.empty() || server.path_address != server.address;
-    return std::pair(server.is_pool_name, is_searching);
-  };
-  std::vector<std::size_t> order(servers.size());
-  std::iota(order.begin(), order.end(), std::size_t{0});
-  std::ranges::stable_sort(order, {}, get_rank);
-  for (const std::size_t index : order) {
-    ServerIdentity& server = servers[index];
-    server.address = find_free_address(
-        server, server.is_pool_name ? std::span(used_addresses) : std::span<std::string>());
-    std::ranges::copy(get_machine_addresses(server), std::back_inserter(used_addresses));
+  for (ServerIdentity& server : servers) {
+    if (!server.lookup.has_address(server.address)) {
+      server.address = server.lookup.addresses.empty() ? "" : server.lookup.addresses.front();
+    }
+  }
+  // Of two pool names on one machine, the later moves, unless only it has learned that path. A move
+  // goes to a free machine and frees none, so a second call changes nothing.
+  for (const bool may_lose_path : {false, true}) {
+    for (std::size_t index = servers.size(); index-- > 0;) {
+      ServerIdentity& server = servers[index];
+      if (server.is_pool_name && (may_lose_path || server.address != server.path_address) &&
+          !is_address_free(server.address, server, servers)) {
+        advance_address(server, servers);
+      }
+    }
   }
 }
 
@@ -105,9 +112,7 @@ void select_addresses(std::span<ServerIdentity> servers) {
 VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
   std::vector<std::vector<std::string>> addresses;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    addresses.push_back(get_machine_addresses(servers[index]));
-  }
+  std::ranges::transform(servers, std::back_inserter(addresses), get_machine_addresses);
   const std::vector<std::size_t> machines =
       find_components(servers.size(), [&](std::size_t first, std::size_t second) {
         return has_common_element(addresses[first], addresses[second]);
@@ -214,8 +219,7 @@ StateIndexes ServerIdentities::set_lookup(std::size_t server_index, LookupResult
 
 StateIndexes ServerIdentities::select_next_address(std::size_t server_index) {
   std::vector<ServerIdentity> servers = servers_;
-  ServerIdentity& server = servers[server_index];
-  server.address = find_free_address(server, std::vector{server.address});
+  advance_address(servers[server_index], servers);
   return apply_servers(std::move(servers));
 }
 
