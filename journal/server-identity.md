@@ -40,7 +40,8 @@ bound for 7 s when six servers became three, because two of the three kept paths
 ## Failures on the way
 
 - The random test found that an unchanged restart could move a pool name: an entry without state preferred any learned
-  path to its own address. The first of 80,000 events to show it was number 131.
+  path to its own address. With 300 seeds instead of 4, it found that the order in which pool names chose
+  depended on their state. A name now moves only off a machine that another uses, and only to a free one.
 - Acquiring the bound again after every change of a name's address cost 100 ms of answers at a half-width of 450 us. A
   lookup now does so only if it completes a start or a reload. Later ones add up, and end the bound above the liar count.
 - Resetting the backoff at each new address would let a dual-stack server's RATE codes be forgotten at every failover. It

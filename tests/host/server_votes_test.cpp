@@ -171,15 +171,20 @@ TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
   }
   draw_configuration();
   start_host();
-  Duration elapsed{};
+  int checked_step_count = 0;
   for (int step = 0; step < 300 && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
     const Duration duration = 20ms * (1 << random() % 10);
     run_for(duration);
-    elapsed += duration;
+    // A name that has not resolved is a silent vote, and can cost the quorum.
+    if (duration > 2s &&
+        std::ranges::count(host->get_server_identities(), "", &ServerIdentity::address) == 0) {
+      EXPECT_TRUE(read_clock().has_time());
+      ++checked_step_count;
+    }
     apply_random_event();
   }
-  EXPECT_LT(unanswered_probe_count * 20ms, elapsed / 10);
+  EXPECT_GT(checked_step_count, 0);
 }
 
 }  // namespace

@@ -154,6 +154,10 @@ void HostFixture::send_packet(std::size_t server_index, FlowId flow_id, ByteView
 void HostFixture::deliver_events() {
   for (; !replies_.empty() && replies_.front().arrival_time <= true_time; replies_.pop_front()) {
     const Reply& reply = replies_.front();
+    // A reload closes the sockets of the servers that it removes.
+    if (reply.server_index >= host->get_server_identities().size()) {
+      continue;
+    }
     host->handle_packet(reply.server_index, reply.packet.get_bytes(), reply.arrival_counter,
                         read_counter());
   }
