@@ -6,8 +6,9 @@ set -euo pipefail
 scripts_directory=$(realpath "$(dirname "$0")")
 
 if [[ ! -v CURLEW_BUILD_DIRECTORY ]]; then
-  "$scripts_directory/install-packages.sh" check
+  "$scripts_directory/install-packages.sh" check unpacked
   "$scripts_directory/build.sh"
+  cmake --build "$scripts_directory/../build" --target nic_mock >&2
 fi
 export PYTHONPATH=$scripts_directory:$scripts_directory/../tests/system
 exec /usr/bin/python3 -B -P -m check_promises "${@:-full}"

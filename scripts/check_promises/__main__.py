@@ -5,14 +5,23 @@ import shutil
 import signal
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from check_promises.arguments import parse_arguments
 from check_promises.checks.report import report_plants, report_promises
 from check_promises.record import Record, Recorder
-from check_promises.workload import fleet, one_machine, plants, postgres_store, sqlite_store
+from check_promises.true_time import select_raw_clock
+from check_promises.workload import (
+    fleet,
+    one_machine,
+    plants,
+    postgres_store,
+    sqlite_store,
+    system_clock,
+)
 from check_promises.workload.bench import BenchClient
-from check_promises.workload.servers import start_servers
+from check_promises.workload.servers import ServerPorts, start_servers
 from check_promises.workload.session import Session
 
 _FORMS = ("full", "short", "planted")
@@ -25,6 +34,11 @@ def start_tasks(session: Session, arguments: argparse.Namespace) -> None:
             start_servers(session, arguments.listen)
         case "hosts":
             fleet.start_hosts(session, arguments.servers, fleet.HOST_PLANS)
+        case "clock-hosts":
+            fleet.start_hosts(session, ServerPorts("127.0.0.1", 0), fleet.CLOCK_HOST_PLANS)
+            if arguments.set_system_clock:
+                task = partial(system_clock.run_clock_faults, session)
+                session.start_task("system clock", task, is_service=True)
         case "benches":
             session.start_task("sqlite", lambda: sqlite_store.run_sqlite_faults(session))
             session.start_task(
@@ -38,6 +52,8 @@ def start_tasks(session: Session, arguments: argparse.Namespace) -> None:
 
 def run_workload(arguments: argparse.Namespace, record_directory: Path) -> bool:
     """Returns whether every task ended without an error."""
+    if arguments.command == "clock-hosts":
+        select_raw_clock(record_directory)
     recorder = Recorder(record_directory, arguments.name)
     recorder.add_event("role_start", arguments.name, role=arguments.command, seed=arguments.seed)
     with tempfile.TemporaryDirectory(prefix="curlew-check-") as temporary_directory:

@@ -50,6 +50,13 @@ def parse_arguments() -> argparse.Namespace:
         "--servers", type=_parse_ports, required=True, metavar="HOST:PORT", help="the servers role"
     )
     add_machine_options(hosts)
+    clock_hosts = add_command("clock-hosts", "run daemons whose servers ignore the system clock")
+    clock_hosts.add_argument(
+        "--set-system-clock",
+        action="store_true",
+        help="step and slew the clock of a disposable machine",
+    )
+    add_machine_options(clock_hosts)
     benches = add_command("benches", "run benches against a local SQLite store and PostgreSQL")
     add_machine_options(benches)
     for command in (benches, add_command("read-store", "record what PostgreSQL holds")):

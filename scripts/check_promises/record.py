@@ -10,12 +10,14 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
+from check_promises.true_time import read_true_ns
+
 Event = dict[str, Any]
 Value = TypeVar("Value")
 
 
 class Answer(NamedTuple):
-    """A read that gave a time, between the system clock readings `before_ns` and `after_ns`."""
+    """A read that gave a time, between the readings of true time `before_ns` and `after_ns`."""
 
     before_ns: int
     after_ns: int
@@ -26,6 +28,11 @@ class Answer(NamedTuple):
     counter: int  # 0 for a read through now(), which has no rate either.
     rate_ppb: float
     rate_bound_ppb: float
+
+    @property
+    def is_converted(self) -> bool:
+        """Whether this is a converted timestamp of the system clock, which has no order."""
+        return self.floor_ns < 0
 
     @property
     def bound_ns(self) -> int:
@@ -59,7 +66,7 @@ class Recorder:
         """Returns once the event is durable, so that it survives a power loss."""
         with self._path.open("a") as file:
             with self._lock:
-                event = {"time_ns": time.time_ns(), "kind": kind, "subject": subject, **fields}
+                event = {"time_ns": read_true_ns(), "kind": kind, "subject": subject, **fields}
                 print(json.dumps(event), file=file, flush=True)
             os.fdatasync(file)
 

@@ -29,6 +29,19 @@ def check_bound(record: Record, truth: GroundTruth) -> Verdict:
     verdict.require_faults(
         record, "changed configuration", "corrected configuration", "disproved declarations"
     )
+    verdict.require_faults(
+        record,
+        "changed routes of source ports",
+        "NTS server restart and pause",
+        "disturbed NIC clocks",
+    )
+    paths = record.find_events("interleaved_path")
+    verdict.require_count(len(paths), "scripted paths with interleaved replies to changing ports")
+    if any(event["role"] == "clock-hosts" for event in record.find_events("role_start")):
+        answers = (answer for host in truth.hosts for answer in record.get_answers(host))
+        verdict.require_count(
+            sum(answer.is_converted for answer in answers), "recorded conversions of system times"
+        )
     return verdict
 
 

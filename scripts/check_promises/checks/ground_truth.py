@@ -1,4 +1,7 @@
-"""True time is the system clock of the servers' machine, which the honest servers serve."""
+"""True time is the system clock of the servers' machine, which the honest servers serve.
+
+The role `clock-hosts` uses its raw clock instead; see true_time.py.
+"""
 
 import bisect
 from collections import defaultdict

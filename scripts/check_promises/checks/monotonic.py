@@ -20,7 +20,7 @@ def check_monotonic(record: Record) -> Verdict:
     for host in record.get_hosts():
         answers = record.get_answers(host)
         verdict.require(answers, f"answers on {host}")
-        _check_order(host, answers, verdict)
+        _check_order(host, [answer for answer in answers if not answer.is_converted], verdict)
         spanned_faults += [
             event["fault"]
             for event in record.find_events("fault", subject=host)

@@ -35,7 +35,7 @@ def report_promises(record: Record) -> bool:
         (event["role"], event["subject"]) for event in record.find_events("role_start")
     )
     for (role, _), count in starts.items():
-        if role in ("hosts", "benches"):
+        if role in ("hosts", "clock-hosts", "benches"):
             fault_counts += Counter({f"restart of the {role} role": count - 1})
     for fault, count in sorted(fault_counts.items()):
         print(f"  {count:4} {fault}")

@@ -1,9 +1,11 @@
 // Usage: promise_probe RUNTIME_DIR FLOOR_FILE READS_PER_SECOND
 //
-// Reads the time as an application does, between two readings of the system clock, until SIGTERM.
+// Reads the time as an application does, between two readings of true time, until SIGTERM.
 // It judges nothing. For each window it prints one JSON line with the read count, the answer count
 // and the answers that are extreme by each criterion, so a window with a wrong answer shows one.
 // The probes of a host share FLOOR_FILE, which holds the highest time that any of them has got.
+// With CURLEW_CHECK_EPOCH_NS, true time is CLOCK_MONOTONIC_RAW plus that value, and a second line
+// for each window has conversions of the system clock, with a floor of -1.
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -16,10 +18,13 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <iostream>
+#include <optional>
 #include <thread>
 
 #include "curlew/clock.h"
+#include "curlew/system_time_converter.h"
 
 namespace {
 
@@ -91,6 +96,33 @@ std::int64_t read_system_clock_ns() {
   return std::chrono::nanoseconds{std::chrono::system_clock::now().time_since_epoch()}.count();
 }
 
+std::optional<std::int64_t> get_epoch_ns() {
+  static const char* const text = std::getenv("CURLEW_CHECK_EPOCH_NS");
+  static const std::int64_t epoch_ns = text == nullptr ? 0 : std::strtoll(text, nullptr, 10);
+  return text == nullptr ? std::nullopt : std::optional{epoch_ns};
+}
+
+std::int64_t read_true_ns() {
+  const std::optional<std::int64_t> epoch_ns = get_epoch_ns();
+  if (!epoch_ns) {
+    return read_system_clock_ns();
+  }
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return *epoch_ns + time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// Converts a system time after 0.3 ms, in which the system clock may be stepped or slewed.
+Answer convert_system_time(curlew::SystemTimeConverter& converter) {
+  Answer answer{.floor_ns = -1, .before_ns = read_true_ns(), .reading = {}};
+  const std::int64_t system_time_ns = read_system_clock_ns();
+  answer.after_ns = read_true_ns();
+  std::this_thread::sleep_for(std::chrono::microseconds{300});
+  answer.reading = converter.convert_system_time(system_time_ns);
+  answer.reading.counter = 0;
+  return answer;
+}
+
 // Returns the result of the inline now(), which has no counter value or rate.
 curlew::Reading read_inline(const curlew::Clock& clock) {
   const auto stamp = clock.now();
@@ -106,14 +138,14 @@ curlew::Reading read_inline(const curlew::Clock& clock) {
 // The first and the last read use read(), and the others now().
 void run_burst(const curlew::Clock& clock, std::atomic_ref<std::int64_t> floor,
                std::int64_t read_count, Window& window) {
-  Answer answer{.reading = {}, .after_ns = read_system_clock_ns()};
+  Answer answer{.reading = {}, .after_ns = read_true_ns()};
   for (std::int64_t index = 0; index < read_count; ++index) {
     // The first answer after an unsynchronized read needs its rate too.
     const bool needs_rate = !answer.reading.has_time() || index == read_count - 1;
     answer.before_ns = answer.after_ns;
     answer.floor_ns = floor.load();
     answer.reading = needs_rate ? clock.read() : read_inline(clock);
-    answer.after_ns = read_system_clock_ns();
+    answer.after_ns = read_true_ns();
     std::int64_t expected_ns = answer.floor_ns;
     while (expected_ns < answer.reading.time_ns &&
            !floor.compare_exchange_weak(expected_ns, answer.reading.time_ns)) {
@@ -151,16 +183,24 @@ int main(int argc, char** argv) {
   static_cast<void>(std::signal(SIGTERM, [](int) { is_stop_requested = 1; }));
 
   const curlew::Clock clock{argv[1]};
+  curlew::SystemTimeConverter converter(clock);
   auto burst_time = std::chrono::steady_clock::now();
   while (is_stop_requested == 0) {
     Window window;
+    Window conversions;
     const auto window_end = burst_time + kWindowLength;
     while (is_stop_requested == 0 && burst_time < window_end) {
       run_burst(clock, std::atomic_ref{*floor_ns}, burst_size, window);
+      if (get_epoch_ns()) {
+        conversions.add_read(convert_system_time(converter));
+      }
       burst_time = std::max(burst_time + kBurstInterval, std::chrono::steady_clock::now());
       std::this_thread::sleep_until(burst_time);
     }
     window.print_line();
+    if (get_epoch_ns()) {
+      conversions.print_line();
+    }
   }
   return std::cout.good() ? 0 : 1;
 }

@@ -12,8 +12,8 @@ from check_promises.workload.private_network import HONEST_DELAY_US
 _LIAR_COUNT = 2
 # After this time, the rate limits are so narrow that a wrong bound would last for over 10 s.
 _LEARNING_DURATION_S = 7
-# A path has no floors in about its first 20 s; see docs/reference/bound.md.
-_FLOOR_LEARNING_DURATION_S = 25
+# A host carries its bound through a detour only once it knows its rate.
+_RATE_LEARNING_DURATION_S = 25
 # Answers from a withdrawn configuration end within 1.5 s; see docs/reference/calibration.md.
 _CORRECTION_TIMEOUT_S = 2
 
@@ -74,7 +74,7 @@ def reconfigure_during_detour(host: Host) -> None:
 
 
 def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
-    """Saves floors, and then moves the detour to the other direction at the same round trip."""
+    """Saves a compensated bound, and then reverses the detour at the same round trip."""
     conditions = host.network.conditions
 
     def swap_directions(_: Host) -> None:
@@ -83,11 +83,11 @@ def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
 
     host.write_configuration(_make_configuration(host, min_delay=f"{HONEST_DELAY_US - 20}us"))
     reload_daemon(host)
-    steps.serve_time(host, _FLOOR_LEARNING_DURATION_S)
+    steps.serve_time(host, _RATE_LEARNING_DURATION_S)
     conditions.forward_detour_us = 3000
     host.session.sleep(_LEARNING_DURATION_S)
-    has_floors = host.run_curlewctl("now")["route_compensated"]
-    host.add_fault(f"detour reversed while stopped, {'with' if has_floors else 'without'} floors")
+    is_compensated = host.run_curlewctl("now")["route_compensated"]
+    host.add_fault(f"detour reversed while stopped, route_compensated={is_compensated}")
     steps.back_up_disk(host)
     host.session.sleep(3)
     steps.kill_daemon(host, swap_directions)

@@ -1,12 +1,13 @@
 """The hosts of one machine, and the faults that each goes through."""
 
 import ipaddress
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
-from check_promises.workload import configuration_steps, private_network
+from check_promises.workload import combined_steps, configuration_steps, private_network
 from check_promises.workload import host_steps as steps
-from check_promises.workload.host import Host, HostPlan
+from check_promises.workload.configuration import Table
+from check_promises.workload.host import Host, HostPlan, Step
 from check_promises.workload.lies import LIES
 from check_promises.workload.reference import record_clock_offsets
 from check_promises.workload.servers import ServerPorts
@@ -23,7 +24,35 @@ _MISTAKES = {
 }
 _correct_split = partial(configuration_steps.correct_mistake, make_mistake=_MISTAKES["wrong-split"])
 
+
+def _list_route_steps(list_servers: Callable[[Host], list[Table]]) -> list[Step]:
+    return [
+        partial(combined_steps.change_routes, apply_file=step, list_servers=list_servers)
+        for step in combined_steps.DAEMON_FAULTS
+    ]
+
+
+_ROUTE_STEPS = _list_route_steps(combined_steps.list_plain_servers)
+_GROUP_STEPS = _list_route_steps(combined_steps.list_grouped_servers)
+_NTS_STEPS = [
+    partial(combined_steps.disturb_nts_servers, apply_file=step)
+    for step in combined_steps.DAEMON_FAULTS
+]
+_NIC_STEP = combined_steps.wait_for_hardware_timestamps
+
+# These need no server that reads the system clock.
+CLOCK_HOST_PLANS = (
+    HostPlan("routes", private_network.LIE, _ROUTE_STEPS),
+    HostPlan("groups", private_network.LIE, _GROUP_STEPS),
+    HostPlan("queues", private_network.LIE, [configuration_steps.reconfigure_during_detour]),
+    HostPlan("pauses", private_network.LIE, [steps.pause_daemon, *combined_steps.DAEMON_FAULTS]),
+)
 HOST_PLANS = (
+    *CLOCK_HOST_PLANS,
+    HostPlan("nts", "drift", _NTS_STEPS, has_nts=True),
+    HostPlan("nic", "edge", [_NIC_STEP, *combined_steps.DAEMON_FAULTS], has_nic_mock=True),
+    HostPlan("nic-nts", "sine", [_NIC_STEP, *_NTS_STEPS], has_nts=True, has_nic_mock=True),
+    HostPlan("nic-groups", private_network.LIE, [_NIC_STEP, *_GROUP_STEPS], has_nic_mock=True),
     *(HostPlan(f"liars-{lie}", lie) for lie in LIES),
     HostPlan(
         "crashes",
@@ -94,14 +123,13 @@ HOST_PLANS = (
             configuration_steps.change_counter,
         ],
     ),
-    HostPlan("queues", private_network.LIE, [configuration_steps.reconfigure_during_detour]),
     *(
         HostPlan(
             name,
             private_network.LIE,
             [partial(configuration_steps.change_detour_while_stopped, change_disk=disk)],
         )
-        for name, disk in (("floors", steps.keep_disk), ("floors-old-disk", steps.restore_disk))
+        for name, disk in (("detour", steps.keep_disk), ("detour-old-disk", steps.restore_disk))
     ),
     HostPlan(
         "corrections",
@@ -174,3 +202,4 @@ def _run_host(session: Session, ports: ServerPorts, plan: HostPlan, is_remote: b
             steps.serve_time(host, host.generator.uniform(1, 5))
     finally:
         host.power_off()
+        host.resources.close()

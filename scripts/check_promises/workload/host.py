@@ -1,6 +1,9 @@
 """One host: a curlewd, its directories, and the probes that read its time."""
 
+import contextlib
+import grp
 import json
+import os
 import signal
 import time
 from collections.abc import Callable, Sequence
@@ -11,7 +14,8 @@ from typing import Any
 import programs
 
 from check_promises.workload import private_network
-from check_promises.workload.configuration import Configuration, make_server_tables
+from check_promises.workload.authenticated_servers import AuthenticatedServers
+from check_promises.workload.configuration import Configuration, Table, make_server_tables
 from check_promises.workload.relays import Link, start_udp_relay
 from check_promises.workload.runtime_files import write_counter_table
 from check_promises.workload.servers import SERVER_COUNT, ServerPorts
@@ -36,6 +40,8 @@ class HostPlan:
     liar_count: int = 2
     rate_ppm: int | None = None  # Selects a table counter, which can reboot, over the real one.
     has_relay: bool = False
+    has_nts: bool = False  # The honest servers are then the host's own.
+    has_nic_mock: bool = False  # Needs the real counter.
     reads_per_second: int = 20_000  # For each probe.
 
     @property
@@ -59,7 +65,15 @@ class Host:
         self._probes: list[programs.Process] = []
         self._recorded_status: Status = {}
         self.directory.mkdir(exist_ok=True)
-        self.write_configuration(self._make_configuration(ports))
+        self.resources = contextlib.ExitStack()
+        self.configuration = self._make_configuration(ports)
+        self.write_configuration(self.configuration)
+        if plan.has_nic_mock:
+            self._enable_nic_mock()
+
+    @cached_property
+    def authenticated_servers(self) -> AuthenticatedServers:
+        return AuthenticatedServers(self.directory, self.resources)
 
     @cached_property
     def network(self) -> private_network.PrivateNetwork:
@@ -103,7 +117,7 @@ class Host:
         self.session.recorder.add_event(
             "daemon_start", self.name, has_new_page=has_new_page, has_sync_fault=bool(sync_fault)
         )
-        command = [*sync_fault, *self._build_command("curlewd")]
+        command = [*sync_fault, *self._build_nic_prefix(), *self._build_command("curlewd")]
         command += ["--config", self.directory / "curlewd.toml"]
         command += ["--state-dir", self.state_directory, "--runtime-dir", self.runtime_directory]
         with (self.session.recorder.directory / f"{self.name}.log").open("a") as log:
@@ -150,6 +164,24 @@ class Host:
         with self.session.recorder.make_reads_path(self.name).open("x") as output:
             self._probes.append(programs.start_process(command, stdout=output))
 
+    def _enable_nic_mock(self) -> None:
+        for device in ("ptp100", "ptp101"):
+            (self.directory / device).touch(0o600)
+        command = [*self._build_nic_prefix(), *self._build_command("curlewctl"), "enable-nic"]
+        group = grp.getgrgid(os.getgid()).gr_name
+        programs.read_output([*command, self.directory / "curlewd.toml", "--group", group])
+
+    def _build_nic_prefix(self) -> list[object]:
+        """The mock's clocks are steered and stepped, and its timestamps are late, lost or wrong."""
+        if not self.plan.has_nic_mock:
+            return []
+        return [
+            "env",
+            f"LD_PRELOAD={programs.PROGRAM_DIRECTORY.parent}/test-bin/libnic_mock.so",
+            f"CURLEW_NIC_MOCK={self.directory}",
+            "CURLEW_NIC_MOCK_FAULTS=1",
+        ]
+
     def _build_command(self, program: str) -> list[object]:
         """Returns the command that runs `program` on this host's counter."""
         if self.plan.rate_ppm is None:
@@ -162,12 +194,18 @@ class Host:
         ]
 
     def _make_configuration(self, ports: ServerPorts) -> Configuration:
+        keys: Table = {"counter": "auto" if self.plan.rate_ppm is None else "monotonic_raw"}
+        if self.plan.has_nic_mock:
+            keys |= {"hardware_timestamps": ["mock0", "mock1"], "poll_interval": "250ms"}
         if self.plan.has_private_network:
             addresses = self.network.get_addresses(self.plan.liar_count)
-            return Configuration(make_server_tables(addresses))
+            return Configuration(make_server_tables(addresses), keys)
         addresses = ports.get_liar_addresses(self.plan.lie)[: self.plan.liar_count]
+        if self.plan.has_nts:
+            keys["nts_trusted_certificates"] = str(self.authenticated_servers.authority_path)
+            tables = make_server_tables(addresses) + self.authenticated_servers.make_tables()
+            return Configuration(tables, keys)
         addresses += ports.get_honest_addresses()[: SERVER_COUNT - self.plan.liar_count]
         if self.plan.has_relay:
             addresses = [start_udp_relay(self.session, server, self.link) for server in addresses]
-        counter = "auto" if self.plan.rate_ppm is None else "monotonic_raw"
-        return Configuration(make_server_tables(addresses), {"counter": counter})
+        return Configuration(make_server_tables(addresses), keys)

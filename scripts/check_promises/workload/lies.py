@@ -2,7 +2,6 @@
 
 import math
 import random
-import time
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -10,6 +9,7 @@ from typing import NamedTuple
 from ntp_packet import SERVER_FLAGS, Packet, encode_timestamp
 
 from check_promises.record import Recorder
+from check_promises.true_time import read_true_ns
 
 # What honest servers advertise. A smaller lie cannot be told from the truth.
 HONEST_ERROR_US = 30
@@ -27,7 +27,7 @@ class Request(NamedTuple):
     def make_reply(self, error_us: float, hidden_delay_us: float = 0) -> Packet:
         """Returns a reply that is off by `error_us`, and hides `hidden_delay_us` each way."""
         receive = encode_timestamp(self.receive_ns + round((error_us - hidden_delay_us) * 1000))
-        transmit = encode_timestamp(time.time_ns() + round((error_us + hidden_delay_us) * 1000))
+        transmit = encode_timestamp(read_true_ns() + round((error_us + hidden_delay_us) * 1000))
         return Packet(
             SERVER_FLAGS, reference=receive, origin=self.nonce, receive=receive, transmit=transmit
         )

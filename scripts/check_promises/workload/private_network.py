@@ -36,6 +36,8 @@ class Conditions(ctypes.Structure):
         ("reverse_detour_us", ctypes.c_int),
         ("queue_scale_us", ctypes.c_int),  # Of a queue in each direction, correlated in time.
         ("sawtooth_peak_us", ctypes.c_int),  # Of the forward queue that a TCP flow fills.
+        ("route_spread_us", ctypes.c_int),  # Of the links that source ports are hashed over.
+        ("route_seed", ctypes.c_int),  # Of that hash.
         ("liar_root_dispersion", ctypes.c_int),  # In NTP's unit of 15.26 us.
     )
 
