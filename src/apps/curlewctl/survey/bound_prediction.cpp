@@ -23,8 +23,8 @@ Duration compute_bound(const Estimate& estimate, Duration age) {
                   bound.latest - estimate.time + compute_drift(estimate.rate, bound.min_rate));
 }
 
-/// Keeps the first exchange of each train, which meets the queues as a daemon's poll does, and sorts
-/// by arrival.
+/// Keeps the first exchange of each train, which meets the queues as a daemon's poll does, and
+/// sorts by arrival.
 void thin_exchanges(std::vector<SurveyExchange>& exchanges) {
   std::ranges::stable_sort(exchanges, {}, &Exchange::counter_receive);
   std::set<std::pair<std::size_t, std::uint32_t>> trains;
