@@ -34,6 +34,11 @@ requests by up to 150 us within a queue.
 Eight real sockets for each of six servers would need 192,000 ports for 4,000 daemons. The tunnel header
 carries an emulated port instead.
 
+The relay delivers a reply 1 to 6 ms after its modelled arrival, so the second request of a pair never found
+the host awake. `storm-realistic-short` (200 hosts, declared) then had 28.3% of its bounds within 50 us, against
+34.9% in `simulate`. The tunnel now timestamps a reaction to a reply at that reply's arrival, which gave 34.8%
+against 35.6%. Most of the rest is in the first 30 s, after the restart with which live daemons take over.
+
 ## What the additions found
 
 | Addition | Finding |
