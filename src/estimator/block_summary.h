@@ -21,7 +21,7 @@ struct BlockSummary {
   Duration route_round_trip{};
   /// The lowest round trip of the last day.
   Duration shortest_round_trip{};
-  /// The block's lowest delay above the usual lowest one of the route, in each direction.
+  /// The block's median delay above the usual lowest one of the route, in each direction.
   Duration forward_queueing{};
   Duration reverse_queueing{};
 };

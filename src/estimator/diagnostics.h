@@ -23,7 +23,7 @@ struct SourceDiagnostics {
   std::optional<UnixTime> latest;
   /// Lowest round-trip time of the current route.
   std::optional<Duration> min_round_trip;
-  /// The latest block's lowest delay above the usual lowest one of the route, in each direction.
+  /// The latest block's median delay above the usual lowest one of the route, in each direction.
   Duration forward_queueing{};
   Duration reverse_queueing{};
   /// How much longer the current route's round trip is than the shortest of the last day.

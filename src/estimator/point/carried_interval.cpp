@@ -8,11 +8,9 @@ namespace curlew::point {
 namespace {
 
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
-constexpr double kClockLagS = 4;
-/// The strict limits count all unproved movement this much larger.
-constexpr double kStrictMarginShare = 0.3;
-/// A limit that returns inward by more than this may be following alternating ramps.
-constexpr double kMaxStrictReturnUs = 8;
+constexpr double kClockLagS = 3;
+/// All unproved movement counts this much larger.
+constexpr double kMarginShare = 0.05;
 
 }  // namespace
 
@@ -33,9 +31,8 @@ void CarriedInterval::add_proof(double time_s, const OffsetLimits& limits_us) {
       interval_s > 0
           ? interval_s * (slope_error_ppm_ + max_curvature_ppm_per_s_ * (age_s - interval_s / 2))
           : 0;
-  for (const std::size_t index : kDirections) {
-    ends_[index].proof_us =
-        select_min(ends_[index].proof_us + select_max(0.0, growth_us), limits_us[index]);
+  for (const std::size_t end : kDirections) {
+    proofs_us_[end] = select_min(proofs_us_[end] + select_max(0.0, growth_us), limits_us[end]);
   }
 }
 
@@ -45,70 +42,56 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double 
   add_proof(time_s, {kInfinity, kInfinity});
   const double elapsed_s = select_max(0.0, time_s - std::exchange(time_s_, time_s));
   const ClockStep step{time_s,    elapsed_s,           advance_us,
-                       slope_ppm, max_slope_error_ppm, max_curvature_ppm_per_s_ * elapsed_s};
+                       slope_ppm, max_slope_error_ppm, max_curvature_ppm_per_s_};
   std::array<double, kMaxServerCount> slope_errors_ppm;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].has_started()) {
-      paths_[index] = {
-          {ends_[kForward].limit_us, ends_[kReverse].limit_us}, slope_ppm.value, slope_error_ppm_};
+      paths_[index] = {slope_ppm.value, slope_error_ppm_};
     }
     slope_errors_ppm[index] = paths_[index].add_block(histories[index].get_open_block(), step);
   }
   slope_error_ppm_ =
       votes_.find_honest_limit([&](std::size_t index) { return slope_errors_ppm[index]; });
-
-  OffsetLimits proofs_us;
-  for (const std::size_t index : kDirections) {
-    proofs_us[index] =
-        std::exchange(ends_[index].proof_us, kInfinity) - kDirectionSigns[index] * advance_us;
-    vote_on_end(histories, index, proofs_us[index]);
+  for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
+    vote_on_limit(histories, index,
+                  proofs_us_[index % 2] - kDirectionSigns[index % 2] * advance_us);
   }
+  proofs_us_ = {kInfinity, kInfinity};
   // Limits that exclude each other have broken the assumption, and only new proofs replace them.
-  if (ends_[kForward].limit_us + ends_[kReverse].limit_us < 0) {
-    ends_ = {};
+  if (limits_[kForward].voted_us + limits_[kReverse].voted_us < 0) {
+    limits_ = {};
     paths_.assign(paths_.size(), {});
   }
 }
 
-void CarriedInterval::vote_on_end(std::span<const PathHistory> histories, std::size_t index,
-                                  double proof_us) {
-  End& end = ends_[index];
-  const auto vote_on_limit = [&] {
-    return votes_.find_honest_limit(
-        [&](std::size_t server_index) { return paths_[server_index].get_limit_us(index); });
-  };
-  const double limit_us = select_min(proof_us, vote_on_limit());
-  double shown_us = votes_.find_honest_limit([&](std::size_t server_index) {
+void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std::size_t index,
+                                    double proof_us) {
+  Limit& limit = limits_[index];
+  limit.voted_us = select_min(proof_us, votes_.find_honest_limit([&](std::size_t server_index) {
+    return paths_[server_index].get_limit_us(index);
+  }));
+  const double shown_us = votes_.find_honest_limit([&](std::size_t server_index) {
     return histories[server_index].get_open_block().is_empty()
                ? kInfinity
                : paths_[server_index].get_shown_limit_us(index);
   });
-  shown_us = select_min(shown_us == kInfinity ? end.shown_us : shown_us, limit_us);
   for (CarriedPath& path : paths_) {
-    path.follow_majority(index, shown_us);
-    path.narrow_limit(index, limit_us);
+    path.follow_vote(index, limit.voted_us,
+                     shown_us == kInfinity ? -kInfinity : select_min(shown_us, limit.voted_us));
   }
-  end.limit_us = select_min(proof_us, vote_on_limit());
-  end.proved_us = proof_us <= shown_us ? proof_us : end.proved_us;
-  const double peak_us = clamp_number(end.peak_us, end.limit_us, end.limit_us + kMaxStrictReturnUs);
-  end.revoked_us = clamp_number(end.revoked_us + select_max(0.0, end.peak_us - peak_us), 0,
-                                proof_us - end.limit_us);
-  end.peak_us = peak_us;
-  end.shown_us = shown_us;
+  limit.proved_us = proof_us <= select_min(shown_us, limit.voted_us) ? proof_us : limit.proved_us;
 }
 
 CarriedLimits CarriedInterval::get_limits(double time_s) const {
-  const double age_s = std::abs(time_s - time_s_) + kClockLagS;
-  CarriedLimits limits{.slope_error_ppm = slope_error_ppm_ + max_curvature_ppm_per_s_ * age_s};
-  for (const std::size_t index : kDirections) {
-    // A proof that has moved inward since the last block may show true time moving away from it.
-    const End& opposite = ends_[1 - index];
-    limits.limits_us[index] =
-        ends_[index].limit_us + age_s * (slope_error_ppm_ + limits.slope_error_ppm) / 2;
-    limits.strict_limits_us[index] =
-        limits.limits_us[index] + ends_[index].revoked_us +
-        kStrictMarginShare * std::max(0.0, limits.limits_us[index] - ends_[index].proved_us) +
-        select_max(0.0, opposite.shown_us - opposite.proof_us);
+  CarriedLimits limits{.slope_error_ppm =
+                           slope_error_ppm_ +
+                           max_curvature_ppm_per_s_ * (std::abs(time_s - time_s_) + kClockLagS)};
+  // True time has moved this far if the slope's error has built up as fast as it can.
+  const double drift_us = square(limits.slope_error_ppm) / (2 * max_curvature_ppm_per_s_);
+  for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
+    const double limit_us = limits_[index].voted_us + drift_us;
+    (index < 2 ? limits.limits_us : limits.strict_limits_us)[index % 2] =
+        limit_us + kMarginShare * select_max(0.0, limit_us - limits_[index].proved_us);
   }
   return limits;
 }

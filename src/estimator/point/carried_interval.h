@@ -11,7 +11,7 @@ namespace curlew::point {
 /// Limits on true time that rest on the path assumption.
 struct CarriedLimits {
   OffsetLimits limits_us{kInfinity, kInfinity};
-  /// Wider limits, for which no returning delay has taken back what it showed.
+  /// Wider limits, for a bound with little margin; see CarriedPath.
   OffsetLimits strict_limits_us{kInfinity, kInfinity};
   double slope_error_ppm = kInfinity;
 };
@@ -40,25 +40,20 @@ class CarriedInterval {
 
   friend void visit_fields(MaybeConst<CarriedInterval> auto& interval, auto& visitor) {
     visitor(interval.paths_, interval.time_s_, interval.proof_time_s_, interval.slope_error_ppm_);
-    for (auto& end : interval.ends_) {
-      visitor(end.limit_us, end.shown_us, end.peak_us, end.revoked_us, end.proof_us, end.proved_us);
+    visitor(interval.proofs_us_[kForward], interval.proofs_us_[kReverse]);
+    for (auto& limit : interval.limits_) {
+      visitor(limit.voted_us, limit.proved_us);
     }
   }
 
  private:
-  struct End {
-    /// The votes on CarriedPath's two limits.
-    double limit_us = kInfinity;
-    double shown_us = kInfinity;
-    /// The recent maximum of `limit_us`, and how far that has moved inward without a proof.
-    double peak_us = kInfinity;
-    double revoked_us = 0;
-    /// The tightest causal limit of the open block.
-    double proof_us = kInfinity;
+  struct Limit {
+    double voted_us = kInfinity;
+    /// The proof from which it has been carried.
     double proved_us = kInfinity;
   };
 
-  void vote_on_end(std::span<const PathHistory> histories, std::size_t index, double proof_us);
+  void vote_on_limit(std::span<const PathHistory> histories, std::size_t index, double proof_us);
 
   VoteMap votes_;
   double max_curvature_ppm_per_s_;
@@ -66,7 +61,9 @@ class CarriedInterval {
   double time_s_;
   double proof_time_s_ = 0;
   double slope_error_ppm_;
-  std::array<End, 2> ends_;
+  /// The tightest causal limits of the open block, at `proof_time_s_`.
+  OffsetLimits proofs_us_{kInfinity, kInfinity};
+  std::array<Limit, kCarriedLimitCount> limits_;
 };
 
 }  // namespace curlew::point

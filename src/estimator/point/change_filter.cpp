@@ -16,7 +16,7 @@ constexpr double kMinDelayNoiseUs = 0.5;
 constexpr double kNoiseValueCount = 10;
 constexpr double kMaxNoiseRatio = 4;
 /// The slope is a mean over this time.
-constexpr double kSlopeTimeS = 22;
+constexpr double kSlopeTimeS = 35;
 
 }  // namespace
 
@@ -39,14 +39,13 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     run_us_ = 0;
   }
 
-  const double difference_us = value_us - std::exchange(previous_us_, value_us);
-  const bool is_noise_known = value_count_ > 3 || has_stepped;
-  noise_us_ +=
-      (select_min(std::abs(difference_us), is_noise_known ? kMaxNoiseRatio * noise_us : kInfinity) -
-       noise_us_) /
-      select_min(kNoiseValueCount, value_count_ - 1);
+  const double deviation_us =
+      value_us - std::exchange(previous_us_, value_us) - slope_ppm_ * elapsed_s;
+  const double max_us = value_count_ > 3 || has_stepped ? kMaxNoiseRatio * noise_us : kInfinity;
+  noise_us_ += (select_min(std::abs(deviation_us), max_us) - noise_us_) /
+               select_min(kNoiseValueCount, value_count_ - 1);
   slope_ppm_ +=
-      clamp_number((difference_us - slope_ppm_ * elapsed_s) / select_max(kSlopeTimeS, elapsed_s),
+      clamp_number(clamp_number(deviation_us, -max_us, max_us) / select_max(kSlopeTimeS, elapsed_s),
                    -max_slope_change_ppm, max_slope_change_ppm);
   return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_};
 }

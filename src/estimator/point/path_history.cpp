@@ -47,7 +47,7 @@ void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
   const double round_trip_us = sample.delays_us[kForward] + sample.delays_us[kReverse];
   route_round_trip_us_ = select_min(route_round_trip_us_, round_trip_us);
   block_.lowest.add_sample(sample);
-  block_.root_distance_us = select_min(block_.root_distance_us, sample.root_distance_us);
+  block_.root_distance_us = select_max(block_.root_distance_us, sample.root_distance_us);
   ++block_.exchange_count;
   block_.unqueued_count += round_trip_us <= route_round_trip_us_ + kMaxUnqueuedExcessUs ? 1 : 0;
 }
@@ -67,16 +67,19 @@ void PathHistory::shift_delays(double advance_us) {
 void PathHistory::close_block(double drift_variance_us2, const std::array<float, 2>& jitters_us,
                               const std::array<double, 2>& levels_us) {
   const auto& [forward, reverse] = block_.directions;
-  summary_ = {.block_count = summary_.block_count + 1,
-              .exchange_count = block_.exchange_count,
-              .unqueued_count = block_.unqueued_count,
-              .min_round_trip = to_delay(block_.lowest.round_trip_us),
-              .median_round_trip = to_delay(forward.get_median_us() + reverse.get_median_us()),
-              .route_round_trip = to_delay(route_round_trip_us_),
-              .shortest_round_trip = to_delay(
-                  select_min<double>(store_.find_min_round_trip_us(), block_.lowest.round_trip_us)),
-              .forward_queueing = to_delay(forward.min_us - levels_us[kForward]),
-              .reverse_queueing = to_delay(reverse.min_us - levels_us[kReverse])};
+  summary_ = {
+      .block_count = summary_.block_count + 1,
+      .exchange_count = block_.exchange_count,
+      .unqueued_count = block_.unqueued_count,
+      .min_round_trip = to_delay(block_.lowest.round_trip_us),
+      .median_round_trip = to_delay(forward.get_median_us() + reverse.get_median_us()),
+      .route_round_trip = to_delay(route_round_trip_us_),
+      .shortest_round_trip = to_delay(
+          select_min<double>(store_.find_min_round_trip_us(), block_.lowest.round_trip_us)),
+      .forward_queueing =
+          to_delay(forward.get_median_us() - select_min(levels_us[kForward], forward.min_us)),
+      .reverse_queueing =
+          to_delay(reverse.get_median_us() - select_min(levels_us[kReverse], reverse.min_us))};
   block_.lowest.drift_variance_us2 = drift_variance_us2;
   block_.lowest.jitters_us = jitters_us;
   store_.add_block(std::exchange(block_, {}).lowest);

@@ -31,7 +31,7 @@ struct DelayStatistics {
 struct RecentBlock {
   Block lowest;
   std::array<DelayStatistics, 2> directions;
-  double root_distance_us = kInfinity;
+  double root_distance_us = 0;
   double last_time_s = 0;
   std::size_t exchange_count = 0;
   std::size_t unqueued_count = 0;
