@@ -34,21 +34,24 @@ class PollRateControllerTest : public testing::Test {
 
 TEST_F(PollRateControllerTest, OnlyAQueueOnAPathThatDecidesAWideBoundAddsPolls) {
   EXPECT_EQ(run_intervals(30, 55, 0), 1);
-  EXPECT_EQ(run_congested_intervals(30), 8);
+  EXPECT_EQ(run_congested_intervals(40), 8);
   EXPECT_EQ(run_intervals(3, 55, 0), 1);
   // The route is inside the bound even with its queue, and then outside it even without.
   EXPECT_EQ(run_intervals(30, 0, 20), 1);
   EXPECT_EQ(run_intervals(60, 200, 200), 1);
   bound_us = 20;
-  EXPECT_EQ(run_congested_intervals(30), 1);
+  EXPECT_EQ(run_congested_intervals(40), 1);
 }
 
 TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
-  run_congested_intervals(30);
+  run_congested_intervals(40);
   const auto count_intervals_to_increase = [this] {
     response_time = 30ms;
-    EXPECT_EQ(run_congested_intervals(2), 1);
+    const int previous_count = controller.get_request_count();
+    EXPECT_EQ(run_congested_intervals(2), previous_count);
     response_time = 1ms;
+    // The whole fleet must see the overload before any host ends it.
+    EXPECT_EQ(run_congested_intervals(2), previous_count);
     const int request_count = run_congested_intervals(1);
     int interval_count = 1;
     while (run_congested_intervals(1) == request_count) {
@@ -56,13 +59,21 @@ TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
     }
     return std::pair{request_count, interval_count};
   };
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(4, 64));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(2, 448));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(1, 3136));
+  EXPECT_EQ(count_intervals_to_increase(), std::pair(4, 255));
+  EXPECT_EQ(count_intervals_to_increase(), std::pair(2, 1019));
+  EXPECT_EQ(count_intervals_to_increase(), std::pair(1, 4075));
+}
+
+TEST_F(PollRateControllerTest, LongDetourCountsAsOneOverload) {
+  run_congested_intervals(40);
+  response_time = 30ms;
+  EXPECT_EQ(run_congested_intervals(600), 1);
+  response_time = 1ms;
+  EXPECT_EQ(run_congested_intervals(600), 8);
 }
 
 TEST_F(PollRateControllerTest, LossesHalveTheLimitOnlyBehindAStandingQueue) {
-  run_congested_intervals(30);
+  run_congested_intervals(40);
   for (int index = 0; index < 100; ++index) {
     controller.record_loss();
     run_intervals(2, 10, 0);
@@ -78,7 +89,7 @@ TEST_F(PollRateControllerTest, LossesHalveTheLimitOnlyBehindAStandingQueue) {
 
 TEST_F(PollRateControllerTest, HeldRequestsStayAtHalfTheRateOnlyIfThatShortensTheirDelay) {
   for (const double halved_queue_us : {5, 500}) {
-    run_congested_intervals(30);
+    run_congested_intervals(40);
     hold_time = 500ms;
     EXPECT_EQ(run_congested_intervals(15), 1);
     EXPECT_FALSE(controller.is_rate_halved());
@@ -94,7 +105,7 @@ TEST_F(PollRateControllerTest, HeldRequestsStayAtHalfTheRateOnlyIfThatShortensTh
 
 TEST_F(PollRateControllerTest, FixedRateIsNeitherRaisedNorHalved) {
   controller.set_max_request_count(1);
-  EXPECT_EQ(run_congested_intervals(30), 1);
+  EXPECT_EQ(run_congested_intervals(40), 1);
   hold_time = 500ms;
   run_congested_intervals(20);
   EXPECT_FALSE(controller.is_rate_halved());

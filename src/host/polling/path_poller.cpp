@@ -6,7 +6,9 @@
 namespace curlew {
 
 PollPlan PathPoller::get_plan() const {
-  const int request_count = rate_controller_.get_request_count();
+  // An overloaded or dead server gets only regular polls.
+  const int request_count =
+      was_last_request_lost_ && is_reply_outstanding_ ? 1 : rate_controller_.get_request_count();
   const bool is_paired = request_count > 1 && is_pair_due_;
   return {.poll_count = is_paired ? request_count / 2 : request_count,
           .is_halved = rate_controller_.is_rate_halved(),

@@ -27,18 +27,24 @@ constexpr double kDeepQueueDemandIncrease = 2;
 
 /// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kMaxResponseTime = 20ms;
-constexpr int kOverloadLateCount = 2;
+/// Hosts that backed off at once would hold a server at the edge of saturation, unseen by the other
+/// hosts. So all wait until each has seen the queue, and then let it drain. In poll intervals.
+constexpr int kOverloadReactionDelay = 3;
+constexpr int kOverloadDrainDelay = 3;
 /// Tolerable losses for each sample. A server with a short buffer shows its overload as a few
 /// losses behind a standing queue, and a rate limiter as many losses without one.
 constexpr double kQueuedLossAllowance = 1.0 / 32;
 constexpr double kUnqueuedLossAllowance = 0.5;
 constexpr double kOverloadLossCount = 6;
-/// Only an overload shows a server's capacity, and it costs every client some samples. So each one
-/// multiplies the delay of later increases, and each increase shortens it by a fraction.
-constexpr int kOverloadDelayFactor = 4;
-constexpr int kDelayDecayDivisor = 8;
-constexpr int kMinOverloadDelay = 256;
-constexpr int kMaxOverloadDelay = 4096;
+/// Only an overload shows a server's capacity. After one, the limit stays at half for a long time
+/// and then crosses the loads near saturation quickly, but no faster than the next one shows.
+/// Each overload multiplies that time, and time without one shortens it. In poll intervals.
+constexpr int kIncreaseDelay = 2;
+constexpr int kMinRecoveryDelay = 256;
+constexpr int kMaxRecoveryDelay = 4096;
+constexpr int kRecoveryDelayFactor = 4;
+/// A high limit rises by this fraction too.
+constexpr int kIncreaseDivisor = 8;
 
 /// Requests that wait longer form bursts, which each further request lengthens.
 constexpr Duration kMaxHoldTime = 10ms;
@@ -53,10 +59,18 @@ constexpr double kMinHalvingGainUs = 30;
 
 void PollRateController::start_interval(int requests_per_poll) {
   requests_per_poll_ = requests_per_poll;
-  if (get_demand() > request_limit_ && is_last_reply_timely_ && --remaining_increase_delay_ <= 0) {
-    ++request_limit_;
-    remaining_increase_delay_ = increase_delay_ / request_limit_;
-    increase_delay_ -= increase_delay_ / kDelayDecayDivisor;
+  if (overload_countdown_ > 0 && --overload_countdown_ == kOverloadDrainDelay) {
+    halve_limit();
+  }
+  // The delay also runs without demand, so that a fleet's limits rise together.
+  remaining_increase_delay_ = std::max(remaining_increase_delay_ - 1, 0);
+  if (remaining_increase_delay_ == 0 && overload_countdown_ == 0 && !is_last_request_held_ &&
+      get_demand() > request_limit_) {
+    request_limit_ += 1 + request_limit_ / kIncreaseDivisor;
+    remaining_increase_delay_ = kIncreaseDelay;
+  }
+  if (remaining_increase_delay_ == 0 && recovery_delay_ > 0) {
+    --recovery_delay_;
   }
 }
 
@@ -110,13 +124,12 @@ void PollRateController::record_hold_time(Duration hold_time, const PollSample& 
 }
 
 void PollRateController::record_response_time(Duration hold_time, Duration response_time) {
-  is_last_reply_timely_ = hold_time + response_time <= kMaxResponseTime;
-  consecutive_late_count_ = response_time > kMaxResponseTime
-                                ? std::min(consecutive_late_count_, kOverloadLateCount) + 1
-                                : 0;
-  if (consecutive_late_count_ == kOverloadLateCount) {
-    halve_limit();
+  is_last_request_held_ = hold_time > kMaxHoldTime;
+  const bool is_late = response_time > kMaxResponseTime;
+  if (std::exchange(is_last_reply_late_, is_late) && is_late && overload_countdown_ == 0) {
+    overload_countdown_ = kOverloadReactionDelay + kOverloadDrainDelay;
   }
+  has_recovered_ |= !is_late;
 }
 
 void PollRateController::record_loss() {
@@ -127,7 +140,7 @@ void PollRateController::record_loss() {
 }
 
 int PollRateController::get_request_count() const {
-  return hold_score_ == 0 && is_last_reply_timely_ ? std::min(get_demand(), request_limit_) : 1;
+  return hold_score_ == 0 && !is_last_request_held_ ? std::min(get_demand(), request_limit_) : 1;
 }
 
 int PollRateController::get_demand() const {
@@ -137,9 +150,11 @@ int PollRateController::get_demand() const {
 
 void PollRateController::halve_limit() {
   request_limit_ = std::max(request_limit_ / 2, 1);
-  increase_delay_ =
-      std::clamp(kOverloadDelayFactor * increase_delay_, kMinOverloadDelay, kMaxOverloadDelay);
-  remaining_increase_delay_ = increase_delay_ / request_limit_;
+  if (std::exchange(has_recovered_, false)) {
+    recovery_delay_ =
+        std::clamp(kRecoveryDelayFactor * recovery_delay_, kMinRecoveryDelay, kMaxRecoveryDelay);
+  }
+  remaining_increase_delay_ = recovery_delay_;
 }
 
 }  // namespace curlew

@@ -57,15 +57,18 @@ class PollRateController {
   CounterTime last_sample_time_;
 
   int request_limit_ = 1;
-  /// In poll intervals in which the demand exceeds the limit. An increase waits for the first value
-  /// divided by the limit.
-  int increase_delay_ = 1;
+  /// In poll intervals.
+  int recovery_delay_ = 0;
   int remaining_increase_delay_ = kFirstIncreaseDelay;
-  int consecutive_late_count_ = 0;
+  /// Poll intervals until late replies count as a further overload.
+  int overload_countdown_ = 0;
   /// Recent losses beyond their allowance.
   double excess_loss_count_ = 0;
-  bool is_last_reply_timely_ = true;
+  bool is_last_reply_late_ = false;
+  /// Whether a reply has been on time since the limit was halved.
+  bool has_recovered_ = true;
 
+  bool is_last_request_held_ = false;
   /// Positive while requests are held.
   int hold_score_ = 0;
   /// Since the trial of half the rate started.
