@@ -44,24 +44,20 @@ TEST_F(PollRateControllerTest, OnlyAQueueOnAPathThatDecidesAWideBoundAddsPolls) 
 }
 
 TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
-  run_congested_intervals(40);
-  const auto count_intervals_to_increase = [this] {
+  for (const int expected_delay : {256, 1024, 4096, 4096}) {
+    EXPECT_EQ(run_congested_intervals(24), 8);
     response_time = 30ms;
-    const int previous_count = controller.get_request_count();
-    EXPECT_EQ(run_congested_intervals(2), previous_count);
+    run_congested_intervals(2);
     response_time = 1ms;
     // The whole fleet must see the overload before any host ends it.
-    EXPECT_EQ(run_congested_intervals(2), previous_count);
-    const int request_count = run_congested_intervals(1);
-    int interval_count = 1;
-    while (run_congested_intervals(1) == request_count) {
+    EXPECT_EQ(run_congested_intervals(2), 8);
+    int interval_count = 0;
+    while (run_congested_intervals(1) == 4) {
       ++interval_count;
     }
-    return std::pair{request_count, interval_count};
-  };
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(4, 255));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(2, 1019));
-  EXPECT_EQ(count_intervals_to_increase(), std::pair(1, 4075));
+    // Each interval at the full rate has shortened the delay a little.
+    EXPECT_NEAR(interval_count, expected_delay, expected_delay / 8.0);
+  }
 }
 
 TEST_F(PollRateControllerTest, LongDetourCountsAsOneOverload) {

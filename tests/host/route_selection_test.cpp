@@ -118,8 +118,19 @@ TEST_P(RouteSelectionTest, QuietPathOpensFewPortsAndSendsFewPairs) {
   EXPECT_NEAR(request_count, 6 * 645, 12);
 }
 
+TEST_P(RouteSelectionTest, SufficientBoundGetsOnePairInFourPolls) {
+  wakeup_delay = 5us;
+  for (ServerSettings& server : settings.servers) {
+    server.max_error = 1us;
+  }
+  synchronize_host();
+  EXPECT_LT(measure_bound_us(5min), 20);
+  EXPECT_NEAR(request_count, 6 * 375, 12);
+}
+
 TEST_P(RouteSelectionTest, PairsRemoveTheWakeupDelayUnlessTheRateIsFixed) {
   wakeup_delay = 15us;
+  member_delays.fill(10us);
   synchronize_host();
   const double paired_bound_us = measure_bound_us(5min);
   EXPECT_NEAR(request_count, 6 * 600, 12);

@@ -36,11 +36,14 @@ FlowId FlowSelector::select_flow() {
     for (Flow& flow : flows_) {
       flow.lowest_delays_us = std::exchange(flow.block_delays_us, {kUnknown, kUnknown});
     }
+    has_changed_ = true;
   }
   if (poll_count_ <= kFlowCount) {  // The start-up burst measures each flow.
     return flows_[poll_count_ - 1].id;
   }
-  update_preferred_flows();
+  if (std::exchange(has_changed_, false)) {
+    update_preferred_flows();
+  }
   const std::size_t probe_count = poll_count_ / kPollsPerProbe;
   const Flow& preferred = flows_[preferred_indexes_[(poll_count_ - probe_count) % 2]];
   return poll_count_ % kPollsPerProbe == 0 || preferred.get_round_trip_cost_us() == kUnknown
@@ -51,12 +54,13 @@ FlowId FlowSelector::select_flow() {
 void FlowSelector::record_loss(FlowId flow_id) {
   if (Flow* const flow = find_flow(flow_id)) {
     ++flow->consecutive_loss_count;
+    has_changed_ = true;
   }
 }
 
 void FlowSelector::record_reply(FlowId flow_id) {
   if (Flow* const flow = find_flow(flow_id)) {
-    flow->consecutive_loss_count = 0;
+    has_changed_ |= std::exchange(flow->consecutive_loss_count, 0) != 0;
   }
 }
 
@@ -70,6 +74,7 @@ ByDirection<std::optional<double>> FlowSelector::add_sample(FlowId flow_id,
   for (const std::size_t index : kDirectionIndexes) {
     const double delay_us = sample.delays_us[index];
     flow->block_delays_us[index] = select_min(flow->block_delays_us[index], delay_us);
+    has_changed_ |= delay_us < flow->lowest_delays_us[index];
     flow->lowest_delays_us[index] = select_min(flow->lowest_delays_us[index], delay_us);
     if (flow == &flows_[preferred_indexes_[index]]) {
       queue_delays_us[index] = delay_us - flow->lowest_delays_us[index];

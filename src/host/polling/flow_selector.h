@@ -64,6 +64,8 @@ class FlowSelector {
   std::size_t poll_count_ = 0;
   std::size_t probe_count_ = 0;
   FlowId next_flow_id_ = 0;
+  /// Whether a cost has changed since `preferred_indexes_` was set.
+  bool has_changed_ = false;
 };
 
 }  // namespace curlew

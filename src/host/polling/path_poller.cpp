@@ -26,7 +26,7 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
   }
   was_last_request_lost_ = std::exchange(is_reply_outstanding_, true);
   if (kind == RequestKind::kRegular) {
-    is_pair_due_ = pair_policy_.is_pair_due();
+    is_pair_due_ = pair_policy_.is_pair_due(is_bound_sufficient_);
     rate_controller_.start_interval(is_pair_due_ ? 2 : 1);
   }
   const bool has_follow_up = kind != RequestKind::kFollowUp && get_plan().is_paired;
@@ -67,6 +67,7 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
     return;
   }
   const PollSample sample = make_poll_sample(exchange, estimate);
+  is_bound_sufficient_ = sample.is_bound_sufficient();
   request->round_trip_us = sample.get_round_trip_us();
   if (const Request* const first = find_request(request_index - 1);
       request->kind == RequestKind::kFollowUp && first != nullptr && first->round_trip_us) {

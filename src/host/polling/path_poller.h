@@ -63,6 +63,7 @@ class PathPoller {
   std::uint64_t last_request_index_ = 0;
   /// For the current poll interval.
   bool is_pair_due_ = false;
+  bool is_bound_sufficient_ = false;
   bool is_reply_outstanding_ = false;
   bool was_last_request_lost_ = false;
 };

@@ -16,8 +16,6 @@ constexpr double kDemandIncrease = 0.5;
 /// A shorter wait is no queue: this many microseconds, or this share of the bound.
 constexpr double kMinQueueDelayUs = 10;
 constexpr double kMinQueueShare = 0.05;
-/// Leaves room below 50 us for the bound to grow until the next unqueued sample.
-constexpr double kSufficientBoundUs = 25;
 /// A path decides an end of the bound if it is within this distance of it, or this share of it.
 constexpr double kDecidingMarginUs = 15;
 constexpr double kDecidingMarginShare = 0.2;

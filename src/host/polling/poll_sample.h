@@ -14,6 +14,9 @@ template <typename Value>
 using ByDirection = std::array<Value, 2>;
 inline constexpr std::array<std::size_t, 2> kDirectionIndexes{0, 1};
 
+/// Leaves room below 50 us for the bound to grow until the next unqueued sample.
+inline constexpr double kSufficientBoundUs = 25;
+
 /// One exchange, relative to the time that the host serves. All values are in microseconds.
 struct PollSample {
   /// Each direction's delay beyond its declared minimum.
@@ -25,6 +28,10 @@ struct PollSample {
   ByDirection<double> growth_rates_ppm{};
 
   [[nodiscard]] double get_round_trip_us() const { return delays_us[0] + delays_us[1]; }
+  [[nodiscard]] bool is_bound_sufficient() const {
+    return bound_distances_us[0] <= kSufficientBoundUs &&
+           bound_distances_us[1] <= kSufficientBoundUs;
+  }
 };
 
 /// `exchange` is on the time scale of `estimate`. Without an estimate, each direction gets half of
