@@ -15,7 +15,7 @@ SHARE_COLUMNS = {
     "Worst host (%)": "worst_host_within_target",
     "Worst minute (%)": "worst_minute_within_target",
     "Bound within 50 us (%)": "bound_within_target",
-    "Without floors (%)": "proved_within_target",
+    "Proved (%)": "proved_within_target",
     "Bound within 100 us (%)": "bound_within_100us",
     "Worst coverage (%)": "worst_host_coverage",
 }

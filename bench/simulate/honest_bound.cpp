@@ -118,7 +118,7 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
             probe.scenario_time - kExclusionTime) {
       continue;
     }
-    // Floors narrow the rate bound, but a causal answer has grown at the causal one.
+    // A carried interval narrows the rate bound, but a causal answer has grown at the causal one.
     if (sample->is_route_compensated && !answer.route_compensated) {
       continue;
     }

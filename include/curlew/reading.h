@@ -48,7 +48,7 @@ struct Reading {
   std::int64_t latest_ns = 0;
   double rate_ppb = 0;  ///< Positive when the counter runs fast.
   double rate_bound_ppb = 0;
-  bool route_compensated = false;  ///< The interval depends on learned one-way delay floors.
+  bool route_compensated = false;  ///< An end is carried through a detour, not proved.
 
   [[nodiscard]] constexpr bool has_time() const noexcept {
     return status < ClockStatus::kUnsynchronized;

@@ -1,1 +1,1 @@
-curlew_add_test(bound_test curlew_estimator rapidcheck)
+curlew_add_test(bound_test curlew_estimator curlew_bound curlew_point rapidcheck)

@@ -53,13 +53,33 @@ TEST_F(CarriedIntervalTest, DetourSurvivesOutage) {
   EXPECT_EQ(run_for(5min), 0);
 }
 
-TEST_F(CarriedIntervalTest, SwapsDuringLongOutagesEndTheAnswers) {
-  start_detour();
+TEST(CarriedIntervalOutageTest, SwapDuringALongOutageEndsTheAnswers) {
   for (const Duration outage : {170s, 600s}) {
-    advance_time(outage);
-    add_delay_to_all_paths(-1ms, 1ms);
-    EXPECT_EQ(run_for(60s), 60);
+    BoundDriver driver;
+    driver.run_for(5min);
+    driver.add_delay_to_all_paths(3ms, 0ms);
+    EXPECT_EQ(driver.run_for(5min), 0);
+    driver.advance_time(outage);
+    driver.add_delay_to_all_paths(-1ms, 1ms);
+    EXPECT_EQ(driver.run_for(60s), 60);
   }
+}
+
+TEST_F(CarriedIntervalTest, DeepQueuesInBothDirectionsKeepCoverage) {
+  const int unanswered_count = run_for(12h, [&] {
+    for (ScriptedPath& path : paths) {
+      path.forward_delay = 150us + 2us * static_cast<int>(random() % 1000);
+      path.reverse_delay = 150us + 2us * static_cast<int>(random() % 1000);
+    }
+  });
+  EXPECT_LT(unanswered_count, 400);
+}
+
+TEST_F(CarriedIntervalTest, StepThatSoonFallsPartlyKeepsTheAnswer) {
+  add_delay_to_all_paths(9ms, 0ms);
+  run_for(10s);
+  add_delay_to_all_paths(-2ms, 0ms);
+  EXPECT_EQ(run_for(5min), 0);
 }
 
 TEST_F(CarriedIntervalTest, DetourThatStartsDuringARestartKeepsTheAnswer) {

@@ -90,7 +90,7 @@ TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
   EXPECT_NEAR(count_saves(1min), 6, 1);
 }
 
-TEST_F(FastPollingTest, FloorOfAWideBoundAddsNoPollsOrSaves) {
+TEST_F(FastPollingTest, WideCarriedBoundAddsNoPollsOrSaves) {
   for (ServerSettings& server : settings.servers) {
     server.min_delays = {};
   }

@@ -211,7 +211,7 @@ TEST_F(FaultTest, EraRolloverHasNoEffect) {
   EXPECT_TRUE(check_probes({kStart, kEnd}, is_accurate));
 }
 
-TEST(RealisticNetworkTest, FloorsOutlastCorrelatedQueuesUnderFastPolls) {
+TEST(RealisticNetworkTest, AnswersOutlastCorrelatedQueuesUnderFastPolls) {
   const sim::Scenario scenario =
       sim::load_scenario(CURLEW_SOURCE_DIRECTORY
                          "/scenarios/realistic/tuned-site-reroute-step.toml")

@@ -27,7 +27,7 @@ class BoundEstimator {
   void save_state(ByteWriter& writer) const;
 
   /// State from another boot or from other servers is validated and then ignored. State of
-  /// format version 1 is not read, because its floors can be wrong.
+  /// format version 1 is not read, because it can be wrong.
   [[nodiscard]] bool restore_state(ByteReader& reader, const RestoreContext& context);
 
   /// Leaves the baseline and the local rate unset.

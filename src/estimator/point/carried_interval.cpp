@@ -8,9 +8,9 @@ namespace curlew::point {
 namespace {
 
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
-constexpr double kClockLagS = 3;
-/// All unproved movement counts this much larger.
-constexpr double kMarginShare = 0.05;
+constexpr double kClockLagS = 5;
+/// All unproved movement counts this much larger, in the ordinary and in the strict limits.
+constexpr std::array kMarginShares{0.05, 0.15};
 
 }  // namespace
 
@@ -91,7 +91,7 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
     const double limit_us = limits_[index].voted_us + drift_us;
     (index < 2 ? limits.limits_us : limits.strict_limits_us)[index % 2] =
-        limit_us + kMarginShare * select_max(0.0, limit_us - limits_[index].proved_us);
+        limit_us + kMarginShares[index / 2] * select_max(0.0, limit_us - limits_[index].proved_us);
   }
   return limits;
 }

@@ -6,9 +6,6 @@
 namespace curlew::point {
 namespace {
 
-/// Behind a full queue the median is steadier than the minimum. It is used if it is this many times
-/// steadier.
-constexpr double kMedianAdvantage = 3;
 /// A direction that stays within x of the clock confirms the clock's slope to x over this time.
 constexpr double kSlopeConfirmationS = 100;
 /// An error of the slope halves once it would have moved the delays by this many times what they
@@ -49,13 +46,8 @@ DelayMovement CarriedPath::measure_movement(std::size_t direction, const RecentB
   const DelayStatistics& delays = block.directions[direction];
   const auto count = static_cast<double>(block.exchange_count);
   side.rise_share += (delays.rise_count - count * side.rise_share) / (count + kRiseExchangeCount);
-  const auto add_value = [&](ChangeFilter& filter, double value_us) {
-    return filter.add_value(value_us, step.elapsed_s, delays.has_stepped,
-                            step.max_curvature_ppm_per_s * step.elapsed_s);
-  };
-  const DelayMovement minimum = add_value(side.minima, delays.min_us);
-  const DelayMovement median = add_value(side.medians, delays.get_median_us());
-  return kMedianAdvantage * median.noise_us < minimum.noise_us ? median : minimum;
+  return side.minima.add_value(delays.min_us, step.elapsed_s, delays.has_stepped,
+                               step.max_curvature_ppm_per_s * step.elapsed_s);
 }
 
 // Steps do not hide the slope between them from this test, as they do in a block's statistics.

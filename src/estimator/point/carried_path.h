@@ -70,7 +70,7 @@ class CarriedPath {
   friend void visit_fields(MaybeConst<CarriedPath> auto& path, auto& visitor) {
     visitor(path.has_started_, path.slope_error_ppm_, path.noise_us_, path.server_error_us_);
     for (auto& side : path.sides_) {
-      visitor(side.minima, side.medians, side.rise_share, side.slope_ppm, side.revocable_us[0],
+      visitor(side.minima, side.rise_share, side.slope_ppm, side.revocable_us[0],
               side.revocable_us[1]);
     }
     for (auto& limit : path.limits_) {
@@ -82,7 +82,6 @@ class CarriedPath {
   /// A direction, and the end that it proves.
   struct Side {
     ChangeFilter minima;
-    ChangeFilter medians;
     /// Recent mean of DelayStatistics::rise_count for each exchange.
     double rise_share = 0;
     /// The clock's extreme slope toward this end, since the delays last confirmed its slope. The

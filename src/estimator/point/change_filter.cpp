@@ -33,7 +33,9 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   run_us_ = continues_run && std::abs(run_us_) < std::abs(excess_us) ? run_us_ : excess_us;
   run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
   double change_us = 0;
-  if (has_stepped || run_duration_s_ >= kLastingTimeS) {
+  // A change that is far beyond the noise needs less time to count.
+  if (has_stepped ||
+      run_duration_s_ * (1 + std::abs(run_us_) / (kMaxNoiseRatio * noise_us)) >= kLastingTimeS) {
     change_us = has_stepped ? value_us - counted_us_ : run_us_;
     counted_us_ += change_us;
     run_us_ = 0;
