@@ -1,5 +1,7 @@
 # Faster polls
 
+[One rule for the poll rate](poll-rate.md) has replaced these policies.
+
 ## Problem
 
 With declared delays, `congestion` proved 50 us for only 87% of probes. On a real kernel network, four TCP flows

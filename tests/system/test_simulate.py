@@ -25,7 +25,7 @@ def run_bench(directory: Path, *arguments: object) -> subprocess.CompletedProces
 
 
 @pytest.mark.parametrize(
-    ("settings", "max_request_rate"), [("", 1.1), ('min_poll_interval = "1s"\n', 1.02)]
+    ("settings", "max_request_rate"), [("", 1.2), ('min_poll_interval = "1s"\n', 1.02)]
 )
 def test_scaled_storm_keeps_every_promise(
     tmp_path: Path, settings: str, max_request_rate: float

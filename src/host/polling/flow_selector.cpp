@@ -22,7 +22,10 @@ constexpr int kDeadLossCount = 3;
 bool FlowSelector::Flow::is_dead() const { return consecutive_loss_count >= kDeadLossCount; }
 
 double FlowSelector::Flow::get_cost_us(std::size_t direction_index) const {
-  return is_dead() ? kUnknown : lowest_delays_us[direction_index];
+  if (is_dead()) {
+    return kUnknown;
+  }
+  return lowest_delays_us[direction_index];
 }
 
 FlowSelector::FlowSelector() {

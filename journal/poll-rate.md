@@ -1,0 +1,65 @@
+# One rule for the poll rate
+
+## Problem
+
+[Three policies](faster-polls.md) with about 45 constants set the rate. They still let 100,000 hosts that rebooted in
+congestion overload their servers: 93% within 50 us, against 97% with fixed polls.
+
+## Demand
+
+A queued sample adds half a poll and any other halves the count, so a path gets about (1 - u) / u polls if a share u is
+unqueued. Only a path whose tightest limit is near an end of the bound counts. That keeps `storm-realistic` at 4.1
+requests a second.
+
+The first version was wrong behind a full queue that one packet in 100 passes. Each path was either well inside the bound
+or far outside it, so none was polled faster. A queue of over 250 us now always counts, and adds two polls.
+
+The rule reads each exchange, not the estimator's blocks: a block spans 7 s and does not tell the flows apart.
+
+## Limit
+
+The estimate of a server's load is gone, and feedback replaces it. Background hosts follow the simulated ones 4 s late and
+all together, so they hid the main fault: with them, every variant below looked as good as fixed polls or better. Only
+whole fleets showed it. Each cell is the share of bounds within 50 us / within 100 us, on one seed, in congestion with a
+reboot of a quarter of the hosts and the loss of two servers.
+
+| Variant | 2,000 hosts, load 0.5, 10 min | 1,000 hosts, load 0.33, 22 min | 1,000 hosts, load 0.5, 22 min |
+| --- | --- | --- | --- |
+| Fixed polls | 36.5 / 87.6 | 40.4 / 95.4 | 29.0 / 88.0 |
+| Back off at the first late reply | 32.7 / 63.4 | | |
+| Halve 3 s later, and rise slowly | 36.2 / 87.3 | 48.3 / 85.4 | 28.3 / 78.4 |
+| **Halve 3 s later, stay, then rise every 2 s** | | 52.6 / 92.1 | 29.8 / 80.7 |
+| The same, rising every 4 s | | 52.3 / 92.5 | 29.6 / 80.6 |
+| That, with a cut to a third | | 41.9 / 85.4 | |
+
+Hosts that back off at once remove just the excess, so the server stays at a load of 1 and most hosts never see a late
+reply. A slow rise has a similar fault: the fleet spends minutes just below saturation, where nothing is late and few
+samples are clean.
+
+A whole fleet of 40,000 hosts with a service time of 12.5 us (load 0.5, 10 minutes) gave 47.2 / 82.8 with the first variant,
+48.6 / 96.1 with the chosen one, and 49.0 / 96.1 with fixed polls. Its start-up burst overloads the servers, so it spends
+most of that run in recovery.
+
+The remaining loss on slow servers is a miss. Between loads of 0.7 and 1 a host has no signal but the forward queue, which it
+cannot tell from the network's. The old estimate saw that load on slow servers, and did not overload them at all.
+
+With background hosts, halving on every late reply left 40,000 hosts at one request a second (89% within 50 us, against
+98% with one halving for each overload).
+
+## Held requests
+
+Half the rate pays if the fleet's own requests make the queue, and costs otherwise. Within 50 us, 32 hosts:
+
+| Variant | `lockstep` | Realistic network, window of 200 ms |
+| --- | --- | --- |
+| Never halve | 61.1% | 11.6% |
+| Always halve | 77.5% | 2.9% |
+| **Keep half if the forward delay fell by 30 us** | 75.2% | 8.8% |
+
+Correlated queues fake that fall on some paths, which is the loss in the second column.
+
+## Holds after `RATE`
+
+Two overloads of 70 s within an hour looked like a server's policy, and held the interval at 64 s for an hour: 65% of
+probes were answered. A limit now counts as a policy only if the previous interval ends it, and the interval halves with
+each reply in place of every fourth. That gave 97.3%.

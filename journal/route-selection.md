@@ -1,0 +1,58 @@
+# Route selection and paired requests
+
+## Problem
+
+On `storm-realistic` a declared host proved 50 us for 13% of probes. It stayed on whichever multipath member its one
+source port selected, and each lone request met a sleeping core.
+
+## What each part gains
+
+Share of bounds within 50 us with 94% declared, 18 hosts, seeds 11 and 12, basic mode and the estimator of 0.2.0.
+"No faults" is that scenario's network alone. The warmup is cut to 20 minutes there, and to an hour with faults.
+
+| Variant | No faults | With faults | Requests a second, no faults |
+| --- | --- | --- | --- |
+| 0.2.0 | 4.5% | 13.8% | 2.1 |
+| [The new rate rule](poll-rate.md) and pairs, one port | 20.5% | 22.6% | 5.6 |
+| The rule and route selection, no pairs | 48.8% | 34.7% | 4.1 |
+| **All three** | 63.7% | 40.5% | 4.1 |
+
+Interleaved mode costs 3 points without faults, because the warm exchange of a pair is completed only by the next poll.
+At half the rate it cost 27 points in lockstep with priority, so those polls and the start-up burst use basic mode.
+
+## Which port
+
+A flow is ranked by its lowest delay of the last 64 to 128 polls, for each direction. Delay noise is one-sided, so one
+fast sample is proof. The preferred flow has the most samples and therefore the lowest minimum, which gives
+hysteresis without a rule for it. The result is flat in the parameters (no faults, three seeds):
+
+| Change | Within 50 us | Requests a second |
+| --- | --- | --- |
+| None | 64.7% | 4.15 |
+| A probe in every 3 or 8 polls, in place of 4 | 63.8%, 63.3% | 4.06, 4.23 |
+| A new port after 4 or 32 probes, in place of 8 | 64.2%, 60.8% | 4.15, 4.04 |
+| Blocks of 32, 128 or 256 polls, in place of 64 | 60.0%, 66.1%, 66.5% | 3.64, 4.55, 4.86 |
+| One flow for both directions, by round trip | 63.3% | 4.12 |
+
+A new port for every probe was not built: at two probes a second, 4,000 hosts would fill a default connection-tracking
+table of 262,144 entries.
+
+## Pairs
+
+The second request follows the first reply, not a timer. That keeps one request outstanding, keeps the chain of
+interleaved mode, and stops by itself behind an overloaded server.
+
+Pairs in every poll took an idle daemon from 0.92 to 1.15 times chronyd's CPU time. One pair in four polls, while the
+bound is within 25 us, gives 1.02. On the idle kernel path the median bound was then 14.5 us, against 11.0 for chronyd;
+with all pairs it was 13.9 against 19.1, at another load of the machine. So the idle bound is not reliably below chronyd's.
+With four kernel routes, all of five hosts proved 50 us throughout, against 33% of the time before.
+
+## What still limits `storm-realistic`
+
+With the carried interval, three new seeds give 42.4%, or 68.9% with priority and 80.1% with NIC timestamps too.
+
+| Period | Share of probes | Within 50 us, in the same order | Limit |
+| --- | --- | --- | --- |
+| Detoured hosts | 19% | 0, 0, 0 | The interval is not carried at 50 us. Without multipath or with fewer probes it is not either. |
+| Lockstep | 17% | 2%, 27%, 92% | One cold sample every 2 s, and about 5 us of growth a second |
+| No fault | About 40% | 60%, 99%, 99.8% | Correlated queues. Four times the increase of the demand gains 5 points for 5.6 requests a second. |
