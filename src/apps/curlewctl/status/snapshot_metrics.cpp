@@ -64,7 +64,7 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
   list.add_sample("server_declaration_disproved",
                   "Whether a round trip was below the declared minimum delays.",
                   server.is_declaration_ignored(), labels);
-  list.add_sample("server_poll_interval_seconds", "Current mean time between requests.",
+  list.add_sample("server_poll_interval_seconds", "Current mean time between polls.",
                   server.poll_interval, labels);
   list.add_sample("server_requests_total", "Requests made.", server.request_count, labels);
   for (std::size_t index = 0; index < server.reply_counts.size(); ++index) {
