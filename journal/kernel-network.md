@@ -52,3 +52,25 @@ prove it.
 
 chrony's bounds show that the first run had the fullest queues. 4c0b6d0 did not run beside it, so it is unknown whether
 that miss is new.
+
+## Multipath routes, and a 3 ms queue for 20 minutes
+
+This kernel has no netem, and `tbf` does not delay a lone packet, so a relay between two TUN devices makes the
+longer member. Hash policy 1 may reuse a socket's own hash, and equal fields would give both directions
+one member, so the routers use policy 3 with different fields.
+
+With one source port for each server, one of three hosts had its bounds within 50 us in `multipath`. With route
+selection and the carried interval, one run of five hosts on a heavily loaded machine gave:
+
+| Case | Within 50 us (%) | chrony; tuned | Median bound (us) | chrony; tuned |
+| --- | --- | --- | --- | --- |
+| `idle` | 100 | 100; 100 | 11.1 | 12.5; 9.1 |
+| `multipath` | 100 | 100; 100 | 14.4 | 20.8; 12.9 |
+| `upload` | 100 | 86.0; 100 | 332 | 211; 75 |
+| `download` | 100 | 72.4; 95.4 | 344 | 306; 87 |
+| `both` | 99.97 | 80.9; 98.7 | 38 | 370; 142 |
+| `upload-bbr` | 100 | 92.4; 97.5 | 383 | 171; 91 |
+| `start-in-upload` | 99.63 | 69.8; 73.8 | 413 | 263; 94 |
+
+Curlew's coverage was 100%, and chrony's fell to 97.3%. In `multipath` every bound of each host was within 50 us,
+as the surveys predicted. The misses of `start-in-upload` were all "unsynchronized".
