@@ -12,11 +12,6 @@ struct BlockSummary {
   /// Counts the path's blocks, so a change shows that the other fields are new. Zero before the
   /// first.
   std::size_t block_count = 0;
-  std::size_t exchange_count = 0;
-  /// The exchanges within 10 us of `route_round_trip`.
-  std::size_t unqueued_count = 0;
-  Duration min_round_trip{};
-  Duration median_round_trip{};
   /// The lowest round trip since the last route change.
   Duration route_round_trip{};
   /// The lowest round trip of the last day.

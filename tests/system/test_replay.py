@@ -182,8 +182,8 @@ def test_restart_resumes_from_the_save_that_it_names() -> None:
         rows = [*make_rows(range(60)), *detour_rows, ["restart", "", save, "", "", start, ""]]
         return replay_and_check(rows)[-1]["status"]
 
-    # Only the later save has the detour's carried interval.
-    assert (replay_restart(50), replay_restart(120)) == ("unsynchronized", "synchronized")
+    # The earlier save precedes the first carried interval.
+    assert (replay_restart(10), replay_restart(120)) == ("unsynchronized", "synchronized")
 
 
 def test_trace_without_exchanges() -> None:

@@ -62,11 +62,15 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
   double unresolved_ppm = kInfinity;
   double age_s = 0;
   if (!block.is_empty()) {
+    const double gap_s = select_max(0.0, step.elapsed_s - kUsualBlockS);
     for (const std::size_t direction : kDirections) {
       const DelayMovement& movement = movements[direction] =
           measure_movement(direction, block, step);
+      // After a gap, the slope can be twice its mean over that gap.
+      const double gap_slope_ppm = std::abs(movement.change_us + movement.residual_us) * gap_s /
+                                   square(gap_s + kUsualBlockS);
       unresolved_ppm =
-          select_min(unresolved_ppm, 2 * std::abs(movement.slope_ppm) +
+          select_min(unresolved_ppm, 2 * select_max(std::abs(movement.slope_ppm), gap_slope_ppm) +
                                          (movement.noise_us + std::abs(movement.residual_us)) /
                                              kSlopeConfirmationS);
       age_s = select_max(age_s, step.time_s - block.directions[direction].min_time_s);

@@ -9,8 +9,6 @@ namespace {
 
 /// The third lowest of this many delays is their median.
 constexpr std::size_t kMedianGroupSize = 5;
-/// See BlockSummary::unqueued_count.
-constexpr double kMaxUnqueuedExcessUs = 10;
 
 /// The limit keeps the delays of a liar, or of a forged calibration, in the range of a Duration.
 Duration to_delay(double delay_us) {
@@ -49,7 +47,6 @@ void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
   block_.lowest.add_sample(sample);
   block_.root_distance_us = select_max(block_.root_distance_us, sample.root_distance_us);
   ++block_.exchange_count;
-  block_.unqueued_count += round_trip_us <= route_round_trip_us_ + kMaxUnqueuedExcessUs ? 1 : 0;
 }
 
 void PathHistory::shift_delays(double advance_us) {
@@ -69,10 +66,6 @@ void PathHistory::close_block(double drift_variance_us2, const std::array<float,
   const auto& [forward, reverse] = block_.directions;
   summary_ = {
       .block_count = summary_.block_count + 1,
-      .exchange_count = block_.exchange_count,
-      .unqueued_count = block_.unqueued_count,
-      .min_round_trip = to_delay(block_.lowest.round_trip_us),
-      .median_round_trip = to_delay(forward.get_median_us() + reverse.get_median_us()),
       .route_round_trip = to_delay(route_round_trip_us_),
       .shortest_round_trip = to_delay(
           select_min<double>(store_.find_min_round_trip_us(), block_.lowest.round_trip_us)),

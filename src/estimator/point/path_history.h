@@ -34,14 +34,13 @@ struct RecentBlock {
   double root_distance_us = 0;
   double last_time_s = 0;
   std::size_t exchange_count = 0;
-  std::size_t unqueued_count = 0;
 
   [[nodiscard]] bool is_empty() const { return exchange_count == 0; }
 };
 
 /// Reduces one path's exchanges to blocks, and finds its route changes. It is the only part of the
-/// estimate that runs for each exchange: the local clock, the offset, the carried interval and the
-/// poll rate read its blocks.
+/// estimate that runs for each exchange: the local clock, the offset and the carried interval read
+/// its blocks.
 class PathHistory {
  public:
   PathHistory() = default;
