@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -90,6 +91,16 @@ class Timekeeper {
   }
 
  private:
+  /// An answer of the previous boot was at most one bound ahead of true time, and a new one is at
+  /// most one bound behind. The third bound covers the counter's frequency error.
+  static constexpr Duration kCommitWait{3 * kMaxBoundNs};
+  /// Without an exchange, a timer updates the page after this interval.
+  static constexpr Duration kUpdateTimeout = std::chrono::milliseconds{1500};
+  /// For this long after acquisition, each exchange adds enough information to update the page.
+  static constexpr Duration kAcquisitionDuration = std::chrono::seconds{20};
+  /// Between reviews of suspect declarations, and from a contradiction to the first one.
+  static constexpr Duration kDeclarationReviewInterval = std::chrono::seconds{5};
+
   void create_estimator(const HostSettings& settings);
   void check_declaration(Exchange& exchange);
   void review_declarations();

@@ -1,0 +1,94 @@
+// The members of Host that send requests and process replies.
+
+#include "estimator/bound/fault_model.h"
+#include "host/host_state.h"
+
+namespace curlew {
+namespace {
+
+int get_leap_direction(LeapIndicator leap) {
+  return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
+         (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
+}
+
+}  // namespace
+
+void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
+  ServerState& server = servers.get_server(poll.server_index);
+  if (!poll.is_skipped && servers.admit_request(poll.server_index, poll.kind, counter_time)) {
+    if (poll.is_urgent) {
+      server.association.skip_interleaved_mode();
+    }
+    const NtpPacket request = server.association.make_request(now, nonce_source);
+    ++progress.request_count;
+    const FlowId flow_id = server.poller.start_request(server.association.get_request_count(),
+                                                       poll.kind, counter_time);
+    actions.send_packet(poll.server_index, flow_id, request.get_bytes());
+  }
+  poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), counter_time);
+}
+
+bool Host::State::add_measurement(std::size_t server_index, const Measurement& measurement,
+                                  CounterTime now) {
+  ServerState& server = servers.get_server(server_index);
+  // The chrony feed adds an error that no healthy state of the server removes.
+  server.root_distance = server.error_limit.limit_error(
+      measurement, measurement.is_fed_by_curlew ? std::nullopt : server.settings.max_error, now);
+  const CounterScale& scale = timekeeper.get_scale();
+  const Exchange exchange{.server_index = server_index,
+                          .counter_send = scale.to_counter_time(measurement.counter_send),
+                          .server_receive = measurement.server_receive,
+                          .server_transmit = measurement.server_transmit,
+                          .counter_receive = scale.to_counter_time(measurement.counter_receive),
+                          .root_distance = *server.root_distance,
+                          .min_delays = server.settings.min_delays};
+  // A reply that waited in the socket during a long pause is too old to vote.
+  if (now - exchange.counter_send > kLiarWindow) {
+    return false;
+  }
+  if (!server.is_path_confirmed) [[unlikely]] {
+    confirm_path(server_index);
+  }
+  const std::optional<Exchange> continuous_exchange =
+      timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
+  if (!continuous_exchange) {
+    return false;
+  }
+  server.poller.add_exchange(measurement.request_index, *continuous_exchange,
+                             timekeeper.get_published_estimate());
+  return true;
+}
+
+void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks receive_counter,
+                         CounterTicks now, std::optional<CounterTicks> transmit_counter) {
+  State& state = *state_;
+  const CounterTime counter_time = state.advance_counter(now);
+  ServerState& server = state.servers.get_server(server_index);
+  ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
+  state.servers.reject_timing_loop(server_index, reply, counter_time);
+  if (reply.status == ReplyStatus::kMeasured) {
+    if (state.add_measurement(server_index, reply.measurement, counter_time)) {
+      ++state.progress.exchange_count;
+      state.observe_timekeeper();
+    } else {
+      reply.status = ReplyStatus::kInvalidTimestamp;
+    }
+  }
+  state.progress.dropped_packet_count += is_drop_reason(reply.status) ? 1 : 0;
+  state.servers.record_reply(server_index, reply, counter_time);
+  const CounterScale& scale = state.timekeeper.get_scale();
+  const std::optional<CounterTime> transmit_time =
+      transmit_counter ? std::optional{scale.to_counter_time(*transmit_counter)} : std::nullopt;
+  if (!is_drop_reason(reply.status) &&
+      server.poller.record_reply(reply.measurement.answered_request_index, transmit_time,
+                                 scale.to_counter_time(receive_counter))) {
+    state.poll_scheduler.schedule_follow_up(server_index, counter_time);
+  }
+  state.poll_scheduler.set_plan(server_index, server.get_poll_plan(), counter_time);
+}
+
+void Host::set_fed_reference_id(std::size_t server_index, std::uint32_t reference_id) {
+  state_->servers.get_server(server_index).association.set_fed_reference_id(reference_id);
+}
+
+}  // namespace curlew

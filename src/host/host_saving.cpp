@@ -1,0 +1,58 @@
+// The members of Host that save the calibration.
+
+#include <fmt/format.h>
+
+#include "common/duration_text.h"
+#include "host/host_state.h"
+
+namespace curlew {
+
+bool Host::State::start_save() {
+  // Until the first publication, the stored calibration is at least as good as a new one.
+  if (save_scheduler.is_saving() || !progress.first_published_rate) {
+    return false;
+  }
+  save_scheduler.record_save_start(timekeeper.get_counter_time());
+  ++calibration.sequence;
+  calibration.servers = servers.save_servers(identities.get_servers());
+  calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
+  calibration.envelope = settings.envelope;
+  timekeeper.save_state(calibration, encoded_calibration);
+  actions.start_save(encoded_calibration);
+  return true;
+}
+
+void Host::State::handle_save_deadline(CounterTime now) {
+  if (save_scheduler.is_saving()) {
+    alarms.raise_alarm(AlarmKind::kSaveStalled,
+                       fmt::format("a calibration save has not completed within {}",
+                                   format_duration(SaveScheduler::kSaveInterval)));
+    save_scheduler.request_early_save();
+  }
+  if (!start_save()) {
+    save_scheduler.restart_interval(now);
+  }
+}
+
+void Host::handle_save_result(const Result<>& result, CounterTicks now) {
+  State& state = *state_;
+  const CounterTime counter_time = state.advance_counter(now);
+  state.save_scheduler.record_save_end();
+  state.alarms.clear_alarm(AlarmKind::kSaveStalled);
+  if (!result) {
+    ++state.progress.failed_save_count;
+    state.alarms.raise_alarm(AlarmKind::kSaveFailed, result.error().message);
+    return;
+  }
+  state.progress.saved_calibration = {state.calibration.sequence, state.calibration.rate};
+  state.last_save_end = counter_time;
+  state.alarms.clear_alarm(AlarmKind::kSaveFailed);
+  state.alarms.clear_alarm(AlarmKind::kCalibrationRejected);
+}
+
+bool Host::request_save(CounterTicks now) {
+  state_->advance_counter(now);
+  return state_->start_save();
+}
+
+}  // namespace curlew

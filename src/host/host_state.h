@@ -1,0 +1,94 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <optional>
+#include <string>
+
+#include "host/bound_assumptions.h"
+#include "host/host.h"
+#include "host/save_scheduler.h"
+#include "host/server_set.h"
+#include "host/timekeeper.h"
+
+namespace curlew {
+
+/// Private to the source files that implement Host.
+struct Host::State {
+  /// The estimator's diagnostics cost too much for the packet path, so a timer reviews them.
+  static constexpr Duration kReviewInterval = std::chrono::seconds{10};
+  static constexpr Duration kFirstReviewDelay = std::chrono::seconds{1};
+
+  State(const HostSettings& host_settings, const ResumePlan& plan, PageWriter& page_writer,
+        NonceSource& host_nonce_source, HostActions& host_actions, CounterTicks now);
+
+  /// Every event starts here.
+  CounterTime advance_counter(CounterTicks now) {
+    if (!timekeeper.advance_counter(now)) {
+      handle_counter_discontinuity(Duration::zero(), now);
+    }
+    return timekeeper.get_counter_time();
+  }
+
+  /// Call after each event that may have published an estimate.
+  void observe_timekeeper() {
+    progress.first_published_rate = timekeeper.get_first_published_rate();
+    if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
+      record_declarations();
+    }
+  }
+
+  // Defined in host.cpp.
+  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
+  void review_sources(CounterTime now);
+
+  // Defined in host_polling.cpp.
+  void send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time);
+  /// Returns false if the timekeeper drops the measurement.
+  bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now);
+
+  // Defined in host_reconfiguration.cpp.
+  /// Gives `identities` the servers of `settings`.
+  StateIndexes assign_servers();
+  void confirm_path(std::size_t server_index);
+  [[nodiscard]] BoundAssumptions get_assumptions() const;
+  /// Calls `change`, which changes the identity of `server_index` and returns StateIndexes.
+  void change_identity(std::size_t server_index, const auto& change, CounterTicks now);
+  void apply_identities();
+  /// Ends the bound if it may rest on something that no longer holds. If the operator made the
+  /// change, a few withdrawn votes can be the last step of a larger correction.
+  void check_assumptions(const BoundAssumptions& previous, bool is_correction = true);
+
+  // Defined in host_declarations.cpp.
+  /// Call after the timekeeper is created or reconfigured, and after a change of address.
+  void restore_declarations();
+  void record_declarations();
+  void update_declaration_alarm();
+
+  // Defined in host_saving.cpp.
+  bool start_save();
+  void handle_save_deadline(CounterTime now);
+
+  HostSettings settings;
+  HostActions& actions;
+  NonceSource& nonce_source;
+  ServerSet servers;
+  ServerIdentities identities;
+  /// For the constructor of `timekeeper`.
+  StateIndexes saved_state_indexes;
+  PollScheduler poll_scheduler;
+  SaveScheduler save_scheduler;
+  CounterTime next_review;
+  /// Raised by the first timer, because the constructor calls no action.
+  std::string pending_rejection_message;
+  HostProgress progress;
+  AlarmSet alarms;
+  Timekeeper timekeeper;
+  std::optional<CounterTime> last_save_end;
+  WithdrawalCounter withdrawal_counter;
+  /// The latest save. Its buffers are reused.
+  Calibration calibration;
+  Bytes encoded_calibration;
+};
+
+}  // namespace curlew

@@ -1,0 +1,103 @@
+// The members of Timekeeper that check each exchange and pass it to the estimator.
+
+#include "host/timekeeper.h"
+
+namespace curlew {
+namespace {
+
+/// A new bound from exchanges that are this much longer than usual may be too wide to serve.
+constexpr Duration kMaxReacquiredExcess = std::chrono::microseconds{500};
+/// The limit that Exchange states.
+constexpr Duration kMaxRootDistance = std::chrono::seconds{16};
+
+bool is_in_range(const Exchange& exchange) {
+  const auto get_bits = [](auto time) {
+    return static_cast<std::uint64_t>(time.time_since_epoch().count());
+  };
+  return (get_bits(exchange.counter_send) | get_bits(exchange.server_receive) |
+          get_bits(exchange.server_transmit) | get_bits(exchange.counter_receive)) <
+             std::uint64_t{kTimestampLimit.count()} &&
+         exchange.counter_send <= exchange.counter_receive &&
+         exchange.root_distance >= Duration::zero() && exchange.root_distance <= kMaxRootDistance;
+}
+
+}  // namespace
+
+std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
+  if (!is_in_range(exchange) || exchange.counter_receive > now_) {
+    return std::nullopt;
+  }
+  const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
+  if (!offset) {
+    return std::nullopt;
+  }
+  Exchange continuous_exchange = exchange;
+  continuous_exchange.server_receive += *offset;
+  continuous_exchange.server_transmit += *offset;
+  if (*offset != Duration::zero() && !is_in_range(continuous_exchange)) {
+    return std::nullopt;
+  }
+  // The exchange that costs a path its declaration still has it, so that a replay does the same.
+  Exchange observed_exchange = exchange;
+  if (declaration_monitor_.is_ignored(exchange.server_index, exchange.min_delays)) {
+    observed_exchange.min_delays = {};
+  }
+  check_declaration(continuous_exchange);
+  estimator_->add_exchange(continuous_exchange);
+  if (const BlockSummary summary = estimator_->get_path_summary(exchange.server_index);
+      summary.block_count > 0) {
+    slow_servers_[exchange.server_index] =
+        exchange.get_round_trip() > summary.shortest_round_trip + kMaxReacquiredExcess;
+  }
+  observer_.handle_exchange(observed_exchange);
+  if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
+    update_page();
+  }
+  return continuous_exchange;
+}
+
+/// Leaves only usable minimum delays in `exchange`.
+void Timekeeper::check_declaration(Exchange& exchange) {
+  switch (declaration_monitor_.check_exchange(exchange)) {
+    case DeclarationAction::kNone:
+      break;
+    case DeclarationAction::kWithdrawBound:
+      // The monitor keeps the old bound, to date the disproofs that follow.
+      start_withdrawal();
+      exchange_deadline_ = now_;
+      break;
+    case DeclarationAction::kReportContradiction:
+      ++earlier_contradiction_count_;
+      handle_contradiction();
+      discard_bound();
+      withhold_time(ServiceLimit::kContradiction);
+      exchange_deadline_ = now_;
+      break;
+  }
+  exchange.min_delays = declaration_monitor_.get_usable_delays(exchange.server_index);
+}
+
+void Timekeeper::review_declarations() {
+  declaration_review_counter_ = now_ + kDeclarationReviewInterval;
+  if (declaration_monitor_.has_suspect_path()) {
+    declaration_monitor_.review_suspect_paths(get_sources());
+  }
+}
+
+/// Returns whether more servers than may lie now disagree with the page. That must not wait for the
+/// next periodic update, because the page may be serving a wrong time.
+bool Timekeeper::record_disagreement(const Exchange& exchange) {
+  if (!published_estimate_) {
+    return false;
+  }
+  const Bound& bound = published_estimate_->bound;
+  const Duration elapsed = get_elapsed_time(exchange.counter_receive);
+  const Duration round_trip = exchange.counter_receive - exchange.counter_send;
+  const bool disagrees =
+      exchange.server_transmit - exchange.root_distance - elapsed > bound.latest ||
+      exchange.server_receive + exchange.root_distance - (elapsed - round_trip) < bound.earliest;
+  disagreeing_servers_[exchange.server_index] = disagrees;
+  return disagrees && votes_.count_votes(disagreeing_servers_) > votes_.liar_count;
+}
+
+}  // namespace curlew

@@ -1,0 +1,205 @@
+// The members of Timekeeper that decide what the page serves, and when it is updated.
+
+#include <algorithm>
+
+#include "common/duration_text.h"
+#include "host/timekeeper.h"
+
+namespace curlew {
+namespace {
+
+/// In steady state, the first exchange after this interval updates the page: about once a second.
+constexpr Duration kUpdateInterval = std::chrono::milliseconds{900};
+/// Added to a wait for the estimate to pass some time, so that its whole interval has passed it.
+constexpr Duration kWaitMargin{2 * kMaxBoundNs};
+
+}  // namespace
+
+void Timekeeper::update_page() {
+  // Unless the page ends up with a lasting answer, each exchange is a chance to get one.
+  exchange_deadline_ = now_;
+  timer_deadline_ = CounterTime::max();
+  std::optional<Estimate> estimate = estimator_->update_estimate(now_);
+  if (!estimate) {
+    handle_missing_estimate();
+    return;
+  }
+  declaration_monitor_.record_proved_bound(estimate->proved_bound);
+  if (now_ >= declaration_review_counter_) {
+    review_declarations();
+  }
+  if (resumed_rate_ && !resumed_rate_->has_expired(now_)) {
+    estimate->rate = resumed_rate_->limit_rate(*estimate);
+  }
+  alarms_.clear_alarm(AlarmKind::kContradiction);
+  alarms_.clear_alarm(AlarmKind::kCounterDiscontinuity);
+  if (!apply_guards(estimate->time)) {
+    return;
+  }
+  if (!leap_tracker_.update_state(*estimate, now_)) {
+    // The host's own bound would side with the servers that ignore a leap second.
+    estimator_->handle_counter_discontinuity();
+    declaration_monitor_.forget_proved_bound();
+    withhold_time(ServiceLimit::kLeapSecond);
+    return;
+  }
+  if (has_inherited_segment_ && !withdrawal_deadline_ &&
+      is_inherited_segment_better(estimate->bound)) {
+    schedule_update(kUpdateTimeout);
+  } else {
+    publish_estimate(*estimate);
+  }
+}
+
+void Timekeeper::handle_missing_estimate() {
+  check_contradictions(estimator_->get_diagnostics(now_));
+  if (alarms_.is_active(AlarmKind::kContradiction)) {
+    leap_tracker_.forget_month_end();
+    withhold_time(ServiceLimit::kContradiction);
+  } else if (const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
+             has_inherited_segment_ && now_ < deadline) {
+    withholding_limit_ = ServiceLimit::kNoQuorum;
+    timer_deadline_ = deadline;
+  } else {
+    if (published_estimate_) {
+      alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
+    }
+    withhold_time(ServiceLimit::kNoQuorum);
+  }
+}
+
+/// Returns whether `time` may be served, and otherwise withholds it.
+bool Timekeeper::apply_guards(UnixTime time) {
+  last_estimate_ = {now_, time};
+  if (const std::optional<Duration> jump = jump_guard_.find_refused_jump(time, now_)) {
+    withhold_time(ServiceLimit::kForwardJump);
+    alarms_.raise_alarm(AlarmKind::kForwardJump,
+                        fmt::format("refused a forward jump of {}", format_duration(*jump)));
+    return false;
+  }
+  alarms_.clear_alarm(AlarmKind::kForwardJump);
+  if (const std::optional<Duration> wait = jump_guard_.find_ceiling_wait(time)) {
+    withhold_time(ServiceLimit::kBehindServedTime);
+    // A short wait is the normal result of a fast reboot.
+    if (*wait <= kCeilingLead) {
+      schedule_update(*wait + kWaitMargin);
+    } else {
+      alarms_.raise_alarm(
+          AlarmKind::kBehindServedTime,
+          fmt::format("the servers are {} behind the saved ceiling", format_duration(*wait)));
+    }
+    return false;
+  }
+  if (const auto reason =
+          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, votes_)) {
+    withhold_time(ServiceLimit::kImplausibleTime);
+    alarms_.raise_alarm(AlarmKind::kImplausibleTime, *reason);
+    return false;
+  }
+  alarms_.clear_alarm(AlarmKind::kImplausibleTime);
+  return true;
+}
+
+bool Timekeeper::accept_time_jump(std::string_view operator_name) {
+  const ServiceLimit limit = find_limit(now_ticks_);
+  if (!needs_consent(limit)) {
+    return false;
+  }
+  alarms_.raise_alarm(
+      AlarmKind::kOperatorConsent,
+      limit == ServiceLimit::kImplausibleTime
+          ? fmt::format("{} accepted an implausible time", operator_name)
+          : fmt::format("{} accepted a {} time jump", operator_name,
+                        limit == ServiceLimit::kForwardJump ? "forward" : "backward"));
+  alarms_.clear_alarm(AlarmKind::kOperatorConsent);
+  if (limit == ServiceLimit::kBehindServedTime) {
+    jump_guard_ = {};
+    publisher_.forget_served_time();
+  }
+  plausibility_guard_.disable_checks();
+  // The consent covers the time that the operator saw, not a later jump.
+  jump_guard_.permit_time(last_estimate_.time + (now_ - last_estimate_.counter), now_);
+  update_page();
+  return true;
+}
+
+void Timekeeper::publish_estimate(const Estimate& estimate) {
+  if (!published_estimate_) {
+    acquisition_end_ = now_ + kAcquisitionDuration;
+  }
+  published_estimate_ = estimate;
+  has_inherited_segment_ = false;
+  withdrawal_deadline_.reset();
+  publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
+
+  if (estimate.bound.fresh_until >= now_) {
+    alarms_.clear_alarm(AlarmKind::kQuorumLost);
+  } else if (now_ >= acquisition_end_) {
+    alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
+  }
+  if (publisher_.get_segment().span_ticks == 0) {
+    return;
+  }
+  jump_guard_.record_served_time({now_, estimate.time});
+  plausibility_guard_.disable_checks();
+  // After a forward jump of the counter, the page is ahead of the estimate.
+  jump_guard_.raise_ceiling(get_served_time());
+  if (!first_published_rate_) {
+    first_published_rate_ = publisher_.to_page_rate(estimate.rate);
+  }
+  schedule_update(kUpdateTimeout);
+  // A segment ends at a leap second, and its successor must be published after that.
+  if (const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
+      leap_start && estimate.bound.earliest <= *leap_start) {
+    schedule_update(*leap_start - estimate.bound.earliest + kWaitMargin);
+  }
+
+  const bool has_lasting_answer =
+      publisher_.predict_reading(now_ticks_, 2 * kUpdateTimeout).has_time();
+  if (has_lasting_answer && resumed_rate_) {
+    resumed_rate_->record_lasting_answer(now_);
+  }
+  if (has_lasting_answer && now_ >= acquisition_end_ &&
+      estimate.bound.fresh_until >= now_ + kUpdateTimeout) {
+    exchange_deadline_ = now_ + kUpdateInterval;
+  }
+  if (!has_lasting_answer && find_limit(now_ticks_) == ServiceLimit::kBehindServedTime) {
+    alarms_.raise_alarm(AlarmKind::kBehindServedTime,
+                        get_description(ServiceLimit::kBehindServedTime));
+  } else {
+    alarms_.clear_alarm(AlarmKind::kBehindServedTime);
+  }
+}
+
+void Timekeeper::withhold_time(ServiceLimit limit) {
+  withholding_limit_ = limit;
+  published_estimate_.reset();
+  has_inherited_segment_ = false;
+  withdrawal_deadline_.reset();
+  disagreeing_servers_.reset();
+  publisher_.publish_unsynchronized();
+}
+
+void Timekeeper::schedule_update(Duration delay) {
+  timer_deadline_ = std::min(timer_deadline_, now_ + delay);
+}
+
+/// After a restart without a saved bound, the old segment knows the rate better than the first
+/// estimates do. It stays while it agrees with `bound` and would be the narrower of the two, or has
+/// the only fresh quorum.
+bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
+  const Reading current = publisher_.predict_reading(now_ticks_);
+  const Reading future = publisher_.predict_reading(now_ticks_, kUpdateTimeout);
+  const double rate_width_ppb = bound.max_rate.ppb - bound.min_rate.ppb;
+  const double future_width_ns =
+      to_nanoseconds(bound.latest - bound.earliest) + rate_width_ppb * to_seconds(kUpdateTimeout);
+  const bool is_calibrated_and_fresh =
+      has_restored_bound_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
+  return !is_calibrated_and_fresh && current.has_time() && future.has_time() &&
+         UnixTime{Duration{current.time_ns}} >= leap_tracker_.to_utc(bound.earliest) &&
+         UnixTime{Duration{current.time_ns}} <= leap_tracker_.to_utc(bound.latest) &&
+         (static_cast<double>(future.latest_ns - future.earliest_ns) < future_width_ns ||
+          (current.status == ClockStatus::kSynchronized && bound.fresh_until < now_));
+}
+
+}  // namespace curlew
