@@ -22,7 +22,7 @@ struct Sample {
   const Duration elapsed = exchange.counter_receive - exchange.counter_send;
   const Duration residence_time = exchange.server_transmit - exchange.server_receive;
   return {exchange.counter_send + elapsed / 2, exchange.server_receive + residence_time / 2,
-          std::max(to_nanoseconds(elapsed - residence_time), 0.0)};
+          std::max(to_nanoseconds(exchange.get_round_trip()), 0.0)};
 }
 
 /// A line from counter to time.

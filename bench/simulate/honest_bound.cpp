@@ -55,9 +55,7 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
 
 // A host drops these exchanges whether or not any server lies.
 void HonestBound::discard_retracted_samples(Server& server, const Exchange& exchange) const {
-  const Duration width = exchange.counter_receive - exchange.counter_send -
-                         (exchange.server_transmit - exchange.server_receive) +
-                         2 * exchange.root_distance;
+  const Duration width = exchange.get_round_trip() + 2 * exchange.root_distance;
   server.min_width = std::min(server.min_width, width);
   if (width - server.min_width > kMaxShift) {
     return;

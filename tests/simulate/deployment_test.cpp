@@ -19,8 +19,7 @@ using namespace std::chrono_literals;
 struct RoundTripRecorder : SimulationObserver {
   void handle_exchange(const Exchange& exchange) override {
     if (exchange.server_index == 0) {
-      round_trips.push_back(exchange.counter_receive - exchange.counter_send -
-                            (exchange.server_transmit - exchange.server_receive));
+      round_trips.push_back(exchange.get_round_trip());
     }
   }
 

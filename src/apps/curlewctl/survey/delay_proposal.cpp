@@ -145,9 +145,7 @@ std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchange
     }
     path.port_count += ports.emplace(exchange.server_index, exchange.port_index).second ? 1 : 0;
     ++path.exchange_count;
-    path.min_round_trip =
-        std::min(path.min_round_trip, (exchange.counter_receive - exchange.counter_send) -
-                                          (exchange.server_transmit - exchange.server_receive));
+    path.min_round_trip = std::min(path.min_round_trip, exchange.get_round_trip());
     path.min_root_distance = std::min(path.min_root_distance, exchange.root_distance);
   }
   return paths;
