@@ -14,6 +14,7 @@ _LIAR_COUNT = 2
 _LEARNING_DURATION_S = 7
 # A host carries its bound through a detour only once it knows its rate.
 _RATE_LEARNING_DURATION_S = 25
+_MAX_DETOUR_DURATION_S = 90
 # Answers from a withdrawn configuration end within 1.5 s; see docs/reference/calibration.md.
 _CORRECTION_TIMEOUT_S = 2
 
@@ -86,7 +87,12 @@ def change_detour_while_stopped(host: Host, change_disk: Step) -> None:
     steps.serve_time(host, _RATE_LEARNING_DURATION_S)
     conditions.forward_detour_us = 3000
     host.session.sleep(_LEARNING_DURATION_S)
-    is_compensated = host.run_curlewctl("now")["route_compensated"]
+    # The causal bound can stay within its target for longer than the short form lasts.
+    for _ in range(_MAX_DETOUR_DURATION_S):
+        is_compensated = host.run_curlewctl("now")["route_compensated"]
+        if is_compensated or not host.session.has_time_left():
+            break
+        host.session.sleep(1)
     host.add_fault(f"detour reversed while stopped, route_compensated={is_compensated}")
     steps.back_up_disk(host)
     host.session.sleep(3)
