@@ -84,3 +84,25 @@ A later round read `src/` for state that outlives its evidence, and then reprodu
 The audit now contradicts all of the time in which more than f disproved declarations were in use. That also
 affects right answers from before a circuit got shorter, because both cases have the same timestamps. A fixed
 lookback, as for other contradictions, would keep those, but also grade a wrong split `proved` for its whole life.
+
+## Combined faults, and steps of the system clock
+
+Earlier runs passed while a pause with interleaved servers, or a step of the system clock, gave wrong answers. The
+scripted servers had no interleaved mode, and the system clock was the ground truth, so it could not be stepped.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Truth under steps and slews | A separate role whose servers and clients read `CLOCK_MONOTONIC_RAW` | Servers on another machine: the round trip of 2 ms leaves no answer |
+| Groups | Seven entries in two lying votes, which are a majority of the entries | One entry for each liar, which passes even if groups are ignored |
+| Source ports | The scripted servers hash the port to one of four delays in each direction | Real multipath routes, which need privileges |
+
+With the `group` keys removed, the host `groups` had 52% coverage, so the check does see ignored groups. The role with
+real steps did not catch the undone step of 3ce8539 in 90 s: probably too few exchanges meet a step at the
+default poll rate. That fault needs a directed test.
+
+At 0802d24 the full form passed with 501 million answers on 41 hosts. [Separate machines](separate-machines.md#combined-faults)
+has the run with power losses.
+
+The hosts `detour` and `detour-old-disk` no longer reach a `route_compensated` bound in the short form, and seldom in the
+full one. Their detour starts 25 s after the daemon, and the causal bound then grew by 12 us a second for over a minute. On four
+of four hosts the estimate meanwhile moved to the two near liars, 445 us off and inside the bound.

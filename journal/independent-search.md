@@ -108,3 +108,27 @@ reload every 4 to 60 s had no violation.
 detour, and were up to 2 ms outside the bound, some until the detour ended. The likely cause is that the wrong bound
 confirms the floors that the lie changed. The other three were at most 25 us outside, with an oscillator at the
 edge of its envelope.
+
+## The fabric family
+
+The carried interval replaced the floors, and the first family had been used to develop both. In it, the oscillator and
+the delays are independent, each server has one path, and polls do not react to queues. `--fabric` was written after
+reading the carried interval, by a model that wrote none of it. Its incidents move several things at once, such as a
+load that changes the oscillator's rate as the queues fill.
+
+| Estimator | Family | Seeds | Coverage violations | Largest |
+| --- | --- | --- | --- | --- |
+| 26cb69c | First | 1,000 to 1,999 | 1 / 2 | 519 us |
+| 26cb69c | Fabric | 100 to 2,099 | 11 / 15 | 1.54 ms |
+| ca4c5e2 | Fabric | 1,000,000 to 1,002,499 | 4 / 11 | 477 us |
+| ca4c5e2 | The 1,278 of those without groups | | 1 / 4 | 477 us |
+| 3ce8539, with floors | The same 1,278 | | 0 / 0 | |
+
+No minimized failure needed a liar. 14 of the 27 have a queue in one direction that follows the oscillator's deviation,
+so that the clock's error is hidden in that direction. The others have a slow queue, a restart or noise in both directions
+while the oscillator changes its rate, and one has only servers in holdover.
+
+A trace cannot delay an exchange beyond its arrival, so interleaved mode is left to the check with real daemons.
+
+`--excess-lie` still fails. On seeds 3,000,000 to 3,000,599, ca4c5e2 had 4 / 9 coverage violations of up to 1.55 ms, and
+3ce8539 had 4 / 8 of up to 1.82 ms.

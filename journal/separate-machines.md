@@ -183,6 +183,18 @@ the offset vote; see [restarts-and-near-liars.md](restarts-and-near-liars.md).
 Liars that stay consistent can still move the estimate inside the bound. In the second run, the `drift` liars
 came closest to a violation: 37.8 us against 43.4 us.
 
+### Combined faults
+
+A later run added groups, source ports, NTS and the NIC mock to the same five machines, and a sixth with 4 cores whose
+system clock was stepped and slewed. The primary was cut off for 40 s, both host machines lost power twice, the sixth
+once and all store machines once, and then a host machine and a store machine were cut off for 20 s.
+
+It passed with 1.41 billion answers on 86 hosts, 3,213 host faults, 1,009 restarts after a reported save and 2,284
+acknowledged batches. The estimator was that of 26cb69c.
+
+A first attempt failed `exit_code`. It reused the store's URL after a power loss, which had dropped the password file that
+`postgres-cluster.sh url` writes. Nothing acknowledged was lost. Repeat `url` after a power loss, like the other commands.
+
 ## Other findings
 
 - Patroni needs `python3-idna` to verify a named node's certificate. The tests use numeric

@@ -47,8 +47,9 @@ def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
     return path
 
 
-def test_random_traces_have_no_violation() -> None:
-    result = run_search("search", "--count", 30, "--jobs", 2)
+@pytest.mark.parametrize("family_options", [[], ["--fabric"]])
+def test_random_traces_have_no_violation(family_options: list[str]) -> None:
+    result = run_search("search", *family_options, "--count", 30, "--jobs", 2)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
 
