@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     families.add_argument(
         "--fabric", action="store_true", help="draw groups, multipath routes and coupled faults"
     )
-    # Off by default, because compensated bounds are known to fail it; see journal/independent-search.md.
+    # Off by default, because the product is known to fail it; see journal/independent-search.md.
     families.add_argument(
         "--excess-lie", action="store_true", help="check the recovery from too many liars"
     )
