@@ -54,7 +54,7 @@ TEST_F(LocalClockTest, NoisyDirectionCountsLessWhileTheRoundTripIsRaised) {
     add_blocks(16, 20, 3000, 20);
     return clock.get_filter().get_phase_variance_us2();
   };
-  static constexpr Parameters kWithoutSuspicion{.suspicion_share = 0};
+  static constexpr Parameters kWithoutSuspicion{.error_share = 0};
   EXPECT_GT(get_phase_variance_us2(kDefaultParameters),
             1.3 * get_phase_variance_us2(kWithoutSuspicion));
 }

@@ -42,6 +42,13 @@ TEST_F(OffsetWindowTest, DoubtsAPathWithADirectionThatWasNeverQuiet) {
   EXPECT_LT(estimate_offset().error, 40);
 }
 
+TEST_F(OffsetWindowTest, DoesNotTakeTheDistanceToADetourForQueueing) {
+  add_blocks(2, {200, 200}, {1, 1});
+  add_blocks(3, {3200, 200}, {2, 1});
+  EXPECT_NEAR(estimate_offset().value, 0, 2);
+  EXPECT_LT(estimate_offset().error, 20);
+}
+
 TEST_F(OffsetWindowTest, ExpectsQueueingInARoundTripThatNoOtherComesNear) {
   add_blocks(4, {300, 20}, {100, 1});
   add_blocks(1, {200, 20}, {100, 1});

@@ -297,6 +297,25 @@ TEST_F(PointEstimatorTest, OutvotesTwoNearServersThatDriftTogether) {
   EXPECT_EQ(get_diagnostics().sources[2].verdict, SourceVerdict::kAccepted);
 }
 
+TEST_F(PointEstimatorTest, OutvotesTwoNearServersThatCreepSlowerThanTheOscillatorWanders) {
+  run_for(2h);
+  EXPECT_LT(run_for(6h, [&] { shift_near_servers(6ns); }), 25) << "the lie reaches 130 us";
+  EXPECT_LT(run_for(10min), 10);
+}
+
+TEST_F(PointEstimatorTest, DoesNotTakeShorterMultipathMembersInADetourForADrift) {
+  for (const std::size_t index : {2, 3, 4, 5}) {
+    paths[index].reverse_delay += 10us;
+  }
+  run_for(30min);
+  add_delay_to_all_paths(3ms, 0us);
+  run_for(2min);
+  paths[4].reverse_delay -= 140us;
+  paths[5].reverse_delay -= 140us;
+  run_for(700s, [&] { shift_near_servers(200ns); });
+  EXPECT_LT(run_for(10min), 15) << "the two liars agree with the two rerouted paths";
+}
+
 TEST_F(PointEstimatorTest, ReadmitsServersThatLiedFromTheStart) {
   shift_near_servers(120us);
   run_for(5s);  // In the first replies, this lie looks like queueing on the distant paths.
@@ -319,13 +338,24 @@ TEST_F(PointEstimatorTest, OutvotesNearLiarsWithTheFirstQueuedRepliesOfDistantSe
 
 TEST(OffsetVoteTest, AcceptedOffsetsFollowADriftThatAllHonestPathsShare) {
   std::vector<PathOffset> paths(
-      6, {.current_us = {15, 3}, .accepted_us = {{0, 3}}, .accepted_duration_s = 1e4});
+      6, {.current_us = {{15, 3}}, .accepted_us = {{0, 3}}, .accepted_duration_s = 1e4});
   paths[0].current_us.value = paths[1].current_us.value = 200;
   EXPECT_NEAR(
       vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 5, kDefaultParameters).value, 15,
       3);
-  EXPECT_EQ(paths[0].accepted_us->value, 0);
+  EXPECT_NEAR(paths[0].accepted_us->value, 15, 3) << "the clock drifted for the liars too";
   EXPECT_NEAR(paths[2].accepted_us->value, 15, 3);
+}
+
+TEST(OffsetVoteTest, DoesNotAlternateBetweenTwoNearServersThatDistantOnesCannotTellApart) {
+  for (const double distant_us : {-0.1, 0.1}) {
+    std::vector<PathOffset> paths(6, {.current_us = {{distant_us, 15}}});
+    paths[0].current_us = {{-13, 3}};
+    paths[1].current_us = {{13, 3}};
+    EXPECT_NEAR(
+        vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 5, kDefaultParameters).value, 0,
+        3);
+  }
 }
 
 TEST_F(PointEstimatorTest, AnchorsOnShorterRoutesAfterStartingBehindADetour) {

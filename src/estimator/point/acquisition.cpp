@@ -1,21 +1,29 @@
-#include "estimator/point/acquisition.h"
+// Fits the first seconds of exchanges in a batch, before the local clock has levels to follow.
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "estimator/point/consensus.h"
+#include "estimator/point/point_estimator.h"
 
 namespace curlew::point {
 namespace {
 
-/// Prior density of a slope that a lie, a growing queue or a new counter frequency has made wrong.
-constexpr double kOutlierDensityPerPpm = 1e-4;
+/// Acquisition ends when more servers than may lie have this many exchanges over this time.
+constexpr std::size_t kAcquisitionSampleCount = 4;
+constexpr double kAcquisitionDurationS = 16;
+/// Acquisition keeps this many exchanges for each server: its duration at 16 polls a second.
+constexpr std::size_t kMaxAcquisitionSampleCount = 256;
+/// Standard deviation of the slope of an uncalibrated crystal.
+constexpr double kTypicalSlopePpm = 30;
+/// The error of the last tracked slope grows with the downtime at this rate.
+constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
+/// An oscillator inside the default envelope is no further from a long baseline.
+constexpr double kMaxCalibratedSlopeErrorPpm = 30;
 /// The spread of fewer than about this many delays can be small by chance.
 constexpr double kReliableSampleCount = 10;
-/// A server's error changes by its own size in no less than about this time.
-constexpr double kServerErrorTimeS = 100;
-/// A prior with a larger error is no calibration, and then one edge alone has this weight.
-constexpr double kMaxCalibratedErrorPpm = 10;
+/// Without a calibration, the slope of one direction alone has this weight.
 constexpr double kSingleEdgeWeight = 0.1;
 /// Servers that may all be liars move a calibrated slope by at most this.
 constexpr double kMaxUnconfirmedChangePpm = 1;
@@ -120,13 +128,12 @@ UncertainValue confirm_slope(UncertainValue fitted_ppm, double prior_ppm,
   return {slope_ppm, fitted_ppm.error + std::abs(fitted_ppm.value - slope_ppm)};
 }
 
-}  // namespace
-
-UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
-                             std::span<const double> server_errors_us, UncertainValue prior_ppm,
+/// Returns the slope, in [min_ppm, max_ppm], on which `prior_ppm` and the lowest delays of each
+/// server's `samples` agree. The samples are measured with a clock of slope zero.
+UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples, UncertainValue prior_ppm,
                              double min_ppm, double max_ppm, const VoteMap& votes,
                              const Parameters& parameters) {
-  const bool is_calibrated = prior_ppm.error <= kMaxCalibratedErrorPpm;
+  const bool is_calibrated = prior_ppm.error <= kMaxThermalDifferencePpm;
   Consensus consensus(kOutlierDensityPerPpm);
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
   std::vector<UncertainValue> server_slopes_ppm(samples.size());
@@ -139,21 +146,15 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
       continue;
     }
     // A changing queue makes the two edges differ, and either can be the one that it tilts.
-    const double server_error_ppm = server_errors_us[index] / kServerErrorTimeS;
     const double mean_ppm = (forward.value + reverse.value) / 2;
     const UncertainValue mean{
         mean_ppm,
         find_queueing_slope_ppm(samples[index]) + find_step_slope_ppm(samples[index], mean_ppm) +
-            (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2 +
-            server_error_ppm};
+            (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2};
     server_slopes_ppm[index] = mean;
     // One sharp edge is better than nothing, but it must not overrule a calibration.
     const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
-    consensus.add_voter(mean,
-                        !is_calibrated
-                            ? UncertainValue{sharper.value, sharper.error + server_error_ppm}
-                            : UncertainValue{},
-                        kSingleEdgeWeight);
+    consensus.add_voter(mean, !is_calibrated ? sharper : UncertainValue{}, kSingleEdgeWeight);
   }
   UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
   if (is_calibrated && min_ppm <= prior_ppm.value && prior_ppm.value <= max_ppm) {
@@ -162,6 +163,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples,
   return {slope_ppm.value, std::min(slope_ppm.error, max_ppm - min_ppm)};
 }
 
+/// Returns the lowest delays of `samples`, as a clock with `slope_ppm` measures them at `time_s`.
 Block acquire_block(std::span<const Sample> samples, double time_s, UncertainValue slope_ppm) {
   Block block;
   if (samples.empty()) {
@@ -191,6 +193,8 @@ Block acquire_block(std::span<const Sample> samples, double time_s, UncertainVal
   return block;
 }
 
+/// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
+/// local clock, and so continues that clock.
 UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
                                  const Parameters& parameters) {
   Consensus consensus(parameters.outlier_density_per_us);
@@ -211,36 +215,126 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
   return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
 
-double confirm_first_offset(double offset_us, OffsetRange range,
-                            std::span<const PathOffset> offsets,
-                            std::span<const std::vector<Sample>> samples,
-                            std::span<const Block> blocks, const VoteMap& votes,
-                            const Parameters& parameters) {
-  // The queueing of one exchange, as a share of its round trip.
-  constexpr double kQueueingShare = 0.05;
-  constexpr double kMaxErrorCount = 3;
-  std::vector<UncertainValue> offsets_us(offsets.size());
-  for (std::size_t index = 0; index < offsets.size(); ++index) {
-    if (!samples[index].empty()) {
-      const auto [value_us, error_us] = offsets[index].current_us;
-      const double queueing_us = kQueueingShare * blocks[index].round_trip_us /
-                                 std::sqrt(static_cast<double>(samples[index].size()));
-      offsets_us[index] = {value_us, std::sqrt(square(error_us) + square(queueing_us))};
+}  // namespace
+
+void PointEstimator::add_first_exchange(const Exchange& exchange) {
+  first_exchanges_.push_back({exchange});
+  const auto get_max_count = [&] {
+    const Duration age =
+        exchange.counter_receive - first_exchanges_.front().exchange.counter_receive;
+    return histories_.size() *
+           (to_seconds(age) > kMaxGapS ? 2 * kAcquisitionSampleCount : kMaxAcquisitionSampleCount);
+  };
+  while (first_exchanges_.size() > get_max_count()) {
+    first_exchanges_.pop_front();
+  }
+}
+
+Estimate PointEstimator::acquire_estimate(const Bound& bound) {
+  if (!first_exchanges_.empty()) {
+    first_exchanges_.back().bound = bound;
+  }
+  const UnixTime middle = bound.earliest + (bound.latest - bound.earliest) / 2;
+  const double acquired_s =
+      first_exchanges_.empty()
+          ? 0
+          : to_seconds(bound.counter - first_exchanges_.front().exchange.counter_send);
+  const double downtime_s = std::max(get_downtime_s(middle), acquired_s);
+  const Origin origin{bound.counter, middle, clock_.get_trajectory().time_s + downtime_s};
+
+  const OffsetRange unaligned_range = origin.get_offset_range(bound, 0);
+  std::vector<std::vector<Sample>> samples(histories_.size());
+  for (const auto& [exchange, unused_bound] : first_exchanges_) {
+    const Sample sample = origin.make_sample(exchange, {});
+    if (is_plausible(sample, unaligned_range, origin.time_s,
+                     std::max(-min_slope_ppm_, max_slope_ppm_))) {
+      samples[exchange.server_index].push_back(sample);
     }
   }
-  if (votes.count_votes([&](std::size_t index) { return !samples[index].empty(); }) <=
-      2 * votes.get_liar_count()) {
-    return offset_us;
+  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  const UncertainValue slope_ppm = acquire_slope(
+      samples, get_prior_slope(downtime_s), min_slope_ppm_, max_slope_ppm_, votes_, *parameters_);
+  set_rate(slope_ppm);
+
+  // The stored exchanges are still valid for a clock that continues the earlier one.
+  std::vector<Block> blocks(histories_.size());
+  std::ranges::transform(samples, blocks.begin(), [&](const std::vector<Sample>& path_samples) {
+    return acquire_block(path_samples, origin.time_s, slope_ppm);
+  });
+  const UncertainValue phase_us =
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), *parameters_) : UncertainValue{0, 0};
+  const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
+  std::vector<PathHistory> histories = histories_;
+  for (std::size_t index = 0; index < histories.size(); ++index) {
+    if (!blocks[index].is_empty()) {
+      blocks[index].shift_delays(phase_us.value);
+      blocks[index].drift_variance_us2 = drift_variance_us2;
+      histories[index].get_store().add_block(blocks[index]);
+    }
   }
-  const double honest_error_us =
-      votes.find_honest_limit([&](std::size_t index) { return offsets_us[index].error; });
-  Consensus consensus(parameters.outlier_density_per_us, honest_error_us);
-  for (const UncertainValue& path_us : offsets_us) {
-    consensus.add_voter(path_us);
+  std::vector<PathOffset> offsets = offsets_;
+  range_ = origin.get_offset_range(bound, phase_us.value);
+  range_time_s_ = origin.time_s;
+  offset_us_ =
+      find_offset(histories, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
+  const Estimate estimate = make_estimate(bound, range_, offset_us_, rate_);
+
+  const auto is_complete = [&](std::size_t index) {
+    const std::vector<Sample>& path_samples = samples[index];
+    return path_samples.size() >= kAcquisitionSampleCount &&
+           path_samples.back().time_s - path_samples.front().time_s >= kAcquisitionDurationS;
+  };
+  if (votes_.has_quorum(is_complete) ||
+      first_exchanges_.size() == kMaxAcquisitionSampleCount * histories_.size()) {
+    drift_variance_us2_ = drift_variance_us2;
+    start_tracking(origin,
+                   {origin.time_s - acquired_s, phase_us.value - slope_ppm.value * acquired_s,
+                    slope_ppm.value},
+                   slope_ppm.error);
   }
-  const double majority_us = consensus.find_value(range.min_us, range.max_us).value;
-  return std::abs(majority_us - offset_us) > kMaxErrorCount * honest_error_us ? majority_us
-                                                                              : offset_us;
+  return estimate;
+}
+
+double PointEstimator::get_downtime_s(UnixTime time) const {
+  const Trajectory& trajectory = clock_.get_trajectory();
+  return origin_ ? to_seconds(time - origin_->time) - (trajectory.time_s - origin_->time_s) -
+                       1e-6 * trajectory.phase_us
+                 : 0;
+}
+
+UncertainValue PointEstimator::get_prior_slope(double downtime_s) const {
+  if (!origin_) {
+    return {0, kTypicalSlopePpm};
+  }
+  return {std::lerp(get_long_term_slope_ppm(), clock_.get_trajectory().slope_ppm,
+                    std::exp(-downtime_s / parameters_->slope_decay_s)),
+          std::min(kSavedSlopeErrorPpm + kSlopeErrorGrowthPpmPerS * downtime_s,
+                   kMaxThermalDifferencePpm)};
+}
+
+void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
+                                    double slope_error_ppm) {
+  is_tracking_ = true;
+  carried_ = CarriedInterval(
+      votes_, max_curvature_ppm_per_s_, trajectory.time_s,
+      baseline_ && baseline_->span_s > kMinLongTermSpanS
+          ? kMaxCalibratedSlopeErrorPpm + std::abs(trajectory.slope_ppm - baseline_->slope_ppm)
+          : kInfinity);
+  slope_correction_ppm_ = 0;
+  origin_ = origin;
+  clock_ = LocalClock(*parameters_, votes_, std::vector<PathLevels>(histories_.size()), trajectory,
+                      slope_error_ppm);
+  run_start_s_ = block_start_s_ = block_end_s_ = trajectory.time_s;
+  next_review_time_s_ = origin.time_s;
+  block_interval_s_ = (origin.time_s - trajectory.time_s) / kAcquisitionSampleCount;
+  for (const auto& [exchange, bound] : std::exchange(first_exchanges_, {})) {
+    track_exchange(exchange);
+    if (bound) {
+      const OffsetRange range = origin.get_offset_range(
+          *bound, clock_.get_trajectory().get_phase_us(origin.get_time_s(bound->counter)));
+      carried_.add_proof(origin.get_time_s(bound->counter), {range.max_us, -range.min_us});
+    }
+  }
 }
 
 }  // namespace curlew::point

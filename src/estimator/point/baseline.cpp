@@ -10,12 +10,6 @@ namespace {
 
 /// Error of a pair of unqueued exchanges. It is generous, so that the longest pair usually wins.
 constexpr double kPairErrorUs = 50;
-/// Prior density of a liar's slope.
-constexpr double kLiarDensityPerPpm = 1e-3;
-/// Temperature moves the mean rate by less, so a larger difference is a new counter frequency.
-constexpr double kMaxThermalDifferencePpm = 3;
-/// The offset window absorbs a slower drift of the local clock.
-constexpr double kMaxClockDriftPpm = 1.5;
 /// These span about two minutes.
 constexpr std::size_t kRecentBlockCount = 8;
 
@@ -66,7 +60,7 @@ bool is_queueing(const ExchangeStore& store) {
 
 UncertainValue fit_slope(std::span<const PathHistory> histories,
                          std::span<const double> server_errors_us, double start_s) {
-  Consensus consensus(kLiarDensityPerPpm);
+  Consensus consensus(kOutlierDensityPerPpm);
   for (std::size_t index = 0; index < histories.size(); ++index) {
     consensus.add_voter(fit_path_slope(histories[index].get_store(), start_s,
                                        server_errors_us[index], get_counter_offset_us));

@@ -8,6 +8,13 @@
 
 namespace curlew::point {
 
+/// Prior density of a slope that a lie, a growing queue or a new counter frequency has made wrong.
+inline constexpr double kOutlierDensityPerPpm = 1e-4;
+/// Temperature moves the mean rate by less, so a larger difference is a new counter frequency.
+inline constexpr double kMaxThermalDifferencePpm = 3;
+/// The offset window absorbs a slower drift of the local clock.
+inline constexpr double kMaxClockDriftPpm = 1.5;
+
 /// The mean slope of true time against the counter over `span_s`.
 struct Baseline {
   double slope_ppm = 0;

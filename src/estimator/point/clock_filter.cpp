@@ -57,9 +57,10 @@ Trajectory ClockFilter::predict_trajectory(double time_s, double baseline_slope_
 void ClockFilter::advance_step(double elapsed_s, double baseline_slope_ppm) {
   const Parameters& parameters = *parameters_;
   auto& [steady, decay, onset] = models_;
-  move_probability(steady, onset, get_decayed_share(parameters.onset_rate_per_s * elapsed_s));
-  move_probability(decay, onset, get_decayed_share(parameters.onset_rate_per_s * elapsed_s));
-  move_probability(decay, steady, get_decayed_share(parameters.decay_end_rate_per_s * elapsed_s));
+  const double transient_share = get_decayed_share(parameters.transient_rate_per_s * elapsed_s);
+  move_probability(steady, onset, transient_share);
+  move_probability(decay, onset, transient_share);
+  move_probability(decay, steady, transient_share);
   move_probability(onset, decay, get_decayed_share(parameters.onset_end_rate_per_s * elapsed_s));
 
   const double retention = 1 - get_decayed_share(elapsed_s / parameters.curvature_decay_s);
@@ -155,12 +156,9 @@ void ClockFilter::recenter_trajectory() {
   trajectory_.curvature_ppm_per_s += mean[2];
 }
 
-void ClockFilter::admit_error(double phase_error_us, double duration_s) {
-  const double slope_error_ppm = 2 * phase_error_us / duration_s;
+void ClockFilter::add_phase_error(double phase_error_us) {
   for (Model& model : models_) {
     model.covariance[0][0] += square(phase_error_us);
-    model.covariance[1][1] += square(slope_error_ppm);
-    model.covariance[2][2] += square(slope_error_ppm / duration_s);
   }
 }
 

@@ -47,8 +47,8 @@ class ClockFilter {
   /// Adds a measurement of the phase minus get_trajectory() at `time_s`, which may be in the past.
   void add_residual(double time_s, UncertainValue residual_us);
 
-  /// Admits that a wrong curvature may have caused `phase_error_us` within `duration_s`.
-  void admit_error(double phase_error_us, double duration_s);
+  /// Adds the standard error `phase_error_us` to the uncertainty of the phase.
+  void add_phase_error(double phase_error_us);
 
   [[nodiscard]] const Trajectory& get_trajectory() const { return trajectory_; }
   [[nodiscard]] double get_phase_variance_us2() const { return get_variance(0); }

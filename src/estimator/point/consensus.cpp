@@ -61,17 +61,27 @@ UncertainValue Consensus::find_value(double min_value, double max_value) const {
   if (option_count_ == 0) {
     return {};
   }
-  double best_candidate = 0;
-  double best_likelihood = -1;
-  for (const Option& option : std::span(options_).first(option_count_)) {
-    const double candidate = std::clamp(option.value, min_value, max_value);
-    if (const double likelihood = compute_likelihood(candidate); likelihood > best_likelihood) {
-      best_likelihood = likelihood;
-      best_candidate = candidate;
+  // Pairs of a likelihood and its candidate.
+  std::array<std::pair<double, double>, std::tuple_size_v<decltype(options_)>> candidates;
+  for (std::size_t index = 0; index < option_count_; ++index) {
+    const double candidate = std::clamp(options_[index].value, min_value, max_value);
+    candidates[index] = {compute_likelihood(candidate), candidate};
+  }
+  const auto [best_likelihood, best] = std::ranges::max(std::span(candidates).first(option_count_));
+  const UncertainValue mean = average_near(average_near(best).value);
+  // Honest voters cannot decide between precise groups that are this near, so the result lies
+  // between them instead of alternating.
+  constexpr double kMaxErrorCount = 3;
+  std::pair rival{0.0, mean.value};
+  for (const auto& candidate : std::span(candidates).first(option_count_)) {
+    if (const double distance = std::abs(candidate.second - mean.value);
+        distance > kMaxErrorCount * mean.error && distance * max_inverse_error_ < kMaxErrorCount) {
+      rival = std::max(rival, candidate);
     }
   }
-  const UncertainValue mean = average_near(average_near(best_candidate).value);
-  return {std::clamp(mean.value, min_value, max_value), mean.error};
+  const double share = rival.first > 0 ? rival.first / (rival.first + best_likelihood) : 0;
+  return {std::clamp(mean.value + share * (rival.second - mean.value), min_value, max_value),
+          mean.error};
 }
 
 }  // namespace curlew::point

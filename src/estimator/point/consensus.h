@@ -17,7 +17,7 @@ class Consensus {
   /// the average.
   explicit Consensus(double outlier_density, double min_error = 0)
       : outlier_density_(outlier_density),
-        max_inverse_error_(min_error > 0 ? 1 / min_error : kInfinity) {}
+        max_inverse_error_(min_error > 0 && min_error < kInfinity ? 1 / min_error : kInfinity) {}
 
   /// The voter supports `primary`, or `alternative` with the relative `alternative_weight`.
   void add_voter(UncertainValue primary, UncertainValue alternative = {},

@@ -12,8 +12,6 @@ namespace {
 
 /// The spread of the three lowest blocks needs this many.
 constexpr std::size_t kSettlingBlockCount = 3;
-/// One outlier counts as at most this many times the current spread.
-constexpr double kMaxSpreadRatio = 5;
 
 }  // namespace
 
@@ -25,10 +23,11 @@ void DelayLevel::open_block(const DelayStatistics& delays, const Parameters& par
   block_time_s_ = delays.min_time_s;
   if (delays.group_count > 0) {
     const double max_spread_us =
-        has_level_ ? kMaxSpreadRatio * (jitter_us_ + parameters.min_noise_us) : kInfinity;
+        has_level_ ? parameters.max_spread_ratio * (jitter_us_ + parameters.min_noise_us)
+                   : kInfinity;
     jitter_group_count_ += delays.group_count;
     const double gain =
-        delays.group_count * select_max(parameters.jitter_gain, 1 / jitter_group_count_);
+        delays.group_count * select_max(parameters.noise_gain, 1 / jitter_group_count_);
     jitter_us_ +=
         select_min(gain, 1.0) *
         (select_min(delays.spread_sum_us / delays.group_count, max_spread_us) - jitter_us_);
@@ -48,16 +47,17 @@ void DelayLevel::update_edge(const Parameters& parameters) {
   if (size >= kSettlingBlockCount && !has_level_) {
     noise_us_ = lowest.third - lowest.first;
   } else if (size >= kSettlingBlockCount) {
-    const double max_spread_us = kMaxSpreadRatio * (noise_us_ + parameters.min_noise_us);
-    noise_us_ += (spread_us > noise_us_ ? parameters.noise_rise_gain : parameters.noise_fall_gain) *
+    const double max_spread_us =
+        parameters.max_spread_ratio * (noise_us_ + parameters.min_noise_us);
+    noise_us_ += (spread_us > noise_us_ ? parameters.noise_rise_gain : parameters.noise_gain) *
                  (select_min(spread_us, max_spread_us) - noise_us_);
   }
   if (size == kWindowBlockCount) {
-    const double max_noise_us = parameters.max_noise_ratio * (spread_us + parameters.min_noise_us);
+    const double max_noise_us = spread_us + parameters.min_noise_us;
     noise_us_ = select_min(noise_us_, max_noise_us);
-    jitter_us_ = select_min(jitter_us_, kMaxSpreadRatio * max_noise_us);
+    jitter_us_ = select_min(jitter_us_, parameters.max_spread_ratio * max_noise_us);
   }
-  edge_us_ = lowest.first + parameters.edge_depth_factor * noise_us_ * filled_share;
+  edge_us_ = lowest.first + parameters.spread_share * noise_us_ * filled_share;
 }
 
 void DelayLevel::move_level(double shift_us, const Parameters& parameters) {
@@ -75,7 +75,7 @@ void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
   if (!has_level_ || is_settling_) {
     if (block_count_ >= kSettlingBlockCount) {
       is_settling_ = false;
-      if (!has_level_ || std::abs(get_edge_excess_us()) > parameters.fall_factor * noise_us) {
+      if (!has_level_ || std::abs(get_edge_excess_us()) > parameters.residual_scale * noise_us) {
         adopt_edge(parameters);
       }
     }
@@ -83,8 +83,9 @@ void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
   }
   const double fall_us = select_max(block_excess_us, round_trip_excess_us);
   const double rise_us = select_min(get_edge_excess_us(), round_trip_excess_us);
-  raised_block_count_ = rise_us > parameters.rise_factor * noise_us ? raised_block_count_ + 1 : 0;
-  if (fall_us < -parameters.fall_factor * noise_us) {
+  raised_block_count_ =
+      rise_us > parameters.outlier_factor * noise_us ? raised_block_count_ + 1 : 0;
+  if (fall_us < -parameters.residual_scale * noise_us) {
     move_level(fall_us, parameters);
   } else if (static_cast<double>(raised_block_count_) > parameters.rise_block_count) {
     move_level(rise_us, parameters);

@@ -58,8 +58,7 @@ double LocalClock::fit_blocks(std::span<const PathHistory> histories, double tim
 
   discard_impossible_levels(elapsed_s);
   const double correction_us = vote_on_correction();
-  filter_.admit_error(parameters_->correction_error_share * correction_us,
-                      select_max(elapsed_s, parameters_->error_build_up_s));
+  filter_.add_phase_error(parameters_->error_share * correction_us);
   add_measurement(
       {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
@@ -86,9 +85,9 @@ void LocalClock::shift_blocks(double advance_us) {
 }
 
 double LocalClock::get_tolerance_us(const PathLevels& path, std::size_t direction) const {
-  return parameters_->vote_tolerance_us +
-         parameters_->vote_noise_factor * path.levels[direction].get_noise_us() +
-         parameters_->server_error_factor * path.server_error_us;
+  return parameters_->outlier_factor *
+             (path.levels[direction].get_noise_us() + parameters_->min_noise_us) +
+         path.server_error_us;
 }
 
 // The step detector can miss a step, as during a downtime. No oscillator explains a large one.
@@ -144,10 +143,10 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
     const DelayLevel& level = path.levels[direction];
     const double suspected_us =
         select_min(std::abs(path.get_round_trip_excess_us()),
-                   parameters.max_suspicion_factor * level.get_noise_us() + expected_us.error);
+                   parameters.outlier_factor * level.get_noise_us() + expected_us.error);
     const double variance_us2 = square(level.get_noise_us()) + level.get_level_variance_us2() +
                                 square(parameters.min_noise_us) +
-                                square(parameters.suspicion_share * suspected_us);
+                                square(parameters.error_share * suspected_us);
     const WeightedResidual residual{1, kDirectionSigns[direction] * level.get_block_excess_us(),
                                     level.get_block_time_s()};
     sum.add_scaled(residual, get_weight(residual, variance_us2));
@@ -189,9 +188,8 @@ void LocalClock::add_measurement(UncertainValue expected_us) {
     }
   }
   if (sum.weight > 0) {
-    filter_.add_residual(
-        sum.time_s / sum.weight,
-        {sum.residual_us / sum.weight, parameters_->correlation_factor / std::sqrt(sum.weight)});
+    filter_.add_residual(sum.time_s / sum.weight,
+                         {sum.residual_us / sum.weight, 1 / std::sqrt(sum.weight)});
   }
 }
 

@@ -11,67 +11,58 @@
 namespace curlew::point {
 namespace {
 
-bool is_agreeing(const PathOffset& path, double offset_us, const Parameters& parameters) {
-  return std::abs(path.current_us.value - offset_us) <
-         parameters.agreement_factor * path.current_us.error;
+/// Returns the accepted offset of `path`, with the local clock's drift since then in its error.
+UncertainValue get_earlier_offset_us(const PathOffset& path, double drift_variance_us2) {
+  const UncertainValue accepted_us = path.accepted_us.value_or(UncertainValue{});
+  const double drift_us2 = select_max(0.0, drift_variance_us2 - path.accepted_drift_variance_us2);
+  return {accepted_us.value, std::sqrt(square(accepted_us.error) + drift_us2)};
 }
 
-bool has_moved(const PathOffset& path, const Parameters& parameters) {
-  return path.accepted_us && !is_agreeing(path, path.accepted_us->value, parameters);
-}
-
+/// The average is as long as the local clock permits, so that a creeping server departs from it.
 void accept_offset(PathOffset& path, double drift_variance_us2, double elapsed_s,
                    const Parameters& parameters) {
-  // The first offsets are the least precise, so a short history favours its last quarter.
+  // The first offsets are the least precise, so the average favours the last quarter of the run.
   constexpr double kMaxHistoryShare = 0.25;
-  if (!path.accepted_us || has_moved(path, parameters)) {
-    path.accepted_us = path.current_us;
-    path.accepted_duration_s = 0;
-  }
+  const UncertainValue current_us = path.current_us;
+  const UncertainValue earlier_us =
+      path.accepted_us ? get_earlier_offset_us(path, drift_variance_us2) : current_us;
   path.accepted_duration_s += elapsed_s;
-  const double history_s =
-      std::min(parameters.history_time_s, kMaxHistoryShare * path.accepted_duration_s);
-  path.accepted_us = {std::lerp(path.accepted_us->value, path.current_us.value,
-                                elapsed_s / (elapsed_s + history_s)),
-                      path.current_us.error};
-  path.accepted_drift_variance_us2 = drift_variance_us2;
+  const double drift_us2 =
+      drift_variance_us2 - std::exchange(path.accepted_drift_variance_us2, drift_variance_us2);
+  const double error_us = select_min(earlier_us.error, current_us.error);
+  const double gain =
+      square(error_us / current_us.error) *
+      clamp_number(elapsed_s / (elapsed_s + kMaxHistoryShare * path.accepted_duration_s) +
+                       drift_us2 / square(parameters.history_drift_us),
+                   0, 1);
+  path.accepted_us = {earlier_us.value + gain * (current_us.value - earlier_us.value), error_us};
 }
 
-/// Moves the accepted offsets by the change that all paths but the tolerated liars share, which is
-/// a drift of the local clock. None moves beyond its path's current offset.
+/// Moves all accepted offsets by the change that all paths but the tolerated liars share, which is
+/// a drift of the local clock. A fall that only some paths show is a route change and no evidence.
 void follow_local_clock(std::span<PathOffset> paths, const VoteMap& votes,
                         const Parameters& parameters) {
-  constexpr double kOffsetNoiseUs = 3;
-  const auto get_change_us = [](const PathOffset& path) {
-    return path.accepted_us && path.current_us.is_known()
-               ? path.current_us.value - path.accepted_us->value
-               : 0;
-  };
-  ErrorVote vote(votes.tolerate_liars(votes.get_vote_count() - votes.get_liar_count() - 1));
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    const double change_us = get_change_us(paths[index]);
-    vote.add_interval(index, {kOffsetNoiseUs + change_us, kOffsetNoiseUs - change_us});
-  }
-  const double drift_us = vote.find_advance_us();
-  if (drift_us == 0) {
-    return;
-  }
-  for (PathOffset& path : paths) {
-    if (path.accepted_us && is_agreeing(path, path.accepted_us->value + drift_us, parameters)) {
-      const double change_us = get_change_us(path);
-      path.accepted_us->value +=
-          std::clamp(drift_us, std::min(0.0, change_us), std::max(0.0, change_us));
+  double common_fall_us = kInfinity;
+  for (const PathOffset& path : paths) {
+    if (path.current_us.is_known() && !path.is_distrusted) {
+      common_fall_us = select_min(common_fall_us, path.current_us.fall_us);
     }
   }
-}
-
-/// Returns the smallest error that cannot be a liar's.
-double find_honest_error_us(std::span<const PathOffset> paths, const VoteMap& votes) {
-  // Beyond this, a server's vote would count little more than an outlier's.
-  constexpr double kMaxErrorUs = 100;
-  return std::min(kMaxErrorUs, votes.find_honest_limit([&](std::size_t index) {
-    return paths[index].current_us.error;
-  }));
+  ErrorVote vote(votes.tolerate_liars(votes.get_vote_count() - votes.get_liar_count() - 1));
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (const PathOffset& path = paths[index]; path.accepted_us && path.current_us.is_known()) {
+      const double change_us = path.current_us.value - path.accepted_us->value;
+      const double tolerance_us = parameters.get_min_offset_error_us() +
+                                  select_max(0.0, path.current_us.fall_us - common_fall_us);
+      vote.add_interval(index, {tolerance_us + change_us, tolerance_us - change_us});
+    }
+  }
+  const double drift_us = vote.find_advance_us();
+  for (PathOffset& path : paths) {
+    if (path.accepted_us) {
+      path.accepted_us->value += drift_us;
+    }
+  }
 }
 
 /// Returns whether no other path with the same vote is more precise.
@@ -93,39 +84,27 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
                               double drift_variance_us2, double elapsed_s,
                               const Parameters& parameters) {
   follow_local_clock(paths, votes, parameters);
-  // If more servers have moved than may lie, it is the local clock that moved.
-  const bool has_clock_moved =
-      votes.has_quorum([&](std::size_t index) { return has_moved(paths[index], parameters); });
-  Consensus consensus(parameters.outlier_density_per_us,
-                      parameters.min_error_factor * find_honest_error_us(paths, votes));
+  // In choosing between groups of servers, no error counts as less than an honest server's.
+  Consensus consensus(
+      parameters.outlier_density_per_us,
+      votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; }));
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    PathOffset& path = paths[index];
-    if (has_clock_moved) {
-      path.accepted_us.reset();
-    }
     if (!is_best_of_group(paths, votes, index)) {
       continue;
     }
-    if (!path.accepted_us) {
-      consensus.add_voter(path.current_us);
-      continue;
-    }
-    const double drift_us2 = std::max(0.0, drift_variance_us2 - path.accepted_drift_variance_us2);
-    const UncertainValue earlier_us{path.accepted_us->value,
-                                    std::sqrt(square(path.accepted_us->error) + drift_us2)};
-    if (path.is_outvoted) {
+    const PathOffset& path = paths[index];
+    const UncertainValue earlier_us = get_earlier_offset_us(path, drift_variance_us2);
+    if (path.is_distrusted && path.accepted_us) {
       consensus.add_voter(earlier_us);
     } else {
-      // A short history may hold only the queueing of the start.
-      const double filled_share =
-          std::min(1.0, path.accepted_duration_s / parameters.history_time_s);
-      consensus.add_voter(path.current_us, earlier_us, filled_share * parameters.history_weight);
+      consensus.add_voter(path.current_us, earlier_us, parameters.history_weight);
     }
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);
   for (PathOffset& path : paths) {
-    path.is_outlier = !is_agreeing(path, offset_us.value, parameters);
-    if (path.current_us.is_known() && !path.is_outlier && !path.is_outvoted && elapsed_s > 0) {
+    path.is_outlier = !(std::abs(path.current_us.value - offset_us.value) <
+                        parameters.agreement_factor * path.current_us.error);
+    if (path.current_us.is_known() && !path.is_outlier && !path.is_distrusted && elapsed_s > 0) {
       accept_offset(path, drift_variance_us2, elapsed_s, parameters);
     }
   }

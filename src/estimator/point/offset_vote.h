@@ -4,17 +4,17 @@
 #include <optional>
 #include <span>
 
-#include "estimator/point/parameters.h"
-#include "estimator/point/sample.h"
+#include "estimator/point/clock_origin.h"
+#include "estimator/point/offset_window.h"
 #include "estimator/vote_map.h"
 
 namespace curlew::point {
 
 /// One path's offsets of true time from the local clock.
 struct PathOffset {
-  UncertainValue current_us;
-  /// Whether the local clock has seen this server move against the majority.
-  bool is_outvoted = false;
+  WindowOffset current_us;
+  /// Whether the server is silent, or has moved against the majority or its own exchanges.
+  bool is_distrusted = false;
   /// The mean of its accepted offsets, and the drift variance when the last one was added.
   std::optional<UncertainValue> accepted_us;
   double accepted_drift_variance_us2 = 0;
@@ -27,12 +27,6 @@ struct PathOffset {
 void visit_fields(MaybeConst<PathOffset> auto& offset, auto& visitor) {
   visitor(offset.accepted_us, offset.accepted_drift_variance_us2, offset.accepted_duration_s);
 }
-
-/// Limits on the offset, from the bound.
-struct OffsetRange {
-  double min_us = -kInfinity;
-  double max_us = kInfinity;
-};
 
 /// Returns the offset that the paths agree on, which is unknown if none has one. Adds those that
 /// agree with it to their `accepted_us`, with the weight of `elapsed_s`, and marks the others.

@@ -23,6 +23,8 @@ struct WindowDelays {
   std::array<float, 2> jitters_us;
   /// Standard deviation of the local clock's drift since each delay was measured.
   std::array<double, 2> drifts_us{};
+  /// See WindowOffset.
+  double fall_us = 0;
 
   [[nodiscard]] double get_round_trip_us() const {
     return delays_us[kForward] + delays_us[kReverse];
@@ -55,9 +57,10 @@ RoundTripFloor find_floor(std::span<const Block> blocks, const Parameters& param
   const auto [quiet_us, noisy_us] = std::minmax(jitters_us[kForward], jitters_us[kReverse]);
   const double hidden_us =
       parameters.hidden_queue_factor *
-      std::max(0.0, noisy_us - parameters.max_jitter_ratio * quiet_us - parameters.min_noise_us);
-  const double spread_us =
-      round_trips.third == kInfinity ? quiet_us + noisy_us : round_trips.third - round_trips.first;
+      std::max(0.0, noisy_us - parameters.outlier_factor * quiet_us - parameters.min_noise_us);
+  // A wider spread than the jitter explains is that of several routes.
+  const double spread_us = std::min(round_trips.third - round_trips.first,
+                                    parameters.max_spread_ratio * (quiet_us + noisy_us));
   const double max_us = std::abs(round_trips.first);
   return {round_trips.first, std::min(spread_us, max_us), std::min(spread_us + hidden_us, max_us)};
 }
@@ -74,6 +77,7 @@ WindowDelays extend_window(std::span<const Block> blocks, double min_round_trip_
   Lanes delays_us = to_lanes(latest.delays_us);
   Lanes jitters_us = to_lanes(latest.jitters_us);
   Lanes drifts_us{};
+  Lanes falls_us{};
   for (auto block = std::next(blocks.rbegin()); block != blocks.rend(); ++block) {
     const double queueing_us = delays_us[kForward] + delays_us[kReverse] - min_round_trip_us;
     const double drift_us =
@@ -89,13 +93,15 @@ WindowDelays extend_window(std::span<const Block> blocks, double min_round_trip_
     const Lanes stored_us = to_lanes(block->delays_us);
     const Lanes older_us = stored_us < min_delays_us ? min_delays_us : stored_us;
     const auto is_lower = older_us + drift_us < delays_us + drifts_us;
+    falls_us = is_lower ? older_us - stored_us : falls_us;
     delays_us = is_lower ? older_us : delays_us;
     jitters_us = is_lower ? to_lanes(block->jitters_us) : jitters_us;
     drifts_us = is_lower ? Lanes{drift_us, drift_us} : drifts_us;
   }
   return {{delays_us[kForward], delays_us[kReverse]},
           {static_cast<float>(jitters_us[kForward]), static_cast<float>(jitters_us[kReverse])},
-          {drifts_us[kForward], drifts_us[kReverse]}};
+          {drifts_us[kForward], drifts_us[kReverse]},
+          falls_us[kForward] + falls_us[kReverse]};
 }
 
 /// Returns the asymmetry nearest to zero that lies `margin_us` inside what `min_delays` permit.
@@ -108,16 +114,16 @@ double find_declared_asymmetry_us(MinDelays min_delays, double round_trip_us, do
 
 }  // namespace
 
-UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_variance_us2,
-                                    double server_error_us, MinDelays min_delays,
-                                    const Parameters& parameters) {
+WindowOffset estimate_path_offset(std::span<const Block> blocks, double drift_variance_us2,
+                                  double server_error_us, MinDelays min_delays,
+                                  const Parameters& parameters) {
   if (blocks.empty()) {
     return {};
   }
   const RoundTripFloor floor = find_floor(blocks, parameters);
   const auto get_queueing_us = [&](const WindowDelays& delays) {
     return std::max(0.0, delays.get_round_trip_us() - floor.lowest_us +
-                             parameters.unconfirmed_share * floor.unconfirmed_us);
+                             parameters.spread_share * floor.unconfirmed_us);
   };
 
   // The latest block has no drift, but its queueing must be divided between the directions.
@@ -125,11 +131,11 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
   const double latest_share = latest.get_forward_share(parameters);
   const double explained_us = std::min(
       get_queueing_us(latest),
-      parameters.queue_jitter_factor * (latest.jitters_us[kForward] + latest.jitters_us[kReverse]));
+      parameters.max_spread_ratio * (latest.jitters_us[kForward] + latest.jitters_us[kReverse]));
   const double unexplained_us = get_queueing_us(latest) - explained_us;
-  const double latest_variance_us2 = square(parameters.division_error_share * explained_us) * 4 *
-                                         latest_share * (1 - latest_share) +
-                                     square(unexplained_us) + square(parameters.min_noise_us);
+  const double latest_variance_us2 =
+      square(parameters.error_share * explained_us) * 4 * latest_share * (1 - latest_share) +
+      square(unexplained_us) + square(parameters.min_noise_us);
 
   // The window has little queueing, but the clock has drifted since its exchanges.
   const WindowDelays window = extend_window(blocks, floor.lowest_us);
@@ -148,11 +154,12 @@ UncertainValue estimate_path_offset(std::span<const Block> blocks, double drift_
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
   const double drift_us2 = square(std::min(forward_drift_us, reverse_drift_us)) +
                            std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2);
-  return {offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
-          std::sqrt(square(parameters.min_offset_error_us) + square(asymmetry_error_us) +
-                    square(server_error_us) + square(inconsistency_us) +
-                    square(parameters.doubtful_error_share * floor.doubtful_us) +
-                    square(parameters.age_error_share) * drift_us2)};
+  return {{offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
+           std::sqrt(square(parameters.get_min_offset_error_us()) + square(asymmetry_error_us) +
+                     square(server_error_us) + square(inconsistency_us) + square(window.fall_us) +
+                     square(parameters.error_share * floor.doubtful_us) +
+                     square(parameters.error_share) * drift_us2)},
+          window.fall_us};
 }
 
 }  // namespace curlew::point

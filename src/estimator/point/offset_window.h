@@ -8,12 +8,17 @@
 
 namespace curlew::point {
 
+struct WindowOffset : UncertainValue {
+  /// The part of the value that rests on a delay having fallen while the opposite one is raised.
+  /// It is a drift of the local clock or a shorter route, and is included in the error.
+  double fall_us = 0;
+};
+
 /// Returns true time minus the local clock by one path's `blocks`, oldest first. The window reaches
 /// back until it holds an unqueued packet in each direction, or until the clock's drift outweighs
 /// the queueing. `drift_variance_us2` is the current value of that of Block.
-[[nodiscard]] UncertainValue estimate_path_offset(std::span<const Block> blocks,
-                                                  double drift_variance_us2, double server_error_us,
-                                                  MinDelays min_delays,
-                                                  const Parameters& parameters);
+[[nodiscard]] WindowOffset estimate_path_offset(std::span<const Block> blocks,
+                                                double drift_variance_us2, double server_error_us,
+                                                MinDelays min_delays, const Parameters& parameters);
 
 }  // namespace curlew::point

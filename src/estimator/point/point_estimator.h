@@ -59,17 +59,13 @@ class PointEstimator {
   }
 
  private:
-  /// At `counter`, a clock with phase zero shows `time`, and Sample::time_s has the value `time_s`,
-  /// which continues across reboots.
-  struct Origin {
-    CounterTime counter;
-    UnixTime time;
-    double time_s = 0;
-
-    [[nodiscard]] double get_time_s(CounterTime at_counter) const {
-      return time_s + to_seconds(at_counter - counter);
-    }
-  };
+  /// Error of a saved slope, with which the local clock resumes.
+  static constexpr double kSavedSlopeErrorPpm = 0.05;
+  /// After a gap of this time and of three blocks, acquisition is safer than correcting the
+  /// extrapolation. It uses no older exchanges, unless slow polls make it need them.
+  static constexpr double kMaxGapS = 120;
+  /// One detour can tilt a shorter baseline by more than the local rate departs from a long one.
+  static constexpr double kMinLongTermSpanS = 1800;
 
   struct ServedRate {
     CounterTime counter;
@@ -82,13 +78,10 @@ class PointEstimator {
     std::optional<Bound> bound;
   };
 
-  [[nodiscard]] static Sample make_sample(const Exchange& exchange, const Origin& origin,
-                                          const Trajectory& trajectory);
-  [[nodiscard]] static OffsetRange get_offset_range(const Bound& bound, const Origin& origin,
-                                                    double phase_us);
+  void add_first_exchange(const Exchange& exchange);
   void track_exchange(const Exchange& exchange);
   void close_block();
-  void check_local_rate(const Bound& bound);
+  void review_history();
   [[nodiscard]] UncertainValue find_offset(std::span<const PathHistory> histories,
                                            std::span<const double> server_errors_us,
                                            std::span<PathOffset> offsets, OffsetRange range,
@@ -132,8 +125,7 @@ class PointEstimator {
   std::optional<Baseline> baseline_;
   /// The counter has run without interruption since this time.
   double run_start_s_ = 0;
-  double next_baseline_time_s_ = 0;
-  double next_rate_check_s_ = 0;
+  double next_review_time_s_ = 0;
 
   std::vector<PathOffset> offsets_;
   /// True time minus the local clock.

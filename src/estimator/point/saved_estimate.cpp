@@ -9,8 +9,6 @@
 namespace curlew::point {
 namespace {
 
-/// Error of a saved slope, with which the local clock resumes.
-constexpr double kSavedSlopeErrorPpm = 0.05;
 /// Far beyond any oscillator and any baseline.
 constexpr double kMaxSlopePpm = 2e5;
 constexpr double kMaxSpanS = 1e9;
