@@ -158,7 +158,13 @@ TEST_F(RecordedHistoryTest, SharesAgreeWithTheServedAnswers) {
   EXPECT_EQ(report.gaps.size(), 0U);
 }
 
-TEST_F(RecordedHistoryTest, ListsEachViolationWithItsReason) {
+/// A causal bound grows until its segment expires at 1 ms. A carried one ends at an update.
+class CausalHistoryTest : public RecordedHistoryTest {
+ public:
+  CausalHistoryTest() { settings.use_route_floors = false; }
+};
+
+TEST_F(CausalHistoryTest, ListsEachViolationWithItsReason) {
   const UnixTime begin = true_time;
   run_outage(5min);
   const AuditReport report =
@@ -176,6 +182,22 @@ TEST_F(RecordedHistoryTest, ListsEachViolationWithItsReason) {
   EXPECT_EQ(report.gaps.size(), 0U);
   ASSERT_EQ(report.alarms.size(), 1U);
   EXPECT_EQ(report.alarms.read_elements(0, 1)[0].kind, AlarmKind::kQuorumLost);
+}
+
+TEST_F(RecordedHistoryTest, ReportsTheLargestServedBoundOfACarriedHoldover) {
+  const UnixTime begin = true_time;
+  readings.clear();
+  run_outage(5min);
+  Duration served_bound{};
+  for (const Reading& reading : readings) {
+    served_bound =
+        std::max(served_bound, Duration{reading.has_time() ? reading.get_bound_ns() : 0});
+  }
+  ASSERT_GT(served_bound, 950us);
+  const AuditReport report = audit_history({.begin = begin, .tolerance = 400us});
+  EXPECT_GE(report.host.max_bound, served_bound);
+  // The bound grows by less than 25 ppm during the 20 ms after the last probe.
+  EXPECT_LE(report.host.max_bound, served_bound + 500ns);
 }
 
 TEST_F(RecordedHistoryTest, AnyPeriodInsideAQuietRecordIsFullyCompliant) {
