@@ -42,7 +42,7 @@ TEST_F(PointEstimatorTest, KeepsTimeThroughARouteChangeAtAnyPhaseOfTheBlocks) {
   // Three of four requests meet a queue.
   const auto draw_delays_us = [&] { return std::array{4 * to_seconds(elapsed % 4s), 0.0}; };
   for (auto change_time = 200s; change_time < 240s; ++change_time) {
-    estimator = PointEstimator(kSettings);
+    estimator = PointEstimator(estimator_settings);
     run_with_queues(change_time, draw_delays_us);
     add_delay_to_all_paths(2100us, 700us);
     ASSERT_LT(run_with_queues(100s, draw_delays_us), 20) << "change at " << change_time.count();
@@ -284,7 +284,7 @@ TEST_F(PointEstimatorTest, RejectsTruncatedState) {
   const Bytes state = save_state();
   for (std::size_t size = 0; size < state.size(); ++size) {
     ByteReader reader(ByteView(state).first(size));
-    PointEstimator(kSettings).restore_state(reader, {});
+    PointEstimator(estimator_settings).restore_state(reader, {});
     EXPECT_TRUE(reader.has_failed()) << "size " << size;
   }
 }

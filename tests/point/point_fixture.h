@@ -13,7 +13,7 @@ namespace curlew::point {
 /// Feeds a PointEstimator from two near and four distant servers, under a bound too wide to help.
 class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
  protected:
-  static inline const EstimatorSettings kSettings{.server_count = 6};
+  static inline const EstimatorSettings estimator_settings{.server_count = 6};
 
   PointEstimatorTest() {
     rate = {31'000};
@@ -84,7 +84,7 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
                     std::uint32_t version = kCalibrationVersion) {
     advance_time(std::chrono::seconds{20});
     counter = is_same_boot ? counter : CounterTime{std::chrono::seconds{5}};
-    estimator = PointEstimator(kSettings);
+    estimator = PointEstimator(estimator_settings);
     ByteReader reader(state);
     estimator.restore_state(reader, {is_same_boot, counter, {0, 1, 2, 3, 4, 5}, version});
     ASSERT_FALSE(reader.has_failed());
@@ -98,7 +98,7 @@ class PointEstimatorTest : public testing::Test, protected ScriptedNetwork {
     return diagnostics;
   }
 
-  PointEstimator estimator{kSettings};
+  PointEstimator estimator{estimator_settings};
   Estimate estimate;
 };
 
