@@ -20,6 +20,9 @@ constexpr Duration kMaxSampleAge = 8s;
 constexpr Duration kExclusionTime = 4min;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
+/// A compensated answer hides the causal rate bound, at which its proved end has grown. In a
+/// detour, that bound is about twice the deviation that the envelope permits.
+constexpr double kDetourRateBoundPpb = 2.2 * OscillatorEnvelope{}.max_baseline_deviation.ppb;
 constexpr Duration kRoundingTolerance = 1us;
 /// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;
@@ -122,8 +125,10 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
     }
     const Exchange& exchange = sample->exchange;
     const double age_s = to_seconds(counter - exchange.counter_send);
-    const double rate_bound_ppb = std::max(sample->rate_bound_ppb, *rate_bound_ppb_) +
-                                  OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
+    const double rate_bound_ppb =
+        std::max({sample->rate_bound_ppb, *rate_bound_ppb_,
+                  sample->is_route_compensated ? kDetourRateBoundPpb : 0.0}) +
+        OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
     const Duration margin =
         exchange.root_distance + kRoundingTolerance + round_to_duration(rate_bound_ppb * age_s);
     const auto measure_elapsed = [&](CounterTime start) {

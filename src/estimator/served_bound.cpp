@@ -60,7 +60,12 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
 
 Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& carried,
                           bool is_declared) {
-  for (const BoundTarget& target : std::span(kDeclaredTargets).first(is_declared ? 2 : 0)) {
+  // An estimate that a proved end has pushed is wrong by an unknown amount, and needs the wide
+  // margin.
+  const bool is_clamped =
+      estimate.time == estimate.bound.earliest || estimate.time == estimate.bound.latest;
+  for (const BoundTarget& target :
+       std::span(kDeclaredTargets).first(is_declared && !is_clamped ? 2 : 0)) {
     if (const auto bound =
             meet_target(target, estimate, carried.strict_limits_us, carried.slope_error_ppm)) {
       return *bound;

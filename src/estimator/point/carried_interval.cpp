@@ -10,7 +10,7 @@ namespace {
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
 constexpr double kClockLagS = 5;
 /// All unproved movement counts this much larger, in the ordinary and in the strict limits.
-constexpr std::array kMarginShares{0.05, 0.15};
+constexpr std::array kMarginShares{0.1, 0.25};
 
 }  // namespace
 
@@ -22,15 +22,15 @@ CarriedInterval::CarriedInterval(const VoteMap& votes, double max_curvature_ppm_
       max_curvature_ppm_per_s_(max_curvature_ppm_per_s),
       paths_(votes.get_server_count()),
       time_s_(time_s),
-      slope_error_ppm_(slope_error_ppm) {}
+      first_error_ppm_(slope_error_ppm) {}
 
 void CarriedInterval::add_proof(double time_s, const OffsetLimits& limits_us) {
   const double age_s = std::abs(time_s - time_s_);
   const double interval_s = std::abs(time_s - std::exchange(proof_time_s_, time_s));
-  const double growth_us =
-      interval_s > 0
-          ? interval_s * (slope_error_ppm_ + max_curvature_ppm_per_s_ * (age_s - interval_s / 2))
-          : 0;
+  const double growth_us = interval_s > 0
+                               ? interval_s * (slope_error_ppm_ + first_error_ppm_ +
+                                               max_curvature_ppm_per_s_ * (age_s - interval_s / 2))
+                               : 0;
   for (const std::size_t end : kDirections) {
     proofs_us_[end] = select_min(proofs_us_[end] + select_max(0.0, growth_us), limits_us[end]);
   }
@@ -46,15 +46,19 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double 
   std::array<double, kMaxServerCount> slope_errors_ppm;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].has_started()) {
-      paths_[index] = {slope_ppm.value, slope_error_ppm_};
+      paths_[index] = {slope_ppm.value, slope_error_ppm_ + first_error_ppm_};
     }
     slope_errors_ppm[index] = paths_[index].add_block(histories[index].get_open_block(), step);
   }
   slope_error_ppm_ =
       votes_.find_honest_limit([&](std::size_t index) { return slope_errors_ppm[index]; });
+  first_error_ppm_ = votes_.find_honest_limit(
+      [&](std::size_t index) { return paths_[index].get_first_error_ppm(); });
+  // The clock may have been corrected by nothing, or by twice as much, at the time of a proof.
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
-    vote_on_limit(histories, index,
-                  proofs_us_[index % 2] - kDirectionSigns[index % 2] * advance_us);
+    vote_on_limit(
+        histories, index,
+        proofs_us_[index % 2] + 2 * select_max(0.0, -kDirectionSigns[index % 2] * advance_us));
   }
   proofs_us_ = {kInfinity, kInfinity};
   // Limits that exclude each other have broken the assumption, and only new proofs replace them.
@@ -83,11 +87,12 @@ void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std:
 }
 
 CarriedLimits CarriedInterval::get_limits(double time_s) const {
-  CarriedLimits limits{.slope_error_ppm =
-                           slope_error_ppm_ +
-                           max_curvature_ppm_per_s_ * (std::abs(time_s - time_s_) + kClockLagS)};
-  // True time has moved this far if the slope's error has built up as fast as it can.
-  const double drift_us = square(limits.slope_error_ppm) / (2 * max_curvature_ppm_per_s_);
+  const double age_s = std::abs(time_s - time_s_);
+  const double grown_ppm = slope_error_ppm_ + max_curvature_ppm_per_s_ * (age_s + kClockLagS);
+  // True time has moved this far if the slope's error has grown as fast as it can.
+  const double drift_us =
+      square(grown_ppm) / (2 * max_curvature_ppm_per_s_) + first_error_ppm_ * (age_s + kClockLagS);
+  CarriedLimits limits{.slope_error_ppm = grown_ppm + first_error_ppm_};
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
     const double limit_us = limits_[index].voted_us + drift_us;
     (index < 2 ? limits.limits_us : limits.strict_limits_us)[index % 2] =

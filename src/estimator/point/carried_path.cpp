@@ -34,7 +34,7 @@ double get_max_revocable_us(double noise_us) {
 }  // namespace
 
 CarriedPath::CarriedPath(double slope_ppm, double slope_error_ppm)
-    : has_started_(true), slope_error_ppm_(slope_error_ppm) {
+    : has_started_(true), first_error_ppm_(slope_error_ppm) {
   for (const std::size_t end : kDirections) {
     sides_[end].slope_ppm = kDirectionSigns[end] * slope_ppm;
   }
@@ -91,6 +91,8 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
       select_max(select_min(grown_error_ppm, step.max_slope_error_ppm),
                  std::abs(step.advance_us) / select_max(step.elapsed_s, kUsualBlockS));
 
+  first_error_ppm_ = select_min(first_error_ppm_, step.max_slope_error_ppm);
+
   std::array<double, 2> slope_changes_ppm;
   for (const std::size_t end : kDirections) {
     slope_changes_ppm[end] =
@@ -105,8 +107,9 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
                              kOppositeSlopeShare * slope_changes_ppm[1 - end] + slope_error_ppm_ +
                              2 * step.slope_ppm.error;
     max_error_ppm = select_max(max_error_ppm, error_ppm);
+    const double total_ppm = error_ppm + first_error_ppm_;
     confirmed_share = select_min(
-        confirmed_share, move_end(end, movements, error_ppm * step.elapsed_s, error_ppm * age_s));
+        confirmed_share, move_end(end, movements, total_ppm * step.elapsed_s, total_ppm * age_s));
   }
   slope_error_ppm_ =
       clamp_number(unresolved_ppm, slope_error_ppm_ * (1 - confirmed_share), slope_error_ppm_);
@@ -114,6 +117,7 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
     sides_[end].slope_ppm = kDirectionSigns[end] * step.slope_ppm.value +
                             (1 - confirmed_share) * slope_changes_ppm[end];
   }
+  first_error_ppm_ *= 1 - confirmed_share;
   return max_error_ppm;
 }
 

@@ -48,7 +48,7 @@ class CarriedPath {
   CarriedPath(double slope_ppm, double slope_error_ppm);
 
   /// Moves the limits outward by what `block`, which may be empty, permits. Returns the largest
-  /// error of the clock's slope.
+  /// error of the clock's slope, apart from get_first_error_ppm().
   double add_block(const RecentBlock& block, const ClockStep& step);
 
   /// Narrows a limit to `valid_us`. Widens it if it is further inside `majority_us` than noise
@@ -65,10 +65,12 @@ class CarriedPath {
     return limit.shown_us + limit.hidden_us + limit.server_error_us + noise_us_;
   }
 
+  [[nodiscard]] double get_first_error_ppm() const { return first_error_ppm_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
 
   friend void visit_fields(MaybeConst<CarriedPath> auto& path, auto& visitor) {
-    visitor(path.has_started_, path.slope_error_ppm_, path.noise_us_, path.server_error_us_);
+    visitor(path.has_started_, path.slope_error_ppm_, path.first_error_ppm_, path.noise_us_,
+            path.server_error_us_);
     for (auto& side : path.sides_) {
       visitor(side.minima, side.rise_share, side.slope_ppm, side.revocable_us[0],
               side.revocable_us[1]);
@@ -104,6 +106,8 @@ class CarriedPath {
   std::array<PathLimit, kCarriedLimitCount> limits_;
   /// How far the oscillator may be from the clock's slope because neither direction was steady.
   double slope_error_ppm_ = 0;
+  /// The error of the first slope, as far as the delays have not yet ruled it out.
+  double first_error_ppm_ = 0;
   /// Of the latest block: the noise of the steadier direction, and the server's maximum error.
   double noise_us_ = 0;
   double server_error_us_ = 0;
