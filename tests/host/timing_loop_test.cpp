@@ -13,6 +13,11 @@ struct ServerSource {
   std::uint32_t reference_id;
 };
 
+// The default printer would put the padding bytes into the names of the CTest tests.
+void PrintTo(const ServerSource& source, std::ostream* stream) {
+  *stream << "stratum " << int{source.stratum};
+}
+
 class TimingLoopTest : public HostFixture, public testing::WithParamInterface<ServerSource> {
  protected:
   /// Applies to all servers but the first.
@@ -40,11 +45,35 @@ TEST_P(TimingLoopTest, FedServersAloneGiveNoFreshQuorum) {
 }
 
 TEST_P(TimingLoopTest, BoundIncludesTheErrorThatAFedServerOmits) {
+  settings.use_route_floors = false;
   synchronize_host();
   set_source(GetParam(), 900us);
   run_for(20min);
   EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
   EXPECT_FALSE(read_clock().has_time());
+}
+
+// read_clock() checks that each answer's bound holds true time.
+TEST_P(TimingLoopTest, OnlyACarriedBoundOutlastsTheErrorOfFedServers) {
+  synchronize_host();
+  set_source(GetParam(), 900us);
+  run_for(2min);
+  for (int minute = 2; minute < 30; ++minute) {
+    const std::optional<Estimate> estimate = get_status().estimate;
+    EXPECT_TRUE(!estimate || estimate->bound.route_compensated) << minute;
+    run_for(1min);
+  }
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
+}
+
+TEST_F(TimingLoopTest, BoundHoldsWhileFedServersCreep) {
+  synchronize_host();
+  for (Duration error{}; error <= 900us; error += 1us) {
+    set_source({2, kOwnAddress}, error);
+    run_for(2s);
+  }
+  run_for(20min);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
 }
 
 INSTANTIATE_TEST_SUITE_P(Markers, TimingLoopTest,
