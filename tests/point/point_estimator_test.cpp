@@ -350,8 +350,8 @@ TEST(OffsetVoteTest, AcceptedOffsetsFollowADriftThatAllHonestPathsShare) {
 TEST(OffsetVoteTest, DoesNotAlternateBetweenTwoNearServersThatDistantOnesCannotTellApart) {
   for (const double distant_us : {-0.1, 0.1}) {
     std::vector<PathOffset> paths(6, {.current_us = {{distant_us, 15}}});
-    paths[0].current_us = {{-13, 3}};
-    paths[1].current_us = {{13, 3}};
+    paths[0].current_us = {{-13, 2}};
+    paths[1].current_us = {{13, 2}};
     EXPECT_NEAR(
         vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 5, kDefaultParameters).value, 0,
         3);
