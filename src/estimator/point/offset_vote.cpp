@@ -97,7 +97,10 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
     if (path.is_distrusted && path.accepted_us) {
       consensus.add_voter(earlier_us);
     } else {
-      consensus.add_voter(path.current_us, earlier_us, parameters.history_weight);
+      // A short history may hold only the queueing of the start.
+      constexpr double kMinHistoryS = 100;
+      const double filled_share = select_min(1.0, path.accepted_duration_s / kMinHistoryS);
+      consensus.add_voter(path.current_us, earlier_us, filled_share * parameters.history_weight);
     }
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);

@@ -43,7 +43,7 @@ struct Parameters {
   // Delay levels.
 
   /// Weight of one block in the jitter and in a falling noise.
-  double noise_gain = 0.12;
+  double noise_gain = 0.08;
   /// The noise rises slowly, because a moving clock raises it too.
   double noise_rise_gain = 0.021;
   /// A queue is up to this many times as long as the spread of its lowest delays.
