@@ -61,7 +61,7 @@ struct Parameters {
   /// queue too.
   double prediction_scale = 1.4;
   /// Weight of the hypothesis that both directions are queued equally.
-  double midpoint_weight = 0.26;
+  double midpoint_weight = 0.37;
   /// Share of a path's tolerance beyond which a quorum corrects the prediction within one block.
   double correction_tolerance_share = 0.044;
   /// No path weighs more than this many times the best one that cannot be a liar.
