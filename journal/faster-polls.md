@@ -1,6 +1,6 @@
 # Faster polls
 
-[One rule for the poll rate](poll-rate.md) has replaced these policies.
+[One rule for the poll rate](poll-rate.md) has replaced these policies. It keeps the load estimate.
 
 ## Problem
 

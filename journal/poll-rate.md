@@ -18,7 +18,7 @@ The rule reads each exchange, not the estimator's blocks: a block spans 7 s and 
 
 ## Limit
 
-The estimate of a server's load is gone, and feedback replaces it. Background hosts follow the simulated ones 4 s late and
+At first, feedback replaced the estimate of a server's load. Background hosts follow the simulated ones 4 s late and
 all together, so they hid the main fault: with them, every variant below looked as good as fixed polls or better. Only
 whole fleets showed it. Each cell is the share of bounds within 50 us / within 100 us, on one seed, in congestion with a
 reboot of a quarter of the hosts and the loss of two servers.
@@ -40,11 +40,34 @@ A whole fleet of 40,000 hosts with a service time of 12.5 us (load 0.5, 10 minut
 48.6 / 96.1 with the chosen one, and 49.0 / 96.1 with fixed polls. Its start-up burst overloads the servers, so it spends
 most of that run in recovery.
 
-The remaining loss on slow servers is a miss. Between loads of 0.7 and 1 a host has no signal but the forward queue, which it
+Feedback alone leaves a loss on slow servers. Between loads of 0.7 and 1 a host has no signal but the forward queue, which it
 cannot tell from the network's. The old estimate saw that load on slow servers, and did not overload them at all.
 
 With background hosts, halving on every late reply left 40,000 hosts at one request a second (89% within 50 us, against
 98% with one halving for each overload).
+
+## Capacity
+
+A review found what the scores hid: at a load of 2/3, feedback alone made requests wait for 1.3 to 1.4 s. A server that stamps
+a request when it dequeues it shows no queue in its residence time. So [the load estimate](faster-polls.md#overloaded-servers)
+is back, as a ceiling on the limit. With 4,000, 16,000 and 40,000 hosts the longest wait is then that of fixed polls: 2.7, 0.6 and 0.3 ms.
+
+It did not end the loss on slow servers by itself. Its margin of one standard error favours more polls, and the estimate rises
+only slowly, so the hosts that once underestimated the load kept their rate. Each cell is the share of bounds within 50 us /
+within 100 us / the queue swell, for the whole fleets above on seed 31.
+
+| Variant | Load 0.33 | Load 0.5 |
+| --- | --- | --- |
+| Fixed polls | 40.2 / 95.3 / 12 | 29.0 / 87.6 / 29 |
+| Feedback alone | 51.9 / 92.1 / 304 | 29.8 / 80.1 / 166 |
+| With the estimate | 49.3 / 92.3 / 15 | 28.7 / 77.2 / 29 |
+| That, with a target load of 0.4 | 45.1 / 92.9 / 12 | 29.0 / 81.4 / 28 |
+| That, with an estimate that rises 50 times faster instead | | 28.9 / 78.0 / 29 |
+| That, with no margin instead | 47.9 / 94.6 / 13 | 29.5 / 85.0 / 28 |
+| **The margin reversed above a service time of 60 us** | 44.1 / 95.4 / 12 | 29.3 / 87.3 / 28 |
+
+The cost is the time to measure. `storm-realistic` with 10 us servers and no lockstep falls from 46.8% to 44.1% of bounds within
+50 us. Servers within 6 us stay exempt, so 100,000 hosts still overload 5 us servers, with waits of 1.1 s: a miss.
 
 ## Held requests
 

@@ -76,7 +76,7 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
   host->reconfigure(settings, read_counter());
   run_for(2min);
   fill_queues();
-  EXPECT_NEAR(measure_request_rate(5min), 1.9, 0.1);
+  EXPECT_NEAR(measure_request_rate(5min), 1.95, 0.05);
 }
 
 TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
@@ -111,6 +111,28 @@ TEST_F(FastPollingTest, PathThatIsTooLongForAnAnswerIsNotPolledFaster) {
   start_host();
   run_for(3min);
   expect_regular_rate();
+}
+
+TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
+  kill_host();
+  fill_queues();
+  // The queue is in the forward direction, so it may be the server's own.
+  bool is_idle = false;
+  for (TestServer& server : servers) {
+    server.modify_reading = [&, draw = server.draw_queue_delay](ReferenceReading& reading) {
+      reading.transmit += 166us;
+      server.forward_delay = 100us + (is_idle ? 0ns : draw());
+    };
+    server.draw_queue_delay = [] { return 166us; };
+  }
+  start_host();
+  run_for(2min);
+  EXPECT_NEAR(measure_request_rate(5min), 1, 0.01);
+
+  is_idle = true;
+  run_for(20min);
+  is_idle = false;
+  EXPECT_GT(measure_request_rate(5min), 6);
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {

@@ -60,6 +60,13 @@ TEST_F(PollRateControllerTest, EachOverloadHalvesTheLimitAndSlowsItsRecovery) {
   }
 }
 
+TEST_F(PollRateControllerTest, LimitStaysWithinTheServerCapacity) {
+  for (const int capacity : {1, 3, 8, 2}) {
+    controller.set_server_capacity(capacity);
+    EXPECT_EQ(run_congested_intervals(40), capacity);
+  }
+}
+
 TEST_F(PollRateControllerTest, LongDetourCountsAsOneOverload) {
   run_congested_intervals(40);
   response_time = 30ms;

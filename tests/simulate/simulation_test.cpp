@@ -98,7 +98,7 @@ TEST(SimulationTest, SlowerPollsNarrowTheBoundInLockstepWithRealAndBackgroundHos
   EXPECT_LT(score_simulation(fleet).fleet.bound_within_target, 0.6);
 }
 
-TEST(SimulationTest, FleetsThatFillTheirServersScoreAsWithFixedPolls) {
+TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
   sim::Scenario fleet = sim::declare_min_delays(
       make_test_scenario(
           "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
@@ -113,7 +113,8 @@ TEST(SimulationTest, FleetsThatFillTheirServersScoreAsWithFixedPolls) {
     fixed_fleet.min_poll_interval = fleet.poll_interval;
     const Score score = score_simulation(fleet);
     const Score fixed_score = score_simulation(fixed_fleet);
-    EXPECT_LT(score.requests_per_path_second.value(), 1.1) << host_count;
+    EXPECT_LT(score.requests_per_path_second.value(), 1.005) << host_count;
+    EXPECT_LT(score.server_queue_swell.value(), 2) << host_count;
     EXPECT_GT(score.fleet.within_target, fixed_score.fleet.within_target.value() - 0.002)
         << host_count;
     EXPECT_GT(score.fleet.bound_within_target, fixed_score.fleet.bound_within_target.value() - 0.02)
@@ -124,7 +125,7 @@ TEST(SimulationTest, FleetsThatFillTheirServersScoreAsWithFixedPolls) {
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {
   sim::Scenario fleet = sim::scale_scenario(
       make_test_scenario(
-          "{at = '150s', kind = 'congestion', utilization = 0.95, queue_mean = '2ms'}",
+          "{at = '150s', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
           "duration = '3m'\nwarmup = '150s'"),
       64);
   for (sim::Server& server : fleet.servers) {

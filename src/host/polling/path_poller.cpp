@@ -73,6 +73,11 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
       request->kind == RequestKind::kFollowUp && first != nullptr && first->round_trip_us) {
     pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
   }
+  if (request->kind != RequestKind::kFollowUp) {
+    load_estimator_.add_exchange(exchange, estimate ? estimate->rate : Rate{},
+                                 rate_controller_.get_request_count() > 1);
+    rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());
+  }
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);
   if (request->has_follow_up) {
     // The time that the host takes to wake up is no queue.

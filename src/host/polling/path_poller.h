@@ -9,6 +9,7 @@
 #include "host/polling/pair_policy.h"
 #include "host/polling/poll_plan.h"
 #include "host/polling/poll_rate_controller.h"
+#include "host/polling/server_load.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -58,6 +59,7 @@ class PathPoller {
 
   PollRateController rate_controller_;
   FlowSelector flow_selector_;
+  ServerLoadEstimator load_estimator_;
   PairPolicy pair_policy_;
   std::array<Request, ClientAssociation::kRequestWindowSize> requests_;
   std::uint64_t last_request_index_ = 0;

@@ -67,6 +67,7 @@ void PollRateController::start_interval(int requests_per_poll) {
     request_limit_ += 1 + request_limit_ / kIncreaseDivisor;
     remaining_increase_delay_ = kIncreaseDelay;
   }
+  request_limit_ = std::min(request_limit_, server_capacity_);
   if (remaining_increase_delay_ == 0 && recovery_delay_ > 0) {
     --recovery_delay_;
   }

@@ -11,8 +11,8 @@ namespace curlew {
 ///
 /// Invariant: the count is the lower of a demand and a limit. The demand rises with each queued
 /// sample of a direction that decides the bound, and halves with any other sample. The limit rises
-/// only while the demand exceeds it, and halves on late or lost replies. While requests are held
-/// the count is 1, or 1/2 if that shortens their delay.
+/// only while the demand exceeds it, up to the server's capacity, and halves on late or lost
+/// replies. While requests are held the count is 1, or 1/2 if that shortens their delay.
 class PollRateController {
  public:
   /// `max_request_count` is for each poll interval. A value of 1 fixes the rate.
@@ -20,6 +20,9 @@ class PollRateController {
 
   [[nodiscard]] int get_max_request_count() const { return max_request_count_; }
   void set_max_request_count(int count) { max_request_count_ = count; }
+
+  /// The limit does not rise above `request_count`, which is for each poll interval.
+  void set_server_capacity(int request_count) { server_capacity_ = request_count; }
 
   /// Call once in each poll interval, with the number of requests that one poll should have.
   void start_interval(int requests_per_poll);
@@ -57,6 +60,7 @@ class PollRateController {
   CounterTime last_sample_time_;
 
   int request_limit_ = 1;
+  int server_capacity_ = std::numeric_limits<int>::max();
   /// In poll intervals.
   int recovery_delay_ = 0;
   int remaining_increase_delay_ = kFirstIncreaseDelay;
