@@ -20,9 +20,8 @@ constexpr Duration kMaxSampleAge = 8s;
 constexpr Duration kExclusionTime = 4min;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
-/// A compensated answer hides the causal rate bound, at which its proved end has grown. In a
-/// detour, that bound is about twice the deviation that the envelope permits.
-constexpr double kDetourRateBoundPpb = 2.2 * OscillatorEnvelope{}.max_baseline_deviation.ppb;
+/// A declared host serves a carried end at a fixed distance of up to 100 us, with or without liars.
+constexpr Duration kMaxTightCarriedWidth = 200us;
 constexpr Duration kRoundingTolerance = 1us;
 /// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;
@@ -125,10 +124,8 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
     }
     const Exchange& exchange = sample->exchange;
     const double age_s = to_seconds(counter - exchange.counter_send);
-    const double rate_bound_ppb =
-        std::max({sample->rate_bound_ppb, *rate_bound_ppb_,
-                  sample->is_route_compensated ? kDetourRateBoundPpb : 0.0}) +
-        OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
+    const double rate_bound_ppb = std::max(sample->rate_bound_ppb, *rate_bound_ppb_) +
+                                  OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
     const Duration margin =
         exchange.root_distance + kRoundingTolerance + round_to_duration(rate_bound_ppb * age_s);
     const auto measure_elapsed = [&](CounterTime start) {
@@ -145,8 +142,9 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
   // The host does not know who is honest, so it discards the f tightest limits on each side.
   std::ranges::sort(std::span(earliest_times).first(count), std::greater{});
   std::ranges::sort(std::span(latest_times).first(count));
-  return round_to_duration(kWidthTolerance *
-                           to_nanoseconds(latest_times[liar_limit_] - earliest_times[liar_limit_]));
+  const Duration width = std::max(latest_times[liar_limit_] - earliest_times[liar_limit_],
+                                  answer.route_compensated ? kMaxTightCarriedWidth : 0ns);
+  return round_to_duration(kWidthTolerance * to_nanoseconds(width));
 }
 
 }  // namespace curlew
