@@ -9,6 +9,8 @@ namespace {
 
 /// The third lowest of this many delays is their median.
 constexpr std::size_t kMedianGroupSize = 5;
+/// Timestamps are whole nanoseconds, so a smaller change of a delay shows no error of the slope.
+constexpr double kDelayResolutionUs = 1e-3;
 
 /// The limit keeps the delays of a liar, or of a forged calibration, in the range of a Duration.
 Duration to_delay(double delay_us) {
@@ -30,7 +32,9 @@ void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
       direction.group_size = 0;
       route_round_trip_us_ = kInfinity;
     }
-    statistics.rise_count += delay_us > std::exchange(direction.previous_us, delay_us) ? 1 : -1;
+    const double change_us = delay_us - std::exchange(direction.previous_us, delay_us);
+    statistics.rise_count +=
+        (change_us > kDelayResolutionUs ? 1 : 0) - (change_us < -kDelayResolutionUs ? 1 : 0);
     statistics.min_time_s = delay_us < statistics.min_us ? sample.time_s : statistics.min_time_s;
     statistics.min_us = select_min(statistics.min_us, delay_us);
     direction.group.add_value(delay_us);

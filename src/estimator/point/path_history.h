@@ -14,7 +14,7 @@ struct DelayStatistics {
   double min_us = kInfinity;
   double min_time_s = 0;
   bool has_stepped = false;
-  /// The delays above the previous one, less the others.
+  /// The delays above the previous one, less those below it.
   int rise_count = 0;
   /// Sums over groups of consecutive delays: of the median, and of the distance between the two
   /// lowest. A group has a fixed size, so neither depends on the poll rate.
