@@ -1,6 +1,6 @@
 """Draws the `fabric` family: a host on one or two networks, through incidents with several effects.
 
-Every scenario is inside the fault model of docs/guarantees.md.
+Except for the fault `paced_sender`, every scenario is inside the fault model of docs/guarantees.md.
 """
 
 from dataclasses import replace
