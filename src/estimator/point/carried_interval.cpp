@@ -10,7 +10,7 @@ namespace {
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
 constexpr double kClockLagS = 5;
 /// All unproved movement counts this much larger, in the ordinary and in the strict limits.
-constexpr std::array kMarginShares{0.1, 0.25};
+constexpr std::array kMarginShares{0.1, 0.35};
 
 }  // namespace
 
