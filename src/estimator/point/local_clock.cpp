@@ -29,11 +29,13 @@ struct LocalClock::WeightedResidual {
   }
 };
 
+// As in CarriedInterval: a minority of paths that ramp must not move the clock, even if the
+// operator tolerates no liar.
 LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
                        std::vector<PathLevels> paths, const Trajectory& trajectory,
                        double slope_error_ppm)
     : parameters_(&parameters),
-      votes_(votes),
+      votes_(votes.tolerate_liars(get_tolerated_liar_count(votes.get_vote_count()))),
       paths_(std::move(paths)),
       filter_(parameters, trajectory, slope_error_ppm) {}
 
