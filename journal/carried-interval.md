@@ -39,6 +39,10 @@ first search family with an uncovered answer, undeclared and declared.
 | The limit includes the drift that the slope's error implies | 99.9% | 100% | 2 and 3 of those 3,000 |
 | Strict limits for 50 and 100 us | 99.8% | 100% | 0 and 0 of 2,000 of those |
 
+Later steps: counting a large change sooner stopped a leak of 80% under alternating 100 s ramps; margins of 10% and 35% on the
+unproved movement removed three swarm failures of 2,000 and cost DS about 2 points; letting one steady direction resolve the
+slope's error raised `detour-with-reverse-tcp` from 91% to 100%, and `storm-realistic` at 8 polls a second from 98.2% to 99.2%.
+
 Rows were tuned on the seeds that they show. docs/accuracy.md has the rate on new ones.
 
 Removing one rule from the finished design, on 1,500 new seeds of the first family:
@@ -68,7 +72,6 @@ Removing one rule from the finished design, on 1,500 new seeds of the first fami
 - Two constructed cases that floors survived now exclude true time. Both break the path assumption: 25 opposite steps of 5 us,
   each during a gap, on a declared host (84 us outside), and ramps of -10 and +7 us/s behind a slowly built queue (25 us outside).
 - With `tolerated_liars` below 2, two paths with opposite ramps pull the clock, and a declared host falls back to 850 us.
-- `detour-with-reverse-tcp` is answered about 94% of the time, against 100%. Neither direction is steady there for five minutes.
 
 ## Why a detour on a realistic network proves 100 us and not 50
 

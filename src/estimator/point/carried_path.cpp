@@ -111,8 +111,11 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
     confirmed_share = select_min(
         confirmed_share, move_end(end, movements, total_ppm * step.elapsed_s, total_ppm * age_s));
   }
+  // One direction that stays steady for minutes resolves the error too, however noisy the other is.
+  const double resolved_share =
+      select_max(confirmed_share, step.elapsed_s / (step.elapsed_s + 2 * kSlopeConfirmationS));
   slope_error_ppm_ =
-      clamp_number(unresolved_ppm, slope_error_ppm_ * (1 - confirmed_share), slope_error_ppm_);
+      clamp_number(unresolved_ppm, slope_error_ppm_ * (1 - resolved_share), slope_error_ppm_);
   for (const std::size_t end : kDirections) {
     sides_[end].slope_ppm = kDirectionSigns[end] * step.slope_ppm.value +
                             (1 - confirmed_share) * slope_changes_ppm[end];
