@@ -48,6 +48,14 @@ def find_child_ids(parent_ids: set[int]) -> set[int]:
     return child_ids
 
 
+def read_command_line(process_id: int) -> bytes:
+    """Returns /proc/PID/cmdline, which is empty if the process has exited."""
+    try:
+        return Path(f"/proc/{process_id}/cmdline").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return b""
+
+
 def pause_process_trees(root_ids: set[int]) -> set[int]:
     process_ids: set[int] = set()
     new_ids = root_ids
@@ -121,7 +129,7 @@ class Cluster:
             child_id
             for parent_id in (self.processes[index].pid for index in indexes)
             for child_id in find_child_ids({parent_id})
-            if b"patroni.yml" in Path(f"/proc/{child_id}/cmdline").read_bytes()
+            if b"patroni.yml" in read_command_line(child_id)
         }
 
     def pause_patroni_between_cycles(self, leader_index: int) -> None:
