@@ -1,4 +1,99 @@
-# Timing against the first release
+# Timing of each release
+
+## 0.3.0 against 0.2.0
+
+3ce8539 and 57bdcb1 ran alternately, three times each, on one idle virtual machine with 32 AMD EPYC
+cores. Figures are in run order. To shorten a run, the daemon had one window of 25 s after 30 s of
+warm-up, the writer ran for 10 s during that warm-up, and each server load ran once, for 2 s. A merge
+figure is the median of three consecutive measurements.
+
+`curlew_now` takes 1.6 ns less and `Clock::read` 2 ns less. The daemon takes a fifth more CPU time and
+memory. The simulation takes a tenth more time for each exchange, and a quarter more memory. Batch
+conversion, the writer, the merge and the server are within the spread of the runs.
+
+| Figure | 3ce8539 | 57bdcb1 |
+| --- | --- | --- |
+| Ordered counter read, ns | 22.03, 21.91, 21.95 | 22.27, 21.95, 22.02 |
+| `clock_gettime`, ns | 27.78, 27.22, 27.10 | 27.17, 27.16, 27.15 |
+| `Clock::now`, ns | 27.13, 26.49, 26.80 | 26.22, 26.25, 26.15 |
+| `curlew_now`, ns | 28.98, 28.72, 28.38 | 27.26, 27.14, 27.06 |
+| `Clock::read`, ns | 34.68, 34.85, 34.46 | 32.57, 32.64, 32.76 |
+| Capture and conversion, ns | 12.30, 12.30, 12.20 | 12.25, 12.26, 12.27 |
+| AVX2 conversion, ns | 0.95, 0.95, 0.92 | 0.93, 0.93, 0.96 |
+| Scalar conversion, ns | 3.11, 3.04, 3.02 | 2.84, 2.83, 2.84 |
+| 32 threads, share of linear | 0.95, 0.98, 0.95 | 0.97, 1.00, 0.98 |
+| `append_stamp`, p99.99, ns | 310, 371, 400 | 190, 361, 401 |
+| Largest loss of a killed writer, ms | 20, 20, 20 | 20, 20, 20 |
+| `append_stamp` in Python, us | 1.11, 1.22, 1.33 | 1.14, 1.13, 1.17 |
+| Daemon, % of a core | 0.101, 0.106, 0.102 | 0.124, 0.124, 0.114 |
+| `chronyd` beside it | 0.123, 0.123, 0.123 | 0.121, 0.131, 0.124 |
+| Their ratio | 0.83, 0.86, 0.83 | 1.03, 0.95, 0.92 |
+| Daemon's private memory, MiB | 0.90, 0.90, 0.90 | 1.11, 1.11, 1.10 |
+| First answer, median of 20, ms | 39.8, 38.5, 39.2 | 41.8, 41.4, 38.7 |
+| Server, thousand basic replies a second | 431, 534, 427 | 487, 512, 463 |
+| With one thread | 135, 154, 144 | 156, 152, 135 |
+| `chronyd` under that load | 121, 122, 114 | 118, 126, 110 |
+| Server, interleaved | 310, 349, 304 | 284, 375, 320 |
+| `chronyd`, interleaved | 69, 72, 63 | 90, 75, 78 |
+| Server's drops of 20,000 polls in step | 0, 0, 0 | 0, 0, 0 |
+| `chronyd`'s drops | 16,201, 15,748, 15,376 | 16,871, 15,700, 15,669 |
+| Merge of 10^8 binary events, s | 1.31, 1.33, 1.33 | 1.36, 1.31, 1.33 |
+| Its memory, MiB | 330, 338, 342 | 329, 336, 337 |
+| The same from CSV, s | 2.29, 2.33, 2.23 | 2.28, 2.18, 2.16 |
+| Storm, million exchanges | 727 | 773 |
+| Wall time, s | 29.0, 29.9, 28.2 | 35.7, 34.0, 34.3 |
+| CPU time, s | 889, 909, 868 | 1,096, 1,055, 1,064 |
+| Million exchanges per second and core | 0.78, 0.76, 0.81 | 0.68, 0.71, 0.70 |
+| Memory, MiB | 877, 876, 865 | 1,098, 1,098, 1,098 |
+| Steal time of the whole run, core-seconds | 11, 19, 6 | 15, 3, 4 |
+
+### 57bdcb1 alone
+
+These ran on a second machine of that kind, and are sorted unless they come from the packet benchmark.
+The packet, NTS and `sort` benchmarks ran at the same time. The inputs of `sort` and of the slices were
+on tmpfs.
+
+| Figure | Runs |
+| --- | --- |
+| `convert_system_time()` and a clock read (with a declared slew), ns | 880 (850), 754 (836), 733 (794) |
+| Its median half width (p99), us | 2.24 (8.20), 2.25 (4.31), 2.18 (4.52) |
+| The same with a declared slew | 0.31 (0.62), 0.30 (0.63), 0.32 (0.85) |
+| `convert_system_times()` (with a declared slew), million a second | 71 (82), 72 (71), 84 (83) |
+| 10^8 binary events to CSV; from CSV, s | 1.28, 1.28, 1.64; 2.16, 2.17, 2.38 |
+| `sort -m`; in one pass, s | 26.6, 26.6, 43.2; 5.9, 6.2, 6.3 |
+| 10^9 events to npy, s | 6.74, 6.75, 7.61 |
+| A 10 ms slice to npy; to CSV, s | 1.01, 1.10, 1.32; 1.19, 1.20, 1.21 |
+| Capture merge, discarded; to a file, s | 0.90, 0.91, 0.91; 1.83, 1.87, 1.96 |
+| `mergecap`, likewise | 8.25, 8.32, 8.42; 9.77, 10.01, 10.19 |
+| Fleet audit; with violations, s | 9.01, 9.11, 9.39; 22.5, 22.7, 23.5 |
+| Audit of 60 days; with violations, s | 1.38, 1.39, 1.59; 22.7, 22.9, 23.1 |
+| Restamp of 10^7 counters, s | 6.57, 6.68, 7.13 |
+| System times; packets, s | 7.41, 7.54, 7.75; 8.33, 8.50, 8.74 |
+
+Against 0.2.0's figures below, from other machines, a large `restamp` takes two to three and a half
+times as long in a quarter of the memory, the fleet audit 1.5 times as long, and a slice to npy 1.4
+times. These were not timed alternately or profiled.
+
+One NTS run had five daemons of each kind and 50 scored seconds. NTS added 0.85 us to a median bound of
+12.1 us, 25 us to `curlewd`'s 171 us of CPU time for an exchange, and 13 us to `chronyd`'s 212 us.
+
+### Upgrade
+
+A 0.2.0 daemon was replaced by 57bdcb1's under a Python reader with 0.2.0's library, on a saturated
+machine. Of 13.6 million reads none was wrong, backward or unanswered, and the new daemon resumed from
+the old calibration. Both releases gave identical output for 0.2.0's stamp file and for the exports of
+its result store, the same audit shares for its history, and equally many answers for its traces.
+0.2.0's `curlewctl status` refuses the new daemon's status file, and asks for an upgrade.
+
+### Not measured again
+
+0.2.0's manual also had these figures. Eight 4-core machines merged eight cached slices of 10^9 events
+in 2.6 s, 7.2 times as fast as one. Slicing added about 0.3 s, and a slice from a cold disk took 6 to 13 s.
+CSV took three to four times as long if one file had 44% of the events or the files were consecutive. The
+merge's peak memory on any input was 443 MiB. A day's history of 4,000 hosts was 84 GB. A simulated
+exchange took about 5,700 instructions, and the estimator 60% of the time.
+
+## 0.2.0 against 0.1.0
 
 f5e9f0d and the later code ran alternately on idle virtual machines with 32 Zen 3 cores, three times
 each on one machine. Figures are in run order, and a semicolon separates machines. The physical hosts
@@ -7,7 +102,7 @@ are shared; steal time is in core-seconds. b90c430 is a876f9d with one change to
 The stamp and the daemon's ratio to `chronyd` are unchanged. `curlew_now` and `Clock::read` cost 1.2 and
 1.4 ns more. The merge takes a quarter less time, and the simulation 1.4 times as much for each exchange.
 
-## Stamp, daemon, server and merge
+### Stamp, daemon, server and merge
 
 | Figure | f5e9f0d | a876f9d |
 | --- | --- | --- |
@@ -33,7 +128,7 @@ Each server and merge figure is the median of three consecutive measurements. On
 the server seemed 14% slower, and one conversion took 1.28 ns. `chronyd` and `clock_gettime` were
 slower in those runs too, and neither result recurred on the second machine.
 
-## Storm
+### Storm
 
 | Figure | f5e9f0d | a876f9d; b90c430 |
 | --- | --- | --- |
@@ -44,9 +139,9 @@ slower in those runs too, and neither result recurred on the second machine.
 | Million exchanges per second and core | 0.95, 0.81, 1.11; 1.11, 1.08, 1.18 | 0.78, 0.75, 0.55; 0.79, 0.81, 0.80 |
 | Memory, MiB | 463, 468, 465; 464, 468, 458 | 863, 870, 872; 873, 883, 872 |
 
-The manual quotes b90c430. `simulation-cost.md` explains why the target of 1.5 is missed.
+The manual of 0.2.0 quoted b90c430. `simulation-cost.md` explains why the target of 1.5 is missed.
 
-## The later code alone
+### The later code alone
 
 | Figure | Commit | Runs |
 | --- | --- | --- |
@@ -66,7 +161,7 @@ The manual quotes b90c430. `simulation-cost.md` explains why the target of 1.5 i
 | System times, likewise | b90c430 | 2.81 (3.11), 2.63 (2.67), 2.81 (2.61) |
 | Packets, likewise | b90c430 | 4.11 (4.53), 3.89 (3.68), 3.71 (3.93) |
 
-## On an overloaded physical host
+### On an overloaded physical host
 
 A trial of the commands, one run each, had about 2,000 core-seconds of steal time in each run. The
 manual does not use it.
@@ -80,14 +175,14 @@ manual does not use it.
 | Storm, million exchanges per second and core | 0.29 | 0.32 |
 | Binary merge (from CSV), s | 11.9 (11.3) | 9.2 (20.0) |
 
-## Earlier measurements
+### Earlier measurements
 
 These were not repeated on the commits above.
 
 Before the first release, storm with 40,000 hosts took 10.5 times the time and 9.5
 times the memory of 4,000 hosts.
 
-### The stamp
+#### The stamp
 
 A read gained two steps: it tests whether the writer has exited, and it records itself for the stamp
 writer. Together they cost 0.6 ns on Zen 3 at d0cb42c, and nothing measurable in the runs above.
@@ -103,14 +198,14 @@ Variants of the first were timed alternately in one loop on a loaded Zen 5, and 
 One run of the benchmark on that machine, before the record moved ahead of the validation, gave 1.31
 ordered reads and 0.93 of `clock_gettime`. AVX-512 conversion took 0.40 ns there.
 
-### The daemon
+#### The daemon
 
 On the loaded Zen 5 the daemon took 0.146% of a core (0.118 to 0.214) and `chronyd` 0.140% (0.109 to
 0.210). 71% of the daemon's samples were in the kernel: 31% under `ppoll`, 25% under `sendmmsg`, 5%
 under `recvmmsg` and 4% under `fsync`. Buffering nonces, or omitting the read that finds the error
 queue empty, would each save about 1% by that profile, and neither was done.
 
-### Other commands
+#### Other commands
 
 On the same machine, `curlewctl now` and `status` took 7 ms, a replay of 192,081 rows 145 ms, a report
 on 4,000 hosts 40 ms and `Clock.now()` in Python 0.92 us.
