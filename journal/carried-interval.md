@@ -73,7 +73,23 @@ Removing one rule from the finished design, on 1,500 new seeds of the first fami
   each during a gap, on a declared host (84 us outside), and ramps of -10 and +7 us/s behind a slowly built queue (25 us outside).
 - With `tolerated_liars` below 2, two paths with opposite ramps pull the clock, and a declared host falls back to 850 us.
 
-## Why a detour on a realistic network proves 100 us and not 50
+## What the swarm found after the design was frozen
+
+3,300 new declared scenarios had four broken promises, where 0.2.0 had none in 10,000.
+
+- Three came from a served bound of 100 us, which had too little margin. That row is deleted. One of the three
+  (`--seed 9916`, scenario 1770) still leaves the 50 us bound by 3 us.
+- One was a cold start. The late end was proved at the bottom of a drain that the change filter had not yet counted, so the
+  rise from there was invisible. The ordinary limit now counts such a rise. The strict one does not.
+
+Counting that rise on every host took `storm-realistic` from 99.99% to 88.9%, so it counts only up to the error of the first slope.
+
+Two later failures (`--seed 9926`, scenarios 571 and 2047) had an estimate that was really about 900 us off, and an ordinary
+limit that was 2 to 11% short. 2047 still fails. A margin of 20 or 35% in place of 10% did not remove it.
+
+The fallback design was never built, and coverage is still below 0.2.0's on the swarm.
+
+## Why a detour on a realistic network does not keep 50 us
 
 With NIC timestamps, the proof before the detour is 21 to 36 us. Servers advertise up to 17 us between their updates, and a
 carried end must allow for that again, because the clock follows them. With the step and the noise, the end starts near 53 us.

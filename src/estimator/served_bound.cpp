@@ -1,7 +1,6 @@
 #include "estimator/served_bound.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <optional>
 
@@ -16,8 +15,8 @@ struct BoundTarget {
   double served_error_us;
 };
 
-/// A host with declared delays asks for 50 us, and otherwise for the usual regulatory tolerance.
-constexpr std::array<BoundTarget, 2> kDeclaredTargets{{{50, 50}, {100, 100}}};
+/// Applies to a host with declared delays.
+constexpr BoundTarget kDeclaredTarget{50, 50};
 constexpr BoundTarget kAnswerTarget{1000, 850};
 /// The next update usually comes within this time.
 constexpr double kUpdateIntervalS = 1.2;
@@ -64,10 +63,9 @@ Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& 
   // margin.
   const bool is_clamped =
       estimate.time == estimate.bound.earliest || estimate.time == estimate.bound.latest;
-  for (const BoundTarget& target :
-       std::span(kDeclaredTargets).first(is_declared && !is_clamped ? 2 : 0)) {
-    if (const auto bound =
-            meet_target(target, estimate, carried.strict_limits_us, carried.slope_error_ppm)) {
+  if (is_declared && !is_clamped) {
+    if (const auto bound = meet_target(kDeclaredTarget, estimate, carried.strict_limits_us,
+                                       carried.slope_error_ppm)) {
       return *bound;
     }
   }

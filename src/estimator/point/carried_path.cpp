@@ -92,6 +92,10 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
                  std::abs(step.advance_us) / select_max(step.elapsed_s, kUsualBlockS));
 
   first_error_ppm_ = select_min(first_error_ppm_, step.max_slope_error_ppm);
+  // Noisy paths recover from a low value all the time, so only an unconfirmed slope pays for it.
+  for (DelayMovement& movement : movements) {
+    movement.recovery_us = select_min(movement.recovery_us, first_error_ppm_ * step.elapsed_s);
+  }
 
   std::array<double, 2> slope_changes_ppm;
   for (const std::size_t end : kDirections) {
@@ -138,9 +142,11 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
       unseen_drift_us;
 
   PathLimit& limit = limits_[end];
-  const double possible_us = limit.hidden_us + max_drift_us;
+  // A proof may have been taken during a fall that never counts, so the rise from there must count.
+  const double recovery_us = select_min(own.recovery_us, limit.hidden_us + max_drift_us);
+  const double possible_us = limit.hidden_us + max_drift_us - recovery_us;
   const double shown_us = select_min(change_us, possible_us);
-  limit.shown_us += shown_us;
+  limit.shown_us += recovery_us + shown_us;
   limit.hidden_us = select_min(possible_us - shown_us, max_hidden_us);
   limit.server_error_us = select_max(limit.server_error_us, server_error_us_);
   std::array<double, 2>& revocable_us = sides_[end].revocable_us;

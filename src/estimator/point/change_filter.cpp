@@ -27,6 +27,8 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     return {};
   }
   const double noise_us = noise_us_ + kMinDelayNoiseUs;
+  const double recovery_us =
+      select_max(0.0, select_min(value_us, counted_us_ - noise_us) - previous_us_);
   const double excess_us =
       value_us - clamp_number(value_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
   const bool continues_run = excess_us * run_us_ > 0;
@@ -49,7 +51,7 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   slope_ppm_ +=
       clamp_number(clamp_number(deviation_us, -max_us, max_us) / select_max(kSlopeTimeS, elapsed_s),
                    -max_slope_change_ppm, max_slope_change_ppm);
-  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_};
+  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_, recovery_us};
 }
 
 }  // namespace curlew::point
