@@ -106,3 +106,15 @@ has the run with power losses.
 The hosts `detour` and `detour-old-disk` no longer reach a `route_compensated` bound in the short form, and seldom in the
 full one. Their detour starts 25 s after the daemon, and the causal bound then grew by 12 us a second for over a minute. On four
 of four hosts the estimate meanwhile moved to the two near liars, 445 us off and inside the bound.
+
+## Release 0.3.0
+
+The check ran on commit 57bdcb1, before the last change of the carried interval, and has not been repeated since.
+
+| Run | Result |
+| --- | --- |
+| One machine | 505 million answers, no violation; 8 of 8 planted violations found |
+| Six machines with power losses, partitions, and steps and slews of their clocks | 1.37 billion answers, no violation; none of 2,606 batches lost |
+
+It is weak in two places. Its hosts behind a detour seldom serve a carried answer, so it missed the failures that the swarm
+found (carried-interval.md). Its hosts with a stepped clock did not find 0.2.0's fault with an undone step.
