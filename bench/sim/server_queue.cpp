@@ -77,9 +77,11 @@ void ServerQueue::start_second(ScenarioTime second) {
   }
   // The requests that leave in this second's window were sent during the previous second.
   if (lockstep_timeline_.seek_time(second - kSecond / 2)) {
-    // The first holds leave a second without requests, which is no lower rate.
-    has_lockstep_changed_ = true;
+    // A held request is outstanding too, so the earlier rate does not apply.
+    poll_rate_ = 1 / to_seconds(scenario_->poll_interval);
     sent_share_ = 1;
+    rate_window_start_ = second;
+    caller_request_count_ = 0;
     count_background_hosts();
   }
   const double lockstep_rate = poll_rate_ * (sent_share_ < kMaxSlowShare ? sent_share_ : 1);
@@ -107,10 +109,8 @@ void ServerQueue::update_poll_rate(ScenarioTime time) {
   const double nominal_count = window_s / to_seconds(scenario_->poll_interval);
   // Jitter alone can move one poll into the window.
   poll_rate_ = (poll_count > nominal_count + 1 ? poll_count : nominal_count) / window_s;
-  if (!std::exchange(has_lockstep_changed_, false)) {
-    sent_share_ += std::min(caller_client_count_ / kSentShareHostCount, 1.0) *
-                   (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
-  }
+  sent_share_ += std::min(caller_client_count_ / kSentShareHostCount, 1.0) *
+                 (std::clamp(poll_count / nominal_count, 0.5, 1.0) - sent_share_);
 }
 
 void ServerQueue::count_background_hosts() {

@@ -15,7 +15,7 @@ namespace curlew::sim {
 /// of the server, background hosts included, polls at the scenario's poll_interval, or as fast as
 /// the caller's hosts just did if that is faster: at random times, or within the window of a
 /// poll_lockstep event that selects it. In that window it also follows the caller's hosts down to
-/// half the rate.
+/// half the rate. The start or the end of such an event resets its rate.
 class ServerQueue {
  public:
   ServerQueue(const Scenario& scenario, std::size_t server_index, HostRange caller_hosts);
@@ -74,8 +74,6 @@ class ServerQueue {
   double poll_rate_;
   /// Moving average of the caller's requests per host and poll interval, up to 1.
   double sent_share_ = 1;
-  /// Since rate_window_start_.
-  bool has_lockstep_changed_ = false;
   /// The caller's hosts that poll this server, and their requests since rate_window_start_.
   double caller_client_count_ = 0;
   double caller_request_count_ = 0;

@@ -47,18 +47,20 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
 void HostNetwork::plan_request(const DuePoll& poll, bool is_paired, CounterTicks send_counter,
                                sim::ScenarioTime send_time) {
   const std::size_t path_index = poll.server_index;
-  if (poll.kind == RequestKind::kExtra) {
-    const auto previous =
-        std::ranges::find(plan_.rbegin(), plan_.rend(), path_index, &Request::path_index);
-    if (previous != plan_.rend() && previous->transit.end > send_time) {
-      return;  // A host sends no extra request while a reply is outstanding.
-    }
+  // While a reply is outstanding, a host sends no extra request, and an extra one replaces a poll.
+  if (const auto previous =
+          std::ranges::find(plan_.rbegin(), plan_.rend(), path_index, &Request::path_index);
+      previous != plan_.rend() && previous->transit.end > send_time &&
+      (poll.kind == RequestKind::kExtra || std::exchange(previous->is_extra, false))) {
+    return;
   }
   ++prediction_.planned_count;
   draw_forward_delay(plan_.emplace_back(path_index, send_counter, send_time));
+  plan_.back().is_extra = poll.kind == RequestKind::kExtra;
   queue_last_planned_request();
+  // A held request has no follow-up.
   if (const auto [start, end] = plan_.back().transit;
-      is_paired && poll.kind != RequestKind::kFollowUp && end < epoch_end_) {
+      is_paired && poll.kind != RequestKind::kFollowUp && start == send_time && end < epoch_end_) {
     ++prediction_.planned_count;
     ++planned_follow_up_count_;
     const Path& path = paths_[path_index];

@@ -114,6 +114,8 @@ class HostNetwork {
     /// From the departure to the base arrival time, which orders the server's queue.
     sim::TimeSpan transit;
     Duration queue_wait{};
+    /// Whether it is an extra request that has not yet replaced a regular poll in the plan.
+    bool is_extra = false;
     /// Set when the host sends the request.
     sim::SourcePort port = 0;
     sim::FlowDelay flow_delay;

@@ -77,7 +77,8 @@ class ServerSet {
     if (kind != RequestKind::kRegular) {
       return server.get_poll_plan() != PollPlan{} && !server.poller.is_reply_outstanding();
     }
-    return !server.is_duplicate && server.backoff.admit_request(now);
+    return !server.is_duplicate && !server.poller.skip_regular_poll() &&
+           server.backoff.admit_request(now);
   }
 
   /// Drops a measurement of a server that a Curlew host feeds, unless an independent server answers

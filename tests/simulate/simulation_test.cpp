@@ -20,14 +20,16 @@ constexpr std::int64_t kProbeCount = std::int64_t{8} * 300;
 
 TEST(SimulationTest, ScoresQuietFleet) {
   sim::Scenario scenario = make_short_scenario();
-  EXPECT_LT(score_simulation(scenario).requests_per_path_second.value(), 1.2);
-  scenario.min_poll_interval = scenario.poll_interval;
   const Score score = score_simulation(scenario);
   EXPECT_EQ(score.fleet.probe_count, kProbeCount);
   EXPECT_EQ(score.fleet.within_target, 1);
   EXPECT_EQ(score.fleet.coverage, 1);
-  EXPECT_NEAR(score.requests_per_path_second.value(), 1, 0.05);
-  EXPECT_LT(score.metrics.at("unplanned_request_count"), score.request_count / 100);
+  // Trial pairs, and a second poll after two queued samples.
+  EXPECT_NEAR(score.requests_per_path_second.value(), 1.05, 0.05);
+  scenario.min_poll_interval = scenario.poll_interval;
+  const Score fixed_score = score_simulation(scenario);
+  EXPECT_NEAR(fixed_score.requests_per_path_second.value(), 1, 0.01);
+  EXPECT_LT(fixed_score.metrics.at("unplanned_request_count"), fixed_score.request_count / 100);
 }
 
 TEST(SimulationTest, GivesSameScoreAtAnyThreadCount) {
@@ -73,11 +75,21 @@ TEST(SimulationTest, LockstepSwellsQueuesAlikeWithRealAndBackgroundHosts) {
 }
 
 TEST(SimulationTest, FasterPollsDoNotLengthenLockstepBursts) {
+  // Congestion raises the poll rate before the first burst.
   sim::Scenario fleet = sim::scale_scenario(
-      make_short_scenario("{at = '3m', kind = 'poll_lockstep', window = '20ms'}"), 100);
-  const double swell = score_simulation(fleet).server_queue_swell.value();
-  fleet.min_poll_interval = fleet.poll_interval;
-  EXPECT_LT(swell, 2 * score_simulation(fleet).server_queue_swell.value());
+      make_test_scenario(
+          "{at = '20s', kind = 'congestion', utilization = 0.9, queue_mean = '500us'},"
+          "{at = '80s', duration = '20s', kind = 'poll_lockstep', window = '5ms'}",
+          "duration = '2m'\nwarmup = '1m'"),
+      1000);
+  sim::Scenario fixed_fleet = fleet;
+  fixed_fleet.min_poll_interval = fleet.poll_interval;
+  const double fixed_swell = score_simulation(fixed_fleet).server_queue_swell.value();
+  for (const sim::Scenario& scenario : {fleet, sim::scale_scenario(fleet, 20)}) {
+    const Score score = score_simulation(scenario);
+    EXPECT_GT(score.requests_per_path_second.value(), 3);
+    EXPECT_LT(score.server_queue_swell.value(), 2 * fixed_swell);
+  }
 }
 
 TEST(SimulationTest, SlowerPollsNarrowTheBoundInLockstepWithRealAndBackgroundHosts) {

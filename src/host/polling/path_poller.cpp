@@ -5,6 +5,12 @@
 
 namespace curlew {
 
+namespace {
+
+constexpr std::uint64_t kLossMemoryRequestCount = 64;
+
+}  // namespace
+
 PollPlan PathPoller::get_plan() const {
   // An overloaded or dead server gets only regular polls.
   const int request_count =
@@ -15,19 +21,34 @@ PollPlan PathPoller::get_plan() const {
           .is_paired = is_paired};
 }
 
+bool PathPoller::skip_regular_poll() {
+  if (!std::exchange(is_last_request_extra_, false) || !is_reply_outstanding_ ||
+      last_request_index_ < lossy_end_index_) {
+    return false;
+  }
+  start_interval();
+  return true;
+}
+
+void PathPoller::start_interval() {
+  is_pair_due_ = pair_policy_.is_pair_due(is_bound_sufficient_);
+  rate_controller_.start_interval(is_pair_due_ ? 2 : 1);
+}
+
 FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, CounterTime now) {
   FlowId flow_id = requests_[last_request_index_ % requests_.size()].flow_id;
   if (is_reply_outstanding_) {
     flow_selector_.record_loss(flow_id);
+    lossy_end_index_ = request_index + kLossMemoryRequestCount;
     // An outage counts once.
     if (!was_last_request_lost_) {
       rate_controller_.record_loss();
     }
   }
   was_last_request_lost_ = std::exchange(is_reply_outstanding_, true);
+  is_last_request_extra_ = kind != RequestKind::kRegular;
   if (kind == RequestKind::kRegular) {
-    is_pair_due_ = pair_policy_.is_pair_due(is_bound_sufficient_);
-    rate_controller_.start_interval(is_pair_due_ ? 2 : 1);
+    start_interval();
   }
   const bool has_follow_up = kind != RequestKind::kFollowUp && get_plan().is_paired;
   if (kind != RequestKind::kFollowUp) {

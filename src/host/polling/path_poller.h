@@ -30,6 +30,10 @@ class PathPoller {
   /// stops all other requests at once.
   [[nodiscard]] bool is_reply_outstanding() const { return is_reply_outstanding_; }
 
+  /// Call when a regular poll is due. An unanswered extra request replaces one such poll, so that
+  /// whatever starts to hold requests collects only one from each host.
+  [[nodiscard]] bool skip_regular_poll();
+
   /// Counts a request as sent, and returns its flow.
   [[nodiscard]] FlowId start_request(std::uint64_t request_index, RequestKind kind,
                                      CounterTime now);
@@ -57,16 +61,21 @@ class PathPoller {
   /// Returns nullptr for a request that is no longer stored.
   [[nodiscard]] Request* find_request(std::uint64_t request_index);
 
+  void start_interval();
+
   PollRateController rate_controller_;
   FlowSelector flow_selector_;
   ServerLoadEstimator load_estimator_;
   PairPolicy pair_policy_;
   std::array<Request, ClientAssociation::kRequestWindowSize> requests_;
   std::uint64_t last_request_index_ = 0;
+  /// Until this request, a missing reply is more likely lost than held.
+  std::uint64_t lossy_end_index_ = 0;
   /// For the current poll interval.
   bool is_pair_due_ = false;
   bool is_bound_sufficient_ = false;
   bool is_reply_outstanding_ = false;
+  bool is_last_request_extra_ = false;
   bool was_last_request_lost_ = false;
 };
 
