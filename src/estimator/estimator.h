@@ -78,6 +78,13 @@ class Estimator {
   /// bound may be wider than the limit for answers; the page reader applies that limit.
   [[nodiscard]] virtual std::optional<Estimate> update_estimate(CounterTime now) = 0;
 
+  /// Whether the exchanges since the last update_estimate() move an end of the proved bound inward
+  /// by more than that end's margin. Cheap enough for the packet path.
+  [[nodiscard]] virtual bool can_narrow_bound(Duration /*earliest_margin*/,
+                                              Duration /*latest_margin*/) const {
+    return false;
+  }
+
   /// Discards everything tied to the counter's origin and keeps the rate, as after a reboot. The
   /// next `now` may have any value.
   virtual void handle_counter_discontinuity() = 0;

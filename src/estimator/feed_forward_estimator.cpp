@@ -43,6 +43,10 @@ class FeedForwardEstimator final : public Estimator {
     return estimate;
   }
 
+  bool can_narrow_bound(Duration earliest_margin, Duration latest_margin) const override {
+    return bound_estimator_.can_narrow_bound({earliest_margin, latest_margin});
+  }
+
   void handle_counter_discontinuity() override {
     bound_estimator_.handle_counter_discontinuity();
     point_estimator_.handle_counter_discontinuity();

@@ -115,6 +115,7 @@ class Timekeeper {
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
   [[nodiscard]] bool apply_guards(UnixTime time);
   [[nodiscard]] bool record_disagreement(const Exchange& exchange);
+  [[nodiscard]] bool is_page_needlessly_wide() const;
   [[nodiscard]] bool has_bound() const;
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] bool is_inherited_segment_better(const Bound& bound) const;

@@ -1,5 +1,6 @@
 // The members of Timekeeper that check each exchange and pass it to the estimator.
 
+#include "estimator/bound/interval.h"
 #include "host/timekeeper.h"
 
 namespace curlew {
@@ -7,6 +8,12 @@ namespace {
 
 /// A new bound from exchanges that are this much longer than usual may be too wide to serve.
 constexpr Duration kMaxReacquiredExcess = std::chrono::microseconds{500};
+/// An end at such a distance from the time is published as soon as it narrows by kMinNarrowing,
+/// because that can decide whether answers meet a limit of 50 or 100 us.
+constexpr Interval<Duration> kNarrowedDistances{std::chrono::microseconds{35},
+                                                std::chrono::microseconds{150}};
+constexpr Duration kMinNarrowing = std::chrono::microseconds{4};
+constexpr Duration kIgnoredNarrowing = std::chrono::seconds{1};
 /// The limit that Exchange states.
 constexpr Duration kMaxRootDistance = std::chrono::seconds{16};
 
@@ -50,7 +57,8 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
         exchange.get_round_trip() > summary.shortest_round_trip + kMaxReacquiredExcess;
   }
   observer_.handle_exchange(observed_exchange);
-  if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_) {
+  if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_ ||
+      is_page_needlessly_wide()) {
     update_page();
   }
   return continuous_exchange;
@@ -82,6 +90,21 @@ void Timekeeper::review_declarations() {
   if (declaration_monitor_.has_suspect_path()) {
     declaration_monitor_.review_suspect_paths(get_sources());
   }
+}
+
+/// Returns whether an update would narrow an end near the target enough to be worth a segment.
+bool Timekeeper::is_page_needlessly_wide() const {
+  if (!published_estimate_) {
+    return false;
+  }
+  const auto get_margin = [](Duration distance) {
+    return kNarrowedDistances.contains(distance) ? kMinNarrowing : kIgnoredNarrowing;
+  };
+  const Bound& bound = published_estimate_->proved_bound;
+  const Duration earliest_margin = get_margin(published_estimate_->time - bound.earliest);
+  const Duration latest_margin = get_margin(bound.latest - published_estimate_->time);
+  return std::min(earliest_margin, latest_margin) == kMinNarrowing &&
+         estimator_->can_narrow_bound(earliest_margin, latest_margin);
 }
 
 /// Returns whether more servers than may lie now disagree with the page. That must not wait for the

@@ -1,5 +1,8 @@
+#include <algorithm>
 #include <cmath>
+#include <functional>
 #include <random>
+#include <vector>
 
 #include "host/world/host_fixture.h"
 
@@ -22,6 +25,16 @@ class FastPollingTest : public HostFixture {
         return random_engine() % 100 == 0 ? 0ns : 2ms + Duration{random_engine() % 2'000'000};
       };
     }
+  }
+
+  /// Each request stands for those of a fleet, which take the server `service_time`.
+  void share_first_server(Duration service_time) {
+    servers[0].draw_queue_delay = [this, service_time, draw = servers[0].draw_queue_delay,
+                                   idle_time = true_time]() mutable {
+      const UnixTime start_time = std::max(idle_time, true_time);
+      idle_time = start_time + service_time;
+      return start_time - true_time + draw();
+    };
   }
 
   /// Returns the requests per second to the first server.
@@ -69,6 +82,23 @@ TEST_F(FastPollingTest, NarrowsTheBoundBehindAFullQueue) {
   settings.min_poll_interval = 1s;
   host->reconfigure(settings, read_counter());
   EXPECT_GT(measure_mean_width_us(), 3 * fast_width_us);
+}
+
+TEST_F(FastPollingTest, PublishesANarrowerEndNearTheTargetAtOnce) {
+  set_one_way_delay(135us);
+  for (TestServer& server : servers) {
+    server.draw_queue_delay = [this] { return Duration{random_engine() % 200'000}; };
+  }
+  run_for(1min);
+  for (int step_index = 0; step_index < 1000; ++step_index) {
+    run_for(50ms);
+    std::vector<UnixTime> limits;
+    for (const ServerStatus& server : get_status().servers) {
+      limits.push_back(server.diagnostics.earliest.value());
+    }
+    std::ranges::sort(limits, std::greater{});
+    ASSERT_LT(limits[2] - UnixTime{Duration{read_clock().earliest_ns}}, 5us) << step_index;
+  }
 }
 
 TEST_F(FastPollingTest, RespectsMinPollInterval) {
@@ -137,14 +167,14 @@ TEST_F(FastPollingTest, SlowServerIsPolledFasterOnlyAfterItWasSeenIdle) {
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
   fill_queues();
-  // Each request stands for those of a fleet, which take the server 700 ms.
-  servers[0].draw_queue_delay = [this, draw = servers[0].draw_queue_delay,
-                                 idle_time = true_time]() mutable {
-    const UnixTime start_time = std::max(idle_time, true_time);
-    idle_time = start_time + 700ms;
-    return start_time - true_time + draw();
-  };
+  share_first_server(700ms);
   EXPECT_NEAR(measure_request_rate(30min), 1.005, 0.005);
+}
+
+TEST_F(FastPollingTest, SettlesBelowACapacityOfSixRequestsASecond) {
+  fill_queues();
+  share_first_server(170ms);
+  EXPECT_LT(measure_request_rate(30min) * 0.17, 0.6);
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {

@@ -20,6 +20,10 @@ class BoundEstimator {
   /// Returns the bound at `now`, or std::nullopt before a quorum and after a contradiction.
   [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
 
+  [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const {
+    return causal_ && causal_->can_narrow_bound(margins);
+  }
+
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
   /// counter's frequency, and the nominal limits suffice for a bound from one round of replies.
   void handle_counter_discontinuity();

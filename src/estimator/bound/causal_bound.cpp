@@ -82,6 +82,22 @@ bool CausalBound::update_limits(CounterTime now) {
   return integrator_.narrow_drift(drift);
 }
 
+bool CausalBound::can_narrow_bound(const Interval<Duration>& margins) const {
+  if (!time_) {
+    return false;
+  }
+  const auto get_limits = [this](std::size_t index) {
+    return sources_[index]
+        .get_interval(get_counter(), integrator_.get_integral())
+        .value_or(kUnboundedTime);
+  };
+  return votes_.has_quorum([&](std::size_t index) {
+    return get_limits(index).low > time_->low + margins.low;
+  }) || votes_.has_quorum([&](std::size_t index) {
+    return get_limits(index).high < time_->high - margins.high;
+  });
+}
+
 CounterTime CausalBound::get_fresh_until() const {
   std::array<CounterTime, kMaxServerCount> deadlines{};
   for (std::size_t index = 0; index < sources_.size(); ++index) {

@@ -30,6 +30,9 @@ class CausalBound {
   /// Votes at `now`. Returns false if no time or no drift survives.
   [[nodiscard]] bool update_limits(CounterTime now);
 
+  /// Whether the next vote moves an end inward by more than that end of `margins`.
+  [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const;
+
   /// Returns the result of the last update, or std::nullopt before the first quorum.
   [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
     if (!time_) {
