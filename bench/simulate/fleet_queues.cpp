@@ -104,8 +104,12 @@ Duration FleetQueues::estimate_wait(std::size_t server_index,
   const auto key = static_cast<std::uint64_t>((arrival_time - resolved_epoch_start_).count())
                    << kTimeShift;
   const Slice& slice = servers_[server_index].slices[key >> (64 - kSliceBits)];
+  // The search below misses the cache at each step, and few requests wait.
+  if (!slice.is_near_delayed_request[slice.get_bin_index(key)]) {
+    return Duration::zero();
+  }
   // The previous request's wait is an unbiased sample, unless it is from an earlier lockstep
-  // window. Few requests wait, so only they are searched.
+  // window.
   constexpr Duration kMaxGap = std::chrono::milliseconds{500};
   const auto has_reached = [&](std::size_t key_index) {
     return key_index == 0 ||
@@ -158,12 +162,21 @@ void FleetQueues::prepare_slice(std::size_t server_index, std::size_t slice_inde
 
 void FleetQueues::serve_slice(sim::ServerQueue& queue, Slice& slice) const {
   slice.delayed_requests.clear();
+  std::vector<bool>& is_near = slice.is_near_delayed_request;
+  is_near.assign(slice.keys.size() + 1, false);
   for (std::size_t key_index = 0; key_index < slice.keys.size(); ++key_index) {
     const std::uint64_t key = slice.keys[key_index];
     const sim::ScenarioTime arrival_time = get_arrival_time(key);
     const sim::ScenarioTime dequeue_time = queue.enqueue_request(arrival_time);
     if (dequeue_time > arrival_time) {
       slice.delayed_requests.push_back({key, key_index, dequeue_time});
+      const std::size_t last_bin_index = key_index + 1 < slice.keys.size()
+                                             ? slice.get_bin_index(slice.keys[key_index + 1])
+                                             : is_near.size() - 1;
+      for (std::size_t index = key_index > 0 ? slice.get_bin_index(slice.keys[key_index - 1]) : 0;
+           index <= last_bin_index; ++index) {
+        is_near[index] = true;
+      }
     }
   }
 }

@@ -77,10 +77,18 @@ class FleetQueues {
     sim::ScenarioTime dequeue_time;
   };
 
-  /// One server's requests in one slice. Both vectors are sorted.
+  /// One server's requests in one slice.
   struct alignas(64) Slice {
+    [[nodiscard]] std::size_t get_bin_index(std::uint64_t key) const {
+      return ((key << kSliceBits >> 32) * is_near_delayed_request.size()) >> 32;
+    }
+
+    /// Both are sorted.
     Keys keys;
     std::vector<DelayedRequest> delayed_requests;
+    /// For equal parts of the slice, about one for each key: whether the part overlaps the time
+    /// between the two neighbours of a delayed request.
+    std::vector<bool> is_near_delayed_request{false};
     /// The queue after this slice, if no earlier slice of the epoch delays it. Unset for few
     /// requests, and under background load, whose random stream is sequential.
     std::optional<sim::ServerQueue> speculative_queue;
