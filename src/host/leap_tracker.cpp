@@ -36,8 +36,10 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
       leap_direction != 0 && month_end - exchange.server_receive <= kAnnouncementPeriod;
   announcing_servers_[exchange.server_index] = is_announcing;
   voting_servers_[exchange.server_index] = true;
-  votes_[exchange.server_index] = {exchange.counter_receive, is_announcing ? month_end : UnixTime{},
-                                   is_announcing ? leap_direction : 0};
+  Vote& vote = votes_[exchange.server_index];
+  vote.counter = exchange.counter_receive;
+  vote.leap_time = is_announcing ? month_end : UnixTime{};
+  vote.direction = is_announcing ? leap_direction : 0;
   if (exchange.counter_send < min_counter_send_ ||
       (is_announcing && is_ambiguous(exchange, month_end)) ||
       (state_.direction != 0 && is_ambiguous(exchange, state_.leap_time))) {

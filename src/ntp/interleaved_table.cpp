@@ -38,8 +38,12 @@ std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimesta
 }
 
 InterleavedTable::Entry* InterleavedTable::Bucket::find_entry(NtpTimestamp receive) {
-  const auto match = std::ranges::find(entries, receive, &Entry::receive);
-  return match == entries.end() ? nullptr : &*match;
+  // The index of a match is unpredictable, so the loop has no early exit.
+  Entry* match = nullptr;
+  for (Entry& entry : entries) {
+    match = entry.receive == receive ? &entry : match;
+  }
+  return match;
 }
 
 InterleavedTable::Bucket& InterleavedTable::get_bucket(NtpTimestamp receive) {
