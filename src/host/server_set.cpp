@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "estimator/bound/fault_model.h"
 
@@ -50,6 +51,14 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
   }
   return server.last_drop && now - *server.last_drop < kLiarWindow ? ServerVerdict::kInvalidReplies
                                                                    : ServerVerdict::kSilent;
+}
+
+/// Returns whether both declare the same delays, under one name or for one path.
+bool has_same_declaration(const SavedServer& saved, const ServerState& server) {
+  const bool is_same_path = !server.address.empty() && saved.identity.address == server.address &&
+                            saved.identity.source_address == server.settings.source_address;
+  return saved.min_delays == server.settings.min_delays &&
+         (saved.identity.name == server.settings.name || is_same_path);
 }
 
 }  // namespace
@@ -121,6 +130,13 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
     server.is_path_confirmed = identity.path_address == identity.address;
     restore_disproof(server);
   }
+  // The servers may confirm a restored suspect declaration, and a later call must not undo that.
+  for (SavedServer& saved : saved_servers_) {
+    if (saved.declaration_state == DeclarationState::kSuspect &&
+        std::ranges::any_of(servers_, std::bind_front(has_same_declaration, std::cref(saved)))) {
+      saved.declaration_state = DeclarationState::kTrusted;
+    }
+  }
 }
 
 void ServerSet::set_address(std::size_t server_index, const ServerIdentity& identity) {
@@ -153,9 +169,7 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
 void ServerSet::restore_disproof(ServerState& server) const {
   for (const SavedServer& saved : saved_servers_) {
     if (server.declaration_state == DeclarationState::kTrusted &&
-        saved.min_delays == server.settings.min_delays &&
-        (saved.identity.name == server.settings.name ||
-         (!server.address.empty() && saved.identity.address == server.address))) {
+        has_same_declaration(saved, server)) {
       server.declaration_state = saved.declaration_state;
     }
   }

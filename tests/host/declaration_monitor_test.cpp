@@ -100,6 +100,32 @@ TEST_F(DeclaredRouteTest, SuccessiveLiarsGetTheirDeclarationsBack) {
   EXPECT_LT(read_clock().get_bound_ns(), 50'000);
 }
 
+TEST_F(DeclaredRouteTest, SavedSuspicionDoesNotReturnAfterAConfirmation) {
+  synchronize_host();
+  servers[2].server_error = 200us;
+  run_for(1min);
+  host->reconfigure(settings, read_counter());
+  ASSERT_EQ(get_states()[2], kSuspect);
+  set_server_errors(6, 0us);
+  run_for(4min);
+  ASSERT_THAT(get_states(), Each(kTrusted));
+  // The daemon calls it at each timeout of a silent server.
+  host->select_next_address(5, read_counter());
+  EXPECT_THAT(get_states(), Each(kTrusted));
+}
+
+TEST_F(DeclaredRouteTest, DisproofOfOnePathToAServerLeavesItsOtherPath) {
+  settings.servers[3].address = settings.servers[2].name;
+  settings.servers[3].lookup = {{settings.servers[2].name}};
+  settings.servers[3].source_address = "second";
+  servers[3].forward_delay = servers[3].reverse_delay = 200us;
+  synchronize_host();
+  const std::vector expected{kTrusted, kTrusted, kTrusted, kDisproved, kTrusted, kTrusted};
+  ASSERT_EQ(get_states(), expected);
+  host->reconfigure(settings, read_counter());
+  EXPECT_EQ(get_states(), expected);
+}
+
 TEST_F(DeclaredRouteTest, NearServersConfirmTheDeclarationsAfterAShortFreeze) {
   synchronize_host();
   expected_error.reset();
