@@ -16,6 +16,8 @@ constexpr Rate kDispersionRate{15'000};
 constexpr Duration kMinConstantDuration = std::chrono::milliseconds{2100};
 /// That growth in the 64 s for which ntpd polls a reference clock by default.
 constexpr Duration kMaxHealthyGrowth = std::chrono::milliseconds{1};
+/// Twice the default interval of that reference clock, and of chronyd's `local` reference.
+constexpr std::int32_t kMaxHealthyReferenceAgeS = 128;
 /// No server is this close to a reference through another server.
 constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
 
@@ -40,11 +42,14 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   }
   first_counter_ = first_counter_.value_or(now);
 
+  // A root distance can stay constant in holdover, but the reference timestamp then ages.
+  const Duration overdue_growth = round_to_duration(
+      std::max(measurement.reference_age_s - kMaxHealthyReferenceAgeS, 0) * kDispersionRate.ppb);
   Duration error = distance;
   if (healthy_distance_ && has_reference) {
-    error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), Duration{}));
+    error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), overdue_growth));
   } else if (!healthy_distance_ && is_constant_ && now - *first_counter_ >= kMinConstantDuration) {
-    error = std::min(distance, max_error);
+    error = std::min(distance, max_error + overdue_growth);
   }
   if (has_reference) {
     referenced_reply_ = {now, error, measurement.stratum};

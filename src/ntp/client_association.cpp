@@ -39,6 +39,12 @@ void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
   set_distance(from_ntp_short(header.root_delay), from_ntp_short(header.root_dispersion));
 }
 
+std::int32_t get_reference_age_s(const NtpHeader& header) {
+  // The difference wraps, so it is right across the end of an NTP era.
+  const auto age_s = static_cast<std::int32_t>((header.receive - header.reference) >> 32);
+  return header.reference != 0 ? std::max(age_s, 0) : 0;
+}
+
 ReplyStatus classify_kiss_code(std::uint32_t reference_id) {
   switch (reference_id) {
     case make_reference_id("RATE"):
@@ -150,6 +156,7 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .server_transmit = from_ntp_timestamp(header->transmit),
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
                  .reference_id = header->reference_id,
+                 .reference_age_s = get_reference_age_s(*header),
                  .leap = header->leap,
                  .stratum = header->stratum,
                  .request_index = request->index,

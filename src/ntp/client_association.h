@@ -37,6 +37,8 @@ struct Measurement {
   /// Root delay / 2 + root dispersion + precision; less than 16 s.
   Duration root_distance{};
   std::uint32_t reference_id = 0;
+  /// The seconds since the server's reference timestamp; 0 if it has none.
+  std::int32_t reference_age_s = 0;
   /// Never kUnsynchronized.
   LeapIndicator leap = LeapIndicator::kNone;
   std::uint8_t stratum = 0;

@@ -64,6 +64,19 @@ TEST_F(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
   EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
 }
 
+TEST_F(ServerErrorLimitTest, OldReferenceTimestampShowsAHoldoverWithConstantDistance) {
+  reply.reference_age_s = 3'600;
+  EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us, 400us}), Each(400us));
+  reply.reference_age_s = 128;
+  EXPECT_EQ(limit_error(400us), 5us);
+  reply.reference_age_s = 138;
+  EXPECT_EQ(limit_error(400us), 155us);
+
+  limit = ServerErrorLimit(400us);
+  EXPECT_EQ(limit_error(400us), 155us);
+  EXPECT_EQ(limit_error(600us), 205us);
+}
+
 TEST_F(ServerErrorLimitTest, ChangeOfResolutionIsNoUpdate) {
   EXPECT_EQ(limit_error(412us), 412us);
   reply.has_fine_root_distance = true;

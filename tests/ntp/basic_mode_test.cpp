@@ -35,6 +35,17 @@ TEST_F(BasicModeTest, RootDistanceIncludesHalfTheRootDelayAndThePrecision) {
   EXPECT_EQ(deliver_reply(reply).measurement.root_distance, 3'125ms);
 }
 
+TEST_F(BasicModeTest, ReferenceAgeIsZeroUnlessTheReferenceTimestampIsInThePast) {
+  const auto measure_age_s = [this](NtpTimestamp reference) {
+    const auto set_reference = [reference](NtpHeader& header) { header.reference = reference; };
+    return deliver_reply(edit_packet(answer_request(make_request()), set_reference))
+        .measurement.reference_age_s;
+  };
+  EXPECT_EQ(measure_age_s(to_ntp_timestamp(kStartTime - 1h)), 3'600);
+  EXPECT_EQ(measure_age_s(to_ntp_timestamp(kStartTime + 1h)), 0);
+  EXPECT_EQ(measure_age_s(0), 0);
+}
+
 TEST_F(BasicModeTest, UsesTheActualTransmitCounter) {
   const NtpPacket first_reply = answer_request(make_request());
   EXPECT_EQ(client.process_reply(first_reply.get_bytes(), 4'000, 1'100).measurement.counter_send,
