@@ -32,7 +32,16 @@ anything moved, as a restart does. The calibration stores the records, so a rest
 | A silent server's sockets | Replaced at each timeout | Kept for the sake of their multipath members: a stale NAT entry then needs a restart |
 
 The rejected options of release 0.2.0 have the results above; the others were reasoned about, not built. A machine with
-three addresses of one family under two names is taken for a pool, and needs a `group`.
+three addresses of one family under two names is taken for a pool, and needs a `group`. Replies cannot tell the two apart: a
+liar can vary its headers by address, and honest GPS servers all have the same ones.
+
+Three later faults came from trusting lookups too far:
+
+| Configuration | Result | Now |
+| --- | --- | --- |
+| A round-robin name beside four of its five members | The name joined all into one machine: one vote, no liar tolerated | A name that covers two unrelated entries is a pool: five votes |
+| Five names of a dual-stack pool of three machines, or three names after a failover | Five votes, or two for one machine | Pools use one address family. The cost is that a pool does not fail over to the other. |
+| NTS servers whose names resolve to one address | Each duplicate lowered the liar count, down to one vote that needs one stolen key | With `nts` or `key`, the count follows from the configuration alone |
 
 State is safe only under at least the liar count with which it was learned. An early version was 339 us outside the
 bound for 7 s when six servers became three, because two of the three kept paths were the liars'.

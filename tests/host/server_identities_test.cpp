@@ -76,6 +76,43 @@ TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
   EXPECT_EQ(identities.get_votes().get_vote_count(), 4U);
 }
 
+TEST(ServerIdentitiesTest, PoolNameDoesNotMergeItsListedMembers) {
+  const Addresses pool{"a", "b", "c", "d", "e"};
+  std::vector<Addresses> lookups{pool, {"a"}, {"b"}, {"c"}, {"d"}};
+  ServerIdentities identities = make_identities(make_resolved_servers(lookups));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"e", "a", "b", "c", "d"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2, 3, 4}, 2}));
+
+  lookups.push_back({"e"});
+  identities = make_identities(make_resolved_servers(lookups));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1, 2, 3, 4}, 2}));
+}
+
+TEST(ServerIdentitiesTest, GroupedAddressesOfOneNameAreNoPool) {
+  std::vector<ServerIdentity> servers = make_resolved_servers({{"a"}, {"b"}, {"a", "b", "c"}});
+  servers[0].group = servers[1].group = "machine";
+  EXPECT_EQ(make_identities(servers).get_votes().get_vote_count(), 1U);
+}
+
+TEST(ServerIdentitiesTest, DualStackPoolIsPolledInOneAddressFamily) {
+  const Addresses pool{"[a]", "[b]", "[c]", "a", "b", "c"};
+  ServerIdentities identities = make_identities(make_resolved_servers({pool, pool, pool}));
+  const Addresses ipv6_addresses = get_polled_addresses(identities);
+  EXPECT_EQ(ipv6_addresses, (Addresses{"[a]", "[c]", "[b]"}));
+  std::ignore = identities.select_next_address(1);
+  EXPECT_EQ(get_polled_addresses(identities), ipv6_addresses);
+
+  identities = make_identities(make_resolved_servers({pool, pool, pool, pool, pool}));
+  EXPECT_EQ(identities.get_votes().get_vote_count(), 3U);
+
+  identities = make_identities(make_resolved_servers({{"a", "b", "c"}, pool}));
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b"}));
+
+  std::vector<ServerIdentity> servers = make_resolved_servers({pool, pool});
+  servers[0].source_address = servers[1].source_address = "ipv4";
+  EXPECT_EQ(get_polled_addresses(make_identities(servers)), (Addresses{"a", "b"}));
+}
+
 TEST(ServerIdentitiesTest, TwoNamesOfADualHomedMachineAreNoPool) {
   const ServerIdentities identities =
       make_identities(make_resolved_servers({{"a", "b", "[a]"}, {"b", "a"}}));

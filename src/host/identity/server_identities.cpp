@@ -1,6 +1,7 @@
 #include "host/identity/server_identities.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <numeric>
 #include <utility>
@@ -43,19 +44,51 @@ bool has_common_element(std::span<const std::string> left, std::span<const std::
 
 bool has_many_addresses(const ServerIdentity& server) {
   const std::vector<std::string>& addresses = server.lookup.addresses;
-  const std::ptrdiff_t ipv6_count = std::ranges::count_if(
-      addresses, [](const std::string& address) { return address.starts_with('['); });
+  const std::ptrdiff_t ipv6_count = std::ranges::count_if(addresses, is_ipv6_address);
   return std::max(ipv6_count, std::ssize(addresses) - ipv6_count) > kMaxMachineAddressCount;
 }
 
-/// A name stands for one machine, unless it has many addresses and shares one with another such
-/// name. Each address of these pool names is a machine.
+bool has_common_address(const ServerIdentity& left, const ServerIdentity& right) {
+  return has_common_element(left.lookup.addresses, right.lookup.addresses);
+}
+
+bool is_same_configured_vote(const ServerIdentity& left, const ServerIdentity& right) {
+  return left.configured_address == right.configured_address ||
+         (!left.group.empty() && left.group == right.group);
+}
+
+/// A name stands for one machine, unless it has many addresses and shares them with another such
+/// name, or with two otherwise unrelated servers. Each address of a pool name is a machine.
 bool is_pool_name(const ServerIdentity& server, Servers servers) {
-  return has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& other) {
-           return other.configured_address != server.configured_address &&
-                  has_many_addresses(other) &&
-                  has_common_element(other.lookup.addresses, server.lookup.addresses);
+  const auto shares_address = [&server](const ServerIdentity& other) {
+    return other.configured_address != server.configured_address &&
+           has_common_address(other, server);
+  };
+  return has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& first) {
+           const auto is_other_member = [&](const ServerIdentity& second) {
+             return shares_address(second) && !has_common_address(first, second) &&
+                    !is_same_configured_vote(first, second);
+           };
+           return shares_address(first) &&
+                  (has_many_addresses(first) || std::ranges::any_of(servers, is_other_member));
          });
+}
+
+/// Sets `is_pool_name` and `is_ipv6_pool`. Dual-stack pools use IPv6 only if all pools prefer it.
+void classify_names(std::span<ServerIdentity> servers) {
+  bool prefers_ipv6 = true;
+  for (ServerIdentity& server : servers) {
+    server.is_pool_name = is_pool_name(server, servers);
+    if (server.is_pool_name) {
+      prefers_ipv6 &= is_ipv6_address(server.source_address.empty() ? server.lookup.addresses[0]
+                                                                    : server.source_address);
+    }
+  }
+  for (ServerIdentity& server : servers) {
+    const std::vector<std::string>& addresses = server.lookup.addresses;
+    server.is_ipv6_pool = prefers_ipv6 ? std::ranges::any_of(addresses, is_ipv6_address)
+                                       : std::ranges::all_of(addresses, is_ipv6_address);
+  }
 }
 
 std::vector<std::string> get_machine_addresses(const ServerIdentity& server) {
@@ -81,7 +114,8 @@ void advance_address(ServerIdentity& server, Servers servers) {
   const std::size_t start = std::ranges::find(addresses, server.address) - addresses.begin();
   for (std::size_t step = 1; step < addresses.size(); ++step) {
     const std::string& address = addresses[(start + step) % addresses.size()];
-    if (!server.is_pool_name || is_address_free(address, server, servers)) {
+    if (!server.is_pool_name ||
+        (server.may_poll_address(address) && is_address_free(address, server, servers))) {
       server.address = address;
       return;
     }
@@ -91,8 +125,10 @@ void advance_address(ServerIdentity& server, Servers servers) {
 /// Gives each server one of its addresses, and each pool name a machine of its own if one is free.
 void select_addresses(std::span<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
-    if (!server.lookup.has_address(server.address)) {
-      server.address = server.lookup.addresses.empty() ? "" : server.lookup.addresses.front();
+    if (!server.may_poll_address(server.address)) {
+      const auto first = std::ranges::find_if(
+          server.lookup.addresses, std::bind_front(&ServerIdentity::may_poll_address, &server));
+      server.address = first != server.lookup.addresses.end() ? *first : "";
     }
   }
   // Of two pool names on one machine, the later moves, unless only it has learned that path. A move
@@ -196,8 +232,7 @@ void inherit_identity(ServerIdentity& server, Servers previous) {
 std::vector<std::size_t> find_configured_votes(Servers servers) {
   return number_components(
       find_components(servers.size(), [servers](std::size_t first, std::size_t second) {
-        return servers[first].configured_address == servers[second].configured_address ||
-               (!servers[first].group.empty() && servers[first].group == servers[second].group);
+        return is_same_configured_vote(servers[first], servers[second]);
       }));
 }
 
@@ -240,9 +275,7 @@ StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers
   for (ServerIdentity& server : servers) {
     server.lookup.addresses.resize(std::min(server.lookup.addresses.size(), kMaxAddressCount));
   }
-  for (ServerIdentity& server : servers) {
-    server.is_pool_name = is_pool_name(server, servers);
-  }
+  classify_names(servers);
   select_addresses(servers);
   VoteTable votes = assign_votes(servers, tolerated_liars_);
   // The learned paths may include as many liars as were tolerated then.

@@ -9,6 +9,10 @@
 
 namespace curlew {
 
+[[nodiscard]] inline bool is_ipv6_address(const std::string& address) {
+  return address.starts_with('[');
+}
+
 /// The result of resolving a server's name. An address is any text that identifies an endpoint,
 /// such as "192.0.2.1:123".
 struct LookupResult {
@@ -49,6 +53,14 @@ struct ServerIdentity {
   bool is_duplicate = false;
   /// Whether each of `lookup.addresses` is another machine. Calibrations do not store it.
   bool is_pool_name = false;
+  /// The one address family that a pool name polls, because nothing relates a member's IPv4 address
+  /// to its IPv6 one. Calibrations do not store it.
+  bool is_ipv6_pool = false;
+
+  [[nodiscard]] bool may_poll_address(const std::string& candidate) const {
+    return lookup.has_address(candidate) &&
+           (!is_pool_name || is_ipv6_address(candidate) == is_ipv6_pool);
+  }
 
   [[nodiscard]] bool has_machine_address(const std::string& candidate) const {
     return is_pool_name ? candidate == address : lookup.has_address(candidate);
