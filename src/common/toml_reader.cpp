@@ -187,7 +187,7 @@ const TomlNode& find_child(const TomlNode& parent, std::string_view key) {
 
 }  // namespace
 
-TomlValue TomlValue::find_key(std::string_view key) const {
+TomlValue TomlValue::find_key(std::string_view key, Normalizer normalize) const {
   TomlValue result(find_child(*node_, key));
   for (const TomlNode* table = node_->merged_table; table != nullptr; table = table->merged_table) {
     const TomlValue other(find_child(*table, key));
@@ -198,7 +198,8 @@ TomlValue TomlValue::find_key(std::string_view key) const {
       result = other;
     } else if (result.is_table() && other.is_table()) {
       result = result.merge_table(other);
-    } else if (!is_equal_scalar(*result.node_->value, *other.node_->value)) {
+    } else if (normalize != nullptr ? normalize(result) != normalize(other)
+                                    : !is_equal_scalar(*result.node_->value, *other.node_->value)) {
       other.report_error(fmt::format("already has another value at {}:{}", result.get_file_name(),
                                      result.node_->line));
     }
@@ -234,8 +235,8 @@ TomlValue TomlValue::merge_table(const TomlValue& other) const {
 
 const std::string& TomlValue::get_file_name() const { return *node_->file_name; }
 
-TomlValue TomlValue::require_key(std::string_view key) const {
-  const TomlValue child = find_key(key);
+TomlValue TomlValue::require_key(std::string_view key, Normalizer normalize) const {
+  const TomlValue child = find_key(key, normalize);
   if (!child.is_present() && !has_error()) {
     child.report_error("required key is missing");
     node_->document->incomplete_table = is_present() ? node_->value->as_table() : nullptr;

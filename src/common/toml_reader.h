@@ -27,10 +27,14 @@ class TomlValue {
  public:
   explicit TomlValue(const TomlNode& node) : node_(&node) {}
 
-  /// Looks `key` up in this table, ignoring letter case, and marks it as known.
-  [[nodiscard]] TomlValue find_key(std::string_view key) const;
+  /// Returns the same text for all spellings of one value.
+  using Normalizer = std::string (*)(const TomlValue&);
+
+  /// Looks `key` up in this table, ignoring letter case, and marks it as known. `normalize`, if not
+  /// null, decides whether the values of merged tables are equal.
+  [[nodiscard]] TomlValue find_key(std::string_view key, Normalizer normalize = nullptr) const;
   /// Like find_key(), but an absent key records an error.
-  [[nodiscard]] TomlValue require_key(std::string_view key) const;
+  [[nodiscard]] TomlValue require_key(std::string_view key, Normalizer normalize = nullptr) const;
 
   [[nodiscard]] bool is_present() const;
   [[nodiscard]] bool is_array() const;

@@ -58,53 +58,54 @@ std::vector<TomlValue> read_included_files(const TomlValue& include) {
     return {};
   }
   std::vector<TomlValue> roots;
+  // A pattern such as "*.toml" also matches the file that has it.
+  std::vector<std::filesystem::path> read_paths{include.get_file_name()};
   for (const TomlValue& pattern :
        include.is_array() ? include.get_elements(0, kMaxIncludedFileCount) : std::vector{include}) {
-    const std::vector<std::filesystem::path> paths = expand_pattern(pattern);
-    if (roots.size() + paths.size() > kMaxIncludedFileCount) {
-      pattern.report_error(fmt::format("the limit is {} files", kMaxIncludedFileCount));
-      return {};
-    }
-    for (const std::filesystem::path& path : paths) {
-      // A pattern such as "*.toml" also matches the file that has it.
-      if (std::error_code error; !equivalent(path, include.get_file_name(), error)) {
-        roots.push_back(pattern.read_file(path));
+    for (const std::filesystem::path& path : expand_pattern(pattern)) {
+      const auto is_same_file = [&path](const std::filesystem::path& other) {
+        std::error_code error;
+        return equivalent(path, other, error);
+      };
+      if (std::ranges::any_of(read_paths, is_same_file)) {
+        continue;
       }
+      if (roots.size() == kMaxIncludedFileCount) {
+        pattern.report_error(fmt::format("the limit is {} files", kMaxIncludedFileCount));
+        return {};
+      }
+      read_paths.push_back(path);
+      roots.push_back(pattern.read_file(path));
     }
   }
   return roots;
 }
 
-/// Returns an empty string if the key is absent or is no address.
-std::string read_normalized_address(const TomlValue& table, std::string_view key) {
-  return parse_host_and_port(trim_whitespace(table.find_key(key).get_string()), kNtpPort)
-      .map(normalize_address)
-      .value_or("");
-}
-
-bool names_same_server(const TomlValue& table, const TomlValue& earlier) {
-  if (const TomlValue name = table.find_key("name"); name.is_present()) {
-    const std::string default_name = earlier.find_key("address").get_string();
-    return equals_ignoring_case(trim_whitespace(name.get_string()),
-                                trim_whitespace(earlier.find_key("name").get_string(default_name)));
+/// `root` has the top-level keys of all files.
+bool names_same_server(const TomlValue& table, const TomlValue& earlier, const TomlValue& root) {
+  if (table.find_key("name").is_present()) {
+    return equals_ignoring_case(read_server_name(table), read_server_name(earlier));
   }
-  return std::ranges::all_of(std::array{"address", "source_address"}, [&](const char* key) {
-    return read_normalized_address(table, key) == read_normalized_address(earlier, key);
-  });
+  const auto get_path = [&root](const TomlValue& server) {
+    const TomlValue source = find_address_key(server, "source_address");
+    return std::array{normalize_address_value(find_address_key(server, "address")),
+                      normalize_address_value(
+                          source.is_present() ? source : find_address_key(root, "source_address"))};
+  };
+  return get_path(table) == get_path(earlier);
 }
 
-void add_servers(const TomlValue& root, std::vector<TomlValue>& servers) {
-  const TomlValue tables = root.find_key("server");
-  const std::size_t earlier_count = servers.size();
-  for (const TomlValue& table : tables.get_elements(1, kMaxServerCount)) {
-    const auto earlier_servers = std::span(servers).first(earlier_count);
-    const auto match = std::ranges::find_if(earlier_servers, [&table](const TomlValue& earlier) {
-      return names_same_server(table, earlier);
+void add_servers(const TomlValue& file_root, ConfigFiles& files) {
+  const std::size_t earlier_count = files.servers.size();
+  for (const TomlValue& table : file_root.find_key("server").get_elements(1, kMaxServerCount)) {
+    const auto earlier_servers = std::span(files.servers).first(earlier_count);
+    const auto match = std::ranges::find_if(earlier_servers, [&](const TomlValue& earlier) {
+      return names_same_server(table, earlier, files.root);
     });
     if (match != earlier_servers.end()) {
       *match = match->merge_table(table);
     } else {
-      servers.push_back(table);
+      files.servers.push_back(table);
     }
   }
 }
@@ -113,15 +114,39 @@ void add_servers(const TomlValue& root, std::vector<TomlValue>& servers) {
 
 ConfigFiles include_config_files(const TomlValue& main_root) {
   ConfigFiles files{.root = main_root};
-  add_servers(main_root, files.servers);
+  add_servers(main_root, files);
   for (const TomlValue& root : read_included_files(main_root.find_key("include"))) {
     files.root = files.root.merge_table(root);
-    add_servers(root, files.servers);
+    add_servers(root, files);
   }
   if (files.servers.empty()) {
     std::ignore = main_root.require_key("server");
   }
   return files;
+}
+
+std::string read_server_name(const TomlValue& table) {
+  const auto read_text = [&table](std::string_view key) {
+    return to_lower_case(trim_whitespace(find_address_key(table, key).get_string()));
+  };
+  const std::string source = read_text("source_address");
+  const std::string default_name = read_text("address") + (source.empty() ? "" : " from " + source);
+  return std::string(trim_whitespace(table.find_key("name").get_string(default_name)));
+}
+
+std::string normalize_address_value(const TomlValue& value) {
+  const std::string text = value.get_string();
+  return parse_host_and_port(trim_whitespace(text), kNtpPort).map(normalize_address).value_or(text);
+}
+
+std::filesystem::path resolve_path_value(const TomlValue& value) {
+  return std::filesystem::path(value.get_file_name()).parent_path() / value.get_string();
+}
+
+TomlValue find_path_key(const TomlValue& table, std::string_view key) {
+  return table.find_key(key, [](const TomlValue& value) {
+    return resolve_path_value(value).lexically_normal().string();
+  });
 }
 
 std::string normalize_address(const HostAndPort& address) {

@@ -134,7 +134,7 @@ void warn_of_unauthenticated_servers(DaemonConfig& config) {
   for (std::size_t index = 0; index < config.servers.size(); ++index) {
     const ServerConfig& server = config.servers[index];
     has_nts = has_nts || server.nts;
-    if (!server.nts && !server.association.key) {
+    if (!server.is_authenticated()) {
       unauthenticated_votes.insert(vote_indexes[index]);
     }
   }
@@ -152,10 +152,10 @@ class ConfigReader {
 
   void read_files(const ConfigFiles& files) {
     const TomlValue& root = files.root;
-    read_path(root.find_key("state_dir"), config_.state_directory);
-    read_path(root.find_key("runtime_dir"), config_.runtime_directory);
-    read_path(root.find_key("trace_file"), config_.trace_file);
-    read_chrony_socket(root.find_key("chrony_socket"));
+    read_path(find_path_key(root, "state_dir"), config_.state_directory);
+    read_path(find_path_key(root, "runtime_dir"), config_.runtime_directory);
+    read_path(find_path_key(root, "trace_file"), config_.trace_file);
+    read_chrony_socket(find_path_key(root, "chrony_socket"));
     config_.poll_interval =
         root.find_key("poll_interval")
             .get_duration(kMinPollInterval, kMaxPollInterval, config_.poll_interval);
@@ -174,10 +174,10 @@ class ConfigReader {
     read_counter(root.find_key("counter"));
     read_oscillator(root.find_key("oscillator"));
     read_history(root.find_key("history"));
-    read_key_file(root.find_key("key_file"));
-    read_chrony_config(root.find_key("chrony_config"));
-    source_address_ = read_source_address(root.find_key("source_address"));
-    read_trusted_certificates(root.find_key("nts_trusted_certificates"));
+    read_key_file(find_path_key(root, "key_file"));
+    read_chrony_config(find_path_key(root, "chrony_config"));
+    source_address_ = read_source_address(find_address_key(root, "source_address"));
+    read_trusted_certificates(find_path_key(root, "nts_trusted_certificates"));
     for (const TomlValue& table : files.servers) {
       read_server(table);
     }
@@ -196,11 +196,18 @@ class ConfigReader {
     if (text.empty() || has_control_character(text)) {
       value.report_error("must be a non-empty path without control characters");
     }
-    path = std::filesystem::path(value.get_file_name()).parent_path() / text;
+    path = resolve_path_value(value);
   }
 
   void read_tolerated_liars(const TomlValue& value) {
-    if (!value.is_present() || value.has_error()) {
+    if (value.has_error()) {
+      return;
+    }
+    if (!value.is_present()) {
+      // Lookups are not authenticated. Forged ones could merge every vote into that of one liar.
+      if (std::ranges::any_of(config_.servers, &ServerConfig::is_authenticated)) {
+        config_.tolerated_liars = config_.get_liar_count();
+      }
       return;
     }
     const auto liar_count = static_cast<std::size_t>(value.get_integer(0, kMaxServerCount));
@@ -320,21 +327,19 @@ class ConfigReader {
   }
 
   void read_server(const TomlValue& table) {
-    const TomlValue address = table.require_key("address");
+    const TomlValue address = table.require_key("address", normalize_address_value);
     ServerConfig server =
         check_result(address, parse_server(address.get_string())).value_or(ServerConfig{});
-    const TomlValue source_address = table.find_key("source_address");
-    server.source_address = source_address_;
-    if (source_address.is_present()) {
-      server.source_address = read_source_address(source_address);
-      server.name += " from " + to_lower_case(trim_whitespace(source_address.get_string()));
-    }
+    const TomlValue source_address = find_address_key(table, "source_address");
+    server.source_address =
+        source_address.is_present() ? read_source_address(source_address) : source_address_;
     if (const TomlValue group = table.find_key("group"); group.is_present()) {
       server.group =
           to_lower_case(check_result(group, parse_name(group.get_string())).value_or(""));
     }
+    server.name = read_server_name(table);
     if (const TomlValue name = table.find_key("name"); name.is_present()) {
-      server.name = check_result(name, parse_name(name.get_string())).value_or("");
+      check_result(name, parse_name(server.name));
     }
     server.min_delays = read_min_delays(table);
     server.max_error =

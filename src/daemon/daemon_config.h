@@ -35,6 +35,7 @@ struct ServerConfig {
   /// If set, every request and reply must have NTS.
   std::optional<NtsSettings> nts;
 
+  [[nodiscard]] bool is_authenticated() const { return nts || association.key; }
   /// Returns the same text for all spellings of one numeric address or DNS name.
   [[nodiscard]] std::string get_address_text() const;
   /// Returns an empty string without a `source_address`.
@@ -58,6 +59,7 @@ struct DaemonConfig {
   std::filesystem::path runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR;
   Duration poll_interval = std::chrono::seconds{1};
   std::optional<Duration> min_poll_interval;
+  /// If unset, the count follows from the votes that remain after the lookups.
   std::optional<std::size_t> tolerated_liars;
   std::uint8_t dscp = 0;
   /// The operator's limit on slews of the system clock.

@@ -75,6 +75,50 @@ TEST_F(ServerConfigTest, IncludedFilesAddKeysAndServers) {
   EXPECT_EQ(config->servers[2].group, "roof");
 }
 
+TEST_F(ServerConfigTest, IncludedTableFindsAnEntryByItsDefaultName) {
+  directory.write_file("a[1]/rack", R"(
+    server = [{name = "127.0.0.1", min_delay = "1us"},
+              {name = "127.0.0.1 from 127.0.0.9", min_delay = "2us"}])");
+  const Result<DaemonConfig> config = load_text(R"(
+    include = "rack"
+    server = [{address = "127.0.0.1", source_address = "127.0.0.9"}, {address = "127.0.0.1"}])");
+  ASSERT_TRUE(config) << config.error().message;
+  EXPECT_EQ(config->servers.at(0).min_delays, (MinDelays{2us, 2us}));
+  EXPECT_EQ(config->servers.at(1).min_delays, (MinDelays{1us, 1us}));
+}
+
+TEST_F(ServerConfigTest, IncludedTableFindsAnEntryByAnySpellingOfItsPath) {
+  directory.write_file("a[1]/rack", R"(
+    server = [{address = "[0::1]:123", source_address = "0::2", min_delay = "1us"},
+              {address = "Localhost.", source_address = "::3", min_delay = "2us"}])");
+  const Result<DaemonConfig> config = load_text(R"(
+    include = "rack"
+    source_address = "::3"
+    server = [{address = "::1", source_address = "::2"}, {address = "localhost:123"}])");
+  ASSERT_TRUE(config) << config.error().message;
+  ASSERT_EQ(config->servers.size(), 2U);
+  EXPECT_EQ(config->servers[0].min_delays, (MinDelays{1us, 1us}));
+  EXPECT_EQ(config->servers[1].min_delays, (MinDelays{2us, 2us}));
+}
+
+TEST_F(ServerConfigTest, FileThatTwoPatternsMatchIsReadOnce) {
+  directory.write_file("a[1]/conf.d/rack", "hardware_timestamps = ['absent0']");
+  const Result<DaemonConfig> config =
+      load_text("include = ['conf.d/rack', 'conf.d/*']\nserver = [{address = '127.0.0.1'}]");
+  ASSERT_TRUE(config) << config.error().message;
+  EXPECT_THAT(config->hardware_timestamps, testing::ElementsAre("absent0"));
+}
+
+TEST_F(ServerConfigTest, PathsOfTwoFilesAreEqualIfTheyNameOneFile) {
+  const std::string text = "include = 'conf.d/*'\nstate_dir = 's'\nserver = [{address = '::1'}]";
+  for (const std::string other_path : {"s", "../S"}) {
+    directory.write_file("a[1]/conf.d/rack", "state_dir = '" + other_path + "'");
+    expect_error(text, "rack:1: state_dir: already has another value");
+  }
+  directory.write_file("a[1]/conf.d/rack", "state_dir = '../s'");
+  EXPECT_TRUE(load_text(text));
+}
+
 TEST_F(ServerConfigTest, AllServersMayBeInAnIncludedFile) {
   directory.write_file("a[1]/servers", "server = [{address = '127.0.0.1'}]");
   EXPECT_EQ(load_text("include = 'servers'").value().servers.size(), 1U);

@@ -170,6 +170,17 @@ def test_certificate_must_have_the_configured_name(
             wait_until(lambda: all(get_reply_counts(host, "measured")[:2]), "two servers")
 
 
+def test_lookups_do_not_lower_the_liar_count(tmp_path: Path, directives: list[str]) -> None:
+    """A forged lookup must not leave one authenticated server with the only vote."""
+    with start_nts_servers(directives, directives) as (first, second):
+        tables = [first.format_table(), first.format_table("localhost"), second.format_table()]
+        host = Host(tmp_path, [], SETTINGS + "".join(tables))
+        with host.start_daemon():
+            expected = ["accepted", "duplicate", "accepted"]
+            wait_until(lambda: host.get_verdicts() == expected, "a duplicate")
+            assert host.query_json("status")["tolerated_liar_count"] == 1
+
+
 @pytest.mark.parametrize("offset_days", [-3650, -5, 3650])
 def test_system_clock_does_not_decide_validity(
     tmp_path: Path, authority: CertificateAuthority, directives: list[str], offset_days: int
