@@ -38,6 +38,7 @@ class SimulatedDisk final : public FileSystem {
   /// kFull fails writes and kError fails every modification; reads always succeed. A call cannot
   /// block in virtual time, so kStall fails syncs: the caller defers a save that should wait.
   void set_fault_mode(std::optional<DiskFaultMode> mode) { fault_mode_ = mode; }
+  [[nodiscard]] bool has_fault() const { return fault_mode_.has_value(); }
   [[nodiscard]] bool is_stalled() const { return fault_mode_ == DiskFaultMode::kStall; }
 
   /// After `call_count` more modifications, the rest fail without effect, as if the caller had been

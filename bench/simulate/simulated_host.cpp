@@ -8,6 +8,7 @@
 #include "common/min_max.h"
 #include "common/prefetch.h"
 #include "host/calibration_store.h"
+#include "host/save_scheduler.h"
 
 namespace curlew {
 namespace {
@@ -17,6 +18,9 @@ constexpr Duration kSaveLatency = std::chrono::milliseconds{10};
 
 /// Not less than the number of FileSystem calls in one save.
 constexpr std::size_t kMaxSaveCallCount = 6;
+
+/// A daemon that runs on a working disk replaces both calibration files within this time.
+constexpr Duration kMaxSaveLifetime = 4 * SaveScheduler::kSaveInterval;
 
 /// Extra probes after a restart time the first answer to 1 ms or 2%, whichever is larger.
 constexpr Duration kMinResyncProbeInterval = std::chrono::milliseconds{1};
@@ -173,6 +177,13 @@ void SimulatedHost::send_packet(std::size_t server_index, FlowId flow_id, ByteVi
 void SimulatedHost::start_save(ByteView encoded_calibration) {
   daemon_->pending_save = encoded_calibration;
   daemon_->save_time = now_ + kSaveLatency;
+}
+
+bool SimulatedHost::needs_save_contents() const {
+  // The disk is read only after a fault, and by export_state() at the end of the warmup.
+  const sim::TimeSpan lifetime{now_, now_ + kMaxSaveLifetime};
+  return disk_.has_fault() || lifetime.contains_time(scenario_.warmup) ||
+         (next_fault_index_ < faults_.size() && faults_[next_fault_index_].time < lifetime.end);
 }
 
 void SimulatedHost::handle_exchange(const Exchange& exchange) {

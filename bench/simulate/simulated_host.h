@@ -52,6 +52,7 @@ class SimulatedHost final : private HostActions {
 
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
+  [[nodiscard]] bool needs_save_contents() const override;
   void handle_exchange(const Exchange& exchange) override;
   void handle_alarm(const Alarm& alarm) override;
 

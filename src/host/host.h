@@ -28,6 +28,10 @@ class HostActions : public HostObserver {
   /// Asks for CalibrationStore::save_calibration(), followed by Host::handle_save_result(). Until
   /// then, `encoded_calibration` stays valid and the host starts no other save.
   virtual void start_save(ByteView encoded_calibration) = 0;
+
+  /// Whether anything can read a save that starts now. If not, start_save() gets no bytes. Only a
+  /// simulation, which knows its next fault, can tell.
+  [[nodiscard]] virtual bool needs_save_contents() const { return true; }
 };
 
 /// One host's time service: events in, actions out. Deterministic, free of I/O, not thread-safe.

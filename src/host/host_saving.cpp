@@ -14,10 +14,15 @@ bool Host::State::start_save() {
   }
   save_scheduler.record_save_start(timekeeper.get_counter_time());
   ++calibration.sequence;
-  calibration.servers = servers.save_servers(identities.get_servers());
-  calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
-  calibration.envelope = settings.envelope;
-  timekeeper.save_state(calibration, encoded_calibration);
+  if (actions.needs_save_contents()) {
+    calibration.servers = servers.save_servers(identities.get_servers());
+    calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
+    calibration.envelope = settings.envelope;
+    timekeeper.save_state(calibration, encoded_calibration);
+  } else {
+    timekeeper.update_calibration(calibration);
+    encoded_calibration = Bytes();
+  }
   actions.start_save(encoded_calibration);
   return true;
 }

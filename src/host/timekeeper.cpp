@@ -166,7 +166,7 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
                   format_duration(now_ - last_counter), format_duration(suspended_duration)));
 }
 
-void Timekeeper::save_state(Calibration& calibration, Bytes& output) {
+void Timekeeper::update_calibration(Calibration& calibration) {
   const EstimatorDiagnostics diagnostics = estimator_->get_diagnostics(now_);
   // Finds a contradiction from which the estimator recovered within one update.
   check_contradictions(diagnostics);
@@ -179,6 +179,10 @@ void Timekeeper::save_state(Calibration& calibration, Bytes& output) {
   }
   jump_guard_.save_state(calibration);
   calibration.leap_state = leap_tracker_.get_state();
+}
+
+void Timekeeper::save_state(Calibration& calibration, Bytes& output) {
+  update_calibration(calibration);
   encode_calibration(calibration, output, estimator_.get());
 }
 

@@ -68,8 +68,9 @@ class Timekeeper {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
   bool accept_time_jump(std::string_view operator_name);
 
-  /// Writes the fields of `calibration` from `saved_counter` on, except `servers`, and encodes it
-  /// with the estimator's state into `output`.
+  /// Writes the fields of `calibration` from `saved_counter` on, except `servers`.
+  void update_calibration(Calibration& calibration);
+  /// Also encodes `calibration` with the estimator's state into `output`.
   void save_state(Calibration& calibration, Bytes& output);
 
   /// Writes the fields of `status` that describe time, and each server's diagnostics and offset.

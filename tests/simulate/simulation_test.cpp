@@ -235,5 +235,25 @@ TEST(WarmupTest, HandsOverCalibrationSavedAtEndOfWarmup) {
   EXPECT_FALSE(states[1].disk_snapshots.at(1min).empty());
 }
 
+// The simulation leaves out the contents of saves that it expects to overwrite.
+TEST(WarmupTest, HasTwoIntactCalibrationsWheneverDiskIsRead) {
+  for (const std::string_view events : {
+           "",
+           "{at = '2m', duration = '9m', kind = 'restart', mode = 'crash'}",
+           "{at = '2m', duration = '9m', kind = 'restart', mode = 'reboot'}",
+           "{at = '2m', duration = '9m', kind = 'disk_fault', mode = 'full'}",
+           "{at = '2m', duration = '2m', kind = 'disk_fault', mode = 'stall'},"
+           "{at = '4m1s', duration = '9m', kind = 'restart', mode = 'crash'}",
+       }) {
+    SCOPED_TRACE(events);
+    const sim::Scenario scenario = make_test_scenario(events, "duration = '20m'\nwarmup = '5m'");
+    for (const WarmHostState& state : run_warmup(scenario, {.hosts = sim::HostRange{0, 1}})) {
+      sim::SimulatedDisk disk;
+      disk.restore_image(state.disk);
+      EXPECT_EQ(CalibrationStore(disk).load_calibrations().generations.size(), 2);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace curlew
