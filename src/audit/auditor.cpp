@@ -56,7 +56,7 @@ Auditor::Auditor(const AuditSettings& settings)
     : settings_(settings),
       requested_period_(get_requested_period(settings)),
       report_{.tolerance = settings.tolerance},
-      span_grader_(dater_, timeline_, requested_period_, settings.tolerance),
+      span_grader_(dater_, status_explainer_, timeline_, requested_period_, settings.tolerance),
       system_clock_grader_(dater_, requested_period_, settings.tolerance),
       server_tracker_(dater_, requested_period_, report_) {}
 
@@ -65,14 +65,13 @@ void Auditor::add_block(const HistoryBlock& block) {
   if (transition == BlockTransition::kRepetition) {
     return;
   }
-  if (transition >= BlockTransition::kCounterRestart) {
-    system_clock_grader_.start_run();
-  }
+  system_clock_grader_.start_block(block, transition);
+  status_explainer_.start_block(block, transition);
   const Period block_period = dater_.visit_records(
       block,
       [&](const ServedSpan& span) {
-        span_grader_.add_span(block, span);
-        system_clock_grader_.add_span(block, span);
+        span_grader_.add_span(span);
+        system_clock_grader_.add_span(span);
       },
       [this](const AlarmRecord& record) { add_alarm(record); });
   contradiction_finder_.add_block(block);
@@ -164,10 +163,14 @@ void Auditor::add_transition(const HistoryBlock& block, BlockTransition transiti
 }
 
 void Auditor::add_pauses(const HistoryBlock& block) {
+  const CounterTicks max_regular_ticks = 2 * block.counter_identity.nominal_ticks_per_second;
   for (const ClockSample& sample : block.clock_samples) {
     const CounterTicks counter = sample.counter.latest;
     const CounterTicks last_counter =
         std::exchange(last_sample_counter_, counter).value_or(counter);
+    if (counter - last_counter <= max_regular_ticks) {
+      continue;
+    }
     if (const Period period{dater_.estimate_time(last_counter), dater_.estimate_time(counter)};
         period.get_duration() > kMaxClockSampleInterval) {
       add_interruption(FailureCause::kDaemonPause, period);
@@ -193,12 +196,6 @@ void Auditor::add_cause(FailureCause cause, const Period& period) {
 void Auditor::add_graded_period(GradedPeriod part) {
   if (part.grade != Grade::kGap) {
     part.causes &= ~kGapCauses;
-  }
-  // A daemon that was not running has no recent reply from any server.
-  if ((part.causes &
-       (to_causes(FailureCause::kDaemonRestart) | to_causes(FailureCause::kDaemonPause)))
-          .any()) {
-    part.causes &= ~to_causes(FailureCause::kUnavailableServer);
   }
   // A start does not explain a failure that outlasts it.
   if (part.grade == Grade::kGap || part.period.get_duration() > kRecoveryDuration) {

@@ -54,6 +54,7 @@ class Auditor {
   Period requested_period_;
   AuditReport report_;
   SpanDater dater_;
+  StatusExplainer status_explainer_;
   Timeline timeline_;
   SpanGrader span_grader_;
   SystemClockGrader system_clock_grader_;

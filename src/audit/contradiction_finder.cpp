@@ -21,7 +21,10 @@ bool are_disjoint(const Reading& left, const Reading& right) {
 }
 
 double subtract_times(std::int64_t left_ns, std::int64_t right_ns) {
-  return static_cast<double>(__int128_t{left_ns} - right_ns);
+  std::int64_t difference_ns = 0;
+  return __builtin_sub_overflow(left_ns, right_ns, &difference_ns)
+             ? static_cast<double>(left_ns) - static_cast<double>(right_ns)
+             : static_cast<double>(difference_ns);
 }
 
 /// Returns whether `period` is near enough to the end of a month to hold a leap second.
@@ -78,11 +81,11 @@ void ContradictionFinder::visit_periods(
   }
 }
 
-void ContradictionFinder::add_span(const ServedSpan& span) {
+[[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {
   if (const Segment& segment = span.segment; segment.span_ticks != 0) {
     // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
-    if (are_disjoint(evaluate_segment(last_answering_segment_, span.begin_counter),
-                     evaluate_segment(segment, span.begin_counter))) {
+    if (are_disjoint(evaluate_recorded_segment(last_answering_segment_, span.begin_counter),
+                     evaluate_recorded_segment(segment, span.begin_counter))) {
       mark_contradiction(FailureCause::kFaultModel);
     }
     check_time_step(segment);

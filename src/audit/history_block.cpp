@@ -37,9 +37,11 @@ Enumeration read_enumeration(ByteReader& reader, std::size_t value_count) {
   return static_cast<Enumeration>(value);
 }
 
-/// Reuses the capacity of `text`.
+/// `text` usually has the same value from the previous block.
 void read_text(ByteReader& reader, std::string& text) {
-  text = view_as_text(reader.read_sized_bytes());
+  if (const std::string_view stored = view_as_text(reader.read_sized_bytes()); text != stored) {
+    text = stored;
+  }
 }
 
 /// Reads a number of nanoseconds, whose sums and differences cannot overflow.
@@ -186,7 +188,7 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
 }
 
 /// Decodes the block at the start of `bytes`, and removes it from `bytes` if it is intact.
-Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
+[[gnu::flatten]] Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
   ByteReader reader(bytes);
   reader.require_valid(std::ranges::equal(reader.read_bytes(kMagic.size()), kMagic));
   const auto version = reader.read_number<std::uint32_t>();
@@ -227,12 +229,19 @@ void append_history_block(const HistoryBlock& block, Bytes& output) {
 }
 
 std::vector<std::string> decode_history_blocks(ByteView bytes, const BlockHandler& handle_block) {
+  return decode_located_blocks(
+      bytes, [&handle_block](const HistoryBlock& block, ByteView) { handle_block(block); });
+}
+
+std::vector<std::string> decode_located_blocks(
+    ByteView bytes, const std::function<void(const HistoryBlock&, ByteView)>& handle_block) {
   std::vector<std::string> defects;
   HistoryBlock block;
   for (ByteView remainder = bytes; !remainder.empty();) {
+    const auto block_begin = remainder.begin();
     const Result<> result = consume_block(remainder, block);
     if (result) {
-      handle_block(block);
+      handle_block(block, {block_begin, remainder.begin()});
       continue;
     }
     const auto next_block =

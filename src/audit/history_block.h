@@ -29,6 +29,19 @@ struct ServedSpan {
   bool operator==(const ServedSpan&) const = default;
 };
 
+struct PrivateMemory {
+  template <typename Value>
+  [[nodiscard]] static Value load(const Value& field) noexcept {
+    return field;
+  }
+};
+
+/// As evaluate_segment(), without the atomic loads that only a clock page needs.
+[[nodiscard, gnu::flatten, gnu::always_inline]] inline Reading evaluate_recorded_segment(
+    const Segment& segment, CounterTicks counter) {
+  return evaluate_segment<PrivateMemory>(segment, counter);
+}
+
 /// Applies until the next record or the end of the block.
 struct StatusRecord {
   CounterTicks counter = 0;
@@ -116,6 +129,10 @@ void append_history_block(const HistoryBlock& block, Bytes& output);
 /// offset, of each range of bytes that it skipped.
 [[nodiscard]] std::vector<std::string> decode_history_blocks(ByteView bytes,
                                                              const BlockHandler& handle_block);
+
+/// As decode_history_blocks(), and also passes the part of `bytes` that encodes each block.
+[[nodiscard]] std::vector<std::string> decode_located_blocks(
+    ByteView bytes, const std::function<void(const HistoryBlock&, ByteView)>& handle_block);
 
 /// Returns the last intact block in any `bytes`.
 [[nodiscard]] std::optional<HistoryBlock> decode_last_history_block(ByteView bytes);

@@ -129,20 +129,29 @@ std::uint64_t HistoryWriter::get_max_file_size() const {
 
 Result<std::vector<std::string>> read_history(const std::filesystem::path& directory,
                                               const BlockHandler& handle_block) {
+  return read_located_history(
+      directory,
+      [&handle_block](const HistoryBlock& block, const HistoryExtent&) { handle_block(block); });
+}
+
+Result<std::vector<std::string>> read_located_history(
+    const std::filesystem::path& directory,
+    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_history_files(directory));
   std::vector<std::string> defects;
   bool has_block = false;
-  const auto forward_block = [&](const HistoryBlock& block) {
-    has_block = true;
-    handle_block(block);
-  };
   for (const HistoryFile& file : files) {
     const Result<MappedFile> mapping = MappedFile::map_for_reading(file.path);
     if (!mapping) {
       defects.push_back(mapping.error().message);
       continue;
     }
-    for (const std::string& defect : decode_history_blocks(mapping->get_bytes(), forward_block)) {
+    const auto forward_block = [&](const HistoryBlock& block, ByteView bytes) {
+      const std::size_t offset = bytes.data() - mapping->get_bytes().data();
+      has_block = true;
+      handle_block(block, {file.number, offset, offset + bytes.size()});
+    };
+    for (const std::string& defect : decode_located_blocks(mapping->get_bytes(), forward_block)) {
       defects.push_back(fmt::format("{}: {}", file.path.string(), defect));
     }
   }
@@ -151,6 +160,19 @@ Result<std::vector<std::string>> read_history(const std::filesystem::path& direc
                             defects.empty() ? "curlewd has not written any yet" : defects.front());
   }
   return defects;
+}
+
+Result<> read_history_extent(const std::filesystem::path& directory, const HistoryExtent& extent,
+                             const BlockHandler& handle_block) {
+  const std::filesystem::path path = directory / format_file_name(extent.file_number);
+  CURLEW_ASSIGN_OR_RETURN(const MappedFile mapping, MappedFile::map_for_reading(path));
+  const ByteView bytes = mapping.get_bytes();
+  if (bytes.size() < extent.end_offset) {
+    return make_failure("{} was truncated while it was read", path.string());
+  }
+  std::ignore = decode_history_blocks(bytes.first(extent.end_offset).subspan(extent.begin_offset),
+                                      handle_block);
+  return {};
 }
 
 void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block) {

@@ -49,6 +49,23 @@ class HistoryWriter {
 [[nodiscard]] Result<std::vector<std::string>> read_history(const std::filesystem::path& directory,
                                                             const BlockHandler& handle_block);
 
+/// The bytes in [begin_offset, end_offset) of one history file.
+struct HistoryExtent {
+  std::uint64_t file_number = 0;
+  std::size_t begin_offset = 0;
+  std::size_t end_offset = 0;
+};
+
+/// As read_history(), and also passes the location of each block.
+[[nodiscard]] Result<std::vector<std::string>> read_located_history(
+    const std::filesystem::path& directory,
+    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block);
+
+/// Calls `handle_block` for each intact block in `extent`. Fails if the file no longer has it.
+[[nodiscard]] Result<> read_history_extent(const std::filesystem::path& directory,
+                                           const HistoryExtent& extent,
+                                           const BlockHandler& handle_block);
+
 /// Calls `handle_block` for the intact blocks of the first and the last few minutes in `directory`.
 void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block);
 

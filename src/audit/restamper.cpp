@@ -17,7 +17,59 @@ bool is_start_of_page(const ServedSpan& span, const ServedSpan& previous) {
   return span.begin_counter >= previous.end_counter && span.is_start_of_page();
 }
 
+/// Returns the counter value up to which a deleted page may have answered. Its last segment may be
+/// unrecorded, and started before `first_span` of the new page.
+CounterTicks get_unrecorded_end(const ServedSpan& first_span, const ServedSpan& previous) {
+  return first_span.begin_counter + previous.segment.span_ticks;
+}
+
 }  // namespace
+
+ValueRange CounterRangeFinder::add_block(const HistoryBlock& block) {
+  ValueRange range;
+  const auto add_counter = [&range](CounterTicks counter) {
+    range.add_value(static_cast<std::int64_t>(std::min<CounterTicks>(counter, INT64_MAX)));
+  };
+  if (!block.spans.empty() && last_span_ && is_start_of_page(block.spans.front(), *last_span_)) {
+    add_counter(last_span_->end_counter);
+    add_counter(get_unrecorded_end(block.spans.front(), *last_span_));
+  }
+  for (const ServedSpan& span : block.spans) {
+    add_counter(span.begin_counter);
+    add_counter(span.end_counter);
+  }
+  if (!block.spans.empty()) {
+    last_span_ = block.spans.back();
+  }
+  return range;
+}
+
+ValueRange SystemTimeRangeFinder::add_block(const HistoryBlock& block) {
+  ValueRange range;
+  const auto add_time = [&range](std::int64_t time_ns) {
+    time_ns = std::clamp(time_ns, -kTimestampLimit.count(), kTimestampLimit.count());
+    range.add_range({time_ns - kContextDuration.count(), time_ns + kContextDuration.count()});
+  };
+  add_time(block.system_time.time_since_epoch().count());
+  if (block.clock_samples.empty()) {
+    return range;
+  }
+  std::optional<ClockSample> previous = get_previous_sample(block);
+  for (const ClockSample& sample : block.clock_samples) {
+    add_time(sample.system_time_ns);
+    // While the daemon was not running, the clock may have been stepped at any time.
+    if (const std::int64_t gap_ns =
+            sample.monotonic_time_ns - previous.value_or(sample).monotonic_time_ns;
+        gap_ns > kMaxClockSampleInterval.count()) {
+      add_time(sample.system_time_ns - gap_ns);
+      add_time(previous->system_time_ns + gap_ns);
+    }
+    previous = sample;
+  }
+  boot_id_ = block.counter_identity.boot_id;
+  last_sample_ = previous;
+  return range;
+}
 
 void Restamper::add_block(const HistoryBlock& block) {
   if (block.spans.empty()) {
@@ -62,17 +114,16 @@ Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
   if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
     cursor = find_segment(counter);
   }
-  return cursor.segment != nullptr ? evaluate_segment(*cursor.segment, counter)
+  return cursor.segment != nullptr ? evaluate_recorded_segment(*cursor.segment, counter)
                                    : Reading{.counter = counter, .status = ClockStatus::kUnknown};
 }
 
 Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
-  if (!runs_.empty()) {
+  if (!std::exchange(has_skipped_blocks_, false) && !runs_.empty()) {
     Run& run = runs_.back();
     const ServedSpan& first_span = block.spans.front();
     if (is_start_of_page(first_span, run.last_span)) {
-      // The deleted page's last segment may be unrecorded, and started before the new page.
-      run.unrecorded_end_counter = first_span.begin_counter + run.last_span.segment.span_ticks;
+      run.unrecorded_end_counter = get_unrecorded_end(first_span, run.last_span);
     } else if (run.id == block.run_id) {
       return run;
     }
@@ -81,13 +132,11 @@ Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
 }
 
 void SystemTimeRestamper::add_block(const HistoryBlock& block) {
-  const auto is_near = [this](UnixTime time) {
-    return time >= min_time_ - kContextDuration && time - kContextDuration <= max_time_;
-  };
-  if (!is_near(block.system_time) &&
-      std::ranges::none_of(block.clock_samples, [&](const ClockSample& sample) {
-        return is_near(UnixTime{Duration{sample.system_time_ns}});
-      })) {
+  const std::optional<ClockSample> previous_sample = range_finder_.get_previous_sample(block);
+  const bool is_needed = range_finder_.add_block(block).overlaps_range(range_);
+  const bool had_last_sample = has_last_sample_;
+  has_last_sample_ = is_needed || (had_last_sample && block.clock_samples.empty());
+  if (!is_needed) {
     return;
   }
   const CounterIdentity& identity = block.counter_identity;
@@ -100,6 +149,9 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
     }
   }
   boots_.back().restamper.add_block(block);
+  if (previous_sample && !had_last_sample) {
+    boots_.back().clock_map.add_sample(*previous_sample);
+  }
   const std::vector<ClockSample>& samples = block.clock_samples;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     const bool is_step_reported =

@@ -3,13 +3,41 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "audit/history_block.h"
+#include "audit/value_range.h"
 #include "client/system_clock_map.h"
 
 namespace curlew {
+
+/// Finds the counter values whose answers depend on each block of one boot.
+class CounterRangeFinder {
+ public:
+  /// Blocks are added in the order of the history.
+  [[nodiscard]] ValueRange add_block(const HistoryBlock& block);
+
+ private:
+  std::optional<ServedSpan> last_span_;
+};
+
+/// Finds the system times whose answers depend on each block of one machine.
+class SystemTimeRangeFinder {
+ public:
+  /// Blocks are added in the order of the history.
+  [[nodiscard]] ValueRange add_block(const HistoryBlock& block);
+
+  /// Returns the last sample so far, if it is from the boot of `block`.
+  [[nodiscard]] std::optional<ClockSample> get_previous_sample(const HistoryBlock& block) const {
+    return block.counter_identity.boot_id == boot_id_ ? last_sample_ : std::nullopt;
+  }
+
+ private:
+  std::string boot_id_;
+  std::optional<ClockSample> last_sample_;
+};
 
 /// Converts recorded counter values of one boot to the answers that the clock page gave for them.
 class Restamper {
@@ -28,6 +56,8 @@ class Restamper {
 
   /// Blocks are added in the order of the history.
   void add_block(const HistoryBlock& block);
+  /// Call in place of adding blocks that do not affect the range, by CounterRangeFinder.
+  void skip_blocks() { has_skipped_blocks_ = true; }
 
   /// Returns the status kUnknown if no block covers `counter`, or if readers may have got different
   /// answers for it: the counter restarted and passed it twice, or a deleted page still answered.
@@ -55,6 +85,7 @@ class Restamper {
   CounterTicks min_counter_;
   CounterTicks max_counter_;
   std::vector<Run> runs_;
+  bool has_skipped_blocks_ = false;
 };
 
 /// Converts times of the system clock to the bounded times of the same instants.
@@ -73,10 +104,13 @@ class SystemTimeRestamper {
   /// one.
   SystemTimeRestamper(UnixTime min_time, UnixTime max_time,
                       std::optional<std::uint32_t> max_slew_ppm)
-      : min_time_(min_time), max_time_(max_time), max_slew_ppm_(max_slew_ppm) {}
+      : range_{min_time.time_since_epoch().count(), max_time.time_since_epoch().count()},
+        max_slew_ppm_(max_slew_ppm) {}
 
   /// Blocks of any boots of one machine are added in the order of the history.
   void add_block(const HistoryBlock& block);
+  /// Call in place of adding blocks that do not affect the range, by SystemTimeRangeFinder.
+  void skip_blocks() { range_finder_ = {}; }
 
   /// `time` was rounded down to a multiple of `resolution_ns`. Returns the status kUnknown if no
   /// block covers it, or if the system clock may have shown it more than once.
@@ -98,8 +132,10 @@ class SystemTimeRestamper {
     Restamper restamper;
   };
 
-  UnixTime min_time_;
-  UnixTime max_time_;
+  ValueRange range_;
+  SystemTimeRangeFinder range_finder_;
+  bool has_last_sample_ =
+      false;  ///< Whether `boots_` has the last sample that `range_finder_` saw.
   std::optional<std::uint32_t> max_slew_ppm_;
   std::vector<Boot> boots_;
   /// Accessed through std::atomic_ref, because threads convert at the same time.

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "audit/status_explainer.h"
 #include "ntp/local_reference.h"
 
 namespace curlew {
@@ -11,8 +12,6 @@ namespace {
 
 /// A server that changes its reference ID with each reply must not fill the report.
 constexpr std::size_t kMaxReferenceCount = 8;
-/// Every server is silent until its first reply after a start or a contradiction.
-constexpr Duration kMinSilenceDuration = std::chrono::seconds{5};
 
 /// As many such servers as may lie are outvoted like any other liars.
 bool follows_local_clocks(const HistoryBlock& block) {
@@ -28,8 +27,17 @@ bool follows_local_clocks(const HistoryBlock& block) {
 }  // namespace
 
 void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
+  status_periods_.clear();
+  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
+    const CounterTicks end_counter =
+        status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
+    status_periods_.push_back(
+        {dater_.estimate_time(status->counter), dater_.estimate_time(end_counter)});
+  }
+  server_indexes_.resize(block.servers.size());
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
-    add_rejections(block, index, add_server(block.servers[index], period));
+    server_indexes_[index] = add_server(block.servers[index], period, server_indexes_[index]);
+    add_rejections(block, index, server_indexes_[index]);
   }
   if (follows_local_clocks(block)) {
     std::optional<Period>& untraceable_period = report_.host.untraceable_period;
@@ -51,12 +59,16 @@ void ServerTracker::finish_report() {
   });
 }
 
-std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& period) {
+std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& period,
+                                      std::size_t likely_index) {
   std::vector<ServerSummary>& servers = report_.host.servers;
-  auto server = std::ranges::find_if(servers, [&record](const ServerSummary& summary) {
+  const auto is_same = [&record](const ServerSummary& summary) {
     return summary.name == record.name && summary.address == record.address &&
            summary.group == record.group && summary.declarations == record.declarations;
-  });
+  };
+  auto server = likely_index < servers.size() && is_same(servers[likely_index])
+                    ? servers.begin() + static_cast<std::ptrdiff_t>(likely_index)
+                    : std::ranges::find_if(servers, is_same);
   if (server == servers.end()) {
     server = servers.insert(
         server, {record.name, record.address, record.group, record.declarations, period});
@@ -73,20 +85,16 @@ std::size_t ServerTracker::add_server(const ServerRecord& record, const Period& 
 
 void ServerTracker::add_rejections(const HistoryBlock& block, std::size_t block_index,
                                    std::size_t server_index) {
-  for (auto status = block.statuses.begin(); status != block.statuses.end(); ++status) {
-    const ServerVerdict verdict = status->verdicts[block_index];
+  for (std::size_t index = 0; index < block.statuses.size(); ++index) {
+    const ServerVerdict verdict = block.statuses[index].verdicts[block_index];
     if (verdict == ServerVerdict::kAccepted) {
-      if (const auto ended = open_rejections_.extract(server_index)) {
-        close_rejection(ended.mapped());
+      if (const auto ended = open_rejections_.find(server_index); ended != open_rejections_.end()) {
+        close_rejection(ended->second);
+        open_rejections_.erase(ended);
       }
       continue;
     }
-    const CounterTicks end_counter =
-        status + 1 == block.statuses.end() ? block.end_counter : status[1].counter;
-    const ServerRejection rejection{
-        {dater_.estimate_time(status->counter), dater_.estimate_time(end_counter)},
-        server_index,
-        verdict};
+    const ServerRejection rejection{status_periods_[index], server_index, verdict};
     if (rejection.period.is_empty()) {
       continue;
     }
@@ -102,7 +110,7 @@ void ServerTracker::add_rejections(const HistoryBlock& block, std::size_t block_
 
 void ServerTracker::close_rejection(ServerRejection rejection) {
   if (rejection.verdict == ServerVerdict::kSilent &&
-      rejection.period.get_duration() < kMinSilenceDuration) {
+      rejection.period.get_duration() < kMinReportedSilence) {
     return;
   }
   rejection.period = rejection.period.intersect_with(requested_period_);

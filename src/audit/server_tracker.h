@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <vector>
 
 #include "audit/audit_report.h"
 #include "audit/span_dater.h"
@@ -23,7 +24,8 @@ class ServerTracker {
 
  private:
   /// Returns the server's index in the report.
-  [[nodiscard]] std::size_t add_server(const ServerRecord& record, const Period& period);
+  [[nodiscard]] std::size_t add_server(const ServerRecord& record, const Period& period,
+                                       std::size_t likely_index);
   /// `block_index` and `server_index` are one server's indexes in `block` and in the report.
   void add_rejections(const HistoryBlock& block, std::size_t block_index, std::size_t server_index);
   void close_rejection(ServerRejection rejection);
@@ -31,6 +33,9 @@ class ServerTracker {
   const SpanDater& dater_;
   Period requested_period_;
   AuditReport& report_;
+  /// For the last block, the period of each status and each server's index in the report.
+  std::vector<Period> status_periods_;
+  std::vector<std::size_t> server_indexes_;
   /// The rejections that the next block may continue, by server index.
   std::map<std::size_t, ServerRejection> open_rejections_;
 };

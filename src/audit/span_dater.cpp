@@ -46,13 +46,4 @@ BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
              : BlockTransition::kOmission;
 }
 
-void SpanDater::adopt_reference(const Segment& segment) {
-  if (segment.span_ticks != 0) {
-    has_estimated_reference_ = true;
-    reference_counter_ = segment.start_counter;
-    reference_time_ns_ = segment.target_time_ns;
-    reference_ns_per_tick_ = get_ns_per_tick(segment);
-  }
-}
-
 }  // namespace curlew

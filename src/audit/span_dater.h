@@ -82,15 +82,20 @@ class SpanDater {
 
   /// Maps a counter value near the last span to UTC, also where the host was unsynchronized.
   [[nodiscard]] UnixTime estimate_time(CounterTicks counter) const {
-    const double ticks = counter >= reference_counter_
-                             ? static_cast<double>(counter - reference_counter_)
-                             : -static_cast<double>(reference_counter_ - counter);
+    const auto ticks = static_cast<double>(static_cast<std::int64_t>(counter - reference_counter_));
     return add_to_time(reference_time_ns_, ticks * reference_ns_per_tick_);
   }
 
  private:
   [[nodiscard]] BlockTransition find_transition(const HistoryBlock& block) const;
-  void adopt_reference(const Segment& segment);
+  void adopt_reference(const Segment& segment) {
+    if (segment.span_ticks != 0) {
+      has_estimated_reference_ = true;
+      reference_counter_ = segment.start_counter;
+      reference_time_ns_ = segment.target_time_ns;
+      reference_ns_per_tick_ = get_ns_per_tick(segment);
+    }
+  }
 
   // The current run of the counter.
   std::optional<std::string> boot_id_;

@@ -10,9 +10,13 @@ namespace {
 /// rest of a segment that oscillates more, which no writer produces, is reported as a gap.
 constexpr int kMaxPartCount = 256;
 
-std::optional<Duration> evaluate_bound(const Segment& segment, CounterTicks counter) {
-  const Reading reading = evaluate_segment(segment, counter);
-  return reading.has_time() ? std::optional{Duration{reading.get_bound_ns()}} : std::nullopt;
+/// Exceeds every bound of an answer.
+constexpr Duration kNoBound = Duration::max();
+
+[[gnu::always_inline]] inline Duration evaluate_bound(const Segment& segment,
+                                                      CounterTicks counter) {
+  const Reading reading = evaluate_recorded_segment(segment, counter);
+  return reading.has_time() ? Duration{reading.get_bound_ns()} : kNoBound;
 }
 
 /// Returns the first value in [begin, end) for which `predicate` is false, or `end`.
@@ -30,56 +34,34 @@ CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const au
   return end;
 }
 
-FailureCauses find_server_causes(const StatusRecord& status) {
-  FailureCauses causes;
-  // A host that is acquiring time counts every server as silent until its next reply.
-  if (status.limit == ServiceLimit::kContradiction ||
-      std::ranges::count(status.verdicts, ServerVerdict::kSilent) == std::ssize(status.verdicts)) {
-    return causes;
-  }
-  for (const ServerVerdict verdict : status.verdicts) {
-    if (verdict == ServerVerdict::kOutlier || verdict == ServerVerdict::kFalseticker ||
-        verdict == ServerVerdict::kSelfContradictory) {
-      causes |= to_causes(FailureCause::kWrongServer);
-    } else if (verdict != ServerVerdict::kAccepted && verdict != ServerVerdict::kDuplicate) {
-      causes |= to_causes(FailureCause::kUnavailableServer);
-    }
-  }
-  return causes;
-}
-
-/// Sets the limits and causes recorded in [begin_counter, end_counter) that can explain the grade.
-void explain_entry(const HistoryBlock& block, CounterTicks begin_counter, CounterTicks end_counter,
-                   GradedPeriod& entry) {
-  for (const StatusRecord& status : block.statuses) {
-    if (status.counter <= begin_counter) {
-      entry.limits.reset();
-      entry.causes.reset();
-    }
-    if (status.counter >= end_counter) {
-      continue;
-    }
-    entry.causes |= find_server_causes(status);
-    if (status.limit != ServiceLimit::kNone &&
-        (status.limit >= ServiceLimit::kNoQuorum) == (entry.grade == Grade::kUnsynchronized)) {
-      entry.limits.set(static_cast<std::size_t>(status.limit));
-    }
-  }
-}
-
 }  // namespace
 
-void SpanGrader::add_span(const HistoryBlock& block, const ServedSpan& span) {
+void SpanGrader::add_span(const ServedSpan& span) {
   const Segment& segment = span.segment;
   const CounterTicks slew_end = segment.start_counter + segment.slew_ticks;
-  add_convex_span(block, segment, span.begin_counter, std::min(span.end_counter, slew_end));
-  add_convex_span(block, segment, std::max(span.begin_counter, slew_end), span.end_counter);
+  // Most spans are within the tolerance throughout, and need no division.
+  Duration max_bound = std::max(evaluate_bound(segment, span.begin_counter),
+                                evaluate_bound(segment, span.end_counter - 1));
+  if (span.begin_counter < slew_end && slew_end < span.end_counter) {
+    max_bound = std::max(
+        {max_bound, evaluate_bound(segment, slew_end - 1), evaluate_bound(segment, slew_end)});
+  }
+  const Period period{dater_.estimate_time(span.begin_counter),
+                      dater_.estimate_time(span.end_counter)};
+  if (const Grade grade = grade_bound(segment, max_bound);
+      grade < Grade::kAboveTolerance && period.begin >= requested_period_.begin &&
+      period.end <= requested_period_.end) {
+    add_entry({period, grade, max_bound});
+    return;
+  }
+  add_convex_span(segment, span.begin_counter, std::min(span.end_counter, slew_end));
+  add_convex_span(segment, std::max(span.begin_counter, slew_end), span.end_counter);
 }
 
 /// Divides a span where its grade changes. The bound is convex on each side of the slew's end, so
 /// no counter value in a part has a worse grade than the part's ends.
-void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segment,
-                                 CounterTicks begin_counter, CounterTicks end_counter) {
+void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_counter,
+                                 CounterTicks end_counter) {
   if (begin_counter >= end_counter) {
     return;
   }
@@ -94,13 +76,13 @@ void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segme
     begin_counter = find_time(requested_period_.begin);
     period = period.intersect_with(requested_period_);
   }
-  const std::optional<Duration> final_bound = evaluate_bound(segment, end_counter - 1);
+  const Duration final_bound = evaluate_bound(segment, end_counter - 1);
   for (int part_count = 0; begin_counter < end_counter && part_count < kMaxPartCount;
        ++part_count) {
-    const std::optional<Duration> first_bound = evaluate_bound(segment, begin_counter);
+    const Duration first_bound = evaluate_bound(segment, begin_counter);
     GradedPeriod entry{period, grade_bound(segment, first_bound)};
     CounterTicks part_end = end_counter;
-    std::optional<Duration> last_bound = final_bound;
+    Duration last_bound = final_bound;
     if (grade_bound(segment, final_bound) != entry.grade) {
       part_end = find_partition_point(begin_counter, end_counter, [&](CounterTicks counter) {
         return grade_bound(segment, evaluate_bound(segment, counter)) == entry.grade;
@@ -109,9 +91,10 @@ void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segme
       entry.period.end =
           std::max(period.begin, std::min(dater_.estimate_time(part_end), period.end));
     }
-    entry.max_bound = std::max(first_bound, last_bound).value_or(Duration::zero());
+    entry.max_bound = entry.grade == Grade::kUnsynchronized ? Duration::zero()
+                                                            : std::max(first_bound, last_bound);
     if (entry.grade >= Grade::kAboveTolerance) {
-      explain_entry(block, begin_counter, part_end, entry);
+      explainer_.explain_entry(begin_counter, part_end, entry);
     }
     add_entry(entry);
     begin_counter = part_end;
@@ -119,7 +102,7 @@ void SpanGrader::add_convex_span(const HistoryBlock& block, const Segment& segme
   }
 }
 
-void SpanGrader::add_entry(GradedPeriod entry) {
+[[gnu::always_inline]] inline void SpanGrader::add_entry(GradedPeriod entry) {
   if (last_period_end_ && is_adjacent(*last_period_end_, entry.period.begin)) {
     entry.period.begin = *last_period_end_;
   }
@@ -131,11 +114,11 @@ void SpanGrader::add_entry(GradedPeriod entry) {
   timeline_.add_period(entry);
 }
 
-Grade SpanGrader::grade_bound(const Segment& segment, std::optional<Duration> bound) const {
-  if (!bound) {
+Grade SpanGrader::grade_bound(const Segment& segment, Duration bound) const {
+  if (bound == kNoBound) {
     return Grade::kUnsynchronized;
   }
-  if (*bound > tolerance_) {
+  if (bound > tolerance_) {
     return Grade::kAboveTolerance;
   }
   return (segment.flags & kRouteCompensatedFlag) != 0 ? Grade::kRouteCompensated : Grade::kProved;

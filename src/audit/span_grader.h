@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "audit/span_dater.h"
+#include "audit/status_explainer.h"
 #include "audit/timeline.h"
 
 namespace curlew {
@@ -11,15 +12,16 @@ namespace curlew {
 class SpanGrader {
  public:
   /// Keeps the references. Ignores the times outside `requested_period`.
-  SpanGrader(const SpanDater& dater, Timeline& timeline, const Period& requested_period,
-             Duration tolerance)
+  SpanGrader(const SpanDater& dater, const StatusExplainer& explainer, Timeline& timeline,
+             const Period& requested_period, Duration tolerance)
       : dater_(dater),
+        explainer_(explainer),
         timeline_(timeline),
         requested_period_(requested_period),
         tolerance_(tolerance) {}
 
   /// Call with each span that the dater visits.
-  void add_span(const HistoryBlock& block, const ServedSpan& span);
+  void add_span(const ServedSpan& span);
 
   /// From the earliest to the latest graded time; unset if there is none.
   [[nodiscard]] const std::optional<Period>& get_recorded_period() const {
@@ -27,12 +29,13 @@ class SpanGrader {
   }
 
  private:
-  void add_convex_span(const HistoryBlock& block, const Segment& segment,
-                       CounterTicks begin_counter, CounterTicks end_counter);
+  void add_convex_span(const Segment& segment, CounterTicks begin_counter,
+                       CounterTicks end_counter);
   void add_entry(GradedPeriod entry);
-  [[nodiscard]] Grade grade_bound(const Segment& segment, std::optional<Duration> bound) const;
+  [[nodiscard]] Grade grade_bound(const Segment& segment, Duration bound) const;
 
   const SpanDater& dater_;
+  const StatusExplainer& explainer_;
   Timeline& timeline_;
   Period requested_period_;
   Duration tolerance_;

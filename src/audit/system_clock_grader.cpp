@@ -6,41 +6,56 @@
 
 namespace curlew {
 
-void SystemClockGrader::add_span(const HistoryBlock& block, const ServedSpan& span) {
-  const auto add_covered_sample = [&](CounterTicks counter, std::int64_t system_time_ns) {
-    if (counter > span.begin_counter && counter <= span.end_counter) {
-      add_sample(span.segment, counter, std::clamp(system_time_ns, -kMaxTimeNs, kMaxTimeNs));
-    }
-  };
-  for (const ClockSample& sample : block.clock_samples) {
-    add_covered_sample(sample.counter.get_midpoint(), sample.system_time_ns);
+void SystemClockGrader::start_block(const HistoryBlock& block, BlockTransition transition) {
+  if (transition >= BlockTransition::kCounterRestart) {
+    last_sample_.reset();
   }
+  pending_samples_ = block.clock_samples;
   if (!block.declarations) {
     // A version 1 block has only this reading, which has no bracket.
-    add_covered_sample(block.end_counter, block.system_time.time_since_epoch().count());
+    version_1_sample_ = {{block.end_counter, block.end_counter},
+                         block.system_time.time_since_epoch().count()};
+    pending_samples_ = {&version_1_sample_, 1};
+  }
+}
+
+[[gnu::flatten]] void SystemClockGrader::add_span(const ServedSpan& span) {
+  for (; !pending_samples_.empty(); pending_samples_ = pending_samples_.subspan(1)) {
+    const ClockSample& sample = pending_samples_.front();
+    const CounterTicks counter = sample.counter.get_midpoint();
+    if (counter > span.end_counter) {
+      return;
+    }
+    if (counter > span.begin_counter) {
+      add_sample(span.segment, counter, std::clamp(sample.system_time_ns, -kMaxTimeNs, kMaxTimeNs));
+    }
   }
 }
 
 void SystemClockGrader::add_sample(const Segment& segment, CounterTicks counter,
                                    std::int64_t system_time_ns) {
   const UnixTime time = dater_.estimate_time(counter);
-  GradedPeriod sample{{time, time}, Grade::kUnsynchronized};
-  if (const Reading reading = evaluate_segment(segment, counter); reading.has_time()) {
+  Grade grade = Grade::kUnsynchronized;
+  Duration max_error{};
+  if (const Reading reading = evaluate_recorded_segment(segment, counter); reading.has_time()) {
     const Duration offset{std::clamp(reading.time_ns, -kMaxTimeNs, kMaxTimeNs) - system_time_ns};
-    sample.max_bound = std::chrono::abs(offset) + Duration{reading.get_bound_ns()};
-    sample.grade = sample.max_bound <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
+    max_error = std::chrono::abs(offset) + Duration{reading.get_bound_ns()};
+    grade = max_error <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
     if (time >= requested_period_.begin && time < requested_period_.end) {
-      const OffsetRange range = offset_range_.value_or(OffsetRange{offset, offset});
-      offset_range_ = {std::min(range.min, offset), std::max(range.max, offset)};
+      OffsetRange& range =
+          offset_range_ ? *offset_range_ : offset_range_.emplace(OffsetRange{offset, offset});
+      range = {std::min(range.min, offset), std::max(range.max, offset)};
     }
   }
-  const GradedPeriod previous = std::exchange(last_sample_, sample).value_or(sample);
-  const Period period{previous.period.end, time};
-  if (const Period part = period.intersect_with(requested_period_);
-      !part.is_empty() && period.get_duration() <= kMaxClockSampleInterval) {
-    timeline_.add_period({part, std::max(previous.grade, sample.grade),
-                          std::max(previous.max_bound, sample.max_bound)});
+  if (last_sample_) {
+    const Period period{last_sample_->time, time};
+    if (const Period part = period.intersect_with(requested_period_);
+        !part.is_empty() && period.get_duration() <= kMaxClockSampleInterval) {
+      timeline_.add_period({part, std::max(last_sample_->grade, grade),
+                            std::max(last_sample_->max_error, max_error)});
+    }
   }
+  last_sample_ = {time, grade, max_error};
 }
 
 SystemClockSummary SystemClockGrader::summarize_period(const Period& period) const {

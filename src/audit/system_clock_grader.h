@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "audit/audit_report.h"
 #include "audit/span_dater.h"
@@ -15,11 +16,11 @@ class SystemClockGrader {
   SystemClockGrader(const SpanDater& dater, const Period& requested_period, Duration tolerance)
       : dater_(dater), requested_period_(requested_period), tolerance_(tolerance) {}
 
-  /// Call before the first block of each run of the counter.
-  void start_run() { last_sample_.reset(); }
+  /// `block` must outlive the calls of add_span() for it.
+  void start_block(const HistoryBlock& block, BlockTransition transition);
 
   /// Call with each span that the dater visits.
-  void add_span(const HistoryBlock& block, const ServedSpan& span);
+  void add_span(const ServedSpan& span);
 
   void add_contradiction(const Period& period) {
     timeline_.add_period({period, Grade::kContradicted});
@@ -28,6 +29,12 @@ class SystemClockGrader {
   [[nodiscard]] SystemClockSummary summarize_period(const Period& period) const;
 
  private:
+  struct GradedSample {
+    UnixTime time;
+    Grade grade;
+    Duration max_error;
+  };
+
   void add_sample(const Segment& segment, CounterTicks counter, std::int64_t system_time_ns);
 
   const SpanDater& dater_;
@@ -35,8 +42,10 @@ class SystemClockGrader {
   Duration tolerance_;
   Timeline timeline_;
   std::optional<OffsetRange> offset_range_;
-  /// Its period ends at the sample.
-  std::optional<GradedPeriod> last_sample_;
+  std::optional<GradedSample> last_sample_;
+  /// The samples of the current block that no span has passed, in ascending order.
+  std::span<const ClockSample> pending_samples_;
+  ClockSample version_1_sample_;
 };
 
 }  // namespace curlew

@@ -46,13 +46,9 @@ std::string_view get_name(Grade grade) {
   return kNames[static_cast<std::size_t>(grade)];
 }
 
-void Timeline::add_period(const GradedPeriod& entry) {
+void Timeline::add_entry(GradedPeriod entry) {
   if (entries_.empty() || entry.period.begin < entries_.back().period.end) {
     runs_.push_back({entry.period.begin, entries_.size(), entries_.size()});
-  } else if (entry.period.begin == entries_.back().period.end &&
-             entry.grade == entries_.back().grade) {
-    entries_.back().append_period(entry);
-    return;
   }
   entries_.push_back(entry);
   ++runs_.back().end_index;

@@ -65,7 +65,14 @@ class Timeline {
  public:
   /// `entry.period` must not be empty. An entry with Grade::kContradicted only lowers the grade of
   /// other entries' answers, and does not fill a gap. One with Grade::kGap only adds its causes.
-  void add_period(const GradedPeriod& entry);
+  void add_period(const GradedPeriod& entry) {
+    if (!entries_.empty() && entry.period.begin == entries_.back().period.end &&
+        entry.grade == entries_.back().grade) {
+      entries_.back().append_period(entry);
+    } else {
+      add_entry(entry);
+    }
+  }
 
   /// Calls `handle_period` for consecutive parts of `period`, each with the worst of its grades.
   void visit_periods(const Period& period,
@@ -80,6 +87,7 @@ class Timeline {
     std::vector<GradedPeriod> pending_entries;
   };
 
+  void add_entry(GradedPeriod entry);
   /// Returns the first entry of `run` that ends after `time`, or nullptr.
   const GradedPeriod* advance_run(Run& run, UnixTime time) const;
 

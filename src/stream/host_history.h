@@ -8,8 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "audit/contradiction_finder.h"
-#include "audit/restamper.h"
+#include "audit/indexed_history.h"
 #include "common/result.h"
 
 namespace curlew {
@@ -22,7 +21,7 @@ class HostHistory {
     std::int64_t first_ns;
     std::int64_t last_ns;
     SystemTimeRestamper restamper;
-    std::shared_ptr<const ContradictionFinder> contradiction_finder;
+    const ContradictionFinder* contradiction_finder;
 
     /// As that of `restamper`, but gives no time that later evidence puts in doubt.
     [[nodiscard]] Reading convert_system_time(std::int64_t time_ns, std::uint32_t resolution_ns,
@@ -41,15 +40,15 @@ class HostHistory {
       : state_directory_(std::move(state_directory)), max_slew_ppm_(max_slew_ppm) {}
 
   /// Returns a window that contains `time_ns`, which is not negative. Unless it is one of the last
-  /// two, this reads the whole history and keeps about `duration` of it.
+  /// two, this loads about `duration` of history. The first call also reads all of it.
   [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
                                                                   Duration duration);
 
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return state_directory_;
   }
-  /// Requires a successful load_window().
-  [[nodiscard]] const std::string& get_host_name() const { return *host_name_; }
+  /// These two require a successful load_window().
+  [[nodiscard]] const std::string& get_host_name() const { return history_->get_host_name(); }
   /// Returns the defects of the history files, to the first caller only.
   [[nodiscard]] std::vector<std::string> take_defects();
 
@@ -58,10 +57,8 @@ class HostHistory {
   std::optional<std::uint32_t> max_slew_ppm_;
   std::mutex mutex_;
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
-  // The first load sets these.
-  std::optional<std::string> host_name_;
-  std::shared_ptr<const ContradictionFinder> contradiction_finder_;
-  std::vector<std::string> defects_;
+  std::optional<IndexedHistory> history_;
+  bool has_reported_defects_ = false;
 };
 
 }  // namespace curlew

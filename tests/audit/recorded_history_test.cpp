@@ -416,6 +416,37 @@ TEST_F(RecordedHistoryTest, SilenceBeforeTheFirstReplyIsNoRejection) {
   EXPECT_EQ(audit_history({}).rejections.size(), 0U);
 }
 
+TEST_F(RecordedHistoryTest, OnlyALastingSilenceIsACause) {
+  const auto blames_a_server = [this] {
+    audit_history({.tolerance = 1us});
+    EXPECT_FALSE(violations.empty());
+    return std::ranges::any_of(violations, [](const GradedPeriod& violation) {
+      return (violation.causes & to_causes(FailureCause::kUnavailableServer)).any();
+    });
+  };
+  const auto restart_host = [this](Duration silence) {
+    kill_host();
+    start_host();
+    stop_servers(1);
+    run_for(silence);
+    servers[0] = {};
+    run_for(30s);
+  };
+  flush_history();
+  blocks.clear();
+  stop_servers(1);
+  reboot_machine(1s);
+  start_host();
+  run_for(2s);
+  servers[0] = {};
+  run_for(30s);
+  EXPECT_FALSE(blames_a_server());
+  restart_host(2s);
+  EXPECT_FALSE(blames_a_server());
+  restart_host(20s);
+  EXPECT_TRUE(blames_a_server());
+}
+
 TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRestamped) {
   run_for(7s);
   kill_host();

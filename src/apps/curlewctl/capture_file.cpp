@@ -1,5 +1,7 @@
 #include "apps/curlewctl/capture_file.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 
 #include "common/text.h"
@@ -64,13 +66,14 @@ Result<> CaptureFile::read_timestamps(RestampTable& table) {
   for (; packet && *packet; packet = reader.read_packet()) {
     const std::int64_t time_ns = (*packet)->time_ns;
     table.add_row({time_ns, (*packet)->resolution_ns},
-                  fmt::format(",{},{}", ++packet_count_, time_ns));
+                  fmt::format(FMT_COMPILE(",{},{}"), ++packet_count_, time_ns));
   }
   interfaces_ = reader.get_interfaces();
   return packet.map([](const auto&) {});
 }
 
-Result<std::size_t> CaptureFile::write_output(const ValueConverter& convert_value) {
+Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
+                                              BatchRestamper& restamper) {
   constexpr std::size_t kWriteSize = std::size_t{1} << 20;
   if (!output_path_) {
     return 0;
@@ -81,13 +84,18 @@ Result<std::size_t> CaptureFile::write_output(const ValueConverter& convert_valu
   std::string bytes =
       is_pcapng ? encode_pcapng_header(interfaces_) : encode_pcap_header(interfaces_);
   std::size_t unconverted_count = 0;
+  std::span<const Reading> readings;
   for (std::size_t index = 0; index < packet_count_; ++index) {
+    constexpr std::size_t kBatchLength = BatchRestamper::kBatchLength;
+    if (index % kBatchLength == 0) {
+      CURLEW_ASSIGN_OR_RETURN(readings, restamper.convert_values(
+                                            table.get_values().read_elements(index, kBatchLength)));
+    }
     CURLEW_ASSIGN_OR_RETURN(std::optional<CapturedPacket> packet, reader.read_packet());
     if (!packet) {
       return make_failure("{} was truncated while it was read", file_.get_path());
     }
-    if (const Reading reading = convert_value(index, {packet->time_ns, packet->resolution_ns});
-        reading.has_time()) {
+    if (const Reading& reading = readings[index % kBatchLength]; reading.has_time()) {
       packet->time_ns = reading.time_ns;
     } else {
       ++unconverted_count;

@@ -20,9 +20,10 @@ class CaptureFile {
   /// Adds a row for each packet. On an error, `table` has the packets before the defect.
   [[nodiscard]] Result<> read_timestamps(RestampTable& table);
 
-  /// Writes the packets that read_timestamps() added to the output, if there is one. Returns the
-  /// number that have no bounded time, and so keep their system time.
-  [[nodiscard]] Result<std::size_t> write_output(const ValueConverter& convert_value);
+  /// Writes the packets that read_timestamps() added to `table` to the output, if there is one.
+  /// Returns the number that have no bounded time, and so keep their system time.
+  [[nodiscard]] Result<std::size_t> write_output(const RestampTable& table,
+                                                 BatchRestamper& restamper);
 
  private:
   InputFile file_;

@@ -61,41 +61,54 @@ void RestampTable::add_row(RestampValue value, std::string_view carried_fields) 
   carried_ends_.push_back(carried_text_.size());
 }
 
-std::size_t RestampTable::print_rows(const ValueConverter& convert_value) const {
-  constexpr std::size_t kChunkLength = 2048;
-  std::atomic<std::size_t> unknown_count = 0;
-  const auto format_chunk = [&](std::size_t first_index) {
-    const std::vector<RestampValue> values = values_.read_elements(first_index, kChunkLength);
-    const std::vector<std::size_t> ends = carried_ends_.read_elements(first_index, kChunkLength);
-    std::size_t offset = first_index == 0 ? 0 : carried_ends_.read_elements(first_index - 1, 1)[0];
-    const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
-    std::string_view remainder(carried.data(), carried.size());
-    std::string text;
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      const Reading reading = convert_value(first_index + index, values[index]);
-      const bool is_unknown = reading.status == ClockStatus::kUnknown;
-      // A system time without a record has no counter value.
-      const bool has_counter = !is_unknown || reading.counter != 0 || values[index].value == 0;
-      const std::size_t carried_size = ends[index] - std::exchange(offset, ends[index]);
-      append_reading_row(text, has_counter ? fmt::format_int(reading.counter).c_str() : "", reading,
-                         remainder.substr(0, carried_size));
-      remainder.remove_prefix(carried_size);
-      if (is_unknown) {
-        ++unknown_count;
-      }
-    }
-    return text;
-  };
+std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const RestampValue> values,
+                                      std::span<const Reading> readings, std::string& text) const {
+  const std::vector<std::size_t> ends = carried_ends_.read_elements(first_index, values.size());
+  std::size_t offset = first_index == 0 ? 0 : carried_ends_.read_elements(first_index - 1, 1)[0];
+  const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
+  std::string_view remainder(carried.data(), carried.size());
+  std::size_t unknown_count = 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const Reading& reading = readings[index];
+    const bool is_unknown = reading.status == ClockStatus::kUnknown;
+    // A system time without a record has no counter value.
+    const bool has_counter = !is_unknown || reading.counter != 0 || values[index].value == 0;
+    const std::size_t carried_size = ends[index] - std::exchange(offset, ends[index]);
+    append_reading_row(text, has_counter ? fmt::format_int(reading.counter).c_str() : "", reading,
+                       remainder.substr(0, carried_size));
+    remainder.remove_prefix(carried_size);
+    unknown_count += is_unknown ? 1 : 0;
+  }
+  return unknown_count;
+}
 
-  print_reading_header(carried_header_);
+Result<std::size_t> RestampTable::print_rows(BatchRestamper& restamper) const {
+  constexpr std::size_t kChunkLength = 2048;
   std::array<std::string, 32> texts;
-  for (std::size_t first = 0; first < values_.size(); first += texts.size() * kChunkLength) {
-    tbb::parallel_for(
-        first, std::min(first + texts.size() * kChunkLength, values_.size()), kChunkLength,
-        [&](std::size_t index) { texts[(index - first) / kChunkLength] = format_chunk(index); });
-    for (std::string& text : texts) {
-      std::fwrite(text.data(), 1, text.size(), stdout);
-      text.clear();
+  std::atomic<std::size_t> unknown_count = 0;
+  print_reading_header(carried_header_);
+  for (std::size_t batch_index = 0; batch_index < values_.size();
+       batch_index += BatchRestamper::kBatchLength) {
+    const std::vector<RestampValue> values =
+        values_.read_elements(batch_index, BatchRestamper::kBatchLength);
+    CURLEW_ASSIGN_OR_RETURN(const std::span<const Reading> readings,
+                            restamper.convert_values(values));
+    for (std::size_t first = 0; first < values.size(); first += texts.size() * kChunkLength) {
+      const auto format_chunk = [&](std::size_t index) {
+        const std::size_t length = std::min(kChunkLength, values.size() - index);
+        // A local string keeps the threads from writing to one cache line.
+        std::string& slot = texts[(index - first) / kChunkLength];
+        std::string text = std::move(slot);
+        unknown_count += format_rows(batch_index + index, std::span(values).subspan(index, length),
+                                     readings.subspan(index, length), text);
+        slot = std::move(text);
+      };
+      tbb::parallel_for(first, std::min(first + texts.size() * kChunkLength, values.size()),
+                        kChunkLength, format_chunk);
+      for (std::string& text : texts) {
+        std::fwrite(text.data(), 1, text.size(), stdout);
+        text.clear();
+      }
     }
   }
   return unknown_count;

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "audit/restamp_passes.h"
+#include "audit/batch_restamper.h"
 #include "audit/spill_vector.h"
 #include "common/csv.h"
 #include "curlew/reading.h"
@@ -24,14 +24,17 @@ class RestampTable {
 
   void add_row(RestampValue value, std::string_view carried_fields);
 
-  /// Prints the header and the rows. `convert_value` is called from several threads. Returns the
-  /// number of rows with the status kUnknown.
-  std::size_t print_rows(const ValueConverter& convert_value) const;
+  /// Prints the header and the rows. Returns the number of rows with the status kUnknown.
+  [[nodiscard]] Result<std::size_t> print_rows(BatchRestamper& restamper) const;
 
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   [[nodiscard]] const SpillVector<RestampValue>& get_values() const { return values_; }
 
  private:
+  /// Appends the rows from `first_index` to `text`, and returns as print_rows() does.
+  std::size_t format_rows(std::size_t first_index, std::span<const RestampValue> values,
+                          std::span<const Reading> readings, std::string& text) const;
+
   std::string carried_header_;
   SpillVector<RestampValue> values_;
   SpillVector<std::size_t> carried_ends_;  ///< The end of each row's part of `carried_text_`.

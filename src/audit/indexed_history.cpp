@@ -1,0 +1,133 @@
+#include "audit/indexed_history.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "common/text.h"
+#include "common/time_text.h"
+
+namespace curlew {
+namespace {
+
+/// The kernel prints a boot ID with hyphens, and journalctl without them.
+std::string normalize_boot_id(std::string_view boot_id) {
+  std::string normalized_id = to_lower_case(trim_whitespace(boot_id));
+  std::erase(normalized_id, '-');
+  return normalized_id;
+}
+
+/// The boots of a history, for the user who must choose one.
+struct BootList {
+  std::vector<std::string> normalized_ids;
+  std::string text;
+  std::optional<std::string> last_id;
+
+  void add_block(const HistoryBlock& block) {
+    const CounterIdentity& identity = block.counter_identity;
+    if (identity.boot_id == last_id) {
+      return;
+    }
+    last_id = identity.boot_id;
+    if (std::string boot_id = normalize_boot_id(identity.boot_id);
+        std::ranges::count(normalized_ids, boot_id) == 0) {
+      normalized_ids.push_back(std::move(boot_id));
+      text += fmt::format("\n  {}  from {}  on machine {}", identity.boot_id,
+                          format_time(block.system_time), identity.machine_id);
+    }
+  }
+};
+
+}  // namespace
+
+IndexedHistory::IndexedHistory(HistorySelection selection)
+    : selection_(std::move(selection)),
+      directory_(selection_.state_directory / kHistoryDirectoryName),
+      machine_id_(find_newest_machine_id(directory_)) {
+  if (selection_.boot_id) {
+    selection_.boot_id = normalize_boot_id(*selection_.boot_id);
+  }
+}
+
+Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) {
+  IndexedHistory history(std::move(selection));
+  const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
+  BootList boots;
+  std::map<std::string, ContradictionFinder> finders_by_machine_id;
+  CounterRangeFinder counter_range_finder;
+  SystemTimeRangeFinder time_range_finder;
+  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
+    boots.add_block(block);
+    finders_by_machine_id[block.counter_identity.machine_id].add_block(block);
+    if (!history.is_selected(block)) {
+      return;
+    }
+    history.machine_id_ = block.counter_identity.machine_id;
+    history.host_name_ = block.host_name;
+    if (!block.spans.empty() || !block.clock_samples.empty()) {
+      history.add_to_extents(location, has_counters ? counter_range_finder.add_block(block)
+                                                    : time_range_finder.add_block(block));
+    }
+  };
+  CURLEW_ASSIGN_OR_RETURN(history.defects_, read_located_history(history.directory_, add_block));
+  if (const std::optional<std::string>& boot_id = history.selection_.boot_id;
+      boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
+              : has_counters && boots.normalized_ids.size() > 1) {
+    return make_input_error(
+        "--boot-id must name the boot in which the input was recorded. The history has:{}",
+        boots.text);
+  }
+  history.finder_ = std::move(finders_by_machine_id[history.machine_id_]);
+  return history;
+}
+
+Result<Restamper> IndexedHistory::load_counters(ValueRange range) const {
+  return load_range(range, Restamper(range.min_value, range.max_value));
+}
+
+Result<SystemTimeRestamper> IndexedHistory::load_system_times(ValueRange range) const {
+  return load_range(
+      range, SystemTimeRestamper(UnixTime{Duration{range.min_value}},
+                                 UnixTime{Duration{range.max_value}}, selection_.max_slew_ppm));
+}
+
+bool IndexedHistory::is_selected(const HistoryBlock& block) const {
+  const CounterIdentity& identity = block.counter_identity;
+  return selection_.boot_id ? normalize_boot_id(identity.boot_id) == *selection_.boot_id
+                            : identity.machine_id == machine_id_;
+}
+
+void IndexedHistory::add_to_extents(const HistoryExtent& location, const ValueRange& values) {
+  if (!extents_.empty()) {
+    // A block's effect depends on its predecessor.
+    auto& [last_location, last_values] = extents_.back();
+    last_values.add_range(values);
+    if (last_location.file_number == location.file_number &&
+        location.end_offset - last_location.begin_offset <= selection_.extent_size) {
+      last_location.end_offset = location.end_offset;
+      return;
+    }
+  }
+  extents_.push_back({location, values});
+}
+
+template <typename AnyRestamper>
+Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper restamper) const {
+  const BlockHandler add_block = [&](const HistoryBlock& block) {
+    if (is_selected(block)) {
+      restamper.add_block(block);
+    }
+  };
+  for (const Extent& extent : extents_) {
+    if (extent.values.overlaps_range(range)) {
+      CURLEW_RETURN_IF_ERROR(read_history_extent(directory_, extent.location, add_block));
+    } else {
+      restamper.skip_blocks();
+    }
+  }
+  return restamper;
+}
+
+}  // namespace curlew

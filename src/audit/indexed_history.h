@@ -1,0 +1,69 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audit/contradiction_finder.h"
+#include "audit/history_files.h"
+#include "audit/restamper.h"
+#include "audit/value_range.h"
+
+namespace curlew {
+
+enum class ValueKind : std::uint8_t { kCounter, kSystemTime };
+
+struct HistorySelection {
+  std::filesystem::path state_directory;
+  ValueKind value_kind = ValueKind::kSystemTime;
+  /// The default is every boot of the machine that wrote the newest block. Counter values repeat in
+  /// every boot, so for them the default requires a history of one boot.
+  std::optional<std::string> boot_id;
+  /// As for SystemTimeRestamper.
+  std::optional<std::uint32_t> max_slew_ppm;
+  /// The least history that is read for a value. Each extent takes 40 bytes of memory.
+  std::size_t extent_size = std::size_t{1} << 20;
+};
+
+/// A history that was read once, for its contradictions and for the values that each of its extents
+/// affects. A restamper then needs only the extents of its range. Thread-safe.
+class IndexedHistory {
+ public:
+  struct Extent {
+    HistoryExtent location;
+    ValueRange values;
+  };
+
+  [[nodiscard]] static Result<IndexedHistory> create_index(HistorySelection selection);
+
+  /// Each requires its ValueKind. They fail if a file that `range` needs is no longer readable.
+  [[nodiscard]] Result<Restamper> load_counters(ValueRange range) const;
+  [[nodiscard]] Result<SystemTimeRestamper> load_system_times(ValueRange range) const;
+
+  [[nodiscard]] ValueKind get_value_kind() const { return selection_.value_kind; }
+  [[nodiscard]] const std::vector<Extent>& get_extents() const { return extents_; }
+  /// Has the contradictions of all boots of the machine.
+  [[nodiscard]] const ContradictionFinder& get_contradiction_finder() const { return finder_; }
+  /// Of the last selected block.
+  [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
+  [[nodiscard]] const std::vector<std::string>& get_defects() const { return defects_; }
+
+ private:
+  explicit IndexedHistory(HistorySelection selection);
+
+  [[nodiscard]] bool is_selected(const HistoryBlock& block) const;
+  void add_to_extents(const HistoryExtent& location, const ValueRange& values);
+  template <typename AnyRestamper>
+  [[nodiscard]] Result<AnyRestamper> load_range(ValueRange range, AnyRestamper restamper) const;
+
+  HistorySelection selection_;
+  std::filesystem::path directory_;
+  std::string machine_id_;
+  std::vector<Extent> extents_;
+  ContradictionFinder finder_;
+  std::string host_name_;
+  std::vector<std::string> defects_;
+};
+
+}  // namespace curlew
