@@ -85,19 +85,20 @@ TEST_F(FastPollingTest, NarrowsTheBoundBehindAFullQueue) {
 }
 
 TEST_F(FastPollingTest, PublishesANarrowerEndNearTheTargetAtOnce) {
-  set_one_way_delay(135us);
+  set_one_way_delay(165us);
   for (TestServer& server : servers) {
     server.draw_queue_delay = [this] { return Duration{random_engine() % 200'000}; };
   }
   run_for(1min);
   for (int step_index = 0; step_index < 1000; ++step_index) {
-    run_for(50ms);
     std::vector<UnixTime> limits;
     for (const ServerStatus& server : get_status().servers) {
       limits.push_back(server.diagnostics.earliest.value());
     }
     std::ranges::sort(limits, std::greater{});
-    ASSERT_LT(limits[2] - UnixTime{Duration{read_clock().earliest_ns}}, 5us) << step_index;
+    // A published segment starts a moment later.
+    run_for(50ms);
+    ASSERT_LT(limits[2] + 50ms - UnixTime{Duration{read_clock().earliest_ns}}, 5us) << step_index;
   }
 }
 
@@ -111,7 +112,7 @@ TEST_F(FastPollingTest, RespectsMinPollInterval) {
 
 TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
   set_one_way_delay(1600us);
-  EXPECT_GT(measure_request_rate(20s), 3);
+  EXPECT_GT(measure_request_rate(20s), 4);
   run_for(2min);
   EXPECT_NEAR(count_saves(1min), 6, 1);
   set_one_way_delay(100us);

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 
 /// The demand settles at (1 - u) / u polls if a share u of the samples is unqueued.
 constexpr double kDemandIncrease = 0.5;
+/// Applies in its place behind a deep queue, and to a lasting queue on an end within kNearTargetUs.
+constexpr double kFastDemandIncrease = 3;
+constexpr double kNearTargetUs = 100;
 /// A shorter wait is no queue: this many microseconds, or this share of the bound.
 constexpr double kMinQueueDelayUs = 10;
 constexpr double kMinQueueShare = 0.05;
@@ -21,7 +24,6 @@ constexpr double kDecidingMarginUs = 15;
 constexpr double kDecidingMarginShare = 0.2;
 /// Behind a deeper queue, the recent samples do not show how fast a rare one can be.
 constexpr double kDeepQueueDelayUs = 250;
-constexpr double kDeepQueueDemandIncrease = 2;
 
 /// More than the buffer of a switch. The queue of an overloaded server reaches it within a second.
 constexpr Duration kMaxResponseTime = 20ms;
@@ -98,8 +100,9 @@ void PollRateController::add_sample(const PollSample& sample, CounterTime time,
     const bool is_deep = queue_us > kDeepQueueDelayUs;
     const bool is_poll_useful =
         bound_us > kSufficientBoundUs && is_queued && (is_deciding || is_deep);
-    const double increase = is_deep ? kDeepQueueDemandIncrease : kDemandIncrease;
     double& demand = demands_[index];
+    const bool is_urgent = is_deep || (bound_us < kNearTargetUs && demand >= 1 + kDemandIncrease);
+    const double increase = is_urgent ? kFastDemandIncrease : kDemandIncrease;
     demand =
         std::clamp<double>(is_poll_useful ? demand + increase : demand / 2, 1, max_request_count_);
   }
