@@ -49,6 +49,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.server }} does not answer {{ $value }} hosts."}
 
+      # An outlier's verdict takes 30 s. Agreement among most hosts of a site replaces that wait.
       - alert: CurlewServerWrong
         expr: |
           count by (server, site) (
@@ -56,6 +57,10 @@ groups:
             and ignoring (verdict)
               curlew_server_verdict{verdict=~"falseticker|self_contradictory|outlier"} offset 15s
             unless ignoring (verdict) last_over_time(curlew_server_verdict{verdict="accepted"}[15s]))
+          or count by (server, site) (
+            curlew_server_disagrees == 1 and curlew_server_disagrees offset 15s == 1
+            unless min_over_time(curlew_server_disagrees[15s]) == 0)
+          > count by (server, site) (curlew_server_disagrees) / 2 > 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} gives {{ $value }} hosts a wrong time. They outvote it."
@@ -92,6 +97,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts measured less than the min_delay of {{ $labels.server }}."
+
+      - alert: CurlewDeclarationSuspect
+        expr: count by (server, site) (curlew_server_declaration_suspect == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            On {{ $value }} hosts, either the time of {{ $labels.server }} or its min_delay is wrong.
 
       - alert: CurlewConsentRequired
         expr: |

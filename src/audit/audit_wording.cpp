@@ -12,7 +12,7 @@ static_assert(kGradeSentences.size() == kGradeCount);
 
 constexpr auto kLimitSentences = std::to_array<std::string_view>({
     "",
-    "The servers in use were too distant, or their paths too congested, for a narrower bound.",
+    "",  // FailureCause::kDistantServers describes it.
     "The host ran on its own oscillator, without enough recent replies.",
     "Too few servers answered and agreed.",
     "Long round trips, or servers that disagreed, kept the bound above 1 ms.",
@@ -69,19 +69,20 @@ std::string describe_failure(const FailedPeriod& failed) {
   std::string text;
   append_sentences(
       failed.grades, [](std::size_t index) { return kGradeSentences[index]; }, text);
-  append_sentences(
-      failed.causes,
-      [](std::size_t index) { return get_description(static_cast<FailureCause>(index)); }, text);
   // The daemon reports no limit while the bound is within 50 us, and the width of the paths is no
-  // news beside another cause.
+  // news beside another cause of a brief failure.
   const FailureCauses server_causes =
       to_causes(FailureCause::kUnavailableServer) | to_causes(FailureCause::kWrongServer);
   std::bitset<kServiceLimitCount> limits = failed.limits;
   limits.reset(static_cast<std::size_t>(ServiceLimit::kDistantQuorum));
+  FailureCauses causes = failed.causes;
   if (limits.none() && failed.grades[static_cast<std::size_t>(Grade::kAboveTolerance)] &&
-      (failed.causes & ~server_causes).none()) {
-    limits.set(static_cast<std::size_t>(ServiceLimit::kDistantQuorum));
+      (causes & ~server_causes).none()) {
+    causes |= to_causes(FailureCause::kDistantServers);
   }
+  append_sentences(
+      causes, [](std::size_t index) { return get_description(static_cast<FailureCause>(index)); },
+      text);
   append_sentences(
       limits, [](std::size_t index) { return kLimitSentences[index]; }, text);
   return text;

@@ -17,6 +17,18 @@ namespace {
 /// A daemon that has just started or resumed narrows its bound within this time.
 constexpr Duration kRecoveryDuration = std::chrono::seconds{5};
 
+/// A bound that a brief fault has widened recovers within this time.
+constexpr Duration kMaxTransientDuration = std::chrono::minutes{1};
+
+/// Returns whether the bound was above the tolerance while the daemon ran with a fresh quorum.
+bool is_only_wide(GradedPeriod part) {
+  return part.grade == Grade::kAboveTolerance &&
+         part.limits.reset(static_cast<std::size_t>(ServiceLimit::kDistantQuorum)).none() &&
+         (part.causes &
+          (to_causes(FailureCause::kDaemonRestart) | to_causes(FailureCause::kDaemonPause)))
+             .none();
+}
+
 Period get_requested_period(const AuditSettings& settings) {
   constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
   constexpr UnixTime kMaxTime{Duration{kMaxTimeNs}};
@@ -112,7 +124,14 @@ Result<AuditReport> Auditor::finish_report() {
   });
   report_.host.period = {period.begin, period.begin};
   GradedPeriod joined{report_.host.period};
-  timeline_.visit_periods(period, [&](const GradedPeriod& part) {
+  Duration unexplained_duration{};
+  timeline_.visit_periods(period, [&](GradedPeriod part) {
+    // One restart or outage does not explain a bound that is also too wide without it.
+    unexplained_duration =
+        is_only_wide(part) ? unexplained_duration + part.period.get_duration() : Duration{};
+    if (unexplained_duration > kMaxTransientDuration) {
+      part.causes |= to_causes(FailureCause::kDistantServers);
+    }
     if (part.grade == joined.grade) {
       joined.append_period(part);
     } else {

@@ -26,6 +26,8 @@ constexpr auto kCauseLabels = std::to_array<std::pair<std::string_view, std::str
     {"daemon_pause", "The time service was paused."},
     {"unavailable_server", "At least one server gave no usable reply."},
     {"wrong_server", "At least one server gave a wrong time."},
+    {"distant_servers",
+     "The servers in use were too distant, or their paths too congested, for a narrower bound."},
 });
 static_assert(kCauseLabels.size() == kFailureCauseCount);
 

@@ -27,8 +27,9 @@ enum class FailureCause : std::uint8_t {
   kDaemonPause,
   kUnavailableServer,
   kWrongServer,
+  kDistantServers,
 };
-inline constexpr std::size_t kFailureCauseCount = 15;
+inline constexpr std::size_t kFailureCauseCount = 16;
 
 /// Indexed by FailureCause.
 using FailureCauses = std::bitset<kFailureCauseCount>;

@@ -2,25 +2,18 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <memory>
 #include <span>
+#include <stdexcept>
 #include <type_traits>
 #include <vector>
 
-#include "platform/file_descriptor.h"
+#include "platform/scratch_file.h"
 
 namespace curlew {
 
-/// A nameless file in TMPDIR, created at the first append. An I/O error throws std::runtime_error.
-class SpillFile {
- public:
-  void append_bytes(std::span<const std::byte> bytes);
-  void read_bytes(std::size_t offset, std::span<std::byte> bytes) const;
-
- private:
-  FileDescriptor file_;
-};
-
-/// An append-only sequence that keeps its newest MiB in memory and the rest in a SpillFile.
+/// An append-only sequence that keeps its newest MiB in memory and the rest in a ScratchFile. An
+/// I/O error throws std::runtime_error.
 template <typename Element>
 class SpillVector {
   static_assert(std::is_trivially_copyable_v<Element>);
@@ -28,7 +21,10 @@ class SpillVector {
  public:
   void append_elements(std::span<const Element> elements) {
     if (!elements.empty() && tail_.size() + elements.size() > kMaxTailSize / sizeof(Element)) {
-      file_.append_bytes(std::as_bytes(std::span(tail_)));
+      if (!file_) {
+        file_ = std::make_unique<ScratchFile>(1);
+      }
+      throw_on_error(file_->append_bytes(std::as_bytes(std::span(tail_))));
       spilled_count_ += tail_.size();
       tail_.clear();
     }
@@ -46,8 +42,11 @@ class SpillVector {
     std::vector<Element> elements(std::min(max_count, size() - first_index));
     const std::size_t tail_index = std::max(first_index, spilled_count_);
     const std::size_t file_count = std::min(elements.size(), tail_index - first_index);
-    file_.read_bytes(first_index * sizeof(Element),
-                     std::as_writable_bytes(std::span(elements).first(file_count)));
+    if (file_count > 0) {
+      throw_on_error(
+          file_->read_bytes(first_index * sizeof(Element),
+                            std::as_writable_bytes(std::span(elements).first(file_count))));
+    }
     std::ranges::copy(
         std::span(tail_).subspan(tail_index - spilled_count_, elements.size() - file_count),
         std::span(elements).subspan(file_count).begin());
@@ -65,7 +64,13 @@ class SpillVector {
  private:
   static constexpr std::size_t kMaxTailSize = std::size_t{1} << 20;
 
-  SpillFile file_;
+  static void throw_on_error(const auto& result) {
+    if (!result) {
+      throw std::runtime_error(result.error().message);
+    }
+  }
+
+  std::unique_ptr<ScratchFile> file_;
   std::size_t spilled_count_ = 0;
   std::vector<Element> tail_;
 };

@@ -67,7 +67,7 @@ class Timeline {
   /// other entries' answers, and does not fill a gap. One with Grade::kGap only adds its causes.
   void add_period(const GradedPeriod& entry) {
     if (!entries_.empty() && entry.period.begin == entries_.back().period.end &&
-        entry.grade == entries_.back().grade) {
+        entry.grade == entries_.back().grade && entry.limits == entries_.back().limits) {
       entries_.back().append_period(entry);
     } else {
       add_entry(entry);

@@ -1,10 +1,19 @@
 #include "client/stamp_file_name.h"
 
+#include <sys/xattr.h>
+
 #include <algorithm>
 #include <charconv>
 #include <string>
 
 namespace curlew {
+namespace {
+
+std::string get_number_attribute(const std::filesystem::path& writer_path) {
+  return "user.curlew.next." + writer_path.filename().string();
+}
+
+}  // namespace
 
 std::filesystem::path format_rotated_path(const RotatedFileName& name) {
   constexpr std::size_t kMinDigitCount = 8;
@@ -31,6 +40,22 @@ std::optional<RotatedFileName> parse_rotated_path(const std::filesystem::path& p
     }
   }
   return std::nullopt;
+}
+
+std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path) {
+  return writer_path.parent_path() / ".";
+}
+
+std::uint64_t read_next_file_number(const std::filesystem::path& writer_path) {
+  std::uint64_t file_number = 0;
+  ::getxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
+             &file_number, sizeof file_number);
+  return file_number;
+}
+
+void record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number) {
+  ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
+             &file_number, sizeof file_number, 0);
 }
 
 }  // namespace curlew

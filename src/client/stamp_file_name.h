@@ -18,4 +18,11 @@ struct RotatedFileName {
 /// Returns std::nullopt unless `path` is a possible result of format_rotated_path().
 [[nodiscard]] std::optional<RotatedFileName> parse_rotated_path(const std::filesystem::path& path);
 
+[[nodiscard]] std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path);
+
+/// An extended attribute of the writer's directory holds the next number, so that it survives the
+/// archiving of every file. Without that attribute, the number reads as 0.
+[[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
+void record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number);
+
 }  // namespace curlew

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/utsname.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -25,26 +24,13 @@ void check_call(bool has_succeeded) {
   }
 }
 
-std::filesystem::path get_directory(const std::filesystem::path& path) {
-  return path.parent_path() / ".";
-}
-
-/// An extended attribute of the directory holds the next number, so that it survives the archiving
-/// of every file.
-std::string get_number_attribute(const std::filesystem::path& writer_path) {
-  return "user.curlew.next." + writer_path.filename().string();
-}
-
 /// Returns a number above that of every known file of `writer_path`. The file system may lack
 /// extended attributes, and the directory read permission.
 std::uint64_t find_next_file_number(const std::filesystem::path& writer_path) {
-  const std::filesystem::path directory = get_directory(writer_path);
-  std::uint64_t file_number = 0;
-  ::getxattr(directory.c_str(), get_number_attribute(writer_path).c_str(), &file_number,
-             sizeof file_number);
+  std::uint64_t file_number = read_next_file_number(writer_path);
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(get_writer_directory(writer_path), error), end;
+       !error && entry != end; entry.increment(error)) {
     if (const auto name = parse_rotated_path(entry->path().filename());
         name && name->writer_path == writer_path.filename()) {
       file_number = std::max(file_number, name->file_number + 1);
@@ -107,7 +93,7 @@ bool StampFileSequence::is_rotating() const {
 void StampFileSequence::open_file() {
   metadata_ = describe_host();
   // A directory without read permission cannot be synced.
-  directory_descriptor_ = ::open(get_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
+  directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
   check_call(directory_descriptor_ >= 0 || errno == EACCES);
   std::filesystem::path path;
   do {
@@ -129,8 +115,7 @@ void StampFileSequence::open_file() {
     throw;
   }
   if (is_rotating()) {
-    ::setxattr(get_directory(path_).c_str(), get_number_attribute(path_).c_str(),
-               &next_file_number_, sizeof next_file_number_, 0);
+    record_next_file_number(path_, next_file_number_);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/units.h"
+#include "curlew/reading.h"
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
@@ -52,6 +53,15 @@ enum class ServiceLimit : std::uint8_t {
   kRootDistance,     ///< Unsynchronized: the errors that the servers advertise exceed the limit.
 };
 inline constexpr std::size_t kServiceLimitCount = 12;
+
+/// `reading` must have a time.
+[[nodiscard]] constexpr ServiceLimit get_answer_limit(const Reading& reading) {
+  if (reading.status == ClockStatus::kHoldover) {
+    return ServiceLimit::kHoldover;
+  }
+  return Duration{reading.get_bound_ns()} > kTargetBound ? ServiceLimit::kDistantQuorum
+                                                         : ServiceLimit::kNone;
+}
 
 /// Whether the operator's consent would end `limit`.
 [[nodiscard]] constexpr bool needs_consent(ServiceLimit limit) {

@@ -8,12 +8,8 @@ namespace curlew {
 
 ServiceLimit Timekeeper::find_limit(CounterTicks now) const {
   const Reading reading = publisher_.predict_reading(now);
-  if (reading.status == ClockStatus::kHoldover) {
-    return ServiceLimit::kHoldover;
-  }
   if (reading.has_time()) {
-    return Duration{reading.get_bound_ns()} > kTargetBound ? ServiceLimit::kDistantQuorum
-                                                           : ServiceLimit::kNone;
+    return get_answer_limit(reading);
   }
   if (!published_estimate_) {
     return withholding_limit_;

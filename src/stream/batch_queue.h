@@ -5,8 +5,8 @@
 #include <variant>
 
 #include "common/result.h"
+#include "platform/scratch_file.h"
 #include "stream/event_batch.h"
-#include "stream/scratch_file.h"
 
 namespace curlew {
 

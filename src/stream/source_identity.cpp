@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <tuple>
+
+#include "client/stamp_file_name.h"
 
 namespace curlew {
 namespace {
@@ -75,6 +78,39 @@ void check_file_number(const IdentifiedInput& previous, const IdentifiedInput& i
                 *number - *previous_number - 1, previous.get_path()));
 }
 
+/// A file does not say whether its writer continued, but the writer's directory does.
+std::uint64_t count_later_files(std::span<const IdentifiedInput> series) {
+  const std::uint64_t next_number = *series.back().origin.file_number + 1;
+  std::set<std::string> writer_paths;
+  for (const IdentifiedInput& input : series) {
+    writer_paths.insert(infer_stamp_file_origin(input.get_path()).source);
+  }
+  std::uint64_t end_number = next_number;
+  for (const std::string& writer_path : writer_paths) {
+    end_number = std::max(end_number, read_next_file_number(writer_path));
+    for (std::error_code error; exists(format_rotated_path({writer_path, end_number}), error);) {
+      ++end_number;
+    }
+  }
+  return end_number - next_number;
+}
+
+/// `series` has the inputs of one source, in ascending order of their numbers.
+void check_series(std::span<const IdentifiedInput> series) {
+  if (const std::uint64_t count = series.front().origin.file_number.value_or(0); count > 0) {
+    series.front().add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) before this file", count));
+  }
+  for (std::size_t index = 1; index < series.size(); ++index) {
+    check_file_number(series[index - 1], series[index]);
+  }
+  if (const std::uint64_t count = series.back().origin.file_number ? count_later_files(series) : 0;
+      count > 0) {
+    series.back().add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) after this file", count));
+  }
+}
+
 }  // namespace
 
 Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
@@ -92,14 +128,18 @@ Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
   });
   CURLEW_RETURN_IF_ERROR(check_copies(inputs));
   std::uint32_t source_index = 0;
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    if (index > 0 && inputs[index - 1].origin.source == inputs[index].origin.source) {
-      check_file_number(inputs[index - 1], inputs[index]);
-    } else if (index > 0) {
-      ++source_index;
+  for (auto first = inputs.begin(); first != inputs.end(); ++source_index) {
+    const std::string& source = first->origin.source;
+    const std::span series(
+        first, std::find_if(first, inputs.end(), [&source](const IdentifiedInput& input) {
+          return input.origin.source != source;
+        }));
+    check_series(series);
+    for (const IdentifiedInput& input : series) {
+      input.reader->get_summary().source = source;
+      input.reader->get_summary().source_index = source_index;
     }
-    inputs[index].reader->get_summary().source = inputs[index].origin.source;
-    inputs[index].reader->get_summary().source_index = source_index;
+    first += std::ssize(series);
   }
   std::ranges::transform(inputs, readers.begin(),
                          [](IdentifiedInput& input) { return std::move(input.reader); });

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "audit/audit_wording.h"
 #include "audit/auditor.h"
 #include "audit/history_recorder.h"
 #include "audit/restamper.h"
@@ -414,6 +415,22 @@ TEST_F(RecordedHistoryTest, SilenceBeforeTheFirstReplyIsNoRejection) {
                         {block.spans.front().begin_counter, ServiceLimit::kNoQuorum,
                          std::vector(6, ServerVerdict::kSilent)});
   EXPECT_EQ(audit_history({}).rejections.size(), 0U);
+}
+
+TEST_F(RecordedHistoryTest, OneRestartDoesNotExplainABoundThatIsAlwaysTooWide) {
+  const UnixTime begin = true_time;
+  kill_host();
+  run_for(1min);
+  start_host();
+  run_for(3min);
+  const std::string distant_text(get_description(FailureCause::kDistantServers));
+  const auto describe_audit = [&](Duration tolerance) {
+    return describe_failure(
+        audit_history({.begin = begin, .tolerance = tolerance}).host.failed_periods.at(0));
+  };
+  EXPECT_THAT(describe_audit(200us), testing::Not(testing::HasSubstr(distant_text)));
+  EXPECT_THAT(describe_audit(50us),
+              testing::HasSubstr("stopped and started again. " + distant_text));
 }
 
 TEST_F(RecordedHistoryTest, OnlyALastingSilenceIsACause) {

@@ -53,7 +53,25 @@ TEST(StatusFileTest, UnsynchronizedHostShowsItsAdviceRatesAndDeclarations) {
       ContainsRegex("Limit +forward_queue: requests to a wait 9000us in queues\nFor 50 us .*dscp"));
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("Baseline rate +.1234.0 ppb"));
   EXPECT_THAT(format_status_text(snapshot), ContainsRegex("; 4 requests/s"));
-  EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("3ms .disproved. +250ms"));
+  EXPECT_THAT(format_sources_text(snapshot), ContainsRegex("3ms .suspect. +250ms"));
+}
+
+TEST(StatusFileTest, LimitOfARunningDaemonFollowsThePage) {
+  DaemonStatus status = make_status(1);
+  using enum ServiceLimit;
+  // There is no page, so readers get no time.
+  for (const auto& [reported, expected] : {std::pair{kNone, kNoQuorum},
+                                           {kHoldover, kNoQuorum},
+                                           {kDistantQuorum, kBoundTooWide},
+                                           {kForwardJump, kForwardJump}}) {
+    status.host.limit = reported;
+    status.update_time = read_host_monotonic_clock();
+    const TemporaryDirectory directory;
+    StatusWriter writer;
+    ASSERT_TRUE(writer.create_file(directory.get_path(), status));
+    EXPECT_EQ(take_service_snapshot(directory.get_path()).value().report.status.host.limit,
+              expected);
+  }
 }
 
 TEST(StatusFileTest, LargestStatusFitsInASlot) {

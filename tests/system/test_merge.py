@@ -160,6 +160,30 @@ def test_reports_missing_and_copied_files(tmp_path: Path, has_file_ids: bool) ->
     assert (result.returncode, result.stdout == "") == ((2, True) if has_file_ids else (0, False))
 
 
+def list_warnings(*paths: Path) -> list[str]:
+    result = run_program("curlewctl", "merge", *paths)
+    assert result.returncode == 0
+    return [line for line in result.stderr.splitlines() if line.startswith("warning")]
+
+
+@pytest.mark.parametrize("has_file_ids", [True, False])
+def test_reports_missing_first_and_last_files(tmp_path: Path, has_file_ids: bool) -> None:
+    paths = write_rotated_stamps(tmp_path / "feed.stamps", 1, 2, 3, 4, 5)
+    for path in [] if has_file_ids else paths:
+        erase_file_id(path)
+    assert list_warnings(*paths) == []
+    assert list_warnings(*paths[1:3]) == [
+        f"warning: {paths[1]}: the output lacks the events of 1 rotated file(s) before this file",
+        f"warning: {paths[2]}: the output lacks the events of 2 rotated file(s) after this file",
+    ]
+    paths.pop().unlink()
+    if not os.listxattr(tmp_path):
+        pytest.skip("only an extended attribute records a deleted last file")
+    assert list_warnings(*paths) == [
+        f"warning: {paths[3]}: the output lacks the events of 1 rotated file(s) after this file"
+    ]
+
+
 def test_reads_gzip_files_up_to_a_defect(tmp_path: Path) -> None:
     stamp_path = write_rotated_stamps(tmp_path / "a", 2)[0]
     (tmp_path / "a.00000000.gz").write_bytes(gzip.compress(stamp_path.read_bytes()))

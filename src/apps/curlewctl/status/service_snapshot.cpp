@@ -30,6 +30,18 @@ std::string find_limiting_server(const HostStatus& host) {
   return path ? path->name : "";
 }
 
+/// The page changes before the daemon's next status, as after a reload. The result fits `reading`.
+ServiceLimit reconcile_limit(ServiceLimit reported_limit, const Reading& reading) {
+  if (reading.has_time()) {
+    return get_answer_limit(reading);
+  }
+  if (reported_limit >= ServiceLimit::kNoQuorum) {
+    return reported_limit;
+  }
+  return reported_limit == ServiceLimit::kDistantQuorum ? ServiceLimit::kBoundTooWide
+                                                        : ServiceLimit::kNoQuorum;
+}
+
 bool is_limited_by_width(ServiceLimit limit) {
   return limit == ServiceLimit::kDistantQuorum || limit == ServiceLimit::kBoundTooWide ||
          limit == ServiceLimit::kRootDistance;
@@ -111,6 +123,9 @@ Result<ServiceSnapshot> take_service_snapshot(const std::filesystem::path& runti
   if (snapshot.reading.has_time() && status.host.estimate && status.host.bound_terms) {
     snapshot.bound_composition =
         decompose_bound(snapshot.reading, *status.host.bound_terms, status.host);
+  }
+  if (snapshot.is_daemon_running()) {
+    status.host.limit = reconcile_limit(status.host.limit, snapshot.reading);
   }
   if (snapshot.is_daemon_running() && is_limited_by_width(status.host.limit)) {
     snapshot.diagnosis =

@@ -44,6 +44,10 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
   const MetricList::Labels labels{{"server", server.name}};
   list.add_sample("server_verdict", "1 for the server's current verdict.", 1,
                   {labels[0], {"verdict", std::string(get_name(server.verdict))}});
+  list.add_sample("server_disagrees", "Whether the server is an outlier now, however briefly.",
+                  server.diagnostics.verdict == SourceVerdict::kOutlier &&
+                      server.verdict != ServerVerdict::kSilent,
+                  labels);
   list.add_sample("server_offset_seconds", "Server time minus the estimate.", server.offset,
                   labels);
   list.add_sample("server_round_trip_seconds", "Minimum round-trip time.",
@@ -63,7 +67,10 @@ void add_server_metrics(const ServerStatus& server, Duration route_excess, Metri
                   server.root_distance, labels);
   list.add_sample("server_declaration_disproved",
                   "Whether a round trip was below the declared minimum delays.",
-                  server.is_declaration_ignored(), labels);
+                  server.declaration_state == DeclarationState::kDisproved, labels);
+  list.add_sample("server_declaration_suspect",
+                  "Whether either the declared minimum delays or a clock were wrong.",
+                  server.declaration_state == DeclarationState::kSuspect, labels);
   list.add_sample("server_poll_interval_seconds", "Current mean time between polls.",
                   server.poll_interval, labels);
   list.add_sample("server_requests_total", "Requests made.", server.request_count, labels);

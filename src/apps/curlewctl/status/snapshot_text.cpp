@@ -153,7 +153,8 @@ std::string format_declaration(const ServerStatus& server) {
     return kUnknown;
   }
   return format_rounded(server.min_delays.forward + server.min_delays.reverse) +
-         (server.is_declaration_ignored() ? " (disproved)" : "");
+         (server.declaration_state == DeclarationState::kDisproved ? " (disproved)" : "") +
+         (server.declaration_state == DeclarationState::kSuspect ? " (suspect)" : "");
 }
 
 std::string describe_problem(const ServerStatus& server, const LinkStatus& link) {

@@ -1,4 +1,4 @@
-#include "stream/scratch_file.h"
+#include "platform/scratch_file.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -7,27 +7,19 @@
 #include <utility>
 
 namespace curlew {
-namespace {
-
-/// Only whole file system blocks can be released.
-std::uint64_t round_up_to_block(std::uint64_t byte_count) {
-  constexpr std::uint64_t kBlockSize = 4096;
-  return (byte_count + kBlockSize - 1) / kBlockSize * kBlockSize;
-}
-
-}  // namespace
 
 Result<std::uint64_t> ScratchFile::allocate_range(std::uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   if (!descriptor_.is_open()) {
     const char* const directory = std::getenv("TMPDIR");
-    path_ = fmt::format("{}/curlew-merge-XXXXXX", directory != nullptr ? directory : "/tmp");
+    path_ = fmt::format("{}/curlew-XXXXXX",
+                        directory != nullptr && *directory != '\0' ? directory : "/tmp");
     descriptor_ = FileDescriptor(::mkostemp(path_.data(), O_CLOEXEC));
     if (!descriptor_.is_open() || ::unlink(path_.c_str()) != 0) {
       return make_errno_failure("cannot create the temporary file {}", path_);
     }
   }
-  return std::exchange(size_, size_ + round_up_to_block(byte_count));
+  return std::exchange(size_, size_ + round_up(byte_count));
 }
 
 Result<std::uint64_t> ScratchFile::append_bytes(std::span<const std::byte> bytes) {
@@ -53,7 +45,7 @@ Result<> ScratchFile::read_bytes(std::uint64_t offset, std::span<std::byte> byte
 
 void ScratchFile::release_bytes(std::uint64_t offset, std::uint64_t byte_count) const {
   ::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-              static_cast<off_t>(offset), static_cast<off_t>(round_up_to_block(byte_count)));
+              static_cast<off_t>(offset), static_cast<off_t>(round_up(byte_count)));
 }
 
 }  // namespace curlew
