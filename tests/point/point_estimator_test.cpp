@@ -99,6 +99,19 @@ TEST_F(PointEstimatorTest, FollowsRareCleanExchangesWhenStartingInAFullQueue) {
   EXPECT_LT(run_with_queues(5min, draw_delays_us), 25);
 }
 
+TEST_F(PointEstimatorTest, StartsInFullQueuesThatNeverEmptyInBothDirectionsAtOnce) {
+  const auto draw_delays_us = [&] {
+    std::array delays_us{draw_uniform(500, 3000), draw_uniform(500, 3000)};
+    if (const double draw = draw_uniform(0, 1); draw < 0.2) {
+      delays_us[draw < 0.1 ? kForward : kReverse] = 0;
+    }
+    return delays_us;
+  };
+  run_with_queues(50s, draw_delays_us);
+  EXPECT_LT(run_with_queues(55s, draw_delays_us), 20);
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 200);
+}
+
 TEST_F(PointEstimatorTest, PrefersServersThatAdvertiseASmallError) {
   const auto move_imprecise_servers = [&] {
     for (const std::size_t index : {0, 1, 4, 5}) {
@@ -249,6 +262,17 @@ TEST_F(PointEstimatorTest, ServesNoRateChangeThatAnOscillatorCannotMake) {
   run_for(10min);
   run_for(20s, [&] { add_delay_to_all_paths(-15us, 15us); });
   EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 2000);
+}
+
+TEST_F(PointEstimatorTest, CarriedSlopeErrorIncludesTheLagOfTheServedRate) {
+  run_for(20min);
+  // These rate limits push the served rate away, and it returns at 0.1 ppm/s.
+  std::ignore = estimator.update_estimate(
+      {counter, true_time - 2ms, true_time + 4ms, Rate{rate.ppb + 20'000}, Rate{5e5}, 100});
+  run_for(50s);
+  const double lag_ppm = 1e-3 * (estimate.rate.ppb - rate.ppb);
+  EXPECT_NEAR(lag_ppm, 15, 0.5);
+  EXPECT_NEAR(estimator.get_carried_limits().slope_error_ppm, lag_ppm + 2, 2);
 }
 
 TEST_F(PointEstimatorTest, ReturnsToTheBaselineRateAfterALongDowntime) {

@@ -13,8 +13,11 @@ namespace {
 /// Acquisition ends when more servers than may lie have this many exchanges over this time.
 constexpr std::size_t kAcquisitionSampleCount = 4;
 constexpr double kAcquisitionDurationS = 16;
-/// Acquisition keeps this many exchanges for each server: its duration at 16 polls a second.
-constexpr std::size_t kMaxAcquisitionSampleCount = 256;
+/// It lasts up to this time while the lowest round trips hold this much queueing.
+constexpr double kMaxAcquisitionDurationS = 110;
+constexpr double kCongestionUs = 200;
+/// Acquisition keeps this many exchanges for each server: two minutes at 8 polls a second.
+constexpr std::size_t kMaxAcquisitionSampleCount = 1024;
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
 /// The error of the last tracked slope grows with the downtime at this rate.
@@ -23,91 +26,85 @@ constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
 constexpr double kMaxCalibratedSlopeErrorPpm = 30;
 /// The spread of fewer than about this many delays can be small by chance.
 constexpr double kReliableSampleCount = 10;
-/// Without a calibration, the slope of one direction alone has this weight.
-constexpr double kSingleEdgeWeight = 0.1;
 /// Servers that may all be liars move a calibrated slope by at most this.
 constexpr double kMaxUnconfirmedChangePpm = 1;
 /// Without levels, the earlier clock's offset is as unknown as this.
 constexpr double kUnalignedErrorUs = 1e6;
 
-/// Returns the distance from the lowest of `values` to their lower quartile, or to the fourth.
-double find_edge_spread(std::vector<double>& values) {
-  std::ranges::sort(values);
-  return values[std::min(values.size() - 1, std::max<std::size_t>(3, values.size() / 4))] -
-         values[0];
+struct DelayPoint {
+  double time_s;
+  double delay_us;
+};
+
+double compute_slope_ppm(DelayPoint first, DelayPoint second) {
+  return (second.delay_us - first.delay_us) / (second.time_s - first.time_s);
 }
 
-/// Returns the slope of the lower convex hull of the delays at the middle of their period.
-double find_hull_slope(std::span<const Sample> samples, std::size_t direction) {
-  const auto get_slope = [direction](const Sample* first, const Sample* second) {
-    return (second->delays_us[direction] - first->delays_us[direction]) /
-           (second->time_s - first->time_s);
-  };
-  std::vector<const Sample*> hull{&samples.front()};
+std::vector<DelayPoint> find_lower_hull(std::span<const Sample> samples, std::size_t direction) {
+  std::vector<DelayPoint> hull;
   for (const Sample& sample : samples) {
-    if (sample.time_s <= hull.back()->time_s) {
+    const DelayPoint point{sample.time_s, sample.delays_us[direction]};
+    if (!hull.empty() && point.time_s <= hull.back().time_s) {
       continue;
     }
-    while (hull.size() > 1 &&
-           get_slope(hull.end()[-2], hull.back()) >= get_slope(hull.back(), &sample)) {
+    while (hull.size() > 1 && compute_slope_ppm(hull.end()[-2], hull.back()) >=
+                                  compute_slope_ppm(hull.back(), point)) {
       hull.pop_back();
     }
-    hull.push_back(&sample);
+    hull.push_back(point);
   }
-  const double middle_s = (samples.front().time_s + samples.back().time_s) / 2;
-  const auto later =
-      std::ranges::lower_bound(hull.begin() + 1, hull.end() - 1, middle_s, {}, &Sample::time_s);
-  return get_slope(later[-1], *later);
+  return hull;
 }
 
-UncertainValue fit_edge_slope(std::span<const Sample> samples, std::size_t direction,
-                              bool is_calibrated, const Parameters& parameters) {
-  if (samples.size() < (is_calibrated ? 3U : 2U) ||
-      samples.back().time_s <= samples.front().time_s) {
+/// Returns the sum of both directions' lowest delays, as a clock with `slope_ppm` measures them.
+double find_margin_us(const std::array<std::vector<DelayPoint>, 2>& hulls, double slope_ppm) {
+  std::array lowest_us{kInfinity, kInfinity};
+  for (const std::size_t direction : kDirections) {
+    for (const auto [time_s, delay_us] : hulls[direction]) {
+      lowest_us[direction] = std::min(lowest_us[direction],
+                                      delay_us - kDirectionSigns[direction] * slope_ppm * time_s);
+    }
+  }
+  return lowest_us[kForward] + lowest_us[kReverse];
+}
+
+/// Returns the slope of the line that separates requests from replies with the maximum margin. No
+/// exchange needs to be unqueued in both directions. The error covers the slopes whose margin is
+/// smaller by what may be queueing: the median round trip's excess, and at most half of the margin.
+UncertainValue fit_margin_slope(std::span<const Sample> samples, const Parameters& parameters) {
+  const std::array hulls{find_lower_hull(samples, kForward), find_lower_hull(samples, kReverse)};
+  if (hulls[kForward].size() < 2) {
     return {};
   }
-  const double slope_ppm = find_hull_slope(samples, direction);
-  std::vector<double> residuals_us;
-  residuals_us.reserve(samples.size());
-  for (const Sample& sample : samples) {
-    residuals_us.push_back(sample.delays_us[direction] -
-                           slope_ppm * (sample.time_s - samples.front().time_s));
+  std::pair best{-kInfinity, 0.0};
+  for (const std::size_t direction : kDirections) {
+    for (std::size_t index = 1; index < hulls[direction].size(); ++index) {
+      const double slope_ppm =
+          kDirectionSigns[direction] *
+          compute_slope_ppm(hulls[direction][index - 1], hulls[direction][index]);
+      best = std::max(best, {find_margin_us(hulls, slope_ppm), slope_ppm});
+    }
   }
-  // A few delays are better than no calibration, but must not overrule one.
-  const double scarcity = kReliableSampleCount / static_cast<double>(samples.size());
-  const double min_spread_us =
-      parameters.min_noise_us * (1 + (is_calibrated ? square(scarcity) : scarcity));
-  return {kDirectionSigns[direction] * slope_ppm,
-          2 * (find_edge_spread(residuals_us) + min_spread_us) /
-              (samples.back().time_s - samples.front().time_s)};
-}
-
-/// Returns the largest slope that one step of the midpoint, at a constant round trip, can fake.
-double find_step_slope_ppm(std::span<const Sample> samples, double slope_ppm) {
-  double step_us = 0;
-  for (std::size_t index = 1; index < samples.size(); ++index) {
-    const Sample& previous = samples[index - 1];
-    const double drift_us = slope_ppm * (samples[index].time_s - previous.time_s);
-    const double forward_us =
-        samples[index].delays_us[kForward] - previous.delays_us[kForward] - drift_us;
-    const double reverse_us =
-        samples[index].delays_us[kReverse] - previous.delays_us[kReverse] + drift_us;
-    step_us =
-        std::max({step_us, std::min(forward_us, -reverse_us), std::min(-forward_us, reverse_us)});
+  const auto [margin_us, slope_ppm] = best;
+  std::vector<double> round_trips_us(samples.size());
+  std::ranges::transform(samples, round_trips_us.begin(), &Sample::get_round_trip_us);
+  std::ranges::nth_element(round_trips_us, round_trips_us.begin() + std::ssize(samples) / 2);
+  const double min_margin_us =
+      margin_us -
+      std::min(std::abs(margin_us) / 2, round_trips_us[samples.size() / 2] - margin_us) -
+      parameters.min_noise_us * (1 + kReliableSampleCount / static_cast<double>(samples.size()));
+  double min_ppm = -kInfinity;
+  double max_ppm = kInfinity;
+  for (const DelayPoint& request : hulls[kForward]) {
+    for (const DelayPoint& reply : hulls[kReverse]) {
+      const double limit_ppm =
+          compute_slope_ppm({reply.time_s, min_margin_us - reply.delay_us}, request);
+      min_ppm = request.time_s < reply.time_s ? std::max(min_ppm, limit_ppm) : min_ppm;
+      max_ppm = request.time_s > reply.time_s ? std::min(max_ppm, limit_ppm) : max_ppm;
+    }
   }
-  return 2 * step_us / (samples.back().time_s - samples.front().time_s);
-}
-
-/// Returns the largest slope that the typical queueing of `samples` can fake.
-double find_queueing_slope_ppm(std::span<const Sample> samples) {
-  std::vector<double> round_trips_us;
-  round_trips_us.reserve(samples.size());
-  for (const Sample& sample : samples) {
-    round_trips_us.push_back(sample.delays_us[kForward] + sample.delays_us[kReverse]);
-  }
-  std::ranges::sort(round_trips_us);
-  return (round_trips_us[samples.size() / 2] - round_trips_us[0]) /
-         (samples.back().time_s - samples.front().time_s);
+  return {slope_ppm,
+          2 * parameters.error_share * std::max(max_ppm - slope_ppm, slope_ppm - min_ppm)};
 }
 
 /// Returns `fitted_ppm` if more servers than may lie can tell it from `prior_ppm` and prefer it.
@@ -138,23 +135,11 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples, Uncer
   consensus.add_voter({std::clamp(prior_ppm.value, min_ppm, max_ppm), prior_ppm.error});
   std::vector<UncertainValue> server_slopes_ppm(samples.size());
   for (std::size_t index = 0; index < samples.size(); ++index) {
-    const UncertainValue forward =
-        fit_edge_slope(samples[index], kForward, is_calibrated, parameters);
-    const UncertainValue reverse =
-        fit_edge_slope(samples[index], kReverse, is_calibrated, parameters);
-    if (!forward.is_known()) {
-      continue;
+    // Two exchanges cannot tell a slope from a step, so they must not overrule a calibration.
+    if (!is_calibrated || samples[index].size() > 2) {
+      server_slopes_ppm[index] = fit_margin_slope(samples[index], parameters);
+      consensus.add_voter(server_slopes_ppm[index]);
     }
-    // A changing queue makes the two edges differ, and either can be the one that it tilts.
-    const double mean_ppm = (forward.value + reverse.value) / 2;
-    const UncertainValue mean{
-        mean_ppm,
-        find_queueing_slope_ppm(samples[index]) + find_step_slope_ppm(samples[index], mean_ppm) +
-            (std::abs(forward.value - reverse.value) + forward.error + reverse.error) / 2};
-    server_slopes_ppm[index] = mean;
-    // One sharp edge is better than nothing, but it must not overrule a calibration.
-    const UncertainValue sharper = std::ranges::min(forward, reverse, {}, &UncertainValue::error);
-    consensus.add_voter(mean, !is_calibrated ? sharper : UncertainValue{}, kSingleEdgeWeight);
   }
   UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
   if (is_calibrated && min_ppm <= prior_ppm.value && prior_ppm.value <= max_ppm) {
@@ -164,7 +149,7 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples, Uncer
 }
 
 /// Returns the lowest delays of `samples`, as a clock with `slope_ppm` measures them at `time_s`.
-Block acquire_block(std::span<const Sample> samples, double time_s, UncertainValue slope_ppm) {
+Block acquire_block(std::span<const Sample> samples, double time_s, double slope_ppm) {
   Block block;
   if (samples.empty()) {
     return block;
@@ -174,20 +159,15 @@ Block acquire_block(std::span<const Sample> samples, double time_s, UncertainVal
   }
   for (const std::size_t direction : kDirections) {
     std::vector<double> delays_us;
-    double lowest_cost_us = kInfinity;
     for (const Sample& sample : samples) {
-      const double age_s = time_s - sample.time_s;
       delays_us.push_back(sample.delays_us[direction] +
-                          age_s * kDirectionSigns[direction] * slope_ppm.value);
-      // An old exchange counts only if the slope's error cannot explain its advantage.
-      if (const double cost_us = delays_us.back() + 2 * age_s * slope_ppm.error;
-          cost_us < lowest_cost_us) {
-        lowest_cost_us = cost_us;
-        block.delays_us[direction] = delays_us.back();
-      }
+                          (time_s - sample.time_s) * kDirectionSigns[direction] * slope_ppm);
     }
+    std::ranges::sort(delays_us);
+    block.delays_us[direction] = delays_us.front();
     if (static_cast<double>(samples.size()) >= kReliableSampleCount) {
-      block.jitters_us[direction] = static_cast<float>(find_edge_spread(delays_us));
+      const std::size_t quartile_index = std::max<std::size_t>(3, samples.size() / 4);
+      block.jitters_us[direction] = static_cast<float>(delays_us[quartile_index] - delays_us[0]);
     }
   }
   return block;
@@ -259,7 +239,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   // The stored exchanges are still valid for a clock that continues the earlier one.
   std::vector<Block> blocks(histories_.size());
   std::ranges::transform(samples, blocks.begin(), [&](const std::vector<Sample>& path_samples) {
-    return acquire_block(path_samples, origin.time_s, slope_ppm);
+    return acquire_block(path_samples, origin.time_s, slope_ppm.value);
   });
   const UncertainValue phase_us =
       origin_ ? align_with_levels(blocks, clock_.get_paths(), *parameters_) : UncertainValue{0, 0};
@@ -284,7 +264,14 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
     return path_samples.size() >= kAcquisitionSampleCount &&
            path_samples.back().time_s - path_samples.front().time_s >= kAcquisitionDurationS;
   };
-  if (votes_.has_quorum(is_complete) ||
+  // The levels of the local clock settle only slowly while no exchange is unqueued in both
+  // directions, so the batch fit is more precise.
+  const auto is_congested = [&](std::size_t index) {
+    const auto [forward_us, reverse_us] = blocks[index].delays_us;
+    return blocks[index].round_trip_us > forward_us + reverse_us + kCongestionUs;
+  };
+  if ((votes_.has_quorum(is_complete) &&
+       (acquired_s > kMaxAcquisitionDurationS || !votes_.has_quorum(is_congested))) ||
       first_exchanges_.size() == kMaxAcquisitionSampleCount * histories_.size()) {
     drift_variance_us2_ = drift_variance_us2;
     start_tracking(origin,

@@ -139,7 +139,10 @@ Estimate PointEstimator::update_estimate(const Bound& bound) {
     const double limited_ppb =
         clamp_number(estimate.rate.ppb, served_rate_->rate.ppb - max_change_ppb,
                      served_rate_->rate.ppb + max_change_ppb);
-    estimate.rate.ppb = clamp_number(limited_ppb, bound.min_rate.ppb, bound.max_rate.ppb);
+    const double served_ppb = clamp_number(limited_ppb, bound.min_rate.ppb, bound.max_rate.ppb);
+    // The carried slope error is that of the local clock, which the served rate now lags.
+    carried_limits_.slope_error_ppm += 1e-3 * std::abs(estimate.rate.ppb - served_ppb);
+    estimate.rate.ppb = served_ppb;
   }
   if (served_rate_ || (is_tracking_ && baseline_ && baseline_->span_s > kRateSettlingS)) {
     served_rate_ = {bound.counter, estimate.rate};

@@ -62,6 +62,10 @@ struct Sample {
   double phase_us = 0;
   /// The server's maximum error.
   double root_distance_us = 0;
+
+  [[nodiscard]] double get_round_trip_us() const {
+    return delays_us[kForward] + delays_us[kReverse];
+  }
 };
 
 }  // namespace curlew::point
