@@ -40,6 +40,25 @@ TEST_F(LocalClockTest, LevelFollowsAnUnreportedStepOnlyIfItLasts) {
   EXPECT_NEAR(get_forward_level().get_level_us(), 120, 2);
 }
 
+TEST(DelayLevelTest, SettlesAfterAStepOnlyOnDelaysThatAgree) {
+  DelayLevel level;
+  const auto add_block = [&](double delay_us, bool has_stepped = false) {
+    level.open_block({.min_us = delay_us, .has_stepped = has_stepped}, kDefaultParameters);
+    level.close_block(0, false, kDefaultParameters);
+  };
+  for (int index = 0; index < 20; ++index) {
+    add_block(20);
+  }
+  add_block(700, true);
+  for (const double delay_us : {400, 900, 550, 300}) {
+    add_block(delay_us);
+  }
+  EXPECT_NEAR(level.get_level_us(), 20, 1);
+  add_block(301);
+  add_block(302);
+  EXPECT_NEAR(level.get_level_us(), 300, 2);
+}
+
 TEST_F(LocalClockTest, NoiseEndsWithTheCongestion) {
   add_blocks(200, 20, 20, 1000);
   EXPECT_GT(get_forward_level().get_noise_us(), 100);

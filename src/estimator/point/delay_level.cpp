@@ -12,6 +12,8 @@ namespace {
 
 /// The spread of the three lowest blocks needs this many.
 constexpr std::size_t kSettlingBlockCount = 3;
+/// After a step, a spread of this many times the noise is that of a queue, which has no level.
+constexpr double kMaxSettledSpreadRatio = 15;
 
 }  // namespace
 
@@ -34,7 +36,7 @@ void DelayLevel::open_block(const DelayStatistics& delays, const Parameters& par
   }
 }
 
-void DelayLevel::update_edge(const Parameters& parameters) {
+double DelayLevel::update_edge(const Parameters& parameters) {
   window_us_[block_count_++ % kWindowBlockCount] = std::exchange(block_min_us_, kInfinity);
   const std::size_t size = select_min(block_count_, kWindowBlockCount);
   LowestValues lowest;
@@ -58,6 +60,7 @@ void DelayLevel::update_edge(const Parameters& parameters) {
     jitter_us_ = select_min(jitter_us_, parameters.max_spread_ratio * max_noise_us);
   }
   edge_us_ = lowest.first + parameters.spread_share * noise_us_ * filled_share;
+  return lowest.third - lowest.first;
 }
 
 void DelayLevel::move_level(double shift_us, const Parameters& parameters) {
@@ -70,10 +73,10 @@ void DelayLevel::move_level(double shift_us, const Parameters& parameters) {
 void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
                              const Parameters& parameters) {
   const double block_excess_us = get_block_excess_us();
-  update_edge(parameters);
+  const double spread_us = update_edge(parameters);
   const double noise_us = noise_us_ + parameters.min_noise_us;
   if (!has_level_ || is_settling_) {
-    if (block_count_ >= kSettlingBlockCount) {
+    if (block_count_ >= kSettlingBlockCount && spread_us < kMaxSettledSpreadRatio * noise_us) {
       is_settling_ = false;
       if (!has_level_ || std::abs(get_edge_excess_us()) > parameters.residual_scale * noise_us) {
         adopt_edge(parameters);

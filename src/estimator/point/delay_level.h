@@ -54,7 +54,8 @@ class DelayLevel {
   static constexpr std::size_t kWindowBlockCount = 8;
 
  private:
-  void update_edge(const Parameters& parameters);
+  /// Returns the spread of the three lowest blocks of the window.
+  double update_edge(const Parameters& parameters);
   void move_level(double shift_us, const Parameters& parameters);
 
   double block_min_us_ = kInfinity;
