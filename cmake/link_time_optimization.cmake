@@ -7,7 +7,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_BUILD_TYPE STREQUAL Release
   # Vector loads of pairs that were stored as scalars stall store forwarding. No result changes.
   set(tuning_options -fno-tree-slp-vectorize --param=max-inline-insns-auto=150
                      --param=max-inline-insns-single=400 --param=inline-unit-growth=200)
-  foreach(name bound estimator host ntp point sim simulate)
+  foreach(name bound estimator host ntp point polling sim simulate)
     target_compile_options(curlew_${name} PRIVATE -flto -ffat-lto-objects ${tuning_options})
     target_link_options(curlew_${name} INTERFACE "$<IF:${is_bench},-flto=auto;${tuning_options},-fno-lto>")
   endforeach()
