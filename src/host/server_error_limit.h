@@ -31,7 +31,10 @@ class ServerErrorLimit {
     const Duration distance = measurement.has_fine_root_distance
                                   ? measurement.root_distance
                                   : std::max(measurement.root_distance, kRootDistanceResolution);
-    return max_error ? apply_max_error(measurement, distance, *max_error, now) : distance;
+    // The chrony feed adds an error that no healthy state of the server removes.
+    return max_error && !measurement.is_fed_by_curlew
+               ? apply_max_error(measurement, distance, *max_error, now)
+               : distance;
   }
 
   /// Returns the lowest root distance of a server that has shown an update from its reference.

@@ -9,8 +9,9 @@ import pytest
 from chrony import KEY_FILE_TEXT, read_chronyd_warnings
 from curlew_daemon import Host
 from curlew_server import start_curlew_server
-from programs import find_free_port, run_program
-from scripted_server import get_addresses, start_scripted_servers
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import build_command, find_free_port, run_program
+from scripted_server import ScriptedServer, get_addresses, start_scripted_servers
 
 FAST_POLLS = 'poll_interval = "100ms"'
 HEX_KEY = "4a" * 16
@@ -64,6 +65,22 @@ def test_declarations_hold_for_the_shortest_route_and_can_be_included(tmp_path: 
         json.loads(host.run_control("check-config", host.config_path, "--json").stdout)["advice"]
         == ""
     )
+
+
+@requires_mount_namespace
+def test_lower_root_distance_of_another_address_is_no_update(tmp_path: Path) -> None:
+    (tmp_path / "hosts").write_text("127.0.0.1 time.invalid\n127.0.0.2 time.invalid\n")
+    (tmp_path / "nsswitch.conf").write_text("hosts: files\n")
+    (tmp_path / "host.conf").write_text("multi on\n")
+    mounts = {path: Path("/etc") / path.name for path in tmp_path.iterdir()}
+    with ScriptedServer() as first, ScriptedServer("127.0.0.2", first.port) as second:
+        first.header = first.header._replace(root_dispersion=20)
+        second.header = second.header._replace(root_dispersion=40)
+        table = f'server = [{{address = "time.invalid:{first.port}", max_error = "5us"}}]'
+        host = Host(tmp_path, [], f"{FAST_POLLS}\n{table}")
+        command = build_command("curlewctl", "survey", host.config_path, "--duration=2s", "--json")
+        (server,) = json.loads(run_program(*wrap_in_mounts(mounts, command)).stdout)["servers"]
+    assert server["root_distance_ns"] == pytest.approx(20e9 / 2**16, abs=1000)
 
 
 def test_path_behind_a_standing_queue_gets_no_proposal(tmp_path: Path) -> None:

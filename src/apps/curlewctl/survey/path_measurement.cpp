@@ -74,6 +74,7 @@ class PathProbe {
         reply_timeout_(config.poll_interval) {
     if (auto addresses = resolve_addresses(server_.address)) {
       addresses_ = std::move(*addresses);
+      error_limits_.resize(addresses_.size());
     } else {
       output_.errors[server_index_] = addresses.error().message;
     }
@@ -125,6 +126,10 @@ class PathProbe {
            train_index % kOpenPortCount;
   }
 
+  [[nodiscard]] std::size_t get_address_index(std::uint32_t train_index) const {
+    return get_port_index(train_index) % error_limits_.size();
+  }
+
   /// Also sets `nts_client_`. Returns std::nullopt while that has no keys.
   std::optional<SocketAddress> select_destination(std::size_t address_index) {
     if (!server_.nts) {
@@ -152,7 +157,7 @@ class PathProbe {
     train_start_times_.push_back(now);
     std::unique_ptr<ClientTransport>& transport = transports_.at(train_index % kOpenPortCount);
     const std::optional<SocketAddress> destination =
-        select_destination(get_port_index(train_index) % addresses_.size());
+        select_destination(get_address_index(train_index));
     if (!destination) {
       transport = nullptr;
     } else if (train_index / kOpenPortCount % kTrainsPerPort == 0) {
@@ -226,15 +231,15 @@ class PathProbe {
   void add_exchange(const Measurement& measurement) {
     const CounterTime departure = to_counter_time(measurement.counter_send);
     const CounterTime arrival = to_counter_time(measurement.counter_receive);
-    const auto max_error = measurement.is_fed_by_curlew ? std::nullopt : server_.max_error;
     // An interleaved reply may complete an exchange of the previous train.
     const auto train_index =
         static_cast<std::uint32_t>(std::ranges::upper_bound(train_start_times_.begin() + 1,
                                                             train_start_times_.end(), departure) -
                                    train_start_times_.begin() - 1);
+    ServerErrorLimit& error_limit = error_limits_[get_address_index(train_index)];
     output_.exchanges.push_back(
         {{server_index_, departure, measurement.server_receive, measurement.server_transmit,
-          arrival, error_limit_.limit_error(measurement, max_error, arrival)},
+          arrival, error_limit.limit_error(measurement, server_.max_error, arrival)},
          train_index,
          get_port_index(train_index)});
   }
@@ -247,8 +252,9 @@ class PathProbe {
   PathMeasurements& output_;
   ClientAssociation association_;
   SecureNonceSource nonce_source_;
-  ServerErrorLimit error_limit_;
   std::vector<SocketAddress> addresses_;
+  /// By address index, because the addresses may be different machines.
+  std::vector<ServerErrorLimit> error_limits_;
   /// By address index; empty without NTS.
   std::vector<std::shared_ptr<NtsClient>> nts_clients_;
   std::array<std::unique_ptr<ClientTransport>, kOpenPortCount> transports_;
