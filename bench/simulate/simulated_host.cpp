@@ -140,10 +140,9 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
     const CounterTime due = std::max(scheduler.get_next_due(), CounterTime{Duration{now_counter_}});
     const CounterTicks send_counter = due.time_since_epoch().count();
     send_time = counter_.find_time(send_counter, send_time);
-    if (const DuePoll poll = scheduler.take_due_poll(due); !poll.is_skipped) {
-      network_.plan_request(poll, scheduler.get_plan(poll.server_index).is_paired, send_counter,
-                            send_time);
-    }
+    const DuePoll poll = scheduler.take_due_poll(due);
+    network_.plan_request(poll, scheduler.get_plan(poll.server_index).is_paired, send_counter,
+                          send_time);
   }
 }
 

@@ -15,7 +15,7 @@ int get_leap_direction(LeapIndicator leap) {
 
 void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
   ServerState& server = servers.get_server(poll.server_index);
-  if (!poll.is_skipped && servers.admit_request(poll.server_index, poll.kind, counter_time)) {
+  if (servers.admit_request(poll.server_index, poll.kind, counter_time)) {
     if (poll.is_urgent) {
       server.association.skip_interleaved_mode();
     }

@@ -36,6 +36,20 @@ TEST(PollSchedulerTest, EachRoundPollsEachServerOnce) {
   }
 }
 
+TEST(PollSchedulerTest, HalvedServersAreDueInEverySecondRound) {
+  PollScheduler scheduler(6, 1s, 1, {});
+  for (std::size_t server_index = 0; server_index < 5; ++server_index) {
+    scheduler.set_plan(server_index, {.is_halved = true}, {});
+  }
+  std::vector<int> poll_counts(6);
+  for (int poll_index = 0; poll_index < 700; ++poll_index) {
+    ++poll_counts.at(scheduler.take_due_poll(scheduler.get_next_due()).server_index);
+  }
+  for (std::size_t server_index = 0; server_index < 6; ++server_index) {
+    EXPECT_NEAR(poll_counts[server_index], server_index < 5 ? 100 : 200, 1) << server_index;
+  }
+}
+
 TEST(PollSchedulerTest, CompensatesTheBurstAndLeavesNoLongGap) {
   for (std::size_t server_count = 1; server_count <= 16; ++server_count) {
     const std::vector<Duration> times = collect_polls(server_count, server_count, 100s);

@@ -37,7 +37,7 @@ class RouteSelectionTest : public HostFixture, public testing::WithParamInterfac
     server.forward_delay = 100us + member_delays[forward_member] + latency;
     server.reverse_delay = 100us + member_delays[reverse_member] + latency;
     server.is_reachable = forward_member != dead_member && reverse_member != dead_member &&
-                          (server_index != 0 || flow_id >= first_working_flow);
+                          (server_index != 0 || !blocked_flows.contains(flow_id));
     ++request_count;
     lost_count += server.is_reachable ? 0 : 1;
     first_member_count += forward_member == 0 || reverse_member == 0 ? 1 : 0;
@@ -59,7 +59,8 @@ class RouteSelectionTest : public HostFixture, public testing::WithParamInterfac
   std::array<Duration, kMemberCount> member_delays{};
   std::optional<std::size_t> dead_member;
   Duration wakeup_delay{};
-  FlowId first_working_flow = 0;
+  /// Of the first server.
+  std::set<FlowId> blocked_flows;
   std::map<std::pair<std::size_t, FlowId>, std::pair<std::size_t, std::size_t>> flow_members;
   std::array<UnixTime, 6> last_request_times{};
   int request_count = 0;
@@ -103,7 +104,11 @@ TEST_P(RouteSelectionTest, GetsPastADeadMember) {
 
 TEST_P(RouteSelectionTest, SilentServerGetsANewPort) {
   synchronize_host();
-  first_working_flow = std::prev(flow_members.lower_bound({1, 0}))->first.second + 1;
+  for (const auto& [key, members] : flow_members) {
+    if (key.first == 0) {
+      blocked_flows.insert(key.second);
+    }
+  }
   const std::uint64_t exchange_count = get_status().servers[0].exchange_count;
   run_for(20s);
   EXPECT_GT(get_status().servers[0].exchange_count, exchange_count + 3);
@@ -118,14 +123,19 @@ TEST_P(RouteSelectionTest, QuietPathOpensFewPortsAndSendsFewPairs) {
   EXPECT_NEAR(request_count, 6 * 645, 12);
 }
 
-TEST_P(RouteSelectionTest, SufficientBoundGetsOnePairInFourPolls) {
+TEST_P(RouteSelectionTest, SufficientBoundGetsThreeRequestsInEverySecondInterval) {
   wakeup_delay = 5us;
   for (ServerSettings& server : settings.servers) {
     server.max_error = 1us;
   }
   synchronize_host();
-  EXPECT_LT(measure_bound_us(5min), 20);
-  EXPECT_NEAR(request_count, 6 * 375, 12);
+  EXPECT_LT(measure_bound_us(5min), 10);
+  EXPECT_NEAR(request_count, 6 * 450, 12);
+  EXPECT_EQ(get_status().servers[0].poll_interval, 2s);
+
+  member_delays.fill(30us);
+  run_for(3min);
+  EXPECT_EQ(get_status().servers[0].poll_interval, 1s);
 }
 
 TEST_P(RouteSelectionTest, PairsRemoveTheWakeupDelayUnlessTheRateIsFixed) {

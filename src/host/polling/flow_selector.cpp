@@ -29,8 +29,8 @@ double FlowSelector::Flow::get_cost_us(std::size_t direction_index) const {
 }
 
 FlowSelector::FlowSelector() {
-  for (Flow& flow : flows_) {
-    flow.id = next_flow_id_++;
+  for (FlowId index = 0; index < kFlowCount; ++index) {
+    flows_[index].id = index;
   }
 }
 
@@ -87,15 +87,15 @@ ByDirection<std::optional<double>> FlowSelector::add_sample(FlowId flow_id,
 }
 
 FlowSelector::Flow* FlowSelector::find_flow(FlowId flow_id) {
-  const auto flow = std::ranges::find(flows_, flow_id, &Flow::id);
-  return flow == flows_.end() ? nullptr : &*flow;
+  Flow& flow = flows_[flow_id % kFlowCount];
+  return flow.id == flow_id ? &flow : nullptr;
 }
 
 bool FlowSelector::is_preferred(std::size_t flow_index) const {
   return flow_index == preferred_indexes_[0] || flow_index == preferred_indexes_[1];
 }
 
-std::size_t FlowSelector::select_probe_index() {
+std::size_t FlowSelector::find_worst_index() const {
   std::size_t worst_index = kFlowCount;
   for (std::size_t index = 0; index < kFlowCount; ++index) {
     if (!is_preferred(index) &&
@@ -103,9 +103,17 @@ std::size_t FlowSelector::select_probe_index() {
       worst_index = index;
     }
   }
-  if (++probe_count_ % kProbesPerReplacement == 0 || flows_[worst_index].is_dead()) {
-    flows_[worst_index] = {.id = next_flow_id_++};
-    return worst_index;
+  return worst_index;
+}
+
+std::size_t FlowSelector::select_probe_index() {
+  const bool is_replacement_due = ++probe_count_ % kProbesPerReplacement == 0;
+  if (is_replacement_due || std::ranges::any_of(flows_, &Flow::is_dead)) {
+    const std::size_t worst_index = find_worst_index();
+    if (is_replacement_due || flows_[worst_index].is_dead()) {
+      flows_[worst_index] = {.id = flows_[worst_index].id + FlowId{kFlowCount}};
+      return worst_index;
+    }
   }
   do {
     probe_index_ = (probe_index_ + 1) % kFlowCount;

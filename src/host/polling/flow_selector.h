@@ -36,6 +36,7 @@ class FlowSelector {
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
 
   struct Flow {
+    /// Modulo kFlowCount, it is the index in `flows_`.
     FlowId id = 0;
     int consecutive_loss_count = 0;
     /// The lowest delays of the current block of polls, and of it and the previous block.
@@ -54,6 +55,8 @@ class FlowSelector {
 
   [[nodiscard]] Flow* find_flow(FlowId flow_id);
   [[nodiscard]] bool is_preferred(std::size_t flow_index) const;
+  /// Among the flows that are not preferred.
+  [[nodiscard]] std::size_t find_worst_index() const;
   [[nodiscard]] std::size_t select_probe_index();
   void update_preferred_flows();
 
@@ -63,7 +66,6 @@ class FlowSelector {
   std::size_t probe_index_ = 0;
   std::size_t poll_count_ = 0;
   std::size_t probe_count_ = 0;
-  FlowId next_flow_id_ = 0;
   /// Whether a cost has changed since `preferred_indexes_` was set.
   bool has_changed_ = false;
 };

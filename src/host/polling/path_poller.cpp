@@ -16,8 +16,12 @@ PollPlan PathPoller::get_plan() const {
   const int request_count =
       was_last_request_lost_ && is_reply_outstanding_ ? 1 : rate_controller_.get_request_count();
   const bool is_paired = request_count > 1 && is_pair_due_;
+  // If only the requests that find the host awake matter, fewer and longer polls give a narrower
+  // bound for less CPU time.
+  const bool is_idle =
+      is_paired && request_count == 2 && is_bound_sufficient_ && pair_policy_.is_beneficial();
   return {.poll_count = is_paired ? request_count / 2 : request_count,
-          .is_halved = rate_controller_.is_rate_halved(),
+          .is_halved = is_idle || rate_controller_.is_rate_halved(),
           .is_paired = is_paired};
 }
 
@@ -31,12 +35,13 @@ bool PathPoller::skip_regular_poll() {
 }
 
 void PathPoller::start_interval() {
-  is_pair_due_ = pair_policy_.is_pair_due(is_bound_sufficient_);
+  is_pair_due_ = pair_policy_.is_pair_due();
   rate_controller_.start_interval(is_pair_due_ ? 2 : 1);
 }
 
 FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, CounterTime now) {
-  FlowId flow_id = requests_[last_request_index_ % requests_.size()].flow_id;
+  const Request& previous = requests_[last_request_index_ % requests_.size()];
+  FlowId flow_id = previous.flow_id;
   if (is_reply_outstanding_) {
     flow_selector_.record_loss(flow_id);
     lossy_end_index_ = request_index + kLossMemoryRequestCount;
@@ -50,17 +55,18 @@ FlowId PathPoller::start_request(std::uint64_t request_index, RequestKind kind, 
   if (kind == RequestKind::kRegular) {
     start_interval();
   }
-  const bool has_follow_up = kind != RequestKind::kFollowUp && get_plan().is_paired;
+  int follow_up_count = previous.follow_up_count - 1;
   if (kind != RequestKind::kFollowUp) {
     flow_id = flow_selector_.select_flow();
-    pair_policy_.record_poll(has_follow_up);
+    follow_up_count = get_plan().get_follow_up_count();
+    pair_policy_.record_poll(follow_up_count > 0);
   }
   last_request_index_ = request_index;
   requests_[request_index % requests_.size()] = {.index = request_index,
                                                  .send_time = now,
                                                  .flow_id = flow_id,
                                                  .kind = kind,
-                                                 .has_follow_up = has_follow_up};
+                                                 .follow_up_count = follow_up_count};
   return flow_id;
 }
 
@@ -78,7 +84,7 @@ bool PathPoller::record_reply(std::uint64_t request_index, std::optional<Counter
     return false;
   }
   is_reply_outstanding_ = false;
-  return request->has_follow_up && rate_controller_.get_request_count() > 1;
+  return request->follow_up_count > 0 && rate_controller_.get_request_count() > 1;
 }
 
 void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& exchange,
@@ -91,7 +97,8 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
   is_bound_sufficient_ = sample.is_bound_sufficient();
   request->round_trip_us = sample.get_round_trip_us();
   if (const Request* const first = find_request(request_index - 1);
-      request->kind == RequestKind::kFollowUp && first != nullptr && first->round_trip_us) {
+      request->kind == RequestKind::kFollowUp && first != nullptr &&
+      first->kind != RequestKind::kFollowUp && first->round_trip_us) {
     pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
   }
   if (request->kind != RequestKind::kFollowUp) {
@@ -100,7 +107,7 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
     rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());
   }
   auto queue_delays_us = flow_selector_.add_sample(request->flow_id, sample);
-  if (request->has_follow_up) {
+  if (request->kind != RequestKind::kFollowUp && request->follow_up_count > 0) {
     // The time that the host takes to wake up is no queue.
     queue_delays_us = {};
   }

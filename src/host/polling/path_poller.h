@@ -54,7 +54,8 @@ class PathPoller {
     CounterTime send_time;
     FlowId flow_id = 0;
     RequestKind kind = RequestKind::kRegular;
-    bool has_follow_up = false;
+    /// The further requests of its poll.
+    int follow_up_count = 0;
     std::optional<double> round_trip_us;
   };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <span>
 
 namespace curlew {
 namespace {
@@ -42,20 +43,15 @@ DuePoll PollScheduler::take_due_poll(CounterTime now) {
   }
   if (next_extra_due_ < next_due_) {
     const std::size_t server_index =
-        std::ranges::min_element(extra_due_times_) - extra_due_times_.begin();
+        std::ranges::find(extra_due_times_, next_extra_due_) - extra_due_times_.begin();
     schedule_extra_poll(server_index, now);
     return {server_index, RequestKind::kExtra};
   }
-  // Even indexes come first. Adjacent servers, which usually share a site, are half a round apart.
-  const std::int64_t modulus = (server_count_ - 1) | 1;
-  const std::int64_t server_index = 2 * order_index_ - (2 * order_index_ >= modulus ? modulus : 0);
-  order_index_ = order_index_ + 1 == server_count_ ? 0 : order_index_ + 1;
-  regular_poll_times_[server_index] = now;
-  poll_parities_[server_index].flip();
-  const DuePoll poll{static_cast<std::size_t>(server_index), RequestKind::kRegular,
-                     plans_[server_index].is_halved && poll_parities_[server_index],
-                     plans_[server_index].is_halved || is_burst_round_};
-  if (plans_[server_index].poll_count > 1) {
+  const std::size_t server_index = take_slot(now);
+  const PollPlan& plan = plans_[server_index];
+  const DuePoll poll{server_index, RequestKind::kRegular,
+                     (plan.is_halved && !plan.is_paired) || is_burst_round_};
+  if (plan.poll_count > 1) {
     schedule_extra_poll(server_index, now);
   }
 
@@ -64,11 +60,34 @@ DuePoll PollScheduler::take_due_poll(CounterTime now) {
     start_burst(now);
     return poll;
   }
+  schedule_next_slot(now);
+  // A slot without a poll needs no wake-up.
+  while (plans_[get_slot_server_index()].is_halved && !poll_parities_[get_slot_server_index()]) {
+    static_cast<void>(take_slot(next_due_));
+    schedule_next_slot(now);
+  }
+  return poll;
+}
+
+std::size_t PollScheduler::get_slot_server_index() const {
+  // Even indexes come first. Adjacent servers, which usually share a site, are half a round apart.
+  const std::int64_t modulus = (server_count_ - 1) | 1;
+  return 2 * order_index_ - (2 * order_index_ >= modulus ? modulus : 0);
+}
+
+std::size_t PollScheduler::take_slot(CounterTime time) {
+  const std::size_t server_index = get_slot_server_index();
+  order_index_ = order_index_ + 1 == server_count_ ? 0 : order_index_ + 1;
+  regular_poll_times_[server_index] = time;
+  poll_parities_[server_index].flip();
+  return server_index;
+}
+
+void PollScheduler::schedule_next_slot(CounterTime now) {
   if (--remaining_slot_count_ == 0) {
     start_round();
   }
   schedule_slot(std::max(slot_end_, now));
-  return poll;
 }
 
 void PollScheduler::start_burst(CounterTime now) {
@@ -88,7 +107,7 @@ void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime no
   const std::int64_t poll_index = (now - start) / interval + 1;
   extra_due_times_[server_index] =
       now >= start && poll_index < poll_count ? start + poll_index * interval : CounterTime::max();
-  next_extra_due_ = std::ranges::min(extra_due_times_);
+  next_extra_due_ = std::ranges::min(std::span(extra_due_times_).first(server_count_));
 }
 
 void PollScheduler::start_round() {

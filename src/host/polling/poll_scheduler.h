@@ -16,9 +16,8 @@ namespace curlew {
 struct DuePoll {
   std::size_t server_index = 0;
   RequestKind kind = RequestKind::kRegular;
-  /// Whether the server's plan leaves out this poll.
-  bool is_skipped = false;
-  /// Whether the measurement cannot wait for the next poll: in a burst, or at half the rate.
+  /// Whether the measurement cannot wait for the next poll: in a burst, or at half the rate
+  /// without a follow-up.
   bool is_urgent = false;
 };
 
@@ -59,6 +58,10 @@ class PollScheduler {
 
  private:
   void schedule_extra_poll(std::size_t server_index, CounterTime now);
+  [[nodiscard]] std::size_t get_slot_server_index() const;
+  /// Returns the server of the current slot, and advances the polling order.
+  std::size_t take_slot(CounterTime time);
+  void schedule_next_slot(CounterTime now);
   void start_round();
   void schedule_slot(CounterTime slot_start);
   [[nodiscard]] double draw_fraction();
