@@ -31,9 +31,8 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
 bool Host::State::add_measurement(std::size_t server_index, const Measurement& measurement,
                                   CounterTime now) {
   ServerState& server = servers.get_server(server_index);
-  // The chrony feed adds an error that no healthy state of the server removes.
-  server.root_distance = server.error_limit.limit_error(
-      measurement, measurement.is_fed_by_curlew ? std::nullopt : server.settings.max_error, now);
+  server.root_distance =
+      server.error_limit.limit_error(measurement, server.settings.max_error, now);
   const CounterScale& scale = timekeeper.get_scale();
   const Exchange exchange{.server_index = server_index,
                           .counter_send = scale.to_counter_time(measurement.counter_send),
