@@ -27,6 +27,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
       const auto to_counter = [&](Duration time) {
         return CounterTime{time + round_to_duration(to_seconds(time) * kRate.ppb)};
       };
+      estimator.record_bound(bound_us);
       estimator.add_exchange({.counter_send = to_counter(now),
                               .server_receive = UnixTime{receive},
                               .server_transmit = UnixTime{transmit},
@@ -51,6 +52,7 @@ class ServerLoadTest : public testing::TestWithParam<Duration> {
   Duration now = 1h;
   Duration standing_delay{};
   Duration wakeup_delay{};
+  double bound_us = 1000;
   std::mt19937 random_engine{1};
 };
 
@@ -74,6 +76,15 @@ TEST_P(ServerLoadTest, StandingQueueFromTheStartIsRecognizedByItsFirstDip) {
   add_exchanges(1, 0);
   standing_delay = 2ms;
   EXPECT_EQ(add_exchanges(30, 2.0 / 3) > 1, GetParam() <= 60us);
+}
+
+TEST_P(ServerLoadTest, StartBehindAQueueAssumesCapacityOnlyOnceTheBoundIsWide) {
+  bound_us = 100;
+  EXPECT_EQ(add_exchanges(300, 0.5, 800us), 1);
+  bound_us = 300;
+  add_exchanges(1, 0.5, 800us);
+  bound_us = 100;
+  EXPECT_EQ(add_exchanges(30, 0.5, 800us) > 1, GetParam() <= 60us);
 }
 
 TEST_P(ServerLoadTest, ForwardNoiseIsNotTheLoadOfAServerThatUsuallySleeps) {

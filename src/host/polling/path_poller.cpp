@@ -102,6 +102,7 @@ void PathPoller::add_exchange(std::uint64_t request_index, const Exchange& excha
     pair_policy_.add_pair(*first->round_trip_us - *request->round_trip_us);
   }
   if (request->kind != RequestKind::kFollowUp) {
+    load_estimator_.record_bound(std::ranges::max(sample.bound_distances_us));
     load_estimator_.add_exchange(exchange, estimate ? estimate->rate : Rate{},
                                  rate_controller_.get_request_count() > 1);
     rate_controller_.set_server_capacity(load_estimator_.get_max_poll_count());

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 /// The demand settles at (1 - u) / u polls if a share u of the samples is unqueued.
 constexpr double kDemandIncrease = 0.5;
 /// Applies in its place behind a deep queue, and to a lasting queue on an end within kNearTargetUs.
-constexpr double kFastDemandIncrease = 3;
+constexpr double kFastDemandIncrease = 2;
 constexpr double kNearTargetUs = 100;
 /// A shorter wait is no queue: this many microseconds, or this share of the bound.
 constexpr double kMinQueueDelayUs = 10;

@@ -42,7 +42,9 @@ constexpr double kFastServiceTimeNs = 6e3;
 /// which suffices for thousands of hosts.
 constexpr double kMaxUnmeasuredServiceTimeNs = 60e3;
 constexpr int kMeasurementTimeoutCount = 512;
-/// A host that starts behind a queue waits only until the start-up burst of a fleet has drained.
+/// A host that starts behind a queue waits only until the start-up burst of a fleet has drained, if
+/// its bound is wide. With a narrower one it has too little to gain to risk an overload.
+constexpr double kWideBoundUs = 250;
 constexpr double kMinQueuedLateShare = 0.6;
 constexpr int kBurstExchangeCount = 24;
 /// Neither applies if the few samples so far suggest load.
@@ -96,6 +98,10 @@ void ServerLoadEstimator::add_exchange(const Exchange& exchange, Rate rate, bool
   }
 }
 
+void ServerLoadEstimator::record_bound(double bound_us) {
+  has_had_wide_bound_ |= exchange_count_ >= kBurstExchangeCount && bound_us > kWideBoundUs;
+}
+
 int ServerLoadEstimator::get_max_poll_count() const {
   return wakeup_share_ >= kMinIdleWakeupShare ? to_poll_count(0) : max_poll_count_;
 }
@@ -140,9 +146,8 @@ void ServerLoadEstimator::update_assumed_limit() {
   exchange_count_ = std::min(exchange_count_ + 1, kMeasurementTimeoutCount);
   const bool seems_busy = sample_count_ >= kMinEarlySampleCount &&
                           forward_match_count_ < kMinIdleMatchRatio * reverse_match_count_;
-  const bool is_unmeasurable =
-      exchange_count_ == kMeasurementTimeoutCount ||
-      (exchange_count_ >= kBurstExchangeCount && late_share_ >= kMinQueuedLateShare);
+  const bool is_unmeasurable = exchange_count_ == kMeasurementTimeoutCount ||
+                               (has_had_wide_bound_ && late_share_ >= kMinQueuedLateShare);
   const bool has_capacity =
       is_unmeasurable && !seems_busy && service_time_ns_ <= kMaxUnmeasuredServiceTimeNs;
   max_poll_count_ = has_capacity ? to_poll_count(0) : 1;

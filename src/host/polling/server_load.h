@@ -16,6 +16,9 @@ class ServerLoadEstimator {
   /// `rate` is that of the counter. `is_polled_faster` says that the path gets extra requests.
   void add_exchange(const Exchange& exchange, Rate rate, bool is_polled_faster);
 
+  /// `bound_us` is the host's current bound.
+  void record_bound(double bound_us);
+
   /// Returns the highest safe number of polls per poll interval, at least 1.
   [[nodiscard]] int get_max_poll_count() const;
 
@@ -39,6 +42,8 @@ class ServerLoadEstimator {
   int reverse_match_count_ = 0;
   int max_poll_count_ = 1;
   bool is_measured_ = false;
+  /// Whether the bound has been wide since the start-up burst of a fleet drained.
+  bool has_had_wide_bound_ = false;
 };
 
 }  // namespace curlew
