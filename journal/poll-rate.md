@@ -14,7 +14,14 @@ requests a second.
 The first version was wrong behind a full queue that one packet in 100 passes. Each path was either well inside the bound
 or far outside it, so none was polled faster. A queue of over 250 us now always counts, and adds two polls.
 
-The rule reads each exchange, not the estimator's blocks: a block spans 7 s and does not tell the flows apart.
+The rule reads each exchange, not the blocks of `PathHistory`. A block spans 7 s, in which the demand goes from 1 to 8 and back.
+It also mixes the flows, so a probe of a longer route would count as a queue. The flows' lowest delays are needed for route
+selection anyway, so reading the history would delete nothing.
+
+After two queued samples in a row, an end within 100 us adds two polls too. That gains about 1.5 points on `storm-realistic`, for 4.8
+requests a second in place of 4.2. Adding them after one sample gains no more for each request, and raises a quiet fleet from 1.1 to 1.3 requests a second.
+Twenty other allocations (narrower margins, a minimum gain, polls without a queue, a slower decrease) all lay on one line:
+about 5.5 points without faults for each request a second. Eight requests on every path gain 8 points.
 
 ## Limit
 
@@ -68,6 +75,33 @@ within 100 us / the queue swell, for the whole fleets above on seed 31.
 
 The cost is the time to measure. `storm-realistic` with 10 us servers and no lockstep falls from 46.8% to 44.1% of bounds within
 50 us. Servers within 6 us stay exempt, so 100,000 hosts still overload 5 us servers, with waits of 1.1 s: a miss.
+
+A host that started behind a queue assumed capacity after 24 exchanges. A quarter of the hosts that reboot in congestion then
+overloaded servers at a load of 0.5. Each cell is the share of bounds within 50 us / within 100 us / the longest wait, for 40 scored
+hosts, 31 us servers and five seeds.
+
+| Variant | 16,000 hosts | 4,000 hosts |
+| --- | --- | --- |
+| Fixed polls | 64.5 / 98.9 / 0.4 ms | 74.2 / 99.3 / 0.1 ms |
+| Assume capacity | 67.0 / 98.3 / 596 ms | 99.4 / 99.5 / 0.3 ms |
+| Assume that of 4,000 clients | 62.6 / 90.4 / 234 ms | 99.3 / 99.5 / 0.3 ms |
+| **Assume it only once the bound has passed 250 us** | 67.0 / 99.0 / 0.5 ms | 94.3 / 99.4 / 0.3 ms |
+
+A cap keeps the server just below saturation, where no reply is late. The chosen rule costs the small fleet 5 points until the
+congestion ends. Undeclared hosts have wide bounds, and still cause one overload of 0.6 s. A saved estimate would remove both
+faults, but needs a new calibration format.
+
+## The first burst of a hold
+
+The queue swell of `storm-realistic` was 2,000 to 3,400, against 25 with fixed polls. All of it was in the first seconds of lockstep.
+
+| Cause | Fix | Swell after it |
+| --- | --- | --- |
+| The bench's background hosts kept their rate of 4 to 8 requests a second for 4 s, which no host does behind an outstanding request. | A lockstep event resets their rate. | 233, as for a whole fleet of 4,000 |
+| A host's held extra request was followed by its regular one, so the first burst had a load of 2. | The extra request replaces that poll. | 25 |
+
+The replaced poll lengthens the silence after a lost request by a second. At a loss of 2% that cost 2 points, so a path with a
+loss in its last 64 requests is exempt.
 
 ## Held requests
 

@@ -19,6 +19,19 @@ let the bound grow, and keep a wrong page in service for longer after a fault.
 Accuracy does not depend on the interval, and little CPU time is left to gain beyond 900 ms. The
 update is part of the handling of an exchange, so it needs no wake-up of its own.
 
+## Near the target
+
+The first exchange after the interval updated the page, so under lockstep five of a burst's six replies waited for a second.
+Share of bounds within 50 us on the network of `storm-realistic` (declared, 6 hosts, 10 seeds):
+
+| Rule | No faults | Lockstep | Lockstep with priority |
+| --- | --- | --- | --- |
+| Every 900 ms | 64.4% | 2.0% | 26.2% |
+| Every 200 ms, or in lockstep every exchange | 68.8% | 5.0% | 43.0% |
+| At once if an end of 35 to 150 us narrows by 1.5, 3 or 5 us | 69.4, 69.1, 69.2% | 4.8, 4.9, 4.4% | 42.3, 42.0, 40.5% |
+
+The last rule, with 4 us, publishes 1.4 segments a second without faults, and so costs the least history.
+
 ## Exceptions
 
 Each was switched off alone, in the topology of `restart.toml`.

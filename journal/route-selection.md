@@ -34,6 +34,15 @@ hysteresis without a rule for it. The result is flat in the parameters (no fault
 | Blocks of 32, 128 or 256 polls, in place of 64 | 60.0%, 66.1%, 66.5% | 3.64, 4.55, 4.86 |
 | One flow for both directions, by round trip | 63.3% | 4.12 |
 
+Always using the shortest member would gain 9.5 points without faults, and 34 in lockstep with priority. These did not get it (10 seeds):
+
+| Change | No faults | Lockstep with priority |
+| --- | --- | --- |
+| None | 69.3% | 40.2% |
+| The cold request of each pair probes, and the warm one uses the preferred flow | 70.0% | |
+| Three polls in four for the direction of the wider end | 69.8% | 40.5% |
+| A cost that rises with each slower sample, in place of blocks | 58 to 64% | 38 to 44% |
+
 A new port for every probe was not built: at two probes a second, 4,000 hosts would fill a default connection-tracking
 table of 262,144 entries.
 
@@ -42,10 +51,29 @@ table of 262,144 entries.
 The second request follows the first reply, not a timer. That keeps one request outstanding, keeps the chain of
 interleaved mode, and stops by itself behind an overloaded server.
 
-Pairs in every poll took an idle daemon from 0.92 to 1.15 times chronyd's CPU time. One pair in four polls, while the
-bound is within 25 us, gives 1.02. On the idle kernel path the median bound was then 14.5 us, against 11.0 for chronyd;
-with all pairs it was 13.9 against 19.1, at another load of the machine. So the idle bound is not reliably below chronyd's.
 With four kernel routes, all of five hosts proved 50 us throughout, against 33% of the time before.
+
+## The idle path
+
+Pairs in every poll took an idle daemon from 0.92 to 1.15 times chronyd's CPU time, so a bound within 25 us got one pair in four polls.
+Its median of 21 us, on a loaded machine, had these terms:
+
+| Term | us |
+| --- | --- |
+| One-way delay of a warm packet. A cold one takes 25 to 30, and never decides the bound. | 9 |
+| The server's error, and the estimate's distance from the middle | 3 |
+| Growth at about 2.8 ppm: 1.7 s since the pair, 1 s until the next poll completes it, 0.5 s since the page's update | 9 |
+
+Only the growth can be removed. A third request completes the warm exchange at once, and the cold polls between can go.
+All of these ran side by side:
+
+| Variant | Median bound, us | CPU time over chronyd's | Wake-ups a second |
+| --- | --- | --- | --- |
+| One pair in four polls | 21.4 | 1.04 | 14.6 |
+| **Three requests in every second interval** | 16.3 | 0.84 | 13.2 |
+| chronyd; tuned | 24.2; 18.4 | 1 | 11.7 |
+
+The cost is that such a host sees a fault up to a second later. On busy paths, three requests gain the same as pairs for each request.
 
 ## What still limits `storm-realistic`
 
