@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
 #include <cstdlib>
 
@@ -17,10 +19,17 @@ class NonceSource {
 class SecureNonceSource final : public NonceSource {
  public:
   [[nodiscard]] std::uint64_t generate_nonce() override {
-    std::uint64_t nonce = 0;
-    arc4random_buf(&nonce, sizeof nonce);
-    return nonce;
+    if (remaining_count_ == 0) {
+      arc4random_buf(nonces_.data(), sizeof nonces_);
+      remaining_count_ = nonces_.size();
+    }
+    return nonces_[--remaining_count_];
   }
+
+ private:
+  std::size_t remaining_count_ = 0;
+  /// Each call of the CSPRNG is a system call.
+  std::array<std::uint64_t, 32> nonces_{};
 };
 
 /// Distinct but predictable nonces, for simulation and tests.
