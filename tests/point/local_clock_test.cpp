@@ -16,10 +16,9 @@ class LocalClockTest : public testing::Test {
       time_s += 6;
       const double phase_us = clock.get_trajectory().get_phase_us(time_s);
       const double noise_us = forward_noise_us * (index * 3 % 8) / 7;
-      std::array<PathHistory, 1> histories;
-      histories[0].add_sample({time_s, {forward_us + noise_us - phase_us, reverse_us + phase_us}},
-                              0);
-      clock.fit_blocks(histories, time_s, 0, std::array{0.0});
+      PathHistory history;
+      history.add_sample({time_s, {forward_us + noise_us - phase_us, reverse_us + phase_us}}, 0);
+      clock.fit_blocks(std::array{history.get_open_block()}, time_s, 0, std::array{0.0});
     }
   }
 
@@ -44,7 +43,7 @@ TEST(DelayLevelTest, SettlesAfterAStepOnlyOnDelaysThatAgree) {
   DelayLevel level;
   const auto add_block = [&](double delay_us, bool has_stepped = false) {
     level.open_block({.min_us = delay_us, .has_stepped = has_stepped}, kDefaultParameters);
-    level.close_block(0, false, kDefaultParameters);
+    level.close_block(0, kDefaultParameters);
   };
   for (int index = 0; index < 20; ++index) {
     add_block(20);

@@ -18,7 +18,7 @@ class OffsetWindowTest : public testing::Test {
   }
 
   [[nodiscard]] UncertainValue estimate_offset() const {
-    return estimate_path_offset(store.get_blocks(), drift_variance_us2, 0, {}, kDefaultParameters);
+    return estimate_path_offset(store.get_blocks(), 0, {}, kDefaultParameters);
   }
 
   ExchangeStore store;

@@ -257,6 +257,40 @@ TEST_F(PointEstimatorTest, KeepsTimeAndRateWhenADetourSwapsDirectionDuringACrash
   EXPECT_LT(run_for(5min, [&] { EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 200); }), 10);
 }
 
+TEST_F(PointEstimatorTest, KeepsTimeWhenADetourSwapsDirectionDuringALongCrash) {
+  run_for(10min);
+  add_delay_to_all_paths(0us, 650us);
+  run_for(5min);
+  advance_time(40s);
+  restart_host(true);
+  add_delay_to_all_paths(650us, -650us);
+  EXPECT_LT(run_for(5min), 20);
+}
+
+TEST_F(PointEstimatorTest, KeepsTimeWhenOneDirectionFallsJustAfterTheOtherHasRisen) {
+  run_for(10min);
+  add_delay_to_all_paths(0us, 100us);
+  run_for(5min);
+  add_delay_to_all_paths(60us, 0us);
+  run_for(12s);
+  for (int second = 0; second < 10; ++second) {
+    run_for(1s, [&] { add_delay_to_all_paths(0us, -6us); });
+  }
+  EXPECT_LT(run_for(5min), 10);
+}
+
+TEST_F(PointEstimatorTest, MeasuresTheRateWithServersWhoseErrorIsConstant) {
+  run_for(10min);
+  add_delay_to_all_paths(3ms, 0us);
+  shift_near_servers(200ms);
+  run_for(2min);
+  for (const std::size_t index : {2, 3, 4, 5}) {
+    paths[index].queue_mean = 500us;
+  }
+  run_for(1min, [&] { rate.ppb += 20; });
+  EXPECT_LT(run_for(5min), 50);
+}
+
 TEST_F(PointEstimatorTest, ServesNoRateChangeThatAnOscillatorCannotMake) {
   add_delay_to_all_paths(400us, 0us);
   run_for(10min);

@@ -231,7 +231,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
       samples[exchange.server_index].push_back(sample);
     }
   }
-  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  const std::vector<double>& server_errors_us = server_errors_.get_errors_us();
   const UncertainValue slope_ppm = acquire_slope(
       samples, get_prior_slope(downtime_s), min_slope_ppm_, max_slope_ppm_, votes_, *parameters_);
   set_rate(slope_ppm);

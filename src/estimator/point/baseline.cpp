@@ -10,8 +10,6 @@ namespace {
 
 /// Error of a pair of unqueued exchanges. It is generous, so that the longest pair usually wins.
 constexpr double kPairErrorUs = 50;
-/// These span about two minutes.
-constexpr std::size_t kRecentBlockCount = 8;
 
 /// Returns true time minus the counter, or minus the local clock, by the exchanges of a block.
 using OffsetGetter = double (*)(const Block&);
@@ -43,19 +41,6 @@ UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double
     }
   }
   return best;
-}
-
-/// At a steady round trip, an apparent drift is a step of a route or of a server.
-bool is_queueing(const ExchangeStore& store) {
-  const std::span<const Block> blocks = store.get_blocks();
-  if (blocks.size() < kRecentBlockCount) {
-    return false;
-  }
-  const std::span<const Block> recent = blocks.last(kRecentBlockCount);
-  const double min_us = std::ranges::min(recent, {}, &Block::round_trip_us).round_trip_us;
-  return std::ranges::count_if(recent, [&](const Block& block) {
-           return block.round_trip_us > min_us + kPairErrorUs;
-         }) > 1;
 }
 
 UncertainValue fit_slope(std::span<const PathHistory> histories,
@@ -102,11 +87,9 @@ bool is_clock_following_queue(std::span<const PathHistory> histories,
                               const VoteMap& votes) {
   std::array<double, kMaxServerCount> proved_drifts_ppm{};
   for (std::size_t index = 0; index < histories.size(); ++index) {
-    if (const ExchangeStore& store = histories[index].get_store(); is_queueing(store)) {
-      const auto [drift_ppm, error_ppm] =
-          fit_path_slope(store, start_s, server_errors_us[index], get_clock_offset_us);
-      proved_drifts_ppm[index] = drift_ppm - std::clamp(drift_ppm, -error_ppm, error_ppm);
-    }
+    const auto [drift_ppm, error_ppm] = fit_path_slope(
+        histories[index].get_store(), start_s, server_errors_us[index], get_clock_offset_us);
+    proved_drifts_ppm[index] = drift_ppm - std::clamp(drift_ppm, -error_ppm, error_ppm);
   }
   return std::ranges::any_of(kDirectionSigns, [&](double sign) {
     return votes.has_quorum(

@@ -86,7 +86,6 @@ void ClockFilter::advance_step(double elapsed_s, double baseline_slope_ppm) {
     for (std::size_t column = 0; column < 3; ++column) {
       propagate(covariance[0][column], covariance[1][column], covariance[2][column]);
     }
-    covariance[1][1] += square(parameters.slope_walk) * elapsed_s;
     covariance[2][2] += square(curvature_walks[index]) * elapsed_s;
   }
 }

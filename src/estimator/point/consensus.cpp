@@ -68,7 +68,7 @@ UncertainValue Consensus::find_value(double min_value, double max_value) const {
     candidates[index] = {compute_likelihood(candidate), candidate};
   }
   const auto [best_likelihood, best] = std::ranges::max(std::span(candidates).first(option_count_));
-  const UncertainValue mean = average_near(average_near(best).value);
+  const UncertainValue mean = average_near(best);
   // Honest voters cannot decide between precise groups that are this near, so the result lies
   // between them instead of alternating.
   constexpr double kMaxErrorCount = 3;

@@ -70,8 +70,7 @@ void DelayLevel::move_level(double shift_us, const Parameters& parameters) {
   raised_block_count_ = 0;
 }
 
-void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
-                             const Parameters& parameters) {
+void DelayLevel::close_block(double round_trip_excess_us, const Parameters& parameters) {
   const double block_excess_us = get_block_excess_us();
   const double spread_us = update_edge(parameters);
   const double noise_us = noise_us_ + parameters.min_noise_us;
@@ -92,7 +91,7 @@ void DelayLevel::close_block(double round_trip_excess_us, bool is_outvoted,
     move_level(fall_us, parameters);
   } else if (static_cast<double>(raised_block_count_) > parameters.rise_block_count) {
     move_level(rise_us, parameters);
-  } else if (!is_outvoted) {
+  } else {
     // The gain falls to zero, or the levels and the clock would drift away together.
     const double closeness =
         1 / square(1 + square(block_excess_us / (parameters.residual_scale * noise_us)));

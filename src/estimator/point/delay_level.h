@@ -20,12 +20,12 @@ class DelayLevel {
 
   /// `round_trip_excess_us` is the sum of both directions' block excesses. No clock error affects
   /// it, so only it or a route step can move the level far.
-  void close_block(double round_trip_excess_us, bool is_outvoted, const Parameters& parameters);
+  void close_block(double round_trip_excess_us, const Parameters& parameters);
 
-  /// Learns the level again, from the open block on.
-  void start_settling() {
-    is_settling_ = true;
-    block_count_ = 0;
+  /// Moves the level to the open block, and learns it again from there on.
+  void adopt_block() {
+    level_us_ = block_min_us_;
+    start_settling();
   }
 
   /// Moves the level to the edge of the window.
@@ -41,6 +41,10 @@ class DelayLevel {
   [[nodiscard]] double get_block_time_s() const { return block_time_s_; }
   [[nodiscard]] double get_block_excess_us() const { return block_min_us_ - level_us_; }
   [[nodiscard]] double get_edge_excess_us() const { return edge_us_ - level_us_; }
+  /// Returns how far the blocks since a step lie above the level of the previous route.
+  [[nodiscard]] double get_pending_rise_us() const {
+    return is_settling_ && block_count_ > 0 ? select_max(0.0, get_edge_excess_us()) : 0;
+  }
   /// Returns the spread of the lowest blocks of the window.
   [[nodiscard]] double get_noise_us() const { return noise_us_; }
   /// Returns the spread of the lowest of a few consecutive delays, which grows with a queue.
@@ -56,6 +60,10 @@ class DelayLevel {
  private:
   /// Returns the spread of the three lowest blocks of the window.
   double update_edge(const Parameters& parameters);
+  void start_settling() {
+    is_settling_ = true;
+    block_count_ = 0;
+  }
   void move_level(double shift_us, const Parameters& parameters);
 
   double block_min_us_ = kInfinity;

@@ -11,9 +11,11 @@
 namespace curlew::point {
 namespace {
 
-/// The fastest change of rate in the default envelope, and how long it can go unnoticed.
+/// The fastest change of rate in the default envelope, and the clock's lag behind it.
 constexpr double kMaxCurvaturePpmPerS = 0.1;
-constexpr double kUnnoticedDriftS = 60;
+constexpr double kFilterLagS = 15;
+/// Queues can hide a drift of this size, which then appears without a step.
+constexpr double kMaxHiddenDriftUs = 220;
 
 }  // namespace
 
@@ -39,12 +41,12 @@ LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
       paths_(std::move(paths)),
       filter_(parameters, trajectory, slope_error_ppm) {}
 
-double LocalClock::fit_blocks(std::span<const PathHistory> histories, double time_s,
+double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s,
                               double baseline_slope_ppm, std::span<const double> server_errors_us) {
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     PathLevels& path = paths_[index];
     path.server_error_us = server_errors_us[index];
-    if (const RecentBlock& block = histories[index].get_open_block(); !block.is_empty()) {
+    if (const RecentBlock& block = blocks[index]; !block.is_empty()) {
       path.last_sample_time_s = block.last_time_s;
       for (const std::size_t direction : kDirections) {
         path.levels[direction].open_block(block.directions[direction], *parameters_);
@@ -70,7 +72,7 @@ double LocalClock::fit_blocks(std::span<const PathHistory> histories, double tim
     if (path.has_block()) {
       const double round_trip_excess_us = path.get_round_trip_excess_us();
       for (DelayLevel& level : path.levels) {
-        level.close_block(round_trip_excess_us, path.is_outvoted, *parameters_);
+        level.close_block(round_trip_excess_us, *parameters_);
       }
     }
   }
@@ -92,17 +94,20 @@ double LocalClock::get_tolerance_us(const PathLevels& path, std::size_t directio
          path.server_error_us;
 }
 
-// The step detector can miss a step, as during a downtime. No oscillator explains a large one.
+// No queue lowers a delay, and no oscillator lowers it this fast, so the route has changed. The
+// level falls at once, or the clock would follow the step while the level settles.
 void LocalClock::discard_impossible_levels(double elapsed_s) {
-  const double max_error_us = kMaxCurvaturePpmPerS / 2 * square(elapsed_s + kUnnoticedDriftS) +
-                              3 * std::sqrt(filter_.get_phase_variance_us2());
+  const double drift_us = kMaxCurvaturePpmPerS / 2 * square(elapsed_s + kFilterLagS);
+  const double phase_error_us = 3 * std::sqrt(filter_.get_phase_variance_us2());
   for (PathLevels& path : paths_) {
-    if (std::ranges::any_of(path.levels, [&](const DelayLevel& level) {
-          return level.has_level() && !level.is_settling() &&
-                 level.get_block_excess_us() - std::min(0.0, path.get_round_trip_excess_us()) <
-                     -max_error_us - path.server_error_us;
-        })) {
-      std::ranges::for_each(path.levels, &DelayLevel::start_settling);
+    for (const std::size_t direction : kDirections) {
+      DelayLevel& level = path.levels[direction];
+      const double max_error_us =
+          select_max(drift_us, level.is_settling() ? 0 : kMaxHiddenDriftUs) + phase_error_us +
+          get_tolerance_us(path, direction);
+      if (level.has_level() && level.get_block_excess_us() < -max_error_us) {
+        level.adopt_block();
+      }
     }
   }
 }
@@ -116,11 +121,14 @@ double LocalClock::vote_on_correction() const {
     if (!path.has_block() || !path.has_levels()) {
       continue;
     }
+    const double round_trip_excess_us = path.get_round_trip_excess_us() -
+                                        path.levels[kForward].get_pending_rise_us() -
+                                        path.levels[kReverse].get_pending_rise_us();
     const auto get_limit_us = [&](std::size_t direction) {
       const DelayLevel& level = path.levels[direction];
       return level.is_settling()
                  ? kInfinity
-                 : level.get_block_excess_us() - select_min(0.0, path.get_round_trip_excess_us()) +
+                 : level.get_block_excess_us() - select_min(0.0, round_trip_excess_us) +
                        parameters_->correction_tolerance_share * get_tolerance_us(path, direction);
     };
     vote.add_interval(index, {get_limit_us(kForward), get_limit_us(kReverse)});

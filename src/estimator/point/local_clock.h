@@ -42,10 +42,10 @@ class LocalClock {
   LocalClock(const Parameters& parameters, const VoteMap& votes, std::vector<PathLevels> paths,
              const Trajectory& trajectory, double slope_error_ppm);
 
-  /// Fits the open blocks of `histories`, which are measured with get_trajectory() and end at
+  /// Fits one of `blocks` for each path, which are measured with get_trajectory() and end at
   /// `time_s`. Returns how far that advanced the clock at their time.
-  double fit_blocks(std::span<const PathHistory> histories, double time_s,
-                    double baseline_slope_ppm, std::span<const double> server_errors_us);
+  double fit_blocks(std::span<const RecentBlock> blocks, double time_s, double baseline_slope_ppm,
+                    std::span<const double> server_errors_us);
 
   [[nodiscard]] const ClockFilter& get_filter() const { return filter_; }
   [[nodiscard]] const Trajectory& get_trajectory() const { return filter_.get_trajectory(); }

@@ -114,16 +114,15 @@ double find_declared_asymmetry_us(MinDelays min_delays, double round_trip_us, do
 
 }  // namespace
 
-WindowOffset estimate_path_offset(std::span<const Block> blocks, double drift_variance_us2,
-                                  double server_error_us, MinDelays min_delays,
-                                  const Parameters& parameters) {
+WindowOffset estimate_path_offset(std::span<const Block> blocks, double server_error_us,
+                                  MinDelays min_delays, const Parameters& parameters) {
   if (blocks.empty()) {
     return {};
   }
   const RoundTripFloor floor = find_floor(blocks, parameters);
+  const double unqueued_us = floor.lowest_us - parameters.spread_share * floor.unconfirmed_us;
   const auto get_queueing_us = [&](const WindowDelays& delays) {
-    return std::max(0.0, delays.get_round_trip_us() - floor.lowest_us +
-                             parameters.spread_share * floor.unconfirmed_us);
+    return std::max(0.0, delays.get_round_trip_us() - unqueued_us);
   };
 
   // The latest block has no drift, but its queueing must be divided between the directions.
@@ -138,7 +137,7 @@ WindowOffset estimate_path_offset(std::span<const Block> blocks, double drift_va
       square(unexplained_us) + square(parameters.min_noise_us);
 
   // The window has little queueing, but the clock has drifted since its exchanges.
-  const WindowDelays window = extend_window(blocks, floor.lowest_us);
+  const WindowDelays window = extend_window(blocks, unqueued_us);
   const double window_share = window.get_forward_share(parameters);
   const auto [forward_drift_us, reverse_drift_us] = window.drifts_us;
   const double window_variance_us2 = square(
@@ -152,13 +151,10 @@ WindowOffset estimate_path_offset(std::span<const Block> blocks, double drift_va
   const double inconsistency_us =
       std::max(0.0, floor.lowest_us - floor.unconfirmed_us - latest.get_round_trip_us());
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
-  const double drift_us2 = square(std::min(forward_drift_us, reverse_drift_us)) +
-                           std::max(0.0, drift_variance_us2 - blocks.back().drift_variance_us2);
   return {{offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
            std::sqrt(square(parameters.get_min_offset_error_us()) + square(asymmetry_error_us) +
                      square(server_error_us) + square(inconsistency_us) + square(window.fall_us) +
-                     square(parameters.error_share * floor.doubtful_us) +
-                     square(parameters.error_share) * drift_us2)},
+                     square(parameters.error_share * floor.doubtful_us))},
           window.fall_us};
 }
 

@@ -16,9 +16,9 @@ struct WindowOffset : UncertainValue {
 
 /// Returns true time minus the local clock by one path's `blocks`, oldest first. The window reaches
 /// back until it holds an unqueued packet in each direction, or until the clock's drift outweighs
-/// the queueing. `drift_variance_us2` is the current value of that of Block.
+/// the queueing.
 [[nodiscard]] WindowOffset estimate_path_offset(std::span<const Block> blocks,
-                                                double drift_variance_us2, double server_error_us,
-                                                MinDelays min_delays, const Parameters& parameters);
+                                                double server_error_us, MinDelays min_delays,
+                                                const Parameters& parameters);
 
 }  // namespace curlew::point

@@ -15,7 +15,7 @@ struct Parameters {
   /// The standard error of a quantity of which only a limit is known, as a share of that limit.
   double error_share = 0.34;
 
-  // The oscillator. Curvature walks are in ppm/s per sqrt(s), and the slope's in ppm per sqrt(s).
+  // The oscillator. Curvature walks are in ppm/s per sqrt(s).
 
   /// Air conditioning.
   double steady_curvature_walk = 4.2e-5;
@@ -23,8 +23,6 @@ struct Parameters {
   double decay_curvature_walk = 0.0007;
   /// A change of load or of ambient temperature.
   double onset_curvature_walk = 0.017;
-  /// The crystal's own noise.
-  double slope_walk = 0.0021;
   /// How often a transient begins or ends, and how often it passes its onset.
   double transient_rate_per_s = 0.0018;
   double onset_end_rate_per_s = 0.024;
@@ -36,9 +34,6 @@ struct Parameters {
   /// Root dispersion grows between a server's updates although its error does not, so an increase
   /// counts only over this time.
   double server_error_rise_s = 1100;
-  /// The error that even the best server advertises counts with this share. At zero, the local
-  /// clock would follow servers that are all in holdover, and take the carried interval with it.
-  double common_error_share = 0.46;
 
   // Delay levels.
 

@@ -33,6 +33,7 @@ PointEstimator::PointEstimator(const EstimatorSettings& settings, const Paramete
       rate_error_(settings.envelope.max_nominal_error),
       clock_(parameters, votes_, std::vector<PathLevels>(settings.server_count), {}, 0),
       histories_(settings.server_count),
+      excluded_histories_(settings.server_count),
       carried_(votes_, max_curvature_ppm_per_s_),
       offsets_(settings.server_count) {}
 
@@ -66,16 +67,24 @@ void PointEstimator::track_exchange(const Exchange& exchange) {
   if (is_plausible(sample, range_, range_time_s_, max_slope_ppm_ - min_slope_ppm_)) {
     block_end_s_ = std::max(block_end_s_, time_s);
     histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb);
+  } else {
+    excluded_histories_[index].add_sample(sample, 1e-3 * rate_error_.ppb);
   }
 }
 
 void PointEstimator::close_block() {
-  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  const std::vector<double>& server_errors_us = server_errors_.get_errors_us();
   const double elapsed_s = block_end_s_ - clock_.get_trajectory().time_s;
   block_interval_s_ = elapsed_s;
   block_start_s_ = block_end_s_;
+  std::vector<RecentBlock> blocks(histories_.size());
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const RecentBlock& block = histories_[index].get_open_block();
+    blocks[index] = block.is_empty() ? excluded_histories_[index].get_open_block() : block;
+    excluded_histories_[index] = {};
+  }
   const double advance_us =
-      clock_.fit_blocks(histories_, block_end_s_, get_long_term_slope_ppm(), server_errors_us);
+      clock_.fit_blocks(blocks, block_end_s_, get_long_term_slope_ppm(), server_errors_us);
   const ClockFilter& filter = clock_.get_filter();
   const UncertainValue slope_ppm{filter.get_trajectory().slope_ppm,
                                  std::sqrt(filter.get_slope_variance_ppm2())};
@@ -114,11 +123,10 @@ UncertainValue PointEstimator::find_offset(std::span<const PathHistory> historie
   for (std::size_t index = 0; index < histories.size(); ++index) {
     PathOffset& offset = offsets[index];
     const std::span<const Block> blocks = histories[index].get_store().get_blocks();
-    offset.current_us =
-        offset.is_known_liar
-            ? WindowOffset{}
-            : estimate_path_offset(blocks, drift_variance_us2, server_errors_us[index],
-                                   min_delays_[index], *parameters_);
+    offset.current_us = offset.is_known_liar
+                            ? WindowOffset{}
+                            : estimate_path_offset(blocks, server_errors_us[index],
+                                                   min_delays_[index], *parameters_);
     const bool is_silent = !blocks.empty() && blocks.back().drift_variance_us2 < drift_variance_us2;
     offset.is_distrusted = is_silent || offset.is_known_liar ||
                            (is_tracking_ && clock_.get_paths()[index].is_outvoted);
@@ -191,7 +199,7 @@ bool PointEstimator::is_declared() const {
 
 void PointEstimator::review_history() {
   next_review_time_s_ = block_end_s_ + kReviewIntervalS;
-  const std::vector<double>& server_errors_us = server_errors_.update_errors_us();
+  const std::vector<double>& server_errors_us = server_errors_.get_errors_us();
   discard_ended_shortcuts(histories_, offsets_, votes_, block_end_s_, *parameters_);
   baseline_ = update_baseline(baseline_, histories_, server_errors_us, run_start_s_);
   if (baseline_ && block_end_s_ > run_start_s_ + kReviewIntervalS &&
@@ -218,6 +226,7 @@ void PointEstimator::set_rate(UncertainValue slope_ppm) {
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
   first_exchanges_.clear();
+  std::ranges::fill(excluded_histories_, PathHistory{});
   for (PathHistory& history : histories_) {
     history = PathHistory(std::move(history.get_store()));
   }

@@ -120,6 +120,9 @@ class PointEstimator {
   double block_end_s_ = 0;
   double block_interval_s_ = 0;
   std::vector<PathHistory> histories_;
+  /// The exchanges that the bound excludes. They serve only the local clock, because a server with
+  /// a constant error still measures the rate.
+  std::vector<PathHistory> excluded_histories_;
   CarriedInterval carried_;
 
   std::optional<Baseline> baseline_;
