@@ -73,6 +73,10 @@ within 100 us / the queue swell, for the whole fleets above on seed 31.
 | That, with no margin instead | 47.9 / 94.6 / 13 | 29.5 / 85.0 / 28 |
 | **The margin reversed above a service time of 60 us** | 44.1 / 95.4 / 12 | 29.3 / 87.3 / 28 |
 
+Correlated network queues make the standard error too small. With 125 us servers at a load of 0.5 on the network of `storm-realistic`,
+margins of one, two and three errors give 40.7, 42.7 and 41.6% within 100 us (fixed polls: 41.5%), and waits of up to 291, 1.8 and 1.4 ms.
+The margin is therefore two errors. At a load of 0.1 that gives 63% in place of 70% (fixed polls: 47%).
+
 The cost is the time to measure. `storm-realistic` with 10 us servers and no lockstep falls from 46.8% to 44.1% of bounds within
 50 us. Servers within 6 us stay exempt, so 100,000 hosts still overload 5 us servers, with waits of 1.1 s: a miss.
 

@@ -77,10 +77,11 @@ The cost is that such a host sees a fault up to a second later. On busy paths, t
 
 ## What still limits `storm-realistic`
 
-With the carried interval, three new seeds give 42.4%, or 68.9% with priority and 80.1% with NIC timestamps too.
+Three new seeds give 43.2%, or 71.1% with priority. Before the [early page updates](publication-cadence.md#near-the-target) and the
+[faster increase of the demand](poll-rate.md#demand), they gave 38.3% and 68.3%. A seed draws the lengths of the routes, and moves the share by 5 points.
 
 | Period | Share of probes | Within 50 us, in the same order | Limit |
 | --- | --- | --- | --- |
-| Detoured hosts | 19% | 0, 0, 0 | The interval is not carried at 50 us. Without multipath or with fewer probes it is not either. |
-| Lockstep | 17% | 2%, 27%, 92% | One cold sample every 2 s, and about 5 us of growth a second |
-| No fault | About 40% | 60%, 99%, 99.8% | Correlated queues. Four times the increase of the demand gains 5 points for 5.6 requests a second. |
+| Detoured hosts | 19% | 0, 0 | No proof is possible; only the [carried interval](carried-interval.md) can serve them. |
+| Lockstep | 17% | 5%, 46% | One cold sample every 2 s, about 5 us of growth a second, and few samples to select a route with |
+| No fault | About 40% | 75%, 99.9% | Correlated queues, and the budget of five requests a second |

@@ -63,6 +63,18 @@ TEST_P(ServerLoadTest, BusyServerGetsNoExtraPollsEvenBehindANetworkQueue) {
   EXPECT_EQ(add_exchanges(20'000, 2.0 / 3, 800us), 1);
 }
 
+class SlowServerLoadTest : public ServerLoadTest {};
+INSTANTIATE_TEST_SUITE_P(ServiceTimes, SlowServerLoadTest, testing::Values(125us));
+
+TEST_P(SlowServerLoadTest, FewHostsOfAFleetUnderestimateTheLoad) {
+  int faster_host_count = 0;
+  for (int host_index = 0; host_index < 500; ++host_index) {
+    estimator = {};
+    faster_host_count += add_exchanges(400, 0.35) > 1 ? 1 : 0;
+  }
+  EXPECT_LT(faster_host_count, 15);
+}
+
 TEST_P(ServerLoadTest, NetworkQueueIsNotTakenForLoad) {
   add_exchanges(4000, 0.01);
   add_exchanges(20'000, 0.01, 800us);

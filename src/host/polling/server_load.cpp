@@ -123,12 +123,12 @@ void ServerLoadEstimator::update_measured_limit() {
   if (sample_count_ >= kMinSampleCount && reverse_match_count_ >= kMinReverseMatchCount) {
     is_measured_ = true;
     // One standard error keeps noise from limiting the polls of an idle server. A slow server gets
-    // the opposite margin, because a few hosts that underestimate its load lengthen every wait.
-    const double error_sign = service_time_ns_ <= kMaxUnmeasuredServiceTimeNs ? 1 : -1;
+    // two on the other side, because a few hosts that underestimate its load lengthen every wait.
+    const double error_factor = service_time_ns_ <= kMaxUnmeasuredServiceTimeNs ? 1 : -2;
     const double relative_error =
         std::sqrt(2 * std::max(1.0 / reverse_match_count_ - 1.0 / sample_count_, 0.0));
     const double match_ratio =
-        (1 + error_sign * relative_error) * forward_match_count_ / reverse_match_count_;
+        (1 + error_factor * relative_error) * forward_match_count_ / reverse_match_count_;
     // Short waits match too, which raises the ratio from (1 - load)^2 to nearly 1 - load. Jitter
     // hides the shortest ones.
     const double jitter_factor = 1 + 2 * kJitterNs / service_time_ns_;
