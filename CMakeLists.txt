@@ -9,6 +9,7 @@ set(CURLEW_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,und
 include(GNUInstallDirs)
 include(cmake/compiler_options.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 # Each installation component is one Debian package.
@@ -20,6 +21,7 @@ block()
   set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME bench)
   curlew_add_subdirectories(bench)
 endblock()
+include(cmake/cold_code.cmake)
 include(cmake/link_time_optimization.cmake)
 if(CURLEW_BUILD_TESTS)
   enable_testing()

@@ -15,8 +15,3 @@ if(CURLEW_BUILD_TESTS)
   find_package(rapidcheck REQUIRED)
   include(GoogleTest)
 endif()
-
-# Clang and GCC mangle one template of fmt 9 differently, so Clang cannot link Debian's libfmt.
-if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
-  add_compile_definitions(FMT_HEADER_ONLY)
-endif()

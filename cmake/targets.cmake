@@ -15,17 +15,20 @@ function(curlew_add_library name)
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(${name} PUBLIC ${ARGN})
+  curlew_use_precompiled_headers(${name} curlew_library_headers)
 endfunction()
 
 function(curlew_add_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN})
+  curlew_use_precompiled_headers(${name} curlew_library_headers)
 endfunction()
 
 # Each test case gets `name` as its CTest label.
 function(curlew_add_test name)
   curlew_add_program(${name} GTest::gmock GTest::gtest_main ${ARGN})
+  curlew_use_precompiled_headers(${name} curlew_test_headers)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE CURLEW_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"

@@ -1,10 +1,15 @@
 #!/usr/bin/env bash
-# Usage: fuzz.sh [SECONDS [NAME...]]
+# Usage: fuzz.sh [--build-only] [SECONDS [NAME...]]
 # Runs each tests/fuzz/NAME_fuzzer.cpp (default: all) for SECONDS (default: 10) under libFuzzer,
 # ASan and UBSan. Corpora, logs and failing inputs stay in build/fuzz/runs/NAME.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+is_build_only=false
+if [[ ${1:-} == --build-only ]]; then
+  is_build_only=true
+  shift
+fi
 export duration_seconds=${1:-10}
 [[ $duration_seconds =~ ^[1-9][0-9]*$ ]] || {
   echo "SECONDS must be a positive integer, got $duration_seconds" >&2
@@ -31,6 +36,7 @@ export -f run_fuzzer
 scripts/install-packages.sh build test ci
 cmake --preset fuzz >/dev/null
 cmake --build build/fuzz --parallel "$(nproc)" --target "${names[@]/%/_fuzzer}" >&2
+! "$is_build_only" || exit 0
 # For setarch, see sanitize.sh.
 # shellcheck disable=SC2016 # The inner shell expands $1.
 printf '%s\n' "${names[@]}" |

@@ -1,8 +1,14 @@
 #!/usr/bin/env bash
-# Usage: sanitize.sh
+# Usage: sanitize.sh [--build-only]
 # Runs the C++ tests under ASan and UBSan, and those of the multithreaded code under TSan.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+
+mode=${1:-}
+[[ $mode =~ ^(--build-only)?$ ]] || {
+  echo "The only option is --build-only, got $mode" >&2
+  exit 2
+}
 
 # Builds the test programs in the remaining arguments with the CMake preset `preset`, and runs them.
 run_sanitized_tests() {
@@ -10,6 +16,7 @@ run_sanitized_tests() {
   shift
   cmake --preset "$preset" >/dev/null
   cmake --build "build/$preset" --parallel "$(nproc)" --target "$@"
+  [[ $mode != --build-only ]] || return 0
   # The sanitizers of LLVM 16 crash at start under the address randomization of newer kernels.
   setarch --addr-no-randomize ctest --test-dir "build/$preset" --parallel "$(nproc)" \
     --output-on-failure --no-tests=error --label-regex "^($(IFS='|' && echo "$*"))$"

@@ -2,6 +2,8 @@
 curlew_add_library(curlew_client)
 set_target_properties(curlew_client PROPERTIES POSITION_INDEPENDENT_CODE ON
                       CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+# The precompiled headers are not position-independent, and have other libraries than the standard one.
+set_target_properties(curlew_client PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
 target_compile_options(curlew_client PRIVATE -fno-semantic-interposition -ffunction-sections)
 
 set(symbol_map ${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)

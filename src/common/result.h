@@ -23,27 +23,35 @@ struct Error {
 template <typename Value = void>
 using Result = tl::expected<Value, Error>;
 
+namespace detail {
+
+// These are out of line, and make the compiler optimize every path that calls them for size.
+[[nodiscard, gnu::cold]] tl::unexpected<Error> format_error(ErrorKind kind, fmt::string_view format,
+                                                            fmt::format_args arguments);
+[[nodiscard, gnu::cold]] tl::unexpected<Error> format_errno_failure(fmt::string_view format,
+                                                                    fmt::format_args arguments);
+[[nodiscard, gnu::cold]] tl::unexpected<Error> copy_error(const Error& error);
+
+}  // namespace detail
+
 /// Messages about a file have the form "FILE:LINE: KEY: cause".
 template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_input_error(fmt::format_string<Arguments...> format,
                                                      Arguments&&... arguments) {
-  return tl::unexpected(
-      Error{ErrorKind::kBadInput, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  return detail::format_error(ErrorKind::kBadInput, format, fmt::make_format_args(arguments...));
 }
 
 template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_failure(fmt::format_string<Arguments...> format,
                                                  Arguments&&... arguments) {
-  return tl::unexpected(
-      Error{ErrorKind::kFailure, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  return detail::format_error(ErrorKind::kFailure, format, fmt::make_format_args(arguments...));
 }
 
 /// Returns a failure whose message ends with the description of the current `errno`.
 template <typename... Arguments>
 [[nodiscard]] tl::unexpected<Error> make_errno_failure(fmt::format_string<Arguments...> format,
                                                        Arguments&&... arguments) {
-  const std::string cause = std::generic_category().message(errno);
-  return make_failure("{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...), cause);
+  return detail::format_errno_failure(format, fmt::make_format_args(arguments...));
 }
 
 /// Returns the input error for a user's file that cannot be opened or read because of `errno`.
@@ -55,11 +63,11 @@ template <typename... Arguments>
 }  // namespace curlew
 
 /// Returns the error of `expression`, a Result, from the enclosing function.
-#define CURLEW_RETURN_IF_ERROR(expression)                       \
-  do {                                                           \
-    if (auto&& checked_result = (expression); !checked_result) { \
-      return tl::unexpected(checked_result.error());             \
-    }                                                            \
+#define CURLEW_RETURN_IF_ERROR(expression)                         \
+  do {                                                             \
+    if (auto&& checked_result = (expression); !checked_result) {   \
+      return ::curlew::detail::copy_error(checked_result.error()); \
+    }                                                              \
   } while (false)
 
 #define CURLEW_CONCATENATE_TOKENS(left, right) left##right

@@ -1,7 +1,5 @@
 #include "host/trace_writer.h"
 
-#include <iterator>
-
 #include "host/trace.h"
 
 namespace curlew {
@@ -17,20 +15,18 @@ void append_trace_exchange(std::string& output, std::string_view server_name,
                            const Exchange& exchange, std::string_view group) {
   output += "exchange,";
   append_csv_field(output, server_name);
-  fmt::format_to(std::back_inserter(output), ",{},{},{},{},{},{},{},",
-                 exchange.counter_send.time_since_epoch().count(),
-                 exchange.server_receive.time_since_epoch().count(),
-                 exchange.server_transmit.time_since_epoch().count(),
-                 exchange.counter_receive.time_since_epoch().count(),
-                 exchange.root_distance.count(), exchange.min_delays.forward.count(),
-                 exchange.min_delays.reverse.count());
+  output += fmt::format(",{},{},{},{},{},{},{},", exchange.counter_send.time_since_epoch().count(),
+                        exchange.server_receive.time_since_epoch().count(),
+                        exchange.server_transmit.time_since_epoch().count(),
+                        exchange.counter_receive.time_since_epoch().count(),
+                        exchange.root_distance.count(), exchange.min_delays.forward.count(),
+                        exchange.min_delays.reverse.count());
   append_csv_field(output, group);
   output += '\n';
 }
 
 void append_trace_query(std::string& output, CounterTime counter) {
-  fmt::format_to(std::back_inserter(output), "query,,,,,{},,,,\n",
-                 counter.time_since_epoch().count());
+  output += fmt::format("query,,,,,{},,,,\n", counter.time_since_epoch().count());
 }
 
 }  // namespace curlew

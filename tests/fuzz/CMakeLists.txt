@@ -10,6 +10,7 @@ function(curlew_add_fuzzer name)
   endif()
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${target} PRIVATE ${ARGN})
+  curlew_use_precompiled_headers(${target} curlew_library_headers)
 endfunction()
 
 curlew_add_fuzzer(batch curlew_store)

@@ -25,8 +25,9 @@ TEST(KeyFileTest, ReadsEverySpellingOfOneKey) {
 }
 
 TEST(KeyFileTest, SelectsOnlyAesKeys) {
+  const std::string secret(32, 'x');
   const KeyFile key_file =
-      KeyFile::parse_text("2 MD5 abc\n4294967295 AES256 " + std::string(32, 'x'), "keys").value();
+      KeyFile::parse_text("2 MD5 abc\n4294967295 AES256 " + secret, "keys").value();
   EXPECT_EQ(key_file.find_key(UINT32_MAX).value().secret, Bytes(32, 'x'));
   EXPECT_THAT(key_file.find_key(2).error().message, HasSubstr("keys:1: type: key 2 is a hash key"));
   EXPECT_EQ(key_file.find_key(3).error().message, "keys: no key has ID 3");
