@@ -20,9 +20,14 @@ constexpr BoundTarget kDeclaredTarget{50, 50};
 constexpr BoundTarget kAnswerTarget{1000, 850};
 /// The next update usually comes within this time.
 constexpr double kUpdateIntervalS = 1.2;
+/// A limit can understate its unproved movement, which must therefore stay below this share of the
+/// served distance.
+constexpr double kMaxMovementShare = 0.75;
 
 std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& estimate,
-                                 const point::OffsetLimits& errors_us, double slope_error_ppm) {
+                                 const point::OffsetLimits& errors_us,
+                                 const std::array<double, 2>& movements_us,
+                                 double slope_error_ppm) {
   Bound bound = estimate.bound;
   const double causal_margin_ppm = 1e-3 * std::max(estimate.rate.ppb - bound.min_rate.ppb,
                                                    bound.max_rate.ppb - estimate.rate.ppb);
@@ -38,7 +43,8 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
         std::min(max_error_us, 0.95 * target.max_error_us)) {
       continue;
     }
-    if (!(errors_us[end] <= max_error_us)) {
+    if (!(errors_us[end] <= max_error_us &&
+          movements_us[end] <= kMaxMovementShare * target.served_error_us)) {
       return std::nullopt;
     }
     const Duration error =
@@ -65,11 +71,12 @@ Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& 
       estimate.time == estimate.bound.earliest || estimate.time == estimate.bound.latest;
   if (is_declared && !is_clamped) {
     if (const auto bound = meet_target(kDeclaredTarget, estimate, carried.strict_limits_us,
-                                       carried.slope_error_ppm)) {
+                                       carried.strict_movements_us, carried.slope_error_ppm)) {
       return *bound;
     }
   }
-  return meet_target(kAnswerTarget, estimate, carried.limits_us, carried.slope_error_ppm)
+  return meet_target(kAnswerTarget, estimate, carried.limits_us, carried.movements_us,
+                     carried.slope_error_ppm)
       .value_or(estimate.bound);
 }
 

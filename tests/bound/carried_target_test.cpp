@@ -134,6 +134,43 @@ TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsStaysInsideTheUndeclaredMargin
   }
 }
 
+TEST_F(CarriedTargetTest, OppositeStepsDuringAGapAreNotDrift) {
+  start_detour();
+  for (const Duration size : {70us, 150us, 600us}) {
+    advance_time(45s);
+    add_delay_to_all_paths(-size, size);
+    run_for(3min);
+    add_delay_to_all_paths(size - 3ms, -size);
+    run_for(5min);
+    start_detour();
+  }
+}
+
+TEST_F(CarriedTargetTest, RepeatedServerHoldoversAddUp) {
+  add_delay_to_all_paths(3ms, 3ms);
+  for (int cycle = 0; cycle < 8; ++cycle) {
+    run_for(2min, [&] {
+      for (ScriptedPath& path : paths) {
+        path.root_distance += 1500ns;
+        path.server_error += 1500ns;
+      }
+    });
+    set_on_all_paths(&ScriptedPath::root_distance, 1us);
+    set_on_all_paths(&ScriptedPath::server_error, 0us);
+    run_for(14s);
+  }
+}
+
+TEST_F(CarriedTargetTest, DirectionThatKeepsSteppingDoesNotConfirmTheSlope) {
+  add_delay_to_all_paths(3ms, 3ms);
+  run_for(2min);
+  for (int cycle = 0; cycle < 30; ++cycle) {
+    const Duration step = cycle % 2 == 0 ? 700us : -700us;
+    add_delay_to_all_paths(step, step);
+    run_for(6s, [&] { rate.ppb += cycle < 24 ? 99 : 0; });
+  }
+}
+
 TEST_F(CarriedTargetTest, EndedSlewDoesNotHelpLaterLiars) {
   start_detour();
   paths[0].server_error = 650us;

@@ -9,8 +9,8 @@ namespace {
 
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
 constexpr double kClockLagS = 5;
-/// All unproved movement counts this much larger, in the ordinary and in the strict limits.
-constexpr std::array kMarginShares{0.1, 0.35};
+/// Unproved movement counts this much larger in the strict limits.
+constexpr double kStrictMarginShare = 0.35;
 
 }  // namespace
 
@@ -95,8 +95,15 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
   CarriedLimits limits{.slope_error_ppm = grown_ppm + first_error_ppm_};
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
     const double limit_us = limits_[index].voted_us + drift_us;
-    (index < 2 ? limits.limits_us : limits.strict_limits_us)[index % 2] =
-        limit_us + kMarginShares[index / 2] * select_max(0.0, limit_us - limits_[index].proved_us);
+    const double movement_us = select_max(0.0, limit_us - limits_[index].proved_us);
+    const std::size_t end = index % 2;
+    if (index < 2) {
+      limits.limits_us[end] = limit_us;
+      limits.movements_us[end] = movement_us;
+    } else {
+      limits.strict_limits_us[end] = limit_us + kStrictMarginShare * movement_us;
+      limits.strict_movements_us[end] = movement_us;
+    }
   }
   return limits;
 }

@@ -13,6 +13,9 @@ struct CarriedLimits {
   OffsetLimits limits_us{kInfinity, kInfinity};
   /// Wider limits, for a bound with little margin; see CarriedPath.
   OffsetLimits strict_limits_us{kInfinity, kInfinity};
+  /// The parts of those limits that are not proved.
+  std::array<double, 2> movements_us{};
+  std::array<double, 2> strict_movements_us{};
   double slope_error_ppm = kInfinity;
 };
 

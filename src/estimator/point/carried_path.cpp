@@ -11,10 +11,10 @@ constexpr double kSlopeConfirmationS = 100;
 /// An error of the slope halves once it would have moved the delays by this many times what they
 /// can hide.
 constexpr double kConfirmationFactor = 4;
-/// A delay that returns takes back what it showed, up to this multiple of the noise and this limit.
-/// A larger return may be a drain that hides an earlier rise of the other direction.
-constexpr double kRevocablePerNoise = 10;
-constexpr double kMaxRevocableUs = 300;
+/// A queue that comes and goes is at most this multiple of the noise, and this long. A delay that
+/// returns takes back no more, because a larger return may be a drain that hides an earlier rise.
+constexpr double kQueuePerNoise = 10;
+constexpr double kMaxQueueUs = 300;
 /// Noise and queues make a delay rise from one exchange to the next as often as they make it fall.
 /// This excess of either, in a mean over this many exchanges, shows an error of the clock's slope.
 constexpr double kMinRiseShare = 0.4;
@@ -26,9 +26,39 @@ constexpr double kMinStrictStepUs = 100;
 /// A change of the oscillator can offset part of a ramp that the clock follows, so a change of the
 /// slope toward one end counts this much toward the other.
 constexpr double kOppositeSlopeShare = 0.3;
+/// A direction that steps again within this time, or a gap this long, shows nothing of the slope.
+constexpr double kMinStepIntervalS = 50;
+/// Beyond this error of the slope, neither direction is steady, and real delays move in opposite
+/// directions by chance. Half of the excess therefore counts as drift.
+constexpr double kMaxTrackedErrorPpm = 6;
+/// A larger correction of the clock may have followed opposite steps of the real delays.
+constexpr double kMaxTrackedAdvanceUs = 12;
+/// One block may be queued, so this share of the movement that a queue can hide outlasts it.
+constexpr double kRetainedShare = 0.8;
 
-double get_max_revocable_us(double noise_us) {
-  return select_min(kMaxRevocableUs, kRevocablePerNoise * noise_us);
+double get_max_queue_us(double noise_us) {
+  return select_min(kMaxQueueUs, kQueuePerNoise * noise_us);
+}
+
+/// Returns the error of the clock's slope that one direction cannot rule out. A ramp may offset
+/// half of it.
+double get_unresolved_slope_ppm(const DelayMovement& movement, double elapsed_s) {
+  // After a gap, the slope can be twice its mean over that gap.
+  const double gap_s = select_max(0.0, elapsed_s - kUsualBlockS);
+  const double gap_slope_ppm =
+      std::abs(movement.change_us + movement.residual_us) * gap_s / square(gap_s + kUsualBlockS);
+  return 2 * select_max(std::abs(movement.slope_ppm), gap_slope_ppm) +
+         (movement.noise_us + std::abs(movement.residual_us)) / kSlopeConfirmationS;
+}
+
+/// Returns the movement toward `end` that the delays cannot check.
+double get_unchecked_drift_us(std::size_t end, double slope_error_ppm, const ClockStep& step) {
+  // The share of a correction that falls into a gap may have followed steps of any size.
+  const double advance_us = select_max(0.0, -kDirectionSigns[end] * step.advance_us);
+  const double tracked_advance_us = select_min(
+      kMaxTrackedAdvanceUs, advance_us * kUsualBlockS / select_max(kUsualBlockS, step.elapsed_s));
+  return advance_us - tracked_advance_us +
+         select_max(0.0, slope_error_ppm - kMaxTrackedErrorPpm) * step.elapsed_s / 2;
 }
 
 }  // namespace
@@ -57,27 +87,24 @@ bool CarriedPath::is_drifting_toward(std::size_t end) const {
 
 double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
   std::array<DelayMovement, 2> movements;
-  // The error of the clock's slope that the steadier direction cannot rule out. A ramp may offset
-  // half of it.
+  // The steadier direction limits the error of the clock's slope.
   double unresolved_ppm = kInfinity;
   double age_s = 0;
+  double server_correction_us = 0;
   if (!block.is_empty()) {
-    const double gap_s = select_max(0.0, step.elapsed_s - kUsualBlockS);
     for (const std::size_t direction : kDirections) {
-      const DelayMovement& movement = movements[direction] =
-          measure_movement(direction, block, step);
-      // After a gap, the slope can be twice its mean over that gap.
-      const double gap_slope_ppm = std::abs(movement.change_us + movement.residual_us) * gap_s /
-                                   square(gap_s + kUsualBlockS);
-      unresolved_ppm =
-          select_min(unresolved_ppm, 2 * select_max(std::abs(movement.slope_ppm), gap_slope_ppm) +
-                                         (movement.noise_us + std::abs(movement.residual_us)) /
-                                             kSlopeConfirmationS);
-      age_s = select_max(age_s, step.time_s - block.directions[direction].min_time_s);
+      const DelayStatistics& delays = block.directions[direction];
+      movements[direction] = measure_movement(direction, block, step);
+      if (delays.step_interval_s >= kMinStepIntervalS) {
+        unresolved_ppm = select_min(unresolved_ppm,
+                                    get_unresolved_slope_ppm(movements[direction], step.elapsed_s));
+      }
+      age_s = select_max(age_s, step.time_s - delays.min_time_s);
     }
-    noise_us_ = unresolved_ppm == kInfinity
-                    ? 0
-                    : select_min(movements[kForward].noise_us, movements[kReverse].noise_us);
+    const double noise_us = select_min(movements[kForward].noise_us, movements[kReverse].noise_us);
+    noise_us_ = noise_us == kInfinity ? 0 : noise_us;
+    server_correction_us =
+        select_max(server_error_us_, block.root_distance_us) - block.last_root_distance_us;
     server_error_us_ = block.root_distance_us;
     unresolved_ppm += step.max_curvature_ppm_per_s * select_max(0.0, age_s - kUsualBlockS);
   }
@@ -92,19 +119,17 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
                  std::abs(step.advance_us) / select_max(step.elapsed_s, kUsualBlockS));
 
   first_error_ppm_ = select_min(first_error_ppm_, step.max_slope_error_ppm);
-  // Noisy paths recover from a low value all the time, so only an unconfirmed slope pays for it.
-  for (DelayMovement& movement : movements) {
-    movement.recovery_us = select_min(movement.recovery_us, first_error_ppm_ * step.elapsed_s);
-  }
 
   std::array<double, 2> slope_changes_ppm;
   for (const std::size_t end : kDirections) {
     slope_changes_ppm[end] =
         select_max(0.0, sides_[end].slope_ppm - kDirectionSigns[end] * step.slope_ppm.value);
   }
-  const bool has_stepped =
-      block.directions[kForward].has_stepped || block.directions[kReverse].has_stepped;
-  double confirmed_share = unresolved_ppm == kInfinity || has_stepped ? 0 : 1;
+  // Steps can cancel an error of the slope, and a long gap can hide them.
+  const bool may_have_stepped = block.directions[kForward].has_stepped ||
+                                block.directions[kReverse].has_stepped ||
+                                step.elapsed_s > kMinStepIntervalS;
+  double confirmed_share = unresolved_ppm == kInfinity || may_have_stepped ? 0 : 1;
   double max_error_ppm = 0;
   for (const std::size_t end : kDirections) {
     const double error_ppm = slope_changes_ppm[end] +
@@ -112,8 +137,9 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
                              2 * step.slope_ppm.error;
     max_error_ppm = select_max(max_error_ppm, error_ppm);
     const double total_ppm = error_ppm + first_error_ppm_;
-    confirmed_share = select_min(
-        confirmed_share, move_end(end, movements, total_ppm * step.elapsed_s, total_ppm * age_s));
+    const Drift drift{total_ppm * step.elapsed_s, total_ppm * age_s, server_correction_us,
+                      get_unchecked_drift_us(end, error_ppm, step)};
+    confirmed_share = select_min(confirmed_share, move_end(end, movements, drift));
   }
   // One direction that stays steady for minutes resolves the error too, however noisy the other is.
   const double resolved_share =
@@ -129,7 +155,7 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
 }
 
 double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,
-                             double max_drift_us, double unseen_drift_us) {
+                             const Drift& drift) {
   // True time moves toward this end if its own direction grows and the opposite one shrinks.
   const DelayMovement& own = movements[end];
   const DelayMovement& opposite = movements[1 - end];
@@ -137,34 +163,35 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   const std::size_t larger = changes_us[0] >= changes_us[1] ? 0 : 1;
   const double change_us =
       is_drifting_toward(end) ? kInfinity : select_max(0.0, changes_us[larger]);
-  const double max_hidden_us =
-      std::max({own.noise_us + own.residual_us, opposite.noise_us - opposite.residual_us, 0.0}) +
-      unseen_drift_us;
-
   PathLimit& limit = limits_[end];
-  // A proof may have been taken during a fall that never counts, so the rise from there must count.
-  const double recovery_us = select_min(own.recovery_us, limit.hidden_us + max_drift_us);
-  const double possible_us = limit.hidden_us + max_drift_us - recovery_us;
+  const double max_queue_us = get_max_queue_us(select_max(own.noise_us, opposite.noise_us));
+  const double max_hidden_us = select_max(
+      std::max({own.noise_us + own.residual_us, opposite.noise_us - opposite.residual_us, 0.0}) +
+          drift.unseen_us,
+      select_min(kRetainedShare * limit.hidden_us, max_queue_us) - change_us);
+
+  const double possible_us = limit.hidden_us + drift.max_us;
   const double shown_us = select_min(change_us, possible_us);
-  limit.shown_us += recovery_us + shown_us;
+  limit.shown_us +=
+      drift.unchecked_us + select_min(change_us, possible_us + drift.server_correction_us);
   limit.hidden_us = select_min(possible_us - shown_us, max_hidden_us);
   limit.server_error_us = select_max(limit.server_error_us, server_error_us_);
   std::array<double, 2>& revocable_us = sides_[end].revocable_us;
-  revocable_us[larger] =
-      select_min(revocable_us[larger] + shown_us,
-                 get_max_revocable_us(select_max(own.noise_us, opposite.noise_us)));
+  revocable_us[larger] = select_min(revocable_us[larger] + shown_us, max_queue_us);
   for (const std::size_t index : kDirections) {
     const double revoked_us =
         clamp_number(-changes_us[index], 0,
-                     select_min(revocable_us[index], limits_[1 - end].hidden_us + max_drift_us));
+                     select_min(revocable_us[index], limits_[1 - end].hidden_us + drift.max_us));
     limit.shown_us -= revoked_us;
     revocable_us[index] -= revoked_us;
   }
 
   PathLimit& strict = limits_[end + 2];
-  const double strict_possible_us = strict.hidden_us + max_drift_us;
-  strict.shown_us +=
-      change_us < kMinStrictStepUs ? change_us : select_min(change_us, strict_possible_us);
+  const double strict_possible_us = strict.hidden_us + drift.max_us;
+  strict.shown_us += drift.unchecked_us +
+                     (change_us < kMinStrictStepUs
+                          ? change_us
+                          : select_min(change_us, strict_possible_us + drift.server_correction_us));
   const double residual_us = select_max(own.residual_us, -opposite.residual_us);
   strict.hidden_us =
       max_hidden_us == kInfinity
@@ -181,7 +208,7 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
 
 void CarriedPath::follow_vote(std::size_t index, double valid_us, double majority_us) {
   PathLimit& limit = limits_[index];
-  limit.shown_us = select_max(limit.shown_us, majority_us - get_max_revocable_us(noise_us_));
+  limit.shown_us = select_max(limit.shown_us, majority_us - get_max_queue_us(noise_us_));
   if (valid_us + server_error_us_ < limit.shown_us + limit.server_error_us) {
     if (index < sides_.size()) {
       for (double& revocable_us : sides_[index].revocable_us) {

@@ -42,6 +42,7 @@ inline constexpr std::size_t kCarriedLimitCount = 4;
 /// directions. Unless the real delays do so too, true time has moved no further than the one that
 /// moved more. The strict limits count every such movement except large steps. The ordinary ones
 /// count no more than the clock's slope can be wrong, and take back what a returning delay showed.
+/// Both also count part of the movement of a clock that has no steady direction to follow.
 class CarriedPath {
  public:
   CarriedPath() = default;
@@ -93,13 +94,23 @@ class CarriedPath {
     std::array<double, 2> revocable_us{};
   };
 
+  /// How far true time can have moved toward one end in a block.
+  struct Drift {
+    /// By the error of the clock's slope: in the whole block, and after its lowest delays.
+    double max_us;
+    double unseen_us;
+    /// By the server's return to its reference, if the clock had followed its error.
+    double server_correction_us;
+    /// Whatever the delays show.
+    double unchecked_us;
+  };
+
   [[nodiscard]] DelayMovement measure_movement(std::size_t direction, const RecentBlock& block,
                                                const ClockStep& step);
   [[nodiscard]] bool is_drifting_toward(std::size_t end) const;
-  /// The clock's slope permits `max_drift_us` in this block, and `unseen_drift_us` after its lowest
-  /// delays. Returns the share of the slope's error that the delays rule out.
+  /// Returns the share of the slope's error that the delays rule out.
   double move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,
-                  double max_drift_us, double unseen_drift_us);
+                  const Drift& drift);
 
   bool has_started_ = false;
   std::array<Side, 2> sides_;

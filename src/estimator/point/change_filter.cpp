@@ -15,6 +15,10 @@ constexpr double kMinDelayNoiseUs = 0.5;
 /// mean.
 constexpr double kNoiseValueCount = 10;
 constexpr double kMaxNoiseRatio = 4;
+/// A deviation below this share of the noise suggests that a queue has ended, so the mean is then
+/// over fewer values.
+constexpr double kQuietNoiseShare = 0.03;
+constexpr double kQuietValueCount = 3;
 /// The slope is a mean over this time.
 constexpr double kSlopeTimeS = 35;
 
@@ -27,8 +31,6 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     return {};
   }
   const double noise_us = noise_us_ + kMinDelayNoiseUs;
-  const double recovery_us =
-      select_max(0.0, select_min(value_us, counted_us_ - noise_us) - previous_us_);
   const double excess_us =
       value_us - clamp_number(value_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
   const bool continues_run = excess_us * run_us_ > 0;
@@ -46,12 +48,14 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   const double deviation_us =
       value_us - std::exchange(previous_us_, value_us) - slope_ppm_ * elapsed_s;
   const double max_us = value_count_ > 3 || has_stepped ? kMaxNoiseRatio * noise_us : kInfinity;
+  const double mean_value_count =
+      std::abs(deviation_us) < kQuietNoiseShare * noise_us ? kQuietValueCount : kNoiseValueCount;
   noise_us_ += (select_min(std::abs(deviation_us), max_us) - noise_us_) /
-               select_min(kNoiseValueCount, value_count_ - 1);
+               select_min(mean_value_count, value_count_ - 1);
   slope_ppm_ +=
       clamp_number(clamp_number(deviation_us, -max_us, max_us) / select_max(kSlopeTimeS, elapsed_s),
                    -max_slope_change_ppm, max_slope_change_ppm);
-  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_, recovery_us};
+  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_};
 }
 
 }  // namespace curlew::point

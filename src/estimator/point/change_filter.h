@@ -14,8 +14,6 @@ struct DelayMovement {
   double noise_us = kInfinity;
   /// Slope over the latest few values.
   double slope_ppm = 0;
-  /// The rise from the previous value, as far as it reverses a fall that had not yet counted.
-  double recovery_us = 0;
 };
 
 /// Separates the lasting changes of a direction's lowest delay in each block from its noise.

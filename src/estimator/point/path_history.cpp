@@ -27,7 +27,8 @@ void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
     Direction& direction = directions_[index];
     DelayStatistics& statistics = block_.directions[index];
     if (direction.step_detector.add_delay(delay_us, drift_us)) {
-      statistics = {.has_stepped = true};
+      statistics = {.has_stepped = true, .step_interval_s = sample.time_s - direction.step_time_s};
+      direction.step_time_s = sample.time_s;
       direction.group = {};
       direction.group_size = 0;
       route_round_trip_us_ = kInfinity;
@@ -50,6 +51,7 @@ void PathHistory::add_sample(const Sample& sample, double slope_error_ppm) {
   route_round_trip_us_ = select_min(route_round_trip_us_, round_trip_us);
   block_.lowest.add_sample(sample);
   block_.root_distance_us = select_max(block_.root_distance_us, sample.root_distance_us);
+  block_.last_root_distance_us = sample.root_distance_us;
   ++block_.exchange_count;
 }
 

@@ -14,6 +14,8 @@ struct DelayStatistics {
   double min_us = kInfinity;
   double min_time_s = 0;
   bool has_stepped = false;
+  /// From the step before that one.
+  double step_interval_s = kInfinity;
   /// The delays above the previous one, less those below it.
   int rise_count = 0;
   /// Sums over groups of consecutive delays: of the median, and of the distance between the two
@@ -32,6 +34,7 @@ struct RecentBlock {
   Block lowest;
   std::array<DelayStatistics, 2> directions;
   double root_distance_us = 0;
+  double last_root_distance_us = 0;
   double last_time_s = 0;
   std::size_t exchange_count = 0;
 
@@ -70,6 +73,7 @@ class PathHistory {
   struct Direction {
     StepDetector step_detector;
     double previous_us = 0;
+    double step_time_s = -kInfinity;
     LowestValues group;
     std::size_t group_size = 0;
   };
