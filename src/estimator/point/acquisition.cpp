@@ -18,6 +18,8 @@ constexpr double kMaxAcquisitionDurationS = 110;
 constexpr double kCongestionUs = 200;
 /// Acquisition keeps this many exchanges for each server: two minutes at 8 polls a second.
 constexpr std::size_t kMaxAcquisitionSampleCount = 1024;
+/// A fit reads every exchange, so it is repeated only when one in this many is new.
+constexpr std::size_t kExchangesPerNewExchange = 32;
 /// Standard deviation of the slope of an uncalibrated crystal.
 constexpr double kTypicalSlopePpm = 30;
 /// The error of the last tracked slope grows with the downtime at this rate.
@@ -163,11 +165,12 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
       delays_us.push_back(sample.delays_us[direction] +
                           (time_s - sample.time_s) * kDirectionSigns[direction] * slope_ppm);
     }
-    std::ranges::sort(delays_us);
-    block.delays_us[direction] = delays_us.front();
+    block.delays_us[direction] = std::ranges::min(delays_us);
     if (static_cast<double>(samples.size()) >= kReliableSampleCount) {
       const std::size_t quartile_index = std::max<std::size_t>(3, samples.size() / 4);
-      block.jitters_us[direction] = static_cast<float>(delays_us[quartile_index] - delays_us[0]);
+      std::ranges::nth_element(delays_us, delays_us.begin() + quartile_index);
+      block.jitters_us[direction] =
+          static_cast<float>(delays_us[quartile_index] - block.delays_us[direction]);
     }
   }
   return block;
@@ -195,10 +198,17 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
   return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
 
+Estimate extrapolate_estimate(const Estimate& estimate, const Bound& bound) {
+  const Origin origin{estimate.bound.counter, estimate.time};
+  const double phase_us = to_slope_ppm(estimate.rate) * origin.get_time_s(bound.counter);
+  return make_estimate(bound, origin.get_offset_range(bound, phase_us), 0, estimate.rate);
+}
+
 }  // namespace
 
 void PointEstimator::add_first_exchange(const Exchange& exchange) {
   first_exchanges_.push_back({exchange});
+  ++unfitted_count_;
   const auto get_max_count = [&] {
     const Duration age =
         exchange.counter_receive - first_exchanges_.front().exchange.counter_receive;
@@ -214,6 +224,10 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   if (!first_exchanges_.empty()) {
     first_exchanges_.back().bound = bound;
   }
+  if (unfitted_count_ < first_exchanges_.size() / kExchangesPerNewExchange) {
+    return extrapolate_estimate(acquired_estimate_, bound);
+  }
+  unfitted_count_ = 0;
   const UnixTime middle = bound.earliest + (bound.latest - bound.earliest) / 2;
   const double acquired_s =
       first_exchanges_.empty()
@@ -257,7 +271,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   range_time_s_ = origin.time_s;
   offset_us_ =
       find_offset(histories, server_errors_us, offsets, range_, drift_variance_us2, 0).value;
-  const Estimate estimate = make_estimate(bound, range_, offset_us_, rate_);
+  acquired_estimate_ = make_estimate(bound, range_, offset_us_, rate_);
 
   const auto is_complete = [&](std::size_t index) {
     const std::vector<Sample>& path_samples = samples[index];
@@ -279,7 +293,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
                     slope_ppm.value},
                    slope_ppm.error);
   }
-  return estimate;
+  return acquired_estimate_;
 }
 
 double PointEstimator::get_downtime_s(UnixTime time) const {

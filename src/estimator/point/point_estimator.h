@@ -109,6 +109,9 @@ class PointEstimator {
 
   /// The exchanges since the start, until there are enough for tracking.
   std::deque<FirstExchange> first_exchanges_;
+  /// The latest fit of them, and how many have been added since.
+  Estimate acquired_estimate_;
+  std::size_t unfitted_count_ = 0;
   bool is_tracking_ = false;
   /// The origin of `clock_`. It is unset until the first acquisition ends, and stale during others.
   std::optional<Origin> origin_;
