@@ -44,7 +44,7 @@ void HostNetwork::begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_ind
   next_index_ = plan_.size();
 }
 
-void HostNetwork::plan_request(const DuePoll& poll, bool is_paired, CounterTicks send_counter,
+void HostNetwork::plan_request(const DuePoll& poll, int follow_up_count, CounterTicks send_counter,
                                sim::ScenarioTime send_time) {
   const std::size_t path_index = poll.server_index;
   // While a reply is outstanding, a host sends no extra request, and an extra one replaces a poll.
@@ -58,13 +58,17 @@ void HostNetwork::plan_request(const DuePoll& poll, bool is_paired, CounterTicks
   draw_forward_delay(plan_.emplace_back(path_index, send_counter, send_time));
   plan_.back().is_extra = poll.kind == RequestKind::kExtra;
   queue_last_planned_request();
+  const auto [start, end] = plan_.back().transit;
   // A held request has no follow-up.
-  if (const auto [start, end] = plan_.back().transit;
-      is_paired && poll.kind != RequestKind::kFollowUp && start == send_time && end < epoch_end_) {
+  if (poll.kind == RequestKind::kFollowUp || start != send_time || end >= epoch_end_) {
+    return;
+  }
+  for (int index = 1; index <= follow_up_count; ++index) {
     ++prediction_.planned_count;
     ++planned_follow_up_count_;
     const Path& path = paths_[path_index];
-    if (const sim::ScenarioTime arrival_time = end + path.service_time + 2 * (end - start);
+    if (const sim::ScenarioTime arrival_time =
+            end + index * (path.service_time + 2 * (end - start));
         arrival_time < epoch_end_) {
       // No element of plan_ has this index.
       queues_.add_request(worker_index_, path.server_index, arrival_time, host_index_,

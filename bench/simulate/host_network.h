@@ -50,9 +50,8 @@ class HostNetwork {
 
   /// Starts the plan of the epoch that ends at `epoch_end`, with the requests still in flight.
   void begin_plan(sim::ScenarioTime epoch_end, std::size_t worker_index);
-  /// Calls come in time order. The second request of a pair depends on a reply, so only its load
-  /// is planned.
-  void plan_request(const DuePoll& poll, bool is_paired, CounterTicks send_counter,
+  /// Calls come in time order. A follow-up request depends on a reply, so only its load is planned.
+  void plan_request(const DuePoll& poll, int follow_up_count, CounterTicks send_counter,
                     sim::ScenarioTime send_time);
   void set_queue_wait(std::size_t request_index, Duration wait) {
     if (request_index < plan_.size()) {

@@ -141,8 +141,8 @@ void SimulatedHost::plan_epoch(sim::ScenarioTime epoch_end, std::size_t worker_i
     const CounterTicks send_counter = due.time_since_epoch().count();
     send_time = counter_.find_time(send_counter, send_time);
     const DuePoll poll = scheduler.take_due_poll(due);
-    network_.plan_request(poll, scheduler.get_plan(poll.server_index).is_paired, send_counter,
-                          send_time);
+    network_.plan_request(poll, scheduler.get_plan(poll.server_index).get_follow_up_count(),
+                          send_counter, send_time);
   }
 }
 

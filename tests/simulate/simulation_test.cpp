@@ -242,8 +242,8 @@ TEST(WarmupTest, HasTwoIntactCalibrationsWheneverDiskIsRead) {
            "{at = '2m', duration = '9m', kind = 'restart', mode = 'crash'}",
            "{at = '2m', duration = '9m', kind = 'restart', mode = 'reboot'}",
            "{at = '2m', duration = '9m', kind = 'disk_fault', mode = 'full'}",
-           "{at = '2m', duration = '2m', kind = 'disk_fault', mode = 'stall'},"
-           "{at = '4m1s', duration = '9m', kind = 'restart', mode = 'crash'}",
+           ("{at = '2m', duration = '2m', kind = 'disk_fault', mode = 'stall'},"
+            "{at = '4m1s', duration = '9m', kind = 'restart', mode = 'crash'}"),
        }) {
     SCOPED_TRACE(events);
     const sim::Scenario scenario = make_test_scenario(events, "duration = '20m'\nwarmup = '5m'");
