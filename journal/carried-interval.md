@@ -85,11 +85,54 @@ Removing one rule from the finished design, on 1,500 new seeds of the first fami
 Counting that rise on every host took `storm-realistic` from 99.99% to 88.9%, so it counts only up to the error of the first slope.
 
 Two later failures (`--seed 9926`, scenarios 571 and 2047) had an estimate that was really about 900 us off, and an ordinary
-limit that was 2 to 11% short. 2047 still fails. A margin of 20 or 35% in place of 10% did not remove it.
+limit that was 2 to 11% short. A margin of 20 or 35% in place of 10% did not remove 2047. Release 0.3.0 shipped with it.
 
-The fallback design was never built, and coverage is still below 0.2.0's on the swarm.
+## Closing the coverage gap
+
+Failures at one in 2,000 scenarios are too rare to tune on. An instrumented bench therefore recorded, for each scenario, the
+share of the unproved margin that true time used. The 292 closest of 4,000 new declared scenarios, and later 76 of 14,000,
+became a corpus. For the searches, 93 of 24,000 traces failed when the margin was cut to 60%, and became a second one.
+So the swarm's seeds 7001 to 7004 and both search families have been used for tuning.
+
+My guess that the limit was "10% short" was wrong. In scenario 2308 of seed 9936 it was 409 us where true time had moved by 1,100.
+The failures were of these kinds:
+
+| Cause | Rule | Gain by itself | Cost, in points of DS unanswered |
+| --- | --- | --- | --- |
+| With both directions noisy, real delays move oppositely by chance, and returning delays take real drift back | Half of the slope's error beyond 6 ppm counts | 3 swarm failures to 1; at 4 ppm, to 0 | 0.9; 3.4 at 4 ppm |
+| The clock follows opposite steps, and the delays then look unchanged (657 us wrong with a 45 us bound) | A correction beyond 12 us or across a gap counts | Both failures of the 50 us row | 0.3 |
+| A direction that steps in every block has no residual, and so "confirmed" the slope | It shows nothing | Search 7 to 3; at 80% of the margin, 21 to 10 | 0.2 |
+| The clock follows a server's holdover, but not its return, which looks like two route steps | A fall of the root distance permits as much movement | Search 7 to 5 | 0.2 |
+| One queued block erased all hidden movement | 80% of it outlasts a block | Swarm 2 to 0, search 1 to 0 | 0.1 |
+| Route changes in a gap cancelled the error of the first slope | A gap over 50 s confirms nothing | Swarm 1 to 0 | 0 |
+| A limit near 1 ms had a margin of only 10% | The movement may be at most 75% of the served distance | At 80% of the margin, search 21 to 16; one wrong rate | 1 |
+
+The last rule replaced the 10% margin, and made the cold-start rule unnecessary. It took `detour-with-reverse-tcp` from 100% to 84%,
+because the noise estimate needed 30 blocks to forget an ended queue. Forgetting faster after a deviation below 3% of the noise restored 100%.
+
+Tried and not kept:
+
+- **Treating any step as no evidence.** Declared `route-flaps` fell from 99.6% to 97.4%. Only repeated steps count.
+- **No revocation by large steps, or of movement that both directions showed.** Nothing changed once the other rules were in.
+- **Not counting a fall that only returns from a rise.** DS gained 1.3 points, but near misses above 80% went from 0 to 2.
+- **A threshold for corrections in units of the noise,** to pass the 25 opposite steps of 5 us. The clock absorbs them in its slope.
+
+The fallback design was not built. 0.2.0's floors stand in for it: they have every rule of the fallback but its wide margin,
+and they fail 68 of 2,000 `--fabric` traces and answer far less.
 
 ## Why a detour on a realistic network does not keep 50 us
 
-With NIC timestamps, the proof before the detour is 21 to 36 us. Servers advertise up to 17 us between their updates, and a
-carried end must allow for that again, because the clock follows them. With the step and the noise, the end starts near 53 us.
+With NIC timestamps, the proof before the detour is 21 to 36 us, and the estimate stays within 5 us. The carried end adds up to
+17 us for the servers' advertised error, 8 us for noise, and 4 to 15 us for a load step between two blocks. The strict limit also
+adds each multipath rehash, and reaches 150 to 200 us.
+
+| Change | Declared `storm-realistic-hardware`, bounds within 50 us (%) |
+| --- | --- |
+| None | 80.3 |
+| No allowance for the servers' error | 80.9 |
+| The ordinary limit in place of the strict one | 80.3 |
+| That, a fifth of the servers' error, a 10% margin and 2 s of lag | 82.5 |
+| That, with no allowance, margin or lag at all | 92.7 |
+
+So no single term is the cause, and even an interval with no margin misses 99%. With priority but software timestamps, the last row
+gains one point, because the proof itself is too wide.
