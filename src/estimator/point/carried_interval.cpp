@@ -22,13 +22,13 @@ CarriedInterval::CarriedInterval(const VoteMap& votes, double max_curvature_ppm_
       max_curvature_ppm_per_s_(max_curvature_ppm_per_s),
       paths_(votes.get_server_count()),
       time_s_(time_s),
-      first_error_ppm_(slope_error_ppm) {}
+      constant_error_ppm_(slope_error_ppm) {}
 
 void CarriedInterval::add_proof(double time_s, const OffsetLimits& limits_us) {
   const double age_s = std::abs(time_s - time_s_);
   const double interval_s = std::abs(time_s - std::exchange(proof_time_s_, time_s));
   const double growth_us = interval_s > 0
-                               ? interval_s * (slope_error_ppm_ + first_error_ppm_ +
+                               ? interval_s * (slope_error_ppm_ + constant_error_ppm_ +
                                                max_curvature_ppm_per_s_ * (age_s - interval_s / 2))
                                : 0;
   for (const std::size_t end : kDirections) {
@@ -43,17 +43,17 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double 
   const double elapsed_s = select_max(0.0, time_s - std::exchange(time_s_, time_s));
   const ClockStep step{time_s,    elapsed_s,           advance_us,
                        slope_ppm, max_slope_error_ppm, max_curvature_ppm_per_s_};
-  std::array<double, kMaxServerCount> slope_errors_ppm;
+  std::array<SlopeErrors, kMaxServerCount> slope_errors;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     if (!paths_[index].has_started()) {
-      paths_[index] = {slope_ppm.value, slope_error_ppm_ + first_error_ppm_};
+      paths_[index] = {slope_ppm.value, slope_error_ppm_ + constant_error_ppm_};
     }
-    slope_errors_ppm[index] = paths_[index].add_block(histories[index].get_open_block(), step);
+    slope_errors[index] = paths_[index].add_block(histories[index].get_open_block(), step);
   }
   slope_error_ppm_ =
-      votes_.find_honest_limit([&](std::size_t index) { return slope_errors_ppm[index]; });
-  first_error_ppm_ = votes_.find_honest_limit(
-      [&](std::size_t index) { return paths_[index].get_first_error_ppm(); });
+      votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].grown_ppm; });
+  constant_error_ppm_ =
+      votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].constant_ppm; });
   // The clock may have been corrected by nothing, or by twice as much, at the time of a proof.
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
     vote_on_limit(
@@ -90,9 +90,9 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
   const double age_s = std::abs(time_s - time_s_);
   const double grown_ppm = slope_error_ppm_ + max_curvature_ppm_per_s_ * (age_s + kClockLagS);
   // True time has moved this far if the slope's error has grown as fast as it can.
-  const double drift_us =
-      square(grown_ppm) / (2 * max_curvature_ppm_per_s_) + first_error_ppm_ * (age_s + kClockLagS);
-  CarriedLimits limits{.slope_error_ppm = grown_ppm + first_error_ppm_};
+  const double drift_us = square(grown_ppm) / (2 * max_curvature_ppm_per_s_) +
+                          constant_error_ppm_ * (age_s + kClockLagS);
+  CarriedLimits limits{.slope_error_ppm = grown_ppm + constant_error_ppm_};
   for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
     const double limit_us = limits_[index].voted_us + drift_us;
     const double movement_us = select_max(0.0, limit_us - limits_[index].proved_us);

@@ -43,7 +43,7 @@ class CarriedInterval {
 
   friend void visit_fields(MaybeConst<CarriedInterval> auto& interval, auto& visitor) {
     visitor(interval.paths_, interval.time_s_, interval.proof_time_s_, interval.slope_error_ppm_,
-            interval.first_error_ppm_);
+            interval.constant_error_ppm_);
     visitor(interval.proofs_us_[kForward], interval.proofs_us_[kReverse]);
     for (auto& limit : interval.limits_) {
       visitor(limit.voted_us, limit.proved_us);
@@ -64,9 +64,9 @@ class CarriedInterval {
   std::vector<CarriedPath> paths_;
   double time_s_;
   double proof_time_s_ = 0;
-  /// The votes on the two parts of the slope's error.
+  /// The votes on the two parts of SlopeErrors.
   double slope_error_ppm_ = 0;
-  double first_error_ppm_;
+  double constant_error_ppm_;
   /// The tightest causal limits of the open block, at `proof_time_s_`.
   OffsetLimits proofs_us_{kInfinity, kInfinity};
   std::array<Limit, kCarriedLimitCount> limits_;

@@ -85,12 +85,13 @@ bool CarriedPath::is_drifting_toward(std::size_t end) const {
   return select_min(sides_[end].rise_share, -sides_[1 - end].rise_share) > kMinRiseShare;
 }
 
-double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
+SlopeErrors CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
   std::array<DelayMovement, 2> movements;
   // The steadier direction limits the error of the clock's slope.
   double unresolved_ppm = kInfinity;
   double age_s = 0;
   double server_correction_us = 0;
+  double server_slope_ppm = 0;
   if (!block.is_empty()) {
     for (const std::size_t direction : kDirections) {
       const DelayStatistics& delays = block.directions[direction];
@@ -105,6 +106,8 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
     noise_us_ = noise_us == kInfinity ? 0 : noise_us;
     server_correction_us =
         select_max(server_error_us_, block.root_distance_us) - block.last_root_distance_us;
+    server_slope_ppm = select_max(0.0, block.last_root_distance_us - server_error_us_) /
+                       select_max(step.elapsed_s, 1.0);
     server_error_us_ = block.root_distance_us;
     unresolved_ppm += step.max_curvature_ppm_per_s * select_max(0.0, age_s - kUsualBlockS);
   }
@@ -151,7 +154,7 @@ double CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
                             (1 - confirmed_share) * slope_changes_ppm[end];
   }
   first_error_ppm_ *= 1 - confirmed_share;
-  return max_error_ppm;
+  return {max_error_ppm, first_error_ppm_ + server_slope_ppm};
 }
 
 double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,

@@ -22,6 +22,14 @@ struct ClockStep {
   double max_curvature_ppm_per_s = 0;
 };
 
+/// The two parts of the largest error of the clock's slope.
+struct SlopeErrors {
+  /// It has built up as the oscillator changed, and may go on growing.
+  double grown_ppm = 0;
+  /// Of the first slope, and of a server whose error grows.
+  double constant_ppm = 0;
+};
+
 /// One limit by one path.
 struct PathLimit {
   /// The proved limit, plus the movement that lasting changes of the delays have shown since.
@@ -48,9 +56,8 @@ class CarriedPath {
   CarriedPath() = default;
   CarriedPath(double slope_ppm, double slope_error_ppm);
 
-  /// Moves the limits outward by what `block`, which may be empty, permits. Returns the largest
-  /// error of the clock's slope, apart from get_first_error_ppm().
-  double add_block(const RecentBlock& block, const ClockStep& step);
+  /// Moves the limits outward by what `block`, which may be empty, permits.
+  SlopeErrors add_block(const RecentBlock& block, const ClockStep& step);
 
   /// Narrows a limit to `valid_us`. Widens it if it is further inside `majority_us` than noise
   /// explains, as a lie can leave it.
@@ -66,7 +73,6 @@ class CarriedPath {
     return limit.shown_us + limit.hidden_us + limit.server_error_us + noise_us_;
   }
 
-  [[nodiscard]] double get_first_error_ppm() const { return first_error_ppm_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
 
   friend void visit_fields(MaybeConst<CarriedPath> auto& path, auto& visitor) {
