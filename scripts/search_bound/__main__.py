@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .fabric_generator import draw_fabric_scenario
 from .generator import draw_scenario
+from .metro import draw_metro_scenario
 from .replay import VIOLATIONS, WEAKNESSES, Outcome, check_scenario, minimize_scenario
 from .scenario import Scenario, decode_scenario, encode_scenario
 from .trace import build_trace
@@ -32,6 +33,9 @@ def parse_arguments() -> argparse.Namespace:
     families = search.add_mutually_exclusive_group()
     families.add_argument(
         "--fabric", action="store_true", help="draw groups, multipath routes and coupled faults"
+    )
+    families.add_argument(
+        "--metro", action="store_true", help="draw maintenance, shared load and fan control"
     )
     # Off by default, because the product is known to fail it; see journal/independent-search.md.
     families.add_argument(
@@ -89,7 +93,9 @@ def search_seeds(arguments: argparse.Namespace) -> set[str]:
     query_counts = {variant: Counter[str]() for variant in VARIANTS}
     trace_counts = {variant: Counter[str]() for variant in VARIANTS}
     draw_family: Callable[[int, bool], Scenario] = draw_fabric_scenario
-    if not arguments.fabric:
+    if arguments.metro:
+        draw_family = draw_metro_scenario
+    elif not arguments.fabric:
         draw_family = partial(draw_scenario, has_excess_lie=arguments.excess_lie)
     if arguments.output_dir:
         arguments.output_dir.mkdir(parents=True, exist_ok=True)

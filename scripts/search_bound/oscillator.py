@@ -15,10 +15,24 @@ MAX_DEVIATION = 15e-6 * ENVELOPE_SHARE
 MAX_SLEW_PER_S = 0.1e-6 * ENVELOPE_SHARE
 
 
+def draw_fan_deviations(
+    random: Generator, second_count: int, load_changes_s: Sequence[int]
+) -> Floats:
+    """Returns a deviation that oscillates between each pair of `load_changes_s`, and else holds."""
+    is_cycling = np.searchsorted(load_changes_s, np.arange(second_count) - 1, side="right") % 2
+    radians_per_s = 2 * np.pi / draw_log_uniform(random, 30, 2000)
+    amplitude = min(MAX_DEVIATION, MAX_SLEW_PER_S / radians_per_s)
+    amplitude *= draw_log_uniform(random, 0.02, 1)
+    phases = random.uniform(0, 2 * np.pi) + radians_per_s * np.cumsum(is_cycling)
+    return np.asarray(amplitude * np.sin(phases))
+
+
 def draw_deviations(
     random: Generator, kind: str, second_count: int, load_changes_s: Sequence[int]
 ) -> Floats:
     """Returns the rate's deviation from its baseline at each whole second."""
+    if kind == "fan_control":
+        return draw_fan_deviations(random, second_count, load_changes_s)
     # The rate approaches a target with a time constant. Targets change after a mean interval.
     amplitude, time_constant_s, interval_s = {
         "constant": (0.0, 1.0, 1e3),

@@ -8,6 +8,7 @@ from .availability import apply_availability_fault
 from .delays import DELAY_PROCESSES, apply_delay
 from .fabric_faults import CLIENT_REACTIONS, FABRIC_FAULTS, apply_fabric_fault
 from .lies import LIES, apply_lie
+from .metro import METRO_FAULTS, apply_metro_fault
 from .oscillator import Oscillator
 from .scenario import FORWARD, REVERSE, Exchanges, Floats, Integers, Mask, Scenario, Server
 
@@ -79,6 +80,8 @@ def build_exchanges(scenario: Scenario, server_index: int, oscillator: Oscillato
             apply_delay(fault, server_index, affected)
         elif fault.kind in FABRIC_FAULTS:
             apply_fabric_fault(fault, server_index, server, affected)
+        elif fault.kind in METRO_FAULTS:
+            apply_metro_fault(fault, server_index, affected)
         elif fault.kind in LIES:
             apply_lie(fault, server, scenario.has_declarations, affected)
         else:

@@ -12,6 +12,7 @@ import pytest
 from programs import BUILD_DIRECTORY, PROGRAM_DIRECTORY, SOURCE_DIRECTORY, run_program
 from search_bound.fabric_generator import draw_fabric_scenario
 from search_bound.generator import draw_scenario
+from search_bound.metro import GRADUAL_QUEUES, draw_delays, draw_metro_scenario
 from search_bound.oscillator import Oscillator
 from search_bound.scenario import Scenario
 from search_bound.trace import build_exchanges, compute_timestamps, has_recent_event
@@ -47,7 +48,7 @@ def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
     return path
 
 
-@pytest.mark.parametrize("family_options", [[], ["--fabric"]])
+@pytest.mark.parametrize("family_options", [[], ["--fabric"], ["--metro"]])
 def test_random_traces_have_no_violation(family_options: list[str]) -> None:
     result = run_search("search", *family_options, "--count", 30, "--jobs", 2)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -64,7 +65,7 @@ def test_past_failure_has_no_violation(path: Path) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario])
+@pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario, draw_metro_scenario])
 def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope(
     draw_family: Callable[[int, bool], Scenario],
 ) -> None:
@@ -92,6 +93,28 @@ def test_generated_exchanges_keep_the_liar_limit_and_the_oscillator_envelope(
             is_liar_by_vote[vote] = is_liar | is_liar_by_vote.get(vote, False)
         liar_counts = np.sum(list(is_liar_by_vote.values()), axis=0)
         assert liar_counts.max() <= scenario.tolerated_liars, f"seed {seed}"
+
+
+def test_metro_family_changes_one_queue_or_the_rate_at_a_time() -> None:
+    for seed in range(40):
+        scenario = draw_metro_scenario(seed, True)
+        times_s = np.arange(scenario.duration_s, dtype=float)
+        oscillator = Oscillator(
+            np.random.default_rng(seed), scenario.oscillator, len(times_s), scenario.load_changes_s
+        )
+        change_counts = (np.diff(oscillator.compute_rates(times_s)) != 0).astype(int)
+        for fault in scenario.faults:
+            if fault.kind not in GRADUAL_QUEUES:
+                continue
+            # A shift of the times leaves the noise unchanged, so only the depth can differ.
+            earlier_delays, later_delays = (
+                draw_delays(*map(np.random.default_rng, (fault.seed, 0)), fault, shifted_s)
+                for shifted_s in (times_s[:-1], times_s[1:])
+            )
+            forward_changes, reverse_changes = later_delays - earlier_delays
+            assert (forward_changes * reverse_changes >= 0).all(), f"seed {seed}"
+            change_counts += forward_changes != 0
+        assert change_counts.max() <= 1, f"seed {seed}"
 
 
 def test_four_liars_are_caught_and_minimized(tmp_path: Path) -> None:
