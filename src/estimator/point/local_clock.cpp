@@ -15,7 +15,7 @@ namespace {
 constexpr double kMaxCurvaturePpmPerS = 0.1;
 constexpr double kFilterLagS = 15;
 /// Queues can hide a drift of this size, which then appears without a step.
-constexpr double kMaxHiddenDriftUs = 220;
+constexpr double kMaxHiddenDriftUs = 150;
 
 }  // namespace
 
