@@ -15,6 +15,19 @@ TEST_F(PointEstimatorTest, AcquiresTimeFromTheFirstRepliesAndThenTheRate) {
   EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 20);
 }
 
+TEST_F(PointEstimatorTest, FollowsTheRateBetweenFitsOfManyFirstExchanges) {
+  for (std::size_t index = 0; index < 1500; ++index) {
+    advance_time(10ms);
+    estimator.add_exchange(make_exchange(index % paths.size()).value());
+    estimate = estimator.update_estimate(
+        {counter, true_time - 2ms, true_time + 4ms, Rate{-5e5}, Rate{5e5}, 0});
+    if (index >= 1000) {
+      // Fits are now at least 0.3 s apart, in which the counter gains 9 us.
+      ASSERT_LT(std::abs(to_microseconds(estimate.time - true_time)), 2) << index;
+    }
+  }
+}
+
 TEST_F(PointEstimatorTest, FollowsAThermalTransient) {
   run_for(10min);
   const double final_rate_ppb = rate.ppb + 8000;
