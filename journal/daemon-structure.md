@@ -90,3 +90,26 @@ The three changes took 4% of the profile together, and gained less than the nois
 5 KiB for each socket and do not grow with the number of flows. The cost of a pair is its wake-up. Leaving replies in
 the socket until the next poll would halve the wake-ups. It was not built, because it delays the detection of a frozen
 VM by another sixth of a second, and needs kernel timestamps.
+
+## After release 0.3.0
+
+Twelve daemons of each variant, each with its own copy of the program, ran beside twelve chronyds for 90 s at a
+load average of about 25. Figures are ratios of mean CPU time, with a standard error of 0.005 to 0.010.
+
+| Variant | Wake-ups a second | CPU over chronyd's |
+| --- | --- | --- |
+| Release 0.2.0 | 13.0 | 0.903 |
+| Release 0.3.0 | 14.0 | 0.991 |
+| One `getrandom` for 32 nonces (kept) | 13.9 | 0.981; 2% and 3% less in two other rounds |
+| That and link-time optimization (kept) | 14.0 | 0.955 |
+| Both, without the empty reads of the error queue | 13.9 | 0.946 |
+| Both, without the checks of the runtime files and the clock source | 14.1 | 0.940 |
+| Both, without the status and the history's samples | 14.0 | 0.921 |
+| Both, with a pair in every eighth poll instead of every fourth | 13.4 | 0.928 |
+
+Neither `-O2` with `-fno-plt` nor `-Os` with link-time optimization gained anything. An exchange made 12 system calls.
+Reading replies only at the next poll would widen the bound, because a kernel timestamp's margin for slews grows with its age.
+
+The large gain came from the poll policy: an idle host now sends a pair every other interval, so half as many wake-ups find
+the caches cold. With all three changes, ten daemons took 0.76 of chronyd's time (0.72 to 0.82), against 1.02 for 0.3.0
+and 0.90 for 0.2.0 in the same round.

@@ -99,3 +99,40 @@ decides the last 2%.
 | The 1 ms check one addition earlier | 1.02, 1.04, 1.03 |
 | Plain loads, which are a data race | 1.01, 1.00, 1.00 |
 | The last two together | 0.97, 0.96, 0.97 |
+
+## After release 0.3.0
+
+The method is that of `estimator-speed.md`, on a loaded Zen 5. Figures are ratios of CPU time on two
+cores. Every version had its predecessor's score, except for the last row.
+
+| Kept | Work | Ratio |
+| --- | --- | --- |
+| No contents for a save that is overwritten before the host's next fault; two stalls removed | Storm, 30 hosts | 0.939, 0.930 |
+| Those, a bit filter before the search for an unplanned request's wait, and `nth_element` in the acquisition | 2,000 hosts, 20 quiet minutes | 0.915, 0.911 |
+| Link-time optimization of the polling library, which had been left out | Storm, 30 hosts | 0.970, 0.963 |
+| The default inlining limits, for a quarter less build time | The same | 1.013, 1.002; 0.997, 1.000 |
+| The acquisition refits only when a 32nd of its exchanges are new | Swarm 79, 100 scenarios, one run | 0.79 |
+
+The first two rows were not timed apart. By the profile, saves took about 6%, each stall under 1%, and the
+search 6% with 4,000 hosts and 2% with 60. Storm's 1,098 MiB fell to 818, with four threads.
+
+The acquisition fitted all stored exchanges after each new one. That took a quarter of a swarm, and once it could last
+110 s under congestion, scenario 1 of swarm 77 went from 4 to 30 s. It now takes 2 s. The mean share
+within 50 us went from 80.11% to 80.06% in swarm 79, and from 74.74% to 74.84% in 48 declared scenarios of swarm 78.
+Publishing less often during the acquisition was not built: it would widen the first bounds.
+
+| Not kept | Ratio | Note |
+| --- | --- | --- |
+| Source ports with use counts and a branch-free search | 0.995, 0.996 | |
+| The interleaved state copied field by field | 0.993, 0.987 | Its stalls had 4% of the profile |
+| Link-time optimization of the scorer | 1.000, 0.989 | |
+| `-O2` | 1.032, 1.033 | |
+| `-fno-trapping-math` | 1.017, 0.996 | |
+| That and `-mtune=znver2` | 0.986, 0.975 | One vendor's processors |
+| `-march=x86-64-v3` | 0.977, 0.982 | Not portable |
+
+Storm with 8 hosts takes 7,650 instructions for each exchange, against 8,140 in 0.3.0 and 9,150 in
+0.2.0; these include the background load of the other 3,992 hosts. With 100 hosts no instruction has 1% of the
+time. The point estimate has 23%, polling 17%, the world model 15%, packets 10%, the event loop and
+queues 10%, the bound 9% and the host with its page 9%. A free bench would give about 1.25 million
+exchanges a second, so the target of 1.5 needs a product that does less for each exchange.
