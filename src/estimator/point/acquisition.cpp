@@ -167,7 +167,7 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
     }
     block.delays_us[direction] = std::ranges::min(delays_us);
     if (static_cast<double>(samples.size()) >= kReliableSampleCount) {
-      const std::size_t quartile_index = std::max<std::size_t>(3, samples.size() / 4);
+      const auto quartile_index = std::max<std::ptrdiff_t>(3, std::ssize(samples) / 4);
       std::ranges::nth_element(delays_us, delays_us.begin() + quartile_index);
       block.jitters_us[direction] =
           static_cast<float>(delays_us[quartile_index] - block.delays_us[direction]);
