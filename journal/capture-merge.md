@@ -40,3 +40,21 @@ the range at a time, reading the history again for each.
 | --- | --- | --- |
 | Two counters; two system times | 1.6; 1.1 | 203; 245 |
 | 3 x 10^6 counters; system times | 3.3; 4.2 | 217; 279 |
+
+## An index in place of passes
+
+The passes made 10^7 counters over 60 days take 6.7 s instead of 0.2.0's 1.9 s. They read the whole history six times,
+rewrote the file of answers each time, and then fetched each answer with one system call.
+
+Now one pass, concurrent with the parsing of the input, notes the values that each MiB of history affects. Each batch of
+2^20 rows loads only its parts, twelve at a time. `merge` uses the same index; it had read the whole history for each window.
+Keeping the spans in a temporary file was rejected, because the clock samples would still grow with the history.
+
+| 10^7 rows over 60 days; one run each on four loaded cores | 0.2.0: CPU seconds, MiB | Passes | Index |
+| --- | --- | --- | --- |
+| Ascending counters | 5.0, 871 | 31.3 | 4.9, 157 |
+| Ascending system times | 9.6, 1,034 | | 8.6, 181 |
+| Counters in random order | 35.0, 869 | | 22.4, 166 |
+
+The first two outputs equal those of the earlier code. A block's range includes the downtime before it. Without that,
+an input with a narrow range missed a step of the system clock during the downtime, and converted an ambiguous time.

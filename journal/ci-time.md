@@ -60,3 +60,24 @@ The PostgreSQL failover test, which waits for leases, sets the length of the tes
 
 `libcurlew` is left out, so its code is byte for byte the same. In the merge, GCC stopped inlining the function that
 appends an event, which cost 13% more instructions; attributes now force it. Only the package build now finds missing includes.
+
+## Precompiled headers and concurrent stages
+
+Two unity builds ran side by side on a loaded machine. These changes together cut 505 CPU-seconds to 397. Link-time
+optimization of `curlewd` later added 21.
+
+| Change | Gain by itself |
+| --- | --- |
+| Precompiled standard and fmt headers | 1.6 s for each of about 45 units, less 6 s to make them |
+| No `fmt::format_to` with a run-time format | It instantiated 100 KB of fmt in `host`. Clang can now link the shared fmt, so its builds no longer need the header-only one. |
+| Error construction out of line and cold | Not measured alone |
+| `-O1` for nine libraries that run once for each command | About 25 s, less their share of the first row |
+| `-O2`, `-Os` or a larger GC heap for `daemon` | Within the noise. Rejected. |
+
+`simulate` took 1.74 to 1.93 CPU-seconds on one input, against 1.81 to 1.91. The tests add 300 CPU-seconds, and the ASan
+build with its tests' code takes 860.
+
+Before these changes, the stages took these CPU-minutes, with a partly warm ccache: build 13, tests 27, lint 25,
+sanitizers 46 and fuzzers 11. On two cores that is an hour, and the system tests, which run one at a time there, mostly
+wait for another 20 minutes. `.ci/run` therefore lints and builds the sanitized programs at low priority during the
+tests. The sanitized tests still run alone, because they have timeouts.

@@ -69,3 +69,18 @@ the wrong grade, such as "had just started" on a failure of two minutes, so each
 
 The causes, the step check and the system clock's grade cost time: 20 days of one host took 0.52 to 0.62 s instead of 0.49 s, and
 1.3 to 1.5 s instead of 1.1 s with a crossing every second, on a loaded machine.
+
+## Speed, and the causes of a long failure
+
+The step check, the causes and the system clock's grade made a fleet's audit 1.3 to 1.9 times as slow as 0.2.0's. No single function had
+over 11% of the time. These are CPU times for 200 hosts' day, over those of 0.2.0 in the same minute, on a loaded machine:
+
+| Code | Ratio |
+| --- | --- |
+| Before | 1.29 to 1.32; once 1.90 |
+| Plain loads in place of atomic ones, and one entry for a span that is within the tolerance throughout | 1.16 |
+| Also one walk over the clock samples, cached server indexes and inlined decoding | 0.93 |
+
+A failure's causes are the union over its whole length. One second of silence at start-up therefore blamed a server for
+a day above the tolerance, and one restart hid both a dead server and the distance of the others. Silence now counts
+after 5 s, and a minute above the tolerance with a fresh quorum has its own cause.
