@@ -71,11 +71,11 @@ UncertainValue Consensus::find_value(double min_value, double max_value) const {
   const UncertainValue mean = average_near(best);
   // Honest voters cannot decide between precise groups that are this near, so the result lies
   // between them instead of alternating.
-  constexpr double kMaxErrorCount = 3;
   std::pair rival{0.0, mean.value};
   for (const auto& candidate : std::span(candidates).first(option_count_)) {
     if (const double distance = std::abs(candidate.second - mean.value);
-        distance > kMaxErrorCount * mean.error && distance * max_inverse_error_ < kMaxErrorCount) {
+        distance > kRivalErrorCount * mean.error &&
+        distance * max_inverse_error_ < kRivalErrorCount) {
       rival = std::max(rival, candidate);
     }
   }

@@ -12,6 +12,9 @@ namespace curlew::point {
 /// voter is an outlier or has a heavy-tailed error, so a minority cannot win by claiming precision.
 class Consensus {
  public:
+  /// Voters with some error cannot decide between values that are this many errors apart.
+  static constexpr double kRivalErrorCount = 3;
+
   /// `outlier_density` is the probability density of an outlier's value. A voter with an error
   /// below `min_error` supports a value no more than one with that error, but keeps its weight in
   /// the average.

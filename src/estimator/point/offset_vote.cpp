@@ -11,6 +11,11 @@
 namespace curlew::point {
 namespace {
 
+/// A shorter history of accepted offsets may hold only the errors of the start.
+constexpr double kMinHistoryS = 100;
+/// A shorter one cannot tell a creeping server from one that has always been a little off.
+constexpr double kRivalHistoryS = 900;
+
 /// Returns the accepted offset of `path`, with the local clock's drift since then in its error.
 UncertainValue get_earlier_offset_us(const PathOffset& path, double drift_variance_us2) {
   const UncertainValue accepted_us = path.accepted_us.value_or(UncertainValue{});
@@ -85,9 +90,9 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
                               const Parameters& parameters) {
   follow_local_clock(paths, votes, parameters);
   // In choosing between groups of servers, no error counts as less than an honest server's.
-  Consensus consensus(
-      parameters.outlier_density_per_us,
-      votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; }));
+  const double honest_error_us =
+      votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; });
+  Consensus consensus(parameters.outlier_density_per_us, honest_error_us);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if (!is_best_of_group(paths, votes, index)) {
       continue;
@@ -97,16 +102,17 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
     if (path.is_distrusted && path.accepted_us) {
       consensus.add_voter(earlier_us);
     } else {
-      // A short history may hold only the queueing of the start.
-      constexpr double kMinHistoryS = 100;
       const double filled_share = select_min(1.0, path.accepted_duration_s / kMinHistoryS);
       consensus.add_voter(path.current_us, earlier_us, filled_share * parameters.history_weight);
     }
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);
   for (PathOffset& path : paths) {
+    // A rival that the others cannot refute must gain a history, or the first winner would stay.
+    const bool is_new = path.accepted_duration_s < kRivalHistoryS && honest_error_us < kInfinity;
     path.is_outlier = !(std::abs(path.current_us.value - offset_us.value) <
-                        parameters.agreement_factor * path.current_us.error);
+                        select_max(parameters.agreement_factor * path.current_us.error,
+                                   is_new ? Consensus::kRivalErrorCount * honest_error_us : 0));
     if (path.current_us.is_known() && !path.is_outlier && !path.is_distrusted && elapsed_s > 0) {
       accept_offset(path, drift_variance_us2, elapsed_s, parameters);
     }
