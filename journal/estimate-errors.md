@@ -69,3 +69,86 @@ one meaning were merged: 52 parameters became 33.
 In two-way TCP from a cold start, one path has an unqueued packet about once a minute, and the rate is wrong by
 2 ppm or more for the first two minutes. A fit that pools all paths would do better, but two liars could steer it.
 The work for each block is about 7% of `simulate`, so it cannot make that much faster.
+
+# Second pass: cold starts, swaps and constant lies
+
+## Problem
+
+Five rows missed their goals. Splitting the misses of 90 hosts showed whose they were, in percent of the probes:
+
+| Traces | Unsynchronized | Answered, over 50 us wrong |
+| --- | --- | --- |
+| Cold start in two-way TCP | 0.2 | 40.0 |
+| default-site, detour, stepping liars | 0.3 | 4.0 |
+| Small reroutes, coalescing, detour, slow liars | 0 | 1.9 |
+| Multipath, idle wake-ups, detour, slow liars | 0 | 0.8 |
+| Cold start in a one-way TCP queue | 3.3 | 0 |
+| `storm-realistic` at 8 polls a second, 60 hosts | 0.75 | 0.06 |
+
+The last two are limits of the bound. In the one-way queue the estimate is within 3 us from the 11th second on.
+
+## Method
+
+A scratch driver replayed 1,000 to 1,700 stored traces of about 35 kinds through the estimator, with a switch for each
+rule. A few hosts decide each row, so a row moves by about 0.5 points between equivalent builds, and by 2 between seeds.
+
+## What each change gains
+
+Misses in percent, each change on top of the earlier ones.
+
+| Cause | Change | Misses |
+| --- | --- | --- |
+| Slopes of single directions were several ppm wrong in two-way TCP | The maximum-margin line between requests and replies | Cold start: 40 to 26 |
+| Even with the true rate, tracking missed 25% there, and a batch fit none | The batch fit lasts up to 110 s while a quorum is queued both ways | 26 to 5.3 |
+| A false step in a queue made a queued delay the level, with the noise of the idle path | A level settles only on blocks that agree | Two-way TCP after a clean start: 1.5 to 0. Five hard random scenarios: 1.4 to 0.5. |
+| A rise that was still settling hid that the other direction's fall shortened the round trip | The vote discounts that rise | Small reroutes: 2.0 to 1.0 |
+| After a detour swapped direction in a gap, the stale levels pulled the clock | A fall beyond the envelope moves the level at once | Swaps of 0.1 to 1 ms in gaps of up to 80 s: 6.3 to 0.9 |
+| Stepping near liars left only the noisy distant paths | Excluded servers measure the rate while their error is constant | default-site: 5.4 to 2.4 on the first 90 hosts |
+| The rules had changed | 16 constants tuned again | default-site: about 0.9 less on fresh hosts |
+| The loser of two near servers 15 us apart kept the accepted offset of its first seconds | A near rival is accepted until it has 900 s of history | 5 of 6 slow recoveries of the swarm |
+| The served rate lagged the local clock by 20 ppm, but its limits used the clock's error | The lag is added | One wrong rate bound in 2,000 searched traces |
+
+## Result
+
+Share within 50 us in percent, on a seed that chose nothing: 300 hosts, or 20 oscillators for a recording. "After" also
+has the wider carried interval, and lacks the rule for near rivals.
+
+| Traces | Before | After | Unsynchronized, before and after |
+| --- | --- | --- | --- |
+| Cold start in two-way TCP | 57.7 | 94.6 | 0.6, 0 |
+| Multipath, idle wake-ups, detour, slow liars | 99.1 | 99.7 | 0, 0 |
+| Small reroutes, coalescing, detour, slow liars | 94.7 | 96.5 | 0, 0 |
+| default-site, detour, stepping liars | 94.0 | 95.9 | 0.5, 1.7 |
+| Cold start in a one-way TCP queue | 96.5 | 96.5 | 3.5, 3.5 |
+| busy-queues, 60 hosts | 97.6 | 97.4 | 0, 0 |
+| tuned-site, slow liars, 60 hosts | 98.8 | 98.6 | 0, 0 |
+
+## Size
+
+Sixty switches were turned off one at a time, against the traces and the tests. These changed neither, and were deleted:
+the random walk of the slope, the discount on the error that all servers advertise, the queueing condition of the rate
+check, the drift in an offset's error, the second averaging pass, the frozen levels of outvoted paths, and four error
+terms of the first fit. That removed about as many lines and constants as the new rules added.
+
+Most others have a test or a row that needs them. For example, small reroutes lose 46 points without the fall of a level,
+8 without the limit on the noise, and 2.4 without outvoting. The files that are easiest to remove whole are small: the
+check of the local rate has 25 lines and gains 0.4 points in the swarm and 0.8 on a two-way sawtooth, and the ended
+shortcuts have 80 lines and four tests. So deletion alone does not reach 5,000 lines.
+
+## Failures and wrong guesses
+
+- Ignoring a path while both directions settle fixed half of the swaps, but left the clock blind for 50 s when the rate
+  had changed in the gap.
+- A limit on falls that scales with the filter's own error lost 3 to 5 points on thermal steps of 5 ppm.
+- Giving a settling level the noise of its blocks cost 16 points on the recorded detour with reverse TCP.
+- Accepting near rivals at any age fixed all six slow recoveries, but two servers that creep by 6 ppb then cost 51 us.
+- The tuner's outlier factor of 6 lost up to 2 points on small reroutes with fresh hosts, and was set back.
+
+## What is left
+
+- In several of the worst default-site hosts, a change of load starts a thermal transient and delays the replies by
+  100 us at once. The requests then look like a filling queue, and the clock misses about 130 us until the detour ends.
+- With small reroutes, honest paths learn new levels every few minutes and slow liars never do, so the liars can drag
+  the local clock through a detour.
+- The clock still follows a queue that fills during a detour if both directions of its only server are noisy, or if
+  replies come only in isolated seconds. No general rule against that was found.
