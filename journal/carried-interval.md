@@ -110,6 +110,10 @@ The failures were of these kinds:
 The last rule replaced the 10% margin, and made the cold-start rule unnecessary. It took `detour-with-reverse-tcp` from 100% to 84%,
 because the noise estimate needed 30 blocks to forget an ended queue. Forgetting faster after a deviation below 3% of the noise restored 100%.
 
+At 8 polls a second, the step detector takes short queues for steps, and each counted at once. A step within ten times the noise
+must now last like any other change. The eight worst of 30 `storm-realistic` hosts went from 4.8% unanswered to 1.3%. A factor of
+4 took `detour-with-reverse-tcp` to 79%, so that recording is still close to the limit.
+
 Tried and not kept:
 
 - **Treating any step as no evidence.** Declared `route-flaps` fell from 99.6% to 97.4%. Only repeated steps count.

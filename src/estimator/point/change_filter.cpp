@@ -19,6 +19,8 @@ constexpr double kMaxNoiseRatio = 4;
 /// over fewer values.
 constexpr double kQuietNoiseShare = 0.03;
 constexpr double kQuietValueCount = 3;
+/// At fast polls, short queues look like steps. One within this multiple of the noise must last.
+constexpr double kMinStepPerNoise = 10;
 /// The slope is a mean over this time.
 constexpr double kSlopeTimeS = 35;
 
@@ -31,6 +33,8 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     return {};
   }
   const double noise_us = noise_us_ + kMinDelayNoiseUs;
+  const bool is_step =
+      has_stepped && std::abs(value_us - counted_us_) > kMinStepPerNoise * noise_us;
   const double excess_us =
       value_us - clamp_number(value_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
   const bool continues_run = excess_us * run_us_ > 0;
@@ -38,16 +42,16 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
   double change_us = 0;
   // A change that is far beyond the noise needs less time to count.
-  if (has_stepped ||
+  if (is_step ||
       run_duration_s_ * (1 + std::abs(run_us_) / (kMaxNoiseRatio * noise_us)) >= kLastingTimeS) {
-    change_us = has_stepped ? value_us - counted_us_ : run_us_;
+    change_us = is_step ? value_us - counted_us_ : run_us_;
     counted_us_ += change_us;
     run_us_ = 0;
   }
 
   const double deviation_us =
       value_us - std::exchange(previous_us_, value_us) - slope_ppm_ * elapsed_s;
-  const double max_us = value_count_ > 3 || has_stepped ? kMaxNoiseRatio * noise_us : kInfinity;
+  const double max_us = value_count_ > 3 || is_step ? kMaxNoiseRatio * noise_us : kInfinity;
   const double mean_value_count =
       std::abs(deviation_us) < kQuietNoiseShare * noise_us ? kQuietValueCount : kNoiseValueCount;
   noise_us_ += (select_min(std::abs(deviation_us), max_us) - noise_us_) /

@@ -19,9 +19,9 @@ struct DelayMovement {
 /// Separates the lasting changes of a direction's lowest delay in each block from its noise.
 class ChangeFilter {
  public:
-  /// A change counts once every value of up to a minute shows it, and at once if `has_stepped`.
-  /// The slope changes by at most
-  /// `max_slope_change_ppm`, as an oscillator's does, so a step hardly moves it.
+  /// A change counts once every value of up to a minute shows it, and at once if `has_stepped` and
+  /// it is far beyond the noise. The slope changes by at most `max_slope_change_ppm`, as an
+  /// oscillator's does, so a step hardly moves it.
   DelayMovement add_value(double value_us, double elapsed_s, bool has_stepped,
                           double max_slope_change_ppm);
 
