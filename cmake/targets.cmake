@@ -18,6 +18,12 @@ function(curlew_add_library name)
   curlew_use_precompiled_headers(${name} curlew_library_headers)
 endfunction()
 
+# By default, ar indexes the symbols of an object's link-time code, some of which its ordinary code lacks.
+# A program that links the ordinary code would then load that object again at each mention of its archive.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_SIZEOF_VOID_P EQUAL 8 AND CMAKE_CXX_BYTE_ORDER STREQUAL LITTLE_ENDIAN)
+  set(CMAKE_CXX_ARCHIVE_FINISH "<CMAKE_AR> s --target=elf64-little <TARGET>")
+endif()
+
 function(curlew_add_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
