@@ -13,6 +13,8 @@ from check_promises.workload.session import WAIT_TIMEOUT_S, Session
 
 # The store opens and commits a batch or two before its log stops syncing.
 _FIRST_FAILING_SYNC = 4
+# More batches than completed syncs need this many, however slowly the bench runs.
+_MIN_INJECTED_SYNC_COUNT = _FIRST_FAILING_SYNC + 2
 # How long a bench gets to acknowledge a batch that it could not sync.
 _SYNC_FAULT_DURATION_S = 5
 
@@ -64,8 +66,11 @@ def fail_syncs(client: BenchClient, injection: str) -> None:
     initial_count = client.acknowledged_count
     with client.start_bench(prefix=prefix) as process:
         session.wait_until(
-            lambda: "INJECTED" in trace_path.read_text() or process.poll() is not None,
-            "a sync of the log",
+            lambda: (
+                trace_path.read_text().count("INJECTED") >= _MIN_INJECTED_SYNC_COUNT
+                or process.poll() is not None
+            ),
+            "the injected syncs of the log",
         )
         session.sleep(_SYNC_FAULT_DURATION_S)
     trace = trace_path.read_text()
