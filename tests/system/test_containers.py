@@ -47,8 +47,8 @@ ctypes.CDLL(None).pthread_exit(None)
 """
 
 requires_time_namespace = pytest.mark.skipif(
-    run_program("/usr/bin/unshare", "--time", "true").returncode != 0,
-    reason="this user may not create a time namespace",
+    run_program("/usr/bin/unshare", "--time", "--monotonic=1", "true").returncode != 0,
+    reason="this user may not create a time namespace with an offset",
 )
 
 
