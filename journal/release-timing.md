@@ -1,5 +1,120 @@
 # Timing of each release
 
+## 0.4.0 against 0.2.0
+
+3ce8539 and 1bb9d82 ran alternately, three times each, on each of two idle virtual machines with 32 Zen 3
+cores. `scripts/build.sh -DCURLEW_BUILD_TESTS=ON` built both. Figures are in run order.
+
+These are slower than in 0.2.0:
+
+- `Clock::now` takes 0.6 to 0.7 ns more on both machines, and so 1% longer than `clock_gettime`. `curlew_now`
+  takes 0.1 to 0.3 ns less. Both take 1.2 ns more than in 0.3.0's runs below, where 3ce8539 had the same figures as here.
+  The source of a read has not changed since then, and the build has. The cause is not diagnosed.
+- A simulated exchange takes 12% more CPU time, and `storm` has 6% more of them.
+- The fleet audit takes 1.35 times as long, and 1.5 times with violations. One host's audit with violations takes 15% longer.
+- The merge from CSV took 7 to 11% longer in each pair of runs, although the ranges overlap.
+- The server answered 11% fewer basic requests on the first machine, and 2% more on the second.
+
+The daemon takes 8% less CPU time and 23% more memory. A large `restamp` takes 10 to 33% less time, in 36% of the memory.
+
+### First machine
+
+To shorten a run, the daemon had one window of 30 s after 30 s of warm-up, the writer ran for 10 s during
+that warm-up, and each server load ran once, for 2 s. A merge figure is the median of three consecutive
+measurements. The manual quotes the last run too, despite its steal time.
+
+| Figure | 3ce8539 | 1bb9d82 |
+| --- | --- | --- |
+| Ordered counter read, ns | 22.13, 22.01, 22.11 | 21.95, 21.95, 22.00 |
+| `clock_gettime`, ns | 27.01, 27.19, 27.21 | 27.13, 27.09, 27.03 |
+| `Clock::now`, ns | 26.91, 26.80, 26.74 | 27.51, 27.48, 27.34 |
+| `curlew_now`, ns | 28.42, 28.58, 28.41 | 28.48, 28.31, 28.06 |
+| `Clock::read`, ns | 34.39, 34.67, 34.64 | 34.74, 34.60, 34.52 |
+| Capture and conversion, ns | 12.17, 12.23, 12.22 | 12.24, 12.22, 12.15 |
+| AVX2 conversion, ns | 0.92, 0.93, 0.97 | 1.01, 0.97, 0.97 |
+| Scalar conversion, ns | 3.01, 2.95, 2.95 | 2.77, 2.85, 2.74 |
+| 32 threads, share of linear | 0.95, 0.95, 0.93 | 0.97, 0.96, 0.97 |
+| `append_stamp`, p99.99, ns | 361, 541, 491 | 291, 531, 250 |
+| Largest loss of a killed writer, ms | 20, 20, 20 | 20, 20, 20 |
+| `append_stamp` in Python, us | 1.26, 1.17, 1.22 | 1.32, 1.20, 1.12 |
+| Daemon, % of a core | 0.109, 0.110, 0.115 | 0.093, 0.101, 0.110 |
+| `chronyd` beside it | 0.128, 0.127, 0.142 | 0.140, 0.153, 0.132 |
+| Their ratio | 0.85, 0.87, 0.81 | 0.67, 0.66, 0.83 |
+| Daemon's private memory, MiB | 0.90, 0.90, 0.91 | 1.11, 1.11, 1.11 |
+| First answer, median of 20, ms | 38.3, 40.0, 40.9 | 43.3, 39.9, 39.5 |
+| Server, thousand basic replies a second | 461, 430, 454 | 305, 404, 430 |
+| With one thread | 153, 137, 137 | 152, 136, 116 |
+| `chronyd` under that load | 112, 122, 112 | 135, 127, 96 |
+| Server, interleaved | 324, 325, 297 | 272, 302, 318 |
+| `chronyd`, interleaved | 97, 75, 70 | 45, 71, 61 |
+| Server's drops of 20,000 polls in step | 0, 0, 0 | 0, 0, 0 |
+| `chronyd`'s drops | 16,093, 15,339, 16,509 | 16,498, 16,484, 15,690 |
+| Merge of 10^8 binary events, s | 1.67, 1.33, 1.57 | 1.78, 1.47, 1.49 |
+| Its CPU time, s | 26.7, 23.1, 25.8 | 28.8, 25.1, 23.0 |
+| Its memory, MiB | 334, 340, 340 | 330, 340, 343 |
+| The same from CSV, s | 2.74, 2.28, 2.80 | 3.04, 2.54, 2.99 |
+| Its CPU time, s | 48.8, 44.1, 49.1 | 54.0, 46.7, 49.2 |
+| Storm, million exchanges | 727 | 773 |
+| Wall time, s | 32.6, 28.5, 27.9 | 34.0, 33.7, 40.9 |
+| CPU time, s | 969, 878, 855 | 1,046, 1,027, 1,064 |
+| Million exchanges per second and core | 0.70, 0.80, 0.81 | 0.71, 0.72, 0.59 |
+| Memory, MiB | 860, 869, 875 | 851, 838, 844 |
+| Steal time of the whole run, core-seconds | 35, 5, 27 | 13, 19, 209 |
+
+### Second machine
+
+Each job ran once in a run. The stamp and the server ran again as a check, and the manual quotes the first
+machine's. The inputs of the slices were on tmpfs, and each commit read histories of its own generator.
+
+| Figure | 3ce8539 | 1bb9d82 |
+| --- | --- | --- |
+| `clock_gettime`, ns | 27.25, 27.05, 27.46 | 27.01, 27.00, 27.20 |
+| `Clock::now`, ns | 26.57, 26.78, 27.03 | 27.32, 27.35, 27.55 |
+| `curlew_now`, ns | 28.59, 28.15, 28.93 | 28.28, 27.99, 28.38 |
+| Server, thousand basic replies a second | 536, 503, 404 | 589, 512, 416 |
+| `chronyd` under that load | 119, 108, 101 | 118, 124, 90 |
+| 10^9 events to npy, s | 7.52, 6.82, 10.09 | 6.75, 6.89, 7.43 |
+| A 10 ms slice to npy, s | 0.89, 1.10, 1.60 | 0.90, 0.94, 0.98 |
+| The same to CSV | 1.07, 1.11, 1.60 | 1.11, 1.12, 1.22 |
+| Fleet audit, s (MiB) | 4.72 (211), 5.22 (198), 5.80 (192) | 6.67 (220), 7.07 (194), 7.31 (206) |
+| The same with violations | 13.9 (215), 13.7 (200), 16.7 (205) | 20.2 (237), 24.0 (241), 21.2 (225) |
+| Audit of 60 days, s | 0.98, 0.97, 1.41 | 0.95, 0.96, 0.96 |
+| The same with violations | 20.0, 20.4, 21.3 | 23.3, 23.4, 22.9 |
+| Restamp of 10^7 counters, s (MiB) | 1.84 (888), 1.93 (892), 1.89 (892) | 1.70 (329), 1.68 (321), 2.06 (323) |
+| System times | 2.83 (1,057), 2.92 (1,054), 3.09 (1,057) | 2.17 (383), 2.26 (386), 2.28 (386) |
+| Packets | 3.76 (1,062), 3.86 (1,059), 3.86 (1,057) | 2.46 (388), 2.58 (376), 2.75 (378) |
+| Steal time of the whole run, core-seconds | 0, 0, 77 | 2, 4, 7 |
+
+A small `restamp` showed 20 MiB on both commits. That is an upper limit, because a child inherits the measuring script's peak.
+
+Only 1bb9d82 ran the rest. The kernel network ran `idle --warmup 110 --duration 50` with seeds 1 to 3. The packet
+benchmark and then both `sort` jobs, from tmpfs, ran during its warm-up. The NTS benchmark followed them, with
+five daemons of each kind and 50 scored seconds, so it ran while the kernel network was scored.
+
+| Figure | Runs |
+| --- | --- |
+| Capture merge, discarded; to a file, s | 0.86, 0.88, 0.83; 1.86, 1.74, 1.72 |
+| `mergecap`, likewise | 7.62, 8.03, 7.66; 9.69, 9.63, 9.61 |
+| `sort -m`; in one pass, s | 31.4, 30.8, 30.1; 6.6, 6.4, 6.2 |
+| `convert_system_time()` and a clock read (with a declared slew), ns | 748 (803), 753 (766), 750 (802) |
+| Its median half width (p99), us | 2.19 (4.44), 2.20 (4.34), 2.23 (4.42) |
+| The same with a declared slew | 0.32 (0.72), 0.31 (0.64), 0.32 (0.70) |
+| `convert_system_times()` (with a declared slew), million a second | 78 (83), 86 (89), 84 (86) |
+| Median bound with plain NTP (added by NTS), us | 8.29 (0.40), 8.81 (0.69), 9.14 (0.83) |
+| `curlewd`'s CPU time for an exchange, likewise | 96 (8), 103 (17), 112 (15) |
+| `chronyd`'s | 186 (23), 214 (21), 226 (18) |
+| Idle kernel network, Curlew's median bound (p99.9 error), us | 10.0 (0.8), 10.2 (0.7), 10.8 (0.9) |
+| `chronyd`'s | 10.3 (3.0), 11.4 (3.5), 11.3 (4.1) |
+| Tuned `chronyd`'s | 6.7 (3.4), 7.9 (5.2), 8.7 (4.1) |
+
+On the kernel network, every answer of all three was within 50 us and held true time.
+
+### Profiles before 1bb9d82
+
+These were not repeated. About 70% of an idle daemon's time was in the kernel. The daemon's own code took about 70% of a
+simulated exchange: the estimator 34%, polling 17%, packets 10%, and the host and its page 9%. The world model, the server
+queues and the scorer took 26%.
+
 ## 0.3.0 against 0.2.0
 
 3ce8539 and 57bdcb1 ran alternately, three times each, on one idle virtual machine with 32 AMD EPYC
