@@ -121,6 +121,11 @@ Tried and not kept:
 - **Not counting a fall that only returns from a rise.** DS gained 1.3 points, but near misses above 80% went from 0 to 2.
 - **A threshold for corrections in units of the noise,** to pass the 25 opposite steps of 5 us. The clock absorbs them in its slope.
 
+On new seeds, 20,000 swarm scenarios then broke no promise. An independent family, `--metro`, found nothing in 10,000 random seeds,
+but hill-climbing towards the carried ends found three traces in 60 climbs. One still fails (`start-in-two-way-drain.json` in this directory), by 53 us for 7 s: after a cold start in a two-way
+drain, the proof is tight and 520 us from the estimate, so the limit on movement leaves no margin. A limit of 70% in place of 75% did not
+remove it, and cost DS 0.5 points. A margin in proportion to the movement should, for about one point; I did not try it.
+
 The fallback design was not built. 0.2.0's floors stand in for it: they have every rule of the fallback but its wide margin,
 and they fail 68 of 2,000 `--fabric` traces and answer far less.
 
@@ -140,3 +145,15 @@ adds each multipath rehash, and reaches 150 to 200 us.
 
 So no single term is the cause, and even an interval with no margin misses 99%. With priority but software timestamps, the last row
 gains one point, because the proof itself is too wide.
+
+## Where 0.4.0 is worse than the floors
+
+Of 2,000 new random scenarios, one loses over 5 points of answers within 50 us against 0.2.0, and 392 gain. Declared, seven lose
+over 5 points of bounds within 50 us, and 1,407 gain. Traces of nine hosts of each show:
+
+| Seeds | Loss | Cause |
+| --- | --- | --- |
+| 80558, 80580, 81036, 81568 | 6 to 13 points | A crash within 11 s of a detour's start, while two servers lie in three of them. The host serves 850 us until the detour ends, where a floor kept 50 us. |
+| 80690, 81998 | 6 to 8 points | A detour of about 500 us while two servers lie, with the same result on a fifth of the hosts |
+| 80388 | 6 points | Not seen on those nine hosts |
+| 80985, undeclared | 6 points | Two servers creep at 0.13 ppm for two hours on the realistic network, and the estimate is over 50 us off at a small reroute and behind a queue |
