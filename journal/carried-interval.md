@@ -149,11 +149,11 @@ gains one point, because the proof itself is too wide.
 ## Where 0.4.0 is worse than the floors
 
 Of 2,000 new random scenarios, one loses over 5 points of answers within 50 us against 0.2.0, and 392 gain. Declared, seven lose
-over 5 points of bounds within 50 us, and 1,407 gain. Traces of nine hosts of each show:
+over 5 points of bounds within 50 us, and 1,407 gain. The causes are from traces of nine hosts
+of each, except for 80388, whose traces showed no loss and which is placed by its events.
 
 | Seeds | Loss | Cause |
 | --- | --- | --- |
-| 80558, 80580, 81036, 81568 | 6 to 13 points | A crash within 11 s of a detour's start, while two servers lie in three of them. The host serves 850 us until the detour ends, where a floor kept 50 us. |
+| 80388, 80558, 80580, 81036, 81568 | 6 to 13 points | A crash within 13 s of a detour's start, mostly while two servers lie. The host serves 850 us until the detour ends, where a floor kept 50 us. |
 | 80690, 81998 | 6 to 8 points | A detour of about 500 us while two servers lie, with the same result on a fifth of the hosts |
-| 80388 | 6 points | Not seen on those nine hosts |
 | 80985, undeclared | 6 points | Two servers creep at 0.13 ppm for two hours on the realistic network, and the estimate is over 50 us off at a small reroute and behind a queue |
