@@ -118,3 +118,19 @@ The check ran on commit 57bdcb1, before the last change of the carried interval,
 
 It is weak in two places. Its hosts behind a detour seldom serve a carried answer, so it missed the failures that the swarm
 found (carried-interval.md). Its hosts with a stepped clock did not find 0.2.0's fault with an undone step.
+
+## Release 0.4.0
+
+The check ran on commit 1bb9d82. No product code changed afterwards.
+
+| Run | Result |
+| --- | --- |
+| One machine | 507 million answers, no violation; 8 of 8 planted violations found |
+| Six machines with power losses, partitions, and steps and slews of their clocks | 1.25 billion answers, no violation; none of 2,037 batches lost |
+
+On two cores, the planted fault `commit-not-synced` went unseen, because the bench committed one batch in the 5 s that the check waited.
+It now waits for the injected syncs.
+
+The check also found a loss of accuracy. Hosts that start cold with two near liars and latency in the forward direction have 12% of their
+reads within 50 us, against 23% in 0.3.0. On a replay of that kind, the tuning in d43d462 took the share from 73.7% to 62.7%.
+`hidden_queue_factor` = 8.3 alone restores 71.0%, and `error_share` = 0.34 alone 68.1%. The tuner's scenarios have no such host. Neither value is reverted yet.
