@@ -121,7 +121,8 @@ Tried and not kept:
 - **Not counting a fall that only returns from a rise.** DS gained 1.3 points, but near misses above 80% went from 0 to 2.
 - **A threshold for corrections in units of the noise,** to pass the 25 opposite steps of 5 us. The clock absorbs them in its slope.
 
-On new seeds, 20,000 swarm scenarios then broke no promise. An independent family, `--metro`, found nothing in 10,000 random seeds,
+On new seeds, 20,000 swarm scenarios then broke no promise, although two answers of seed 9963, scenario 9642, were up to 17 us outside with
+the estimate 0.9 ms off. An independent family, `--metro`, found nothing in 10,000 random seeds,
 but hill-climbing towards the carried ends found three traces in 60 climbs. One still fails (`start-in-two-way-drain.json` in this directory), by 53 us for 7 s: after a cold start in a two-way
 drain, the proof is tight and 520 us from the estimate, so the limit on movement leaves no margin. A limit of 70% in place of 75% did not
 remove it, and cost DS 0.5 points. A margin of 20% of the movement in the ordinary limit removes it, and costs DS 0.8 points. I tried that after the
