@@ -126,7 +126,7 @@ the estimate 0.9 ms off. An independent family, `--metro`, found nothing in 10,0
 but hill-climbing towards the carried ends found three traces in 60 climbs. One still fails (`start-in-two-way-drain.json` in this directory), by 53 us for 7 s: after a cold start in a two-way
 drain, the proof is tight and 520 us from the estimate, so the limit on movement leaves no margin. A limit of 70% in place of 75% did not
 remove it, and cost DS 0.5 points. A margin of 20% of the movement in the ordinary limit removes it, and costs DS 0.8 points. I tried that after the
-release's checks, so it is not in 0.4.0. It is the next change to make.
+release's checks, so it is not in 0.4.0. It is the next change to make, although it leaves scenario 9642 as it is.
 
 The fallback design was not built. 0.2.0's floors stand in for it: they have every rule of the fallback but its wide margin,
 and they fail 68 of 2,000 `--fabric` traces and answer far less.
