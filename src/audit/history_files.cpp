@@ -7,7 +7,8 @@
 #include <charconv>
 #include <utility>
 
-#include "platform/mapped_file.h"
+#include "common/text.h"
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {
@@ -16,8 +17,13 @@ namespace {
 constexpr std::uint64_t kMinFileCount = 16;
 /// Most of a day, which suits archiving.
 constexpr std::uint64_t kMaxFileSize = std::uint64_t{16} << 20;
-/// About 15 minutes of history, and a small part of the daemon's memory.
-constexpr std::size_t kMaxUnwrittenSize = std::size_t{256} << 10;
+/// The retry buffer accepts blocks until it exceeds both this duration and this size.
+constexpr auto kRetryDuration = std::chrono::minutes{15};
+constexpr std::size_t kMinRetrySize = std::size_t{256} << 10;
+/// After that it accepts only blocks with an alarm, up to this size.
+constexpr std::size_t kMaxLateAlarmSize = std::size_t{1} << 20;
+/// The part of a file that is read for its first or last few minutes.
+constexpr std::uint64_t kEndSize = std::uint64_t{64} << 10;
 
 struct HistoryFile {
   std::uint64_t number = 0;
@@ -49,54 +55,127 @@ Result<std::vector<HistoryFile>> list_history_files(const std::filesystem::path&
   return files;
 }
 
+/// Reads up to `max_size` bytes. A mapping would raise SIGBUS if the file were truncated meanwhile.
+Result<Bytes> read_file_range(const std::filesystem::path& path, std::uint64_t offset,
+                              std::size_t max_size) {
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
+  if (lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
+    return make_errno_failure("cannot seek in {}", path.string());
+  }
+  return read_prefix(file, max_size, path);
+}
+
+/// The file is beside the directory, so that it stays when an operator archives the directory.
+std::filesystem::path get_number_path(const std::filesystem::path& directory) {
+  return directory.parent_path() / kHistoryNumberFileName;
+}
+
+/// Returns 0 if there is no valid record.
+std::uint64_t read_last_file_number(const std::filesystem::path& directory) {
+  constexpr std::size_t kMaxTextSize = 32;
+  const Bytes text = read_file_range(get_number_path(directory), 0, kMaxTextSize).value_or(Bytes());
+  return parse_integer<std::uint64_t>(trim_whitespace(view_as_text(text))).value_or(0);
+}
+
+/// Overwrites the record in place, which needs no free space and is within one sector.
+Result<> write_last_file_number(const std::filesystem::path& directory, std::uint64_t number) {
+  const std::filesystem::path path = get_number_path(directory);
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file,
+                          open_file(path, O_WRONLY | O_NOFOLLOW | O_CREAT));
+  CURLEW_RETURN_IF_ERROR(write_all(file, view_as_bytes(fmt::format("{:31}\n", number)), path));
+  return sync_descriptor(file, path);
+}
+
+bool has_alarm_record(ByteView blocks) {
+  bool has_alarm = false;
+  std::ignore = decode_history_blocks(
+      blocks, [&has_alarm](const HistoryBlock& block) { has_alarm |= !block.alarms.empty(); });
+  return has_alarm;
+}
+
 }  // namespace
 
-Result<> HistoryWriter::append_blocks(ByteView blocks) {
-  const std::size_t retried_size = unwritten_blocks_.size();
-  ByteWriter(unwritten_blocks_).write_bytes(blocks);
-  Result<> result = write_blocks();
+Result<> HistoryWriter::append_blocks(ByteView blocks, std::chrono::steady_clock::time_point now) {
+  unwritten_appends_.push_back({Bytes(blocks.begin(), blocks.end()), now});
+  unwritten_size_ += blocks.size();
+  Result<> result;
+  while (result && !unwritten_appends_.empty()) {
+    result = write_blocks();
+  }
   if (result) {
-    file_size_ += unwritten_blocks_.size();
-    unwritten_blocks_ = Bytes();
-  } else if (unwritten_blocks_.size() >
-             std::min<std::uint64_t>(kMaxUnwrittenSize, get_max_file_size())) {
-    unwritten_blocks_.resize(retried_size);
+    late_alarm_size_ = 0;
+  } else if (!reserve_retry_space()) {
+    unwritten_appends_.pop_back();
+    unwritten_size_ -= blocks.size();
   }
   return result;
 }
 
+bool HistoryWriter::reserve_retry_space() {
+  // A larger backlog would rotate out most of the history from before the fault.
+  if (unwritten_size_ > max_byte_count_ / 2) {
+    return false;
+  }
+  const UnwrittenAppend& newest = unwritten_appends_.back();
+  if (unwritten_size_ <= kMinRetrySize ||
+      newest.time - unwritten_appends_.front().time <= kRetryDuration) {
+    return true;
+  }
+  if (late_alarm_size_ >= kMaxLateAlarmSize || !has_alarm_record(newest.blocks)) {
+    return false;
+  }
+  late_alarm_size_ += newest.blocks.size();
+  return true;
+}
+
 Result<> HistoryWriter::write_blocks() {
-  if (file_path_.empty() || !has_space_after(file_size_)) {
+  std::error_code error;
+  // A file that an operator has moved or truncated may be in an archive under its name.
+  const bool is_intact =
+      file_size_ == 0 || (std::filesystem::file_size(file_path_, error) >= file_size_ && !error);
+  if (!is_intact) {
+    min_file_number_ = file_number_ + 1;
+  }
+  if (file_path_.empty() || !is_intact || !has_space_after(file_size_)) {
     CURLEW_RETURN_IF_ERROR(select_file());
   }
-  const Result<FileDescriptor> file = open_file(file_path_, O_WRONLY | O_NOFOLLOW | O_CREAT);
+  const Result<FileDescriptor> file =
+      open_file(file_path_, O_WRONLY | O_NOFOLLOW | (file_size_ == 0 ? O_CREAT : 0));
   if (!file) {
     file_path_.clear();
+    file_size_ = 0;
     return tl::unexpected(file.error());
   }
-  const off_t actual_size = lseek(file->get(), 0, SEEK_END);
-  if (actual_size >= 0 && std::cmp_less(actual_size, file_size_)) {
-    // An operator has moved or truncated the file.
-    file_size_ = actual_size;
-    is_path_durable_ = false;
+  if (!is_path_durable_) {
+    CURLEW_RETURN_IF_ERROR(write_last_file_number(directory_, file_number_));
   }
   // A retry overwrites the failed attempt. Appending would grow the files at each retry, until the
   // rotation had replaced the whole history with copies.
   if (lseek(file->get(), static_cast<off_t>(file_size_), SEEK_SET) < 0) {
     return make_errno_failure("cannot seek in {}", file_path_.string());
   }
-  CURLEW_RETURN_IF_ERROR(write_all(*file, unwritten_blocks_, file_path_));
+  std::size_t written_size = 0;
+  auto append = unwritten_appends_.begin();
+  do {
+    CURLEW_RETURN_IF_ERROR(write_all(*file, append->blocks, file_path_));
+    written_size += append->blocks.size();
+  } while (++append != unwritten_appends_.end() &&
+           file_size_ + written_size + append->blocks.size() <= get_max_file_size());
   CURLEW_RETURN_IF_ERROR(sync_descriptor(*file, file_path_));
   if (!is_path_durable_) {
     CURLEW_RETURN_IF_ERROR(sync_directory(directory_));
     CURLEW_RETURN_IF_ERROR(sync_parent_directories(directory_));
     is_path_durable_ = true;
   }
+  file_size_ += written_size;
+  unwritten_size_ -= written_size;
+  unwritten_appends_.erase(unwritten_appends_.begin(), append);
   return {};
 }
 
 bool HistoryWriter::has_space_after(std::uint64_t file_size) const {
-  return file_size == 0 || file_size + unwritten_blocks_.size() <= get_max_file_size();
+  return file_size == 0 ||
+         file_size + unwritten_appends_.front().blocks.size() <= get_max_file_size();
 }
 
 Result<> HistoryWriter::select_file() {
@@ -105,10 +184,12 @@ Result<> HistoryWriter::select_file() {
     return make_failure("cannot create {}: {}", directory_.string(), error.message());
   }
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files, list_history_files(directory_));
+  const std::uint64_t last_number = std::max(
+      {read_last_file_number(directory_), file_number_, files.empty() ? 0 : files.back().number});
   // Readers skip a torn block, so it is safe to append after one.
-  if (files.empty() || !has_space_after(files.back().size)) {
-    files.push_back(
-        {.path = directory_ / format_file_name(files.empty() ? 1 : files.back().number + 1)});
+  if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
+      !has_space_after(files.back().size)) {
+    files.push_back({last_number + 1, directory_ / format_file_name(last_number + 1)});
   }
   std::uint64_t total_size = get_max_file_size();
   for (auto file = files.rbegin() + 1; file != files.rend(); ++file) {
@@ -117,6 +198,7 @@ Result<> HistoryWriter::select_file() {
       return make_failure("cannot delete {}: {}", file->path.string(), error.message());
     }
   }
+  file_number_ = files.back().number;
   file_path_ = files.back().path;
   file_size_ = files.back().size;
   is_path_durable_ = false;
@@ -141,17 +223,17 @@ Result<std::vector<std::string>> read_located_history(
   std::vector<std::string> defects;
   bool has_block = false;
   for (const HistoryFile& file : files) {
-    const Result<MappedFile> mapping = MappedFile::map_for_reading(file.path);
-    if (!mapping) {
-      defects.push_back(mapping.error().message);
+    const Result<Bytes> contents = read_file_range(file.path, 0, file.size);
+    if (!contents) {
+      defects.push_back(contents.error().message);
       continue;
     }
     const auto forward_block = [&](const HistoryBlock& block, ByteView bytes) {
-      const std::size_t offset = bytes.data() - mapping->get_bytes().data();
+      const std::size_t offset = bytes.data() - contents->data();
       has_block = true;
       handle_block(block, {file.number, offset, offset + bytes.size()});
     };
-    for (const std::string& defect : decode_located_blocks(mapping->get_bytes(), forward_block)) {
+    for (const std::string& defect : decode_located_blocks(*contents, forward_block)) {
       defects.push_back(fmt::format("{}: {}", file.path.string(), defect));
     }
   }
@@ -165,18 +247,16 @@ Result<std::vector<std::string>> read_located_history(
 Result<> read_history_extent(const std::filesystem::path& directory, const HistoryExtent& extent,
                              const BlockHandler& handle_block) {
   const std::filesystem::path path = directory / format_file_name(extent.file_number);
-  CURLEW_ASSIGN_OR_RETURN(const MappedFile mapping, MappedFile::map_for_reading(path));
-  const ByteView bytes = mapping.get_bytes();
-  if (bytes.size() < extent.end_offset) {
+  const std::size_t size = extent.end_offset - extent.begin_offset;
+  CURLEW_ASSIGN_OR_RETURN(const Bytes bytes, read_file_range(path, extent.begin_offset, size));
+  if (bytes.size() < size) {
     return make_failure("{} was truncated while it was read", path.string());
   }
-  std::ignore = decode_history_blocks(bytes.first(extent.end_offset).subspan(extent.begin_offset),
-                                      handle_block);
+  std::ignore = decode_history_blocks(bytes, handle_block);
   return {};
 }
 
 void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block) {
-  constexpr std::size_t kEndSize = std::size_t{64} << 10;
   const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
   for (std::size_t index = 0; index < files.size(); ++index) {
     // The last file may have no block yet.
@@ -184,17 +264,20 @@ void read_history_ends(const std::filesystem::path& directory, const BlockHandle
     if (index != 0 && !is_last) {
       continue;
     }
-    const Result<MappedFile> mapping = MappedFile::map_for_reading(files[index].path);
-    const ByteView bytes = mapping ? mapping->get_bytes() : ByteView();
-    if (bytes.size() <= 2 * kEndSize) {
-      std::ignore = decode_history_blocks(bytes, handle_block);
+    const HistoryFile& file = files[index];
+    const auto decode_range = [&](std::uint64_t offset, std::size_t size) {
+      std::ignore = decode_history_blocks(
+          read_file_range(file.path, offset, size).value_or(Bytes()), handle_block);
+    };
+    if (file.size <= 2 * kEndSize) {
+      decode_range(0, file.size);
       continue;
     }
     if (index == 0) {
-      std::ignore = decode_history_blocks(bytes.first(kEndSize), handle_block);
+      decode_range(0, kEndSize);
     }
     if (is_last) {
-      std::ignore = decode_history_blocks(bytes.last(kEndSize), handle_block);
+      decode_range(file.size - kEndSize, kEndSize);
     }
   }
 }
@@ -203,8 +286,9 @@ std::string find_newest_machine_id(const std::filesystem::path& directory) {
   auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
   std::ranges::reverse(files);
   for (const HistoryFile& file : files) {
-    if (const Result<MappedFile> mapping = MappedFile::map_for_reading(file.path)) {
-      if (const auto block = decode_last_history_block(mapping->get_bytes())) {
+    for (const std::uint64_t size : {std::min(kEndSize, file.size), file.size}) {
+      if (const auto block = decode_last_history_block(
+              read_file_range(file.path, file.size - size, size).value_or(Bytes()))) {
         return block->counter_identity.machine_id;
       }
     }

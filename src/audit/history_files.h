@@ -1,6 +1,8 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -13,11 +15,13 @@ namespace curlew {
 
 /// Name of the history directory inside the state directory.
 inline constexpr std::string_view kHistoryDirectoryName = "history";
+/// Name of the file in the state directory that has the number of the newest history file.
+inline constexpr std::string_view kHistoryNumberFileName = "history-number";
 /// About seven weeks.
 inline constexpr std::uint64_t kDefaultHistorySize = std::uint64_t{1} << 30;
 
 /// Appends to the numbered files of a history directory, and deletes the oldest ones to keep their
-/// total size within `max_byte_count`. Not thread-safe.
+/// total size within `max_byte_count`. It never reuses the name of a file. Not thread-safe.
 class HistoryWriter {
  public:
   /// Does no I/O.
@@ -25,10 +29,19 @@ class HistoryWriter {
       : directory_(std::move(directory)), max_byte_count_(max_byte_count) {}
 
   /// Blocks until `blocks` are durable. After a failure, the next call retries the unwritten blocks
-  /// that fit a bounded buffer.
-  [[nodiscard]] Result<> append_blocks(ByteView blocks);
+  /// of the first 15 minutes, and later ones that have an alarm.
+  [[nodiscard]] Result<> append_blocks(ByteView blocks, std::chrono::steady_clock::time_point now =
+                                                            std::chrono::steady_clock::now());
 
  private:
+  struct UnwrittenAppend {
+    Bytes blocks;
+    std::chrono::steady_clock::time_point time;
+  };
+
+  /// Returns whether the newest element of `unwritten_appends_` may stay.
+  [[nodiscard]] bool reserve_retry_space();
+  /// Writes and removes the oldest elements of `unwritten_appends_` that fit one file.
   [[nodiscard]] Result<> write_blocks();
   [[nodiscard]] Result<> select_file();
   [[nodiscard]] bool has_space_after(std::uint64_t file_size) const;
@@ -41,7 +54,11 @@ class HistoryWriter {
   /// Excludes the bytes of failed attempts.
   std::uint64_t file_size_ = 0;
   bool is_path_durable_ = false;
-  Bytes unwritten_blocks_;
+  std::uint64_t file_number_ = 0;
+  std::uint64_t min_file_number_ = 0;  ///< No file with a lower number is continued.
+  std::deque<UnwrittenAppend> unwritten_appends_;
+  std::size_t unwritten_size_ = 0;
+  std::size_t late_alarm_size_ = 0;
 };
 
 /// Calls `handle_block` for each intact block in `directory`, oldest first, and returns "FILE:

@@ -152,14 +152,17 @@ TEST_F(HistoryFilesTest, RetriesTheBlocksOfAFailedWrite) {
 }
 
 TEST_F(HistoryFilesTest, LongRunOfFsyncErrorsKeepsTheEarlierHistory) {
-  // A file and the retry buffer each hold four blocks.
+  // A file holds four blocks, and the retry buffer 32.
   HistoryWriter writer(history_directory, 64 * encode_block(1).size());
   FsyncHook hook;
   for (std::uint64_t run_id = 1; run_id <= 200; ++run_id) {
     hook.error_number = run_id <= 4 || run_id == 200 ? 0 : EIO;
     ASSERT_EQ(writer.append_blocks(encode_block(run_id)).has_value(), hook.error_number == 0);
   }
-  EXPECT_THAT(read_run_ids(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 200));
+  std::vector<std::uint64_t> expected_ids(4 + 32);
+  std::iota(expected_ids.begin(), expected_ids.end(), 1);
+  expected_ids.push_back(200);
+  EXPECT_EQ(read_run_ids(), expected_ids);
   EXPECT_THAT(defects, testing::IsEmpty());
 }
 
@@ -193,6 +196,63 @@ TEST_F(HistoryFilesTest, DeletedFileIsCreatedAgain) {
   ASSERT_TRUE(writer.append_blocks(encode_block(2)));
   EXPECT_THAT(read_run_ids(), ElementsAre(2));
   EXPECT_THAT(defects, testing::IsEmpty());
+}
+
+TEST_F(HistoryFilesTest, DoesNotReuseTheNameOfAnArchivedFile) {
+  HistoryWriter writer(history_directory, kDefaultHistorySize);
+  ASSERT_TRUE(writer.append_blocks(encode_block(1)));
+  ASSERT_TRUE(std::filesystem::remove(history_directory / "0000000001.history"));
+  ASSERT_TRUE(writer.append_blocks(encode_block(2)));
+  ASSERT_TRUE(std::filesystem::exists(history_directory / "0000000002.history"));
+  std::filesystem::resize_file(history_directory / "0000000002.history", 0);
+  ASSERT_TRUE(writer.append_blocks(encode_block(3)));
+  ASSERT_TRUE(std::filesystem::remove(history_directory / "0000000003.history"));
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(4)));
+  EXPECT_TRUE(std::filesystem::exists(history_directory / "0000000004.history"));
+  std::filesystem::remove_all(history_directory);
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(5)));
+  EXPECT_TRUE(std::filesystem::exists(history_directory / "0000000005.history"));
+}
+
+TEST_F(HistoryFilesTest, KeepsFifteenMinutesOfAFaultAtAnyRateAndLaterAlarms) {
+  const std::filesystem::path regular_file_path =
+      state_directory.write_file(kHistoryDirectoryName, "");
+  constexpr std::uint64_t kMaxByteCount = 4 << 20;
+  HistoryWriter writer(history_directory, kMaxByteCount);
+  std::vector<std::uint64_t> expected_ids;
+  for (std::uint64_t second = 0; second <= 1200; second += 10) {
+    HistoryBlock block = make_block(second);
+    block.spans.resize(100, block.spans[0]);
+    block.alarms.resize(second == 1100 ? 1 : 0);
+    Bytes bytes;
+    append_history_block(block, bytes);
+    if (second == 1200) {
+      std::filesystem::remove(regular_file_path);
+    }
+    ASSERT_EQ(
+        writer.append_blocks(bytes, std::chrono::steady_clock::time_point{second * 1s}).has_value(),
+        second == 1200);
+    if (second <= 900 || second == 1100 || second == 1200) {
+      expected_ids.push_back(second);
+    }
+  }
+  EXPECT_EQ(read_run_ids(), expected_ids);
+  for (const auto& entry : std::filesystem::directory_iterator(history_directory)) {
+    EXPECT_LE(entry.file_size(), kMaxByteCount / 16);
+  }
+}
+
+TEST_F(HistoryFilesTest, ReaderSurvivesTheTruncationOfItsFile) {
+  Bytes bytes;
+  for (std::uint64_t run_id = 1; run_id <= 100; ++run_id) {
+    append_history_block(make_block(run_id), bytes);
+  }
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(bytes));
+  ASSERT_TRUE(read_history(history_directory, [this](const HistoryBlock& block) {
+    std::filesystem::resize_file(history_directory / "0000000001.history", 0);
+    collect_run_id(block);
+  }));
+  EXPECT_EQ(run_ids.size(), 100U);
 }
 
 }  // namespace
