@@ -32,6 +32,7 @@ std::string format_configuration(const sim::Scenario& scenario,
   if (scenario.tolerated_liars) {
     text << "tolerated_liars = " << *scenario.tolerated_liars << '\n';
   }
+  text << "route_floors = " << std::boolalpha << scenario.use_route_floors << '\n';
   for (const ServerAddress& server : environment.servers) {
     text << "[[server]]\nname = " << std::quoted(server.name)
          << "\naddress = " << std::quoted(server.address.to_string()) << '\n';

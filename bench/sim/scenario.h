@@ -114,6 +114,7 @@ struct Scenario {
   Duration poll_interval = std::chrono::seconds{1};
   std::optional<Duration> min_poll_interval;
   std::optional<std::size_t> tolerated_liars;
+  bool use_route_floors = false;
   Duration load_interval = std::chrono::minutes{10};
   Duration awake_time = std::chrono::milliseconds{1};
   std::size_t dscp = 0;

@@ -76,10 +76,16 @@ class Swarm {
   }
 
  private:
+  [[nodiscard]] GeneratedScenario make_scenario(std::size_t scenario_index) const {
+    GeneratedScenario generated = generate_scenario(options_.seed, scenario_index,
+                                                    options_.host_count, options_.declared_share);
+    generated.scenario.use_route_floors = options_.use_route_floors;
+    return generated;
+  }
+
   void check_scenario(std::size_t task_index) {
     const std::size_t scenario_index = options_.first_index + task_index;
-    const GeneratedScenario generated = generate_scenario(
-        options_.seed, scenario_index, options_.host_count, options_.declared_share);
+    const GeneratedScenario generated = make_scenario(scenario_index);
     const auto [score, violations, evidence] =
         run_scenario(generated.scenario, generated.family, options_.simulation);
     availabilities_[task_index] = score.fleet.availability.value_or(0);
@@ -101,8 +107,7 @@ class Swarm {
   }
 
   void shrink_failure(const SwarmFailure& failure) {
-    GeneratedScenario generated = generate_scenario(options_.seed, failure.scenario_index,
-                                                    options_.host_count, options_.declared_share);
+    GeneratedScenario generated = make_scenario(failure.scenario_index);
     std::string evidence = failure.evidence;
     generated.scenario = shrink_scenario(generated.scenario, [&](const sim::Scenario& candidate) {
       const Outcome outcome = run_scenario(candidate, generated.family, options_.simulation);

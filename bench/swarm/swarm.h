@@ -21,6 +21,7 @@ struct SwarmOptions {
   std::size_t scenario_count = 100;
   std::size_t host_count = 16;
   std::optional<double> declared_share;
+  bool use_route_floors = false;
   std::optional<std::size_t> thread_count;
   /// Shrinking costs some tens of runs, so only this many failures, the first ones, are shrunk.
   std::size_t max_shrink_count = 20;

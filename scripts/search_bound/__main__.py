@@ -12,7 +12,14 @@ from pathlib import Path
 from .fabric_generator import draw_fabric_scenario
 from .generator import draw_scenario
 from .metro import draw_metro_scenario
-from .replay import VIOLATIONS, WEAKNESSES, Outcome, check_scenario, minimize_scenario
+from .replay import (
+    VIOLATIONS,
+    WEAKNESSES,
+    Outcome,
+    ReplayCommand,
+    check_scenario,
+    minimize_scenario,
+)
 from .scenario import Scenario, decode_scenario, encode_scenario
 from .trace import build_trace
 
@@ -24,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     default_build = Path(__file__).resolve().parents[2] / "build"
     build_directory = Path(os.environ.get("CURLEW_BUILD_DIRECTORY", default_build))
     parser.add_argument("--curlewctl", type=Path, default=build_directory / "bin/curlewctl")
+    parser.add_argument("--route-floors", action="store_true", help="permit carried answers")
     commands = parser.add_subparsers(dest="command", required=True)
     search = commands.add_parser("search", help="check each seed with and without declarations")
     search.add_argument("--seed", type=int, default=0, help="the first seed")
@@ -52,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
         for name, minimum in (("seed", 0), ("count", 1), ("jobs", 1)):
             if (value := getattr(arguments, name)) is not None and value < minimum:
                 parser.error(f"--{name} must be at least {minimum}, got {value}")
+    arguments.replay = ReplayCommand(arguments.curlewctl, arguments.route_floors)
     return arguments
 
 
@@ -65,10 +74,10 @@ def read_scenario(path: Path) -> Scenario:
 
 
 def check_seed(
-    curlewctl: Path, draw_family: Callable[[int, bool], Scenario], seed: int
+    replay: ReplayCommand, draw_family: Callable[[int, bool], Scenario], seed: int
 ) -> dict[str, Outcome]:
     return {
-        variant: check_scenario(curlewctl, draw_family(seed, has_declarations))
+        variant: check_scenario(replay, draw_family(seed, has_declarations))
         for variant, has_declarations in VARIANTS.items()
     }
 
@@ -100,7 +109,7 @@ def search_seeds(arguments: argparse.Namespace) -> set[str]:
     if arguments.output_dir:
         arguments.output_dir.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(arguments.jobs) as executor:
-        results = executor.map(partial(check_seed, arguments.curlewctl, draw_family), seeds)
+        results = executor.map(partial(check_seed, arguments.replay, draw_family), seeds)
         for seed, outcomes in zip(seeds, results, strict=True):
             for variant, outcome in outcomes.items():
                 print_findings(f"{seed}-{variant}", outcome)
@@ -124,14 +133,14 @@ def run_command(arguments: argparse.Namespace) -> set[str]:
     if arguments.command == "trace":
         sys.stdout.write(build_trace(scenario).text)
         return set()
-    outcome = check_scenario(arguments.curlewctl, scenario)
+    outcome = check_scenario(arguments.replay, scenario)
     if arguments.command == "check":
         print_findings(arguments.scenario.stem, outcome)
         print(format_shares(outcome.query_counts))
         return set(outcome.findings)
     if arguments.rule not in outcome.findings:
         raise RuntimeError(f"{arguments.scenario} does not break the rule {arguments.rule}")
-    scenario = minimize_scenario(arguments.curlewctl, scenario, arguments.rule)
+    scenario = minimize_scenario(arguments.replay, scenario, arguments.rule)
     sys.stdout.write(encode_scenario(scenario))
     return set()
 

@@ -29,14 +29,26 @@ class Outcome:
     query_counts: Counter[str]
 
 
-def run_replay(curlewctl: Path, scenario: Scenario, trace: Trace) -> list[str]:
+@dataclass(frozen=True)
+class ReplayCommand:
+    curlewctl: Path
+    has_route_floors: bool
+
+    def make_arguments(self, scenario: Scenario) -> list[str]:
+        options = [f"--tolerated-liars={scenario.tolerated_liars}"]
+        if self.has_route_floors:
+            options.append("--route-floors")
+        return [str(self.curlewctl), "replay", *options, "-"]
+
+
+def run_replay(replay: ReplayCommand, scenario: Scenario, trace: Trace) -> list[str]:
     """Returns the output row of each query."""
-    command = [str(curlewctl), "replay", "--tolerated-liars", str(scenario.tolerated_liars), "-"]
+    command = replay.make_arguments(scenario)
     result = subprocess.run(command, input=trace.text, capture_output=True, text=True, check=False)
     rows = result.stdout.splitlines()[1:]
     if result.returncode != 0 or len(rows) != len(trace.query_s):
         raise RuntimeError(
-            f"seed {scenario.seed}: {curlewctl} answered {len(rows)} of {len(trace.query_s)} "
+            f"seed {scenario.seed}: {command[0]} answered {len(rows)} of {len(trace.query_s)} "
             f"queries and exited with code {result.returncode}: {result.stderr}"
         )
     return rows
@@ -86,9 +98,9 @@ def check_answers(trace: Trace, rows: list[str]) -> Outcome:
     return Outcome(findings, Counter({name: int(mask.sum()) for name, mask in masks.items()}))
 
 
-def check_scenario(curlewctl: Path, scenario: Scenario) -> Outcome:
+def check_scenario(replay: ReplayCommand, scenario: Scenario) -> Outcome:
     trace = build_trace(scenario)
-    return check_answers(trace, run_replay(curlewctl, scenario, trace))
+    return check_answers(trace, run_replay(replay, scenario, trace))
 
 
 def list_simplifications(scenario: Scenario) -> Iterator[Scenario]:
@@ -105,9 +117,9 @@ def list_simplifications(scenario: Scenario) -> Iterator[Scenario]:
     yield replace(scenario, servers=[replace(server, error_share=0) for server in scenario.servers])
 
 
-def minimize_scenario(curlewctl: Path, scenario: Scenario, rule: str) -> Scenario:
+def minimize_scenario(replay: ReplayCommand, scenario: Scenario, rule: str) -> Scenario:
     """Simplifies `scenario` for as long as it still breaks `rule`."""
     for candidate in list_simplifications(scenario):
-        if candidate != scenario and rule in check_scenario(curlewctl, candidate).findings:
-            return minimize_scenario(curlewctl, candidate, rule)
+        if candidate != scenario and rule in check_scenario(replay, candidate).findings:
+            return minimize_scenario(replay, candidate, rule)
     return scenario

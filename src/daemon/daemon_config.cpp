@@ -167,7 +167,7 @@ class ConfigReader {
           static_cast<std::uint32_t>(std::ceil(value.get_number(0, kMaxSlewPpm)));
     }
     read_hardware_timestamps(root.find_key("hardware_timestamps"));
-    config_.use_route_floors = root.find_key("route_floors").get_boolean(true);
+    config_.use_route_floors = root.find_key("route_floors").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
         static_cast<LogLevel>(root.find_key("log_level").get_choice(kLogLevelNames));

@@ -67,7 +67,8 @@ struct DaemonConfig {
   /// The names of the interfaces whose NICs' timestamps are used.
   std::vector<std::string> hardware_timestamps;
   OscillatorEnvelope envelope;
-  bool use_route_floors = true;
+  /// See EstimatorSettings::use_route_floors.
+  bool use_route_floors = false;
   /// The bound that the host must keep. Only the alerts use it.
   Duration tolerance = std::chrono::microseconds{100};
   /// Unset selects the TSC where the kernel uses it, and CLOCK_MONOTONIC_RAW elsewhere.

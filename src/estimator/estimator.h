@@ -29,8 +29,11 @@ struct EstimatorSettings {
   /// Number of configured servers, from 1 to kMaxServerCount.
   std::size_t server_count = 0;
   OscillatorEnvelope envelope;
-  /// Whether the bound may carry a proved end on the local clock through a detour or a queue.
-  bool use_route_floors = true;
+  /// Whether the bound may carry a proved end on the local clock, which keeps the answers through a
+  /// long detour or a standing queue. It is off because a carried end is wrong if the two
+  /// directions' delays ramp in opposite ways, which no host can detect. Turn it on only for a
+  /// network that rules this out; see journal/bug-default-bound-is-not-proved.md.
+  bool use_route_floors = false;
   /// At most get_tolerated_liar_count(get_vote_count()), which is also the default.
   std::optional<std::size_t> tolerated_liars;
   /// For each server, the index of its vote, numbered from 0 without gaps. Servers with one vote

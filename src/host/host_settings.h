@@ -47,7 +47,8 @@ struct HostSettings {
   std::vector<ServerSettings> servers;
   CounterIdentity counter_identity;
   OscillatorEnvelope envelope;
-  bool use_route_floors = true;
+  /// See EstimatorSettings::use_route_floors.
+  bool use_route_floors = false;
   /// Mean time between two requests to one server.
   Duration poll_interval = std::chrono::seconds{1};
   /// The shortest mean time between them while faster polls narrow the bound; unset for the

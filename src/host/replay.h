@@ -13,6 +13,7 @@ namespace curlew {
 struct ReplayOptions {
   /// At most get_tolerated_liar_count() of the trace's vote count.
   std::optional<std::size_t> tolerated_liars;
+  bool use_route_floors = false;
   bool has_diagnostics = false;
 };
 

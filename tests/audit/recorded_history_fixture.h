@@ -119,4 +119,9 @@ class RecordedHistoryTest : public HostFixture {
   std::optional<HistoryRecorder> recorder_;
 };
 
+class CarriedHistoryTest : public RecordedHistoryTest {
+ public:
+  CarriedHistoryTest() { settings.use_route_floors = true; }
+};
+
 }  // namespace curlew

@@ -7,7 +7,7 @@
 namespace curlew {
 namespace {
 
-TEST_F(RecordedHistoryTest, SharesAgreeWithTheServedAnswers) {
+TEST_F(CarriedHistoryTest, SharesAgreeWithTheServedAnswers) {
   run_outage(5min);
   const AuditReport report = audit_history({.tolerance = 400us});
   const auto compliant_count = std::ranges::count_if(readings, [](const Reading& reading) {
@@ -20,13 +20,7 @@ TEST_F(RecordedHistoryTest, SharesAgreeWithTheServedAnswers) {
   EXPECT_EQ(report.gaps.size(), 0U);
 }
 
-/// A causal bound grows until its segment expires at 1 ms. A carried one ends at an update.
-class CausalHistoryTest : public RecordedHistoryTest {
- public:
-  CausalHistoryTest() { settings.use_route_floors = false; }
-};
-
-TEST_F(CausalHistoryTest, ListsEachViolationWithItsReason) {
+TEST_F(RecordedHistoryTest, ListsEachViolationWithItsReason) {
   const UnixTime begin = true_time;
   run_outage(5min);
   const AuditReport report =
@@ -46,7 +40,7 @@ TEST_F(CausalHistoryTest, ListsEachViolationWithItsReason) {
   EXPECT_EQ(report.alarms.read_elements(0, 1)[0].kind, AlarmKind::kQuorumLost);
 }
 
-TEST_F(RecordedHistoryTest, ReportsTheLargestServedBoundOfACarriedHoldover) {
+TEST_F(CarriedHistoryTest, ReportsTheLargestServedBoundOfACarriedHoldover) {
   const UnixTime begin = true_time;
   readings.clear();
   run_outage(5min);
@@ -145,7 +139,6 @@ class FalseDeclarationTest : public RecordedHistoryTest {
       servers[index].reverse_delay = 100us;
       settings.servers[index].min_delays.reverse = index < server_count ? 500us : 0us;
     }
-    settings.use_route_floors = false;
     flush_history();
     reboot_machine(1min);
     start_host();

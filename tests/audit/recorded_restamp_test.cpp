@@ -3,7 +3,7 @@
 namespace curlew {
 namespace {
 
-TEST_F(RecordedHistoryTest, RestampEqualsEveryServedAnswerAcrossCrashesAndAnOutage) {
+TEST_F(CarriedHistoryTest, RestampEqualsEveryServedAnswerAcrossCrashesAndAnOutage) {
   for (const Duration uptime : {7s, 3s, 19s}) {
     run_for(uptime);
     kill_host();

@@ -115,7 +115,8 @@ TEST(CarriedIntervalStartTest, SlopeLearnedInAFillingQueueCarriesNothing) {
 }
 
 TEST(CarriedIntervalGroupTest, LiarsInOneGroupAreOneVote) {
-  BoundDriver driver({.server_count = 7, .vote_indexes = {0, 0, 0, 1, 2, 3, 4}});
+  BoundDriver driver(
+      {.server_count = 7, .use_route_floors = true, .vote_indexes = {0, 0, 0, 1, 2, 3, 4}});
   driver.run_for(5min);
   driver.add_delay_to_all_paths(3ms, 0ms);
   driver.run_for(1min);

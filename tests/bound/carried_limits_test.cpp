@@ -56,7 +56,7 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
     ASSERT_FALSE(reader.has_failed());
   }
 
-  EstimatorSettings settings{.server_count = 6};
+  EstimatorSettings settings{.server_count = 6, .use_route_floors = true};
   BoundEstimator bound_estimator{settings};
   std::optional<point::PointEstimator> point_estimator{std::in_place, settings};
   point::CarriedLimits limits;

@@ -26,7 +26,7 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
     runtime_dir = "/run/other"
     key_file = "keys"
     poll_interval = "2s"
-    route_floors = false
+    route_floors = true
     counter = "monotonic_raw"
     oscillator.max_rate_change_ppm_per_s = 0.5
     history.max_size_mib = 3
@@ -37,7 +37,7 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_EQ(config.state_directory, directory.get_path() / "state");
   EXPECT_EQ(config.runtime_directory, "/run/other");
   EXPECT_EQ(config.poll_interval, 2s);
-  EXPECT_FALSE(config.use_route_floors);
+  EXPECT_TRUE(config.use_route_floors);
   EXPECT_EQ(config.counter_kind, CounterKind::kMonotonicRaw);
   EXPECT_EQ(config.envelope.rate_change_limit_ppb_per_s, 500);
   EXPECT_EQ(config.envelope.max_nominal_error, OscillatorEnvelope{}.max_nominal_error);
@@ -49,6 +49,10 @@ TEST_F(DaemonConfigTest, ReadsSettingsAndResolvesPathsAgainstTheFile) {
   EXPECT_FALSE(config.servers[0].association.use_interleaved_mode);
   EXPECT_EQ(config.servers[1].address.port, 123);
   EXPECT_TRUE(config.servers[1].association.use_interleaved_mode);
+}
+
+TEST_F(DaemonConfigTest, PermitsOnlyProvedAnswersByDefault) {
+  EXPECT_FALSE(load_text(R"(server = [{address = "localhost"}])").value().use_route_floors);
 }
 
 TEST_F(DaemonConfigTest, RefusesAFeedThatTheRefclockLineDoesNotMark) {

@@ -74,6 +74,7 @@ TEST_F(DeclaredRouteTest, DeclarationsStayIgnoredWithoutANearServerAndAcrossAReb
 }
 
 TEST_F(DeclaredRouteTest, TwoChangedPathsDoNotUseUpTheToleranceForLiars) {
+  settings.use_route_floors = true;
   synchronize_host();
   set_delays(4, 100us, 700us);
   run_for(5min);

@@ -12,6 +12,7 @@ namespace {
 class FastPollingTest : public HostFixture {
  protected:
   void SetUp() override {
+    settings.use_route_floors = true;
     for (ServerSettings& server : settings.servers) {
       server.min_delays = {95us, 95us};
     }

@@ -45,7 +45,6 @@ TEST_P(TimingLoopTest, FedServersAloneGiveNoFreshQuorum) {
 }
 
 TEST_P(TimingLoopTest, BoundIncludesTheErrorThatAFedServerOmits) {
-  settings.use_route_floors = false;
   synchronize_host();
   set_source(GetParam(), 900us);
   run_for(20min);
@@ -55,6 +54,7 @@ TEST_P(TimingLoopTest, BoundIncludesTheErrorThatAFedServerOmits) {
 
 // read_clock() checks that each answer's bound holds true time.
 TEST_P(TimingLoopTest, OnlyACarriedBoundOutlastsTheErrorOfFedServers) {
+  settings.use_route_floors = true;
   synchronize_host();
   set_source(GetParam(), 900us);
   run_for(2min);
@@ -67,6 +67,7 @@ TEST_P(TimingLoopTest, OnlyACarriedBoundOutlastsTheErrorOfFedServers) {
 }
 
 TEST_F(TimingLoopTest, BoundHoldsWhileFedServersCreep) {
+  settings.use_route_floors = true;
   synchronize_host();
   for (Duration error{}; error <= 900us; error += 1us) {
     set_source({2, kOwnAddress}, error);

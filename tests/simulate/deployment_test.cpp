@@ -143,7 +143,7 @@ TEST(SecondNetworkTest, KeepsProvedAnswersThroughADetourOfTheFirst) {
   const Score score = score_simulation(add_second_network(make_test_scenario(
       "{at = '1m', kind = 'route_change', forward = '3ms', servers = ['a1', 'a2', 'a3', 'b1', 'b2',"
       " 'b3']}, {at = '1m', kind = 'server_error', step = '200ms', servers = ['a1', 'b1']}",
-      "duration = '8m'\nwarmup = '5m'")));
+      "route_floors = true\nduration = '8m'\nwarmup = '5m'")));
   EXPECT_EQ(score.fleet.within_target, 1);
   EXPECT_EQ(score.fleet.coverage, 1);
   EXPECT_EQ(score.fleet.route_compensated_share, 0);

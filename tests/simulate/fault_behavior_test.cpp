@@ -212,10 +212,10 @@ TEST_F(FaultTest, EraRolloverHasNoEffect) {
 }
 
 TEST(RealisticNetworkTest, AnswersOutlastCorrelatedQueuesUnderFastPolls) {
-  const sim::Scenario scenario =
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
-                         "/scenarios/realistic/tuned-site-reroute-step.toml")
-          .value();
+  sim::Scenario scenario = sim::load_scenario(CURLEW_SOURCE_DIRECTORY
+                                              "/scenarios/realistic/tuned-site-reroute-step.toml")
+                               .value();
+  scenario.use_route_floors = true;
   const Score score = score_simulation(sim::scale_scenario(scenario, 18));
   EXPECT_EQ(score.worst_host_coverage, 1);
   EXPECT_GT(score.fleet.availability, 0.92);

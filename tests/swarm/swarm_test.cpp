@@ -75,12 +75,26 @@ TEST(SwarmTest, FailsIfScenarioCannotBeWritten) {
   EXPECT_FALSE(run_swarm(make_failing_options(directory.write_file("file", ""))));
 }
 
-TEST(SwarmTest, ShortSwarmBreaksNoPromise) {
+/// The parameter is the value of `route_floors`.
+class SwarmSettingTest : public testing::TestWithParam<bool> {
+ protected:
+  static sim::Scenario load_with_setting(const std::filesystem::path& path) {
+    sim::Scenario scenario = sim::load_scenario(path).value();
+    scenario.use_route_floors = GetParam();
+    return scenario;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(RouteFloors, SwarmSettingTest, testing::Bool(),
+                         testing::PrintToStringParamName());
+
+TEST_P(SwarmSettingTest, ShortSwarmBreaksNoPromise) {
   const TemporaryDirectory directory;
-  const SwarmReport report =
-      run_swarm(
-          {.scenario_count = 60, .max_shrink_count = 0, .output_directory = directory.get_path()})
-          .value();
+  const SwarmReport report = run_swarm({.scenario_count = 60,
+                                        .use_route_floors = GetParam(),
+                                        .max_shrink_count = 0,
+                                        .output_directory = directory.get_path()})
+                                 .value();
   for (const SwarmFailure& failure : report.failures) {
     ADD_FAILURE() << "curlew-bench swarm --count 1 --first " << failure.scenario_index << ": "
                   << failure.evidence;
@@ -88,21 +102,20 @@ TEST(SwarmTest, ShortSwarmBreaksNoPromise) {
   EXPECT_GT(report.mean_availability, 0.5);
 }
 
-TEST(SwarmTest, RegressionScenariosBreakNoPromise) {
+TEST_P(SwarmSettingTest, RegressionScenariosBreakNoPromise) {
   for (const auto& entry :
        std::filesystem::directory_iterator(CURLEW_SOURCE_DIRECTORY "/scenarios/regressions")) {
     if (entry.path().extension() == ".toml") {
-      const Score score = score_simulation(sim::load_scenario(entry.path()).value());
+      const Score score = score_simulation(load_with_setting(entry.path()));
       EXPECT_THAT(list_violations(score), IsEmpty()) << entry.path();
     }
   }
 }
 
-TEST(RecoveryCheckTest, RegressionScenariosRecover) {
+TEST_P(SwarmSettingTest, RegressionScenariosRecover) {
   for (const auto& entry : std::filesystem::directory_iterator(CURLEW_SOURCE_DIRECTORY
                                                                "/scenarios/regressions/recovery")) {
-    EXPECT_EQ(check_recovery(sim::load_scenario(entry.path()).value()), std::nullopt)
-        << entry.path();
+    EXPECT_EQ(check_recovery(load_with_setting(entry.path())), std::nullopt) << entry.path();
   }
 }
 

@@ -43,16 +43,16 @@ def format_trace(rows: list[list]) -> str:
     return "\n".join([HEADER, *(",".join(map(str, row)) for row in rows)]) + "\n"
 
 
-def replay_text(text: str) -> list[dict[str, str]]:
-    result = run_program("curlewctl", "replay", "-", input=text)
+def replay_text(text: str, *options: str) -> list[dict[str, str]]:
+    result = run_program("curlewctl", "replay", *options, "-", input=text)
     assert (result.returncode, result.stderr) == (0, "")
     assert result.stdout.splitlines()[0] == OUTPUT_HEADER
     return list(csv.DictReader(result.stdout.splitlines()))
 
 
-def replay_and_check(rows: list[list]) -> list[dict[str, str]]:
+def replay_and_check(rows: list[list], *options: str) -> list[dict[str, str]]:
     """Checks that each query has an answer whose interval holds true time, or no number."""
-    answers = replay_text(format_trace(rows))
+    answers = replay_text(format_trace(rows), *options)
     assert [int(answer["counter"]) for answer in answers] == sorted(
         row[5] for row in rows if row[0] == "query"
     )
@@ -180,10 +180,19 @@ def test_restart_resumes_from_the_save_that_it_names() -> None:
     def replay_restart(save_second: int) -> str:
         save, start = (COUNTER_ORIGIN + second * SECOND for second in (save_second, 125))
         rows = [*make_rows(range(60)), *detour_rows, ["restart", "", save, "", "", start, ""]]
-        return replay_and_check(rows)[-1]["status"]
+        return replay_and_check(rows, "--route-floors")[-1]["status"]
 
     # The earlier save precedes the first carried interval.
     assert (replay_restart(10), replay_restart(120)) == ("unsynchronized", "synchronized")
+
+
+def test_long_detour_is_answered_only_with_route_floors() -> None:
+    detour_rows = make_rows(range(60, 400))
+    for row in detour_rows:
+        row[5] += 3_000_000
+    rows = [*make_rows(range(60)), *detour_rows]
+    assert replay_and_check(rows)[-1]["status"] == "unsynchronized"
+    assert replay_and_check(rows, "--route-floors")[-1]["status"] == "synchronized"
 
 
 def test_trace_without_exchanges() -> None:

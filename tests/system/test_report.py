@@ -32,6 +32,7 @@ return [...document.querySelectorAll("html, .card")]
 
 FAULT_SCENARIO = """
 name = "faults"
+route_floors = true
 duration = "10m"
 warmup = "2m"
 site = [{name = "a", hosts = 12}]

@@ -26,6 +26,10 @@ SERVER = {
     "error_period_s": 100,
 }
 
+with_both_settings = pytest.mark.parametrize(
+    "settings", [[], ["--route-floors"]], ids=["default", "route_floors"]
+)
+
 
 def run_search(*arguments: object) -> subprocess.CompletedProcess[str]:
     environment = os.environ | {"CURLEW_BUILD_DIRECTORY": str(BUILD_DIRECTORY)}
@@ -48,20 +52,22 @@ def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
     return path
 
 
+@with_both_settings
 @pytest.mark.parametrize("family_options", [[], ["--fabric"], ["--metro"]])
-def test_random_traces_have_no_violation(family_options: list[str]) -> None:
-    result = run_search("search", *family_options, "--count", 30, "--jobs", 2)
+def test_random_traces_have_no_violation(family_options: list[str], settings: list[str]) -> None:
+    result = run_search(*settings, "search", *family_options, "--count", 30, "--jobs", 2)
     assert result.returncode == 0, result.stdout + result.stderr
     assert result.stdout.count("in 30 traces: coverage 0, rate 0, order 0, limit 0") == 2
 
 
+@with_both_settings
 @pytest.mark.parametrize(
     "path",
     sorted((SOURCE_DIRECTORY / "scenarios/regressions/search").glob("*.json")),
     ids=lambda path: path.stem,
 )
-def test_past_failure_has_no_violation(path: Path) -> None:
-    result = run_search("check", path)
+def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
+    result = run_search(*settings, "check", path)
     assert result.returncode == 0, result.stdout + result.stderr
 
 

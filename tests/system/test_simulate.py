@@ -31,7 +31,7 @@ def test_scaled_storm_keeps_every_promise(
     tmp_path: Path, settings: str, max_request_rate: float
 ) -> None:
     (tmp_path / "storm.toml").write_text(settings + STORM_PATH.read_text())
-    result = run_bench(tmp_path, "simulate", "storm.toml", "--hosts", 8, "--json")
+    result = run_bench(tmp_path, "simulate", "storm.toml", "--hosts", 8, "--route-floors", "--json")
     assert result.returncode == 0, result.stderr
     score = json.loads(result.stdout)
     assert list(score["promises"].values()) == ["held"] * 5
@@ -39,6 +39,15 @@ def test_scaled_storm_keeps_every_promise(
     assert score["within_target"] >= 0.999
     assert score["requests_per_path_second"] <= max_request_rate
     assert score["server_queue_swell"] >= 20
+
+
+def test_scaled_storm_keeps_every_promise_with_default_settings(tmp_path: Path) -> None:
+    result = run_bench(tmp_path, "simulate", STORM_PATH, "--hosts", 8, "--json")
+    assert result.returncode == 0, result.stderr
+    score = json.loads(result.stdout)
+    assert list(score["promises"].values()) == ["held"] * 5
+    assert score["worst_host_coverage"] == 1
+    assert 0.75 < score["within_target"] < 0.9
 
 
 def test_windows_text_in_upper_case_gives_same_probes(example_path: Path, tmp_path: Path) -> None:
@@ -99,7 +108,7 @@ def test_replay_of_trace_matches_ground_truth(example_path: Path, tmp_path: Path
     probes = csv.DictReader(run_bench(tmp_path, *arguments).stdout.splitlines())
     trace = run_bench(tmp_path, *arguments, "--format", "replay").stdout
     answers = csv.DictReader(
-        run_program("curlewctl", "replay", "-", input=trace).stdout.splitlines()
+        run_program("curlewctl", "replay", "--route-floors", "-", input=trace).stdout.splitlines()
     )
     errors_ns = [
         abs(int(answer["time_ns"]) - int(probe["true_time_ns"]))
@@ -127,6 +136,7 @@ def test_replay_format_ends_before_reboot(example_path: Path, tmp_path: Path) ->
 def test_ablation_shows_that_a_detour_needs_older_exchanges(
     example_path: Path, tmp_path: Path
 ) -> None:
+    example_path.write_text("route_floors = true\n" + example_path.read_text())
     output = run_bench(tmp_path, "ablate", example_path, "--hosts", 1).stdout
     rows = [re.split(r"  +", line) for line in output.splitlines()[1:]]
     shares = {row[0]: float(row[1]) for row in rows}

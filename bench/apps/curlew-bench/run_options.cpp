@@ -12,6 +12,7 @@ void add_scenario_options(Command& command, ScenarioOptions& options) {
       .set_range(1, sim::kMaxHostCount);
   command.add_option("--seed", options.seed, "Use this seed instead of the scenario's");
   add_declare_option(command, options.declared_share);
+  add_route_floors_option(command, options.use_route_floors);
 }
 
 void add_declare_option(Command& command, std::optional<double>& declared_share) {
@@ -21,6 +22,10 @@ void add_declare_option(Command& command, std::optional<double>& declared_share)
                   "fine root distance")
       .set_range(0, 1)
       .set_value_name("SHARE");
+}
+
+void add_route_floors_option(Command& command, bool& use_route_floors) {
+  command.add_flag("--route-floors", use_route_floors, "Set route_floors = true on every host");
 }
 
 void add_result_options(Command& command, ResultOptions& options) {
@@ -44,6 +49,7 @@ Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options) {
   if (options.seed) {
     scenario.seed = *options.seed;
   }
+  scenario.use_route_floors |= options.use_route_floors;
   if (options.declared_share) {
     scenario = sim::declare_min_delays(scenario, *options.declared_share);
   }

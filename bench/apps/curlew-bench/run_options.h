@@ -16,6 +16,7 @@ struct ScenarioOptions {
   std::optional<std::int64_t> host_count;
   std::optional<std::int64_t> seed;
   std::optional<double> declared_share;
+  bool use_route_floors = false;
 };
 
 struct ResultOptions {
@@ -23,11 +24,14 @@ struct ResultOptions {
   bool use_json = false;
 };
 
-/// Adds SCENARIO, --hosts, --seed and --declare.
+/// Adds SCENARIO, --hosts, --seed, --declare and --route-floors.
 void add_scenario_options(Command& command, ScenarioOptions& options);
 
 /// Adds --declare.
 void add_declare_option(Command& command, std::optional<double>& declared_share);
+
+/// Adds --route-floors.
+void add_route_floors_option(Command& command, bool& use_route_floors);
 
 /// Adds --results, --outbox-dir and --json.
 void add_result_options(Command& command, ResultOptions& options);
@@ -35,7 +39,7 @@ void add_result_options(Command& command, ResultOptions& options);
 /// Adds --threads.
 void add_thread_option(Command& command, std::optional<std::size_t>& thread_count);
 
-/// Loads the scenario, and applies --hosts, --seed and --declare.
+/// Loads the scenario, and applies --hosts, --seed, --declare and --route-floors.
 [[nodiscard]] Result<sim::Scenario> load_selected_scenario(const ScenarioOptions& options);
 
 /// Prints `score` on standard output, and returns the exit code.

@@ -194,7 +194,7 @@ def _draw_configuration(host: Host) -> Configuration:
     choices: dict[str, object] = {
         "poll_interval": "500ms",
         "tolerated_liars": _LIAR_COUNT,
-        "route_floors": False,
+        "route_floors": not host.plan.has_route_floors,
         "dscp": 46,
         "oscillator.max_baseline_deviation_ppm": 30,
     }

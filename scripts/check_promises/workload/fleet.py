@@ -42,9 +42,14 @@ _NIC_STEP = combined_steps.wait_for_hardware_timestamps
 
 # These need no server that reads the system clock.
 CLOCK_HOST_PLANS = (
-    HostPlan("routes", private_network.LIE, _ROUTE_STEPS),
+    HostPlan("routes", private_network.LIE, _ROUTE_STEPS, has_route_floors=True),
     HostPlan("groups", private_network.LIE, _GROUP_STEPS),
-    HostPlan("queues", private_network.LIE, [configuration_steps.reconfigure_during_detour]),
+    HostPlan(
+        "queues",
+        private_network.LIE,
+        [configuration_steps.reconfigure_during_detour],
+        has_route_floors=True,
+    ),
     HostPlan("pauses", private_network.LIE, [steps.pause_daemon, *combined_steps.DAEMON_FAULTS]),
 )
 HOST_PLANS = (
@@ -128,6 +133,7 @@ HOST_PLANS = (
             name,
             private_network.LIE,
             [partial(configuration_steps.change_detour_while_stopped, change_disk=disk)],
+            has_route_floors=True,
         )
         for name, disk in (("detour", steps.keep_disk), ("detour-old-disk", steps.restore_disk))
     ),

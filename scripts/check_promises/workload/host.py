@@ -40,6 +40,7 @@ class HostPlan:
     liar_count: int = 2
     rate_ppm: int | None = None  # Selects a table counter, which can reboot, over the real one.
     has_relay: bool = False
+    has_route_floors: bool = False  # Applies to each file that does not set route_floors.
     has_nts: bool = False  # The honest servers are then the host's own.
     has_nic_mock: bool = False  # Needs the real counter.
     reads_per_second: int = 20_000  # For each probe.
@@ -82,7 +83,9 @@ class Host:
     def write_configuration(self, configuration: Configuration) -> None:
         """Replaces the file atomically, because an earlier reload may still be reading it."""
         new_path = self.directory / "curlewd.toml.new"
-        new_path.write_text(configuration.format_toml())
+        keys: Table = {"route_floors": True} if self.plan.has_route_floors else {}
+        keys |= configuration.top_level_keys
+        new_path.write_text(Configuration(configuration.servers, keys).format_toml())
         new_path.replace(self.directory / "curlewd.toml")
 
     def add_fault(self, fault: str) -> None:

@@ -53,6 +53,8 @@ void add_replay_command(Command& program) {
       .add_option("--tolerated-liars", options.replay.tolerated_liars,
                   "Number of servers that may lie (default and maximum: (servers - 1) / 2)")
       .set_value_name("COUNT");
+  command.add_flag("--route-floors", options.replay.use_route_floors,
+                   "Permit route_compensated answers, like route_floors = true");
   command.set_action([&options] { return run_replay(options); });
 }
 
