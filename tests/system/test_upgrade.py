@@ -1,10 +1,9 @@
-"""Programs built against the previous release keep working while curlewd is upgraded.
+"""Programs built against earlier releases keep working while curlewd is upgraded.
 
-Set CURLEW_PREVIOUS_CHECKOUT to a built checkout of release 0.1.0 to run its real programs.
+scripts/build-releases.sh builds the real programs of those releases.
 """
 
 import contextlib
-import os
 import shutil
 import struct
 import subprocess
@@ -12,12 +11,18 @@ import time
 import uuid
 from pathlib import Path
 
+import curlew
 import pytest
 from checked_readers import CheckedReaders, start_checked_readers
 from curlew_daemon import Host, start_local_servers
-from programs import BUILD_DIRECTORY, start_program
+from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, start_program, wait_until
 
-PREVIOUS_CHECKOUT = os.environ.get("CURLEW_PREVIOUS_CHECKOUT", "")
+RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build/releases"
+# The arguments with which the reader program of each release runs two readers.
+RELEASES = {"0.1.0": [2], "0.4.0": [2, 0]}
+requires_releases = pytest.mark.skipif(
+    not RELEASE_DIRECTORY.exists(), reason="scripts/build-releases.sh has not run"
+)
 
 
 def test_page_has_the_header_that_version_1_readers_require(tmp_path: Path) -> None:
@@ -35,29 +40,36 @@ def test_page_has_the_header_that_version_1_readers_require(tmp_path: Path) -> N
     assert kind in (1, 2)
 
 
-def build_previous_reader(library_directory: Path, program: Path) -> Path:
-    """Links the previous release's inline reader to the libcurlew in `library_directory`."""
+def build_previous_reader(release: str, library_directory: Path, program: Path) -> Path:
+    """Links the inline reader of `release` to the libcurlew in `library_directory`."""
     command = ["c++", "-std=c++20", "-O2", "-Iinclude", "-Isrc", "-o", str(program)]
     command += ["tests/system/stress_readers/stress_readers.cpp", "-lcurlew", "-lfmt"]
     command += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
-    subprocess.run(command, cwd=PREVIOUS_CHECKOUT, check=True)
+    subprocess.run(command, cwd=RELEASE_DIRECTORY / release, check=True)
     return program
 
 
-@pytest.mark.skipif(not PREVIOUS_CHECKOUT, reason="CURLEW_PREVIOUS_CHECKOUT is not set")
+@requires_releases
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("counter", ["auto", "monotonic_raw"])
-def test_running_readers_stay_right_through_an_upgrade(tmp_path: Path, counter: str) -> None:
-    previous_build = Path(PREVIOUS_CHECKOUT, "build")
+def test_running_readers_stay_right_through_an_upgrade(
+    tmp_path: Path, counter: str, release: str
+) -> None:
+    previous_build = RELEASE_DIRECTORY / release / "build"
     programs = [
-        build_previous_reader(previous_build / "lib", tmp_path / "previous_library"),
-        build_previous_reader(BUILD_DIRECTORY / "lib", tmp_path / "current_library"),
+        build_previous_reader(release, previous_build / "lib", tmp_path / "previous_library"),
+        build_previous_reader(release, BUILD_DIRECTORY / "lib", tmp_path / "current_library"),
     ]
     with start_local_servers(3) as addresses, contextlib.ExitStack() as stack:
         host = Host(tmp_path, addresses, f'counter = "{counter}"')
         groups = [stack.enter_context(start_checked_readers(host.runtime_directory, 1))]
         for program in programs:
             process = start_program(
-                program, host.runtime_directory, 2, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+                program,
+                host.runtime_directory,
+                *RELEASES[release],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
             )
             groups.append(CheckedReaders(stack.enter_context(process)))
 
@@ -65,11 +77,14 @@ def test_running_readers_stay_right_through_an_upgrade(tmp_path: Path, counter: 
             return [readers.wait_for_answers()["unanswered"] for readers in groups]
 
         with start_program(previous_build / "bin/curlewd", "--config", host.config_path) as daemon:
-            host.wait_for_rate()
+            # curlewctl does not read the status file of release 0.1.0.
+            clock = curlew.Clock(host.runtime_directory)
+            wait_until(lambda: (clock.read().rate_bound_ppb or 1e9) < 1e5, "a rate")
             unanswered_counts = count_unanswered()
             daemon.terminate()
             daemon.wait(60)
         with host.start_daemon() as daemon:
+            wait_until(lambda: host.run_control("status", "--json").stdout, "a new status file")
             assert host.wait_for_status(process_id=daemon.pid)["loaded_calibration"]
             host.wait_for_quorum()
             assert count_unanswered() == unanswered_counts
@@ -79,13 +94,34 @@ def test_running_readers_stay_right_through_an_upgrade(tmp_path: Path, counter: 
             print([readers.check_totals() for readers in groups])
 
 
-@pytest.mark.skipif(not PREVIOUS_CHECKOUT, reason="CURLEW_PREVIOUS_CHECKOUT is not set")
-def test_previous_inline_reader_leaves_a_page_that_is_deleted_between_runs(tmp_path: Path) -> None:
-    program = build_previous_reader(BUILD_DIRECTORY / "lib", tmp_path / "reader")
+@requires_releases
+@pytest.mark.parametrize(
+    ("release", "library_build"),
+    [
+        *((release, BUILD_DIRECTORY) for release in RELEASES),
+        pytest.param(
+            "0.1.0",
+            RELEASE_DIRECTORY / "0.1.0/build",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-first-library-keeps-deleted-page.md",
+            ),
+        ),
+    ],
+)
+def test_previous_inline_reader_leaves_a_page_that_is_deleted_between_runs(
+    tmp_path: Path, release: str, library_build: Path
+) -> None:
+    program = build_previous_reader(release, library_build / "lib", tmp_path / "reader")
     with start_local_servers(3) as addresses:
         host = Host(tmp_path, addresses)
         with start_program(
-            program, host.runtime_directory, 2, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            program,
+            host.runtime_directory,
+            *RELEASES[release],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
         ) as process:
             readers = CheckedReaders(process)
             with host.start_daemon():
