@@ -72,6 +72,18 @@ class BasicPageWriter {
     return page_->get_segment(get_sequence());
   }
 
+  /// Returns the newest readable segment of this counter that satisfies `predicate`, or nullptr.
+  template <typename Predicate>
+  [[nodiscard]] const Segment* find_newest_segment(const Predicate& predicate) const {
+    const std::uint64_t max_age = get_sequence() - page_->first_sequence;
+    for (std::uint64_t age = 0; age <= max_age && age < kSegmentRingSize - 1; ++age) {
+      if (const Segment& segment = page_->get_segment(get_sequence() - age); predicate(segment)) {
+        return &segment;
+      }
+    }
+    return nullptr;
+  }
+
  private:
   [[nodiscard]] std::uint64_t get_millisecond_ticks() const {
     return counter_.ticks_per_second / 1000;

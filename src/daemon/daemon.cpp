@@ -11,7 +11,6 @@
 #include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
-#include "platform/directory_lock.h"
 
 namespace curlew {
 namespace {
@@ -32,7 +31,7 @@ enum PollIndex : std::size_t { kSignals, kResume, kCompletions, kFirstLink };
 
 }  // namespace
 
-Daemon::Daemon(DaemonContext& context, PublishedPage page)
+Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadline)
     : context_(context),
       config_(context.config),
       log_(config_.log_level),
@@ -47,7 +46,9 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
                       ? nullptr
                       : std::make_shared<HardwareTimestamper>(scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
-      storage_(context.platform.open_state_directory(config_.state_directory), completions_),
+      storage_(config_.state_directory,
+               context.platform.open_state_directory(config_.state_directory), context.state_lock,
+               completions_),
       host_settings_(make_host_settings()),
       nts_clients_(load_nts_sessions(config_, storage_.get_worker(), log_)),
       links_(make_link_environment()),
@@ -60,16 +61,16 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page)
   links_.wait_for_lookups(steady_clock::now() + kLookupTimeout);
   links_.assign_servers(config_);
   start_host(storage_.load_calibrations(
+      load_deadline,
       [this](const LoadedCalibrations& calibrations) { restart_host(calibrations); }));
   add_outputs();
 }
 
 Result<Daemon::StopReason> Daemon::serve_time() {
-  CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   completions_.run_completions();
   links_.synchronize_addresses(*host_, read_event_counter());
   collect_status(read_event_counter());
-  CURLEW_RETURN_IF_ERROR(status_writer_.create_file(config_.runtime_directory, status_));
+  CURLEW_RETURN_IF_ERROR(check_runtime_files());
   log_.write_line(LogLevel::kInfo,
                   "started on the {} counter {} a calibration; servers: {}, tolerated liars: {}",
                   status_.counter_name,
@@ -138,6 +139,11 @@ void Daemon::handle_publication(const Segment& segment) {
   for (const auto& output : outputs_) {
     output->handle_publication(segment);
   }
+  // A merge takes the stamps of one page file as ordered, which a backward jump ends.
+  if (std::exchange(page_time_ns_, segment.start_time_ns) > 0 && segment.start_time_ns <= 0) {
+    page_.needs_new_file = true;
+    runtime_error_.record_result(page_.claim_file(page_writer_));
+  }
 }
 
 void Daemon::handle_alarm(const Alarm& alarm) {
@@ -181,11 +187,11 @@ LinkEnvironment Daemon::make_link_environment() {
 }
 
 void Daemon::add_outputs() {
-  outputs_.push_back(std::make_unique<NtsSessionOutput>(config_, nts_clients_, log_,
-                                                        storage_.get_worker(), completions_));
+  outputs_.push_back(
+      std::make_unique<NtsSessionOutput>(config_, nts_clients_, log_, storage_, completions_));
   if (config_.history.is_enabled) {
     outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, status_, page_,
-                                                       log_, storage_.get_worker(), completions_));
+                                                       log_, storage_, completions_));
   }
   if (clocks_.hardware_timestamper) {
     outputs_.push_back(std::make_unique<NicMonitor>(
@@ -329,7 +335,7 @@ Result<> Daemon::check_runtime_files() {
 
 Result<> Daemon::restore_runtime_files() {
   const std::filesystem::path& directory = config_.runtime_directory;
-  CURLEW_RETURN_IF_ERROR(renew_runtime_lock(directory, context_.runtime_lock));
+  CURLEW_RETURN_IF_ERROR(context_.runtime_lock.acquire_lock());
   const int page_descriptor = page_.file.get();
   CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
   if (page_.file.get() != page_descriptor) {

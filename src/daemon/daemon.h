@@ -27,8 +27,8 @@ struct DaemonContext {
   DaemonPlatform& platform;
   SignalReceiver signals;
   std::string machine_id;
-  FileDescriptor runtime_lock;
-  FileDescriptor state_lock;
+  DirectoryLock runtime_lock{config.runtime_directory, DirectoryLock::Kind::kRuntime};
+  DirectoryLock state_lock{config.state_directory, DirectoryLock::Kind::kState};
 };
 
 /// Drives one Host with real sockets, files and timers. Its thread blocks only in ppoll(2); all
@@ -37,8 +37,9 @@ class Daemon final : private HostActions {
  public:
   enum class StopReason { kSignal, kCounterChanged };
 
-  /// Loads the calibration. `context` holds both directory locks and outlives the daemon.
-  Daemon(DaemonContext& context, PublishedPage page);
+  /// Waits for the calibration until `load_deadline`. `context` holds the runtime directory's lock
+  /// and outlives the daemon.
+  Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadline);
 
   [[nodiscard]] Result<StopReason> serve_time();
 
@@ -110,6 +111,7 @@ class Daemon final : private HostActions {
   SteadyTime next_counter_check_time_;
   SteadyTime next_file_check_time_;
   bool is_page_answering_ = false;
+  std::int64_t page_time_ns_ = page_writer_.get_newest_segment().start_time_ns;
   std::optional<StopReason> stop_reason_;
   Worker reload_worker_;
 };

@@ -8,12 +8,12 @@ namespace curlew {
 
 HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
                              const DaemonStatus& status, PublishedPage& page, Log& log,
-                             Worker& worker, CompletionQueue& completions)
+                             StateStorage& storage, CompletionQueue& completions)
     : Output(log, "history"),
       config_(config),
       daemon_status_(status),
       counter_(page.counter),
-      worker_(worker),
+      storage_(storage),
       completions_(completions),
       recorder_(page.get_page(), settings, read_host_name()),
       writer_(std::make_shared<HistoryWriter>(
@@ -41,7 +41,7 @@ void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
 bool HistoryOutput::finish_writing(SteadyTime deadline) {
   record_clock_sample();
   flush_blocks();
-  return worker_.wait_until_idle(deadline);
+  return storage_.get_worker().wait_until_idle(deadline);
 }
 
 void HistoryOutput::record_clock_sample(bool is_step_reported) {
@@ -53,9 +53,10 @@ void HistoryOutput::record_clock_sample(bool is_step_reported) {
 
 void HistoryOutput::flush_blocks() {
   Bytes blocks = recorder_.take_blocks(counter_.read_ticks(), read_system_clock());
-  start_write(worker_, completions_, [writer = writer_, blocks = std::move(blocks)] {
-    return writer->append_blocks(blocks);
-  });
+  start_write(storage_.get_worker(), completions_,
+              storage_.guard_write([writer = writer_, blocks = std::move(blocks)] {
+                return writer->append_blocks(blocks);
+              }));
 }
 
 }  // namespace curlew

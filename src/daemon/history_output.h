@@ -7,17 +7,18 @@
 #include "daemon/daemon_status.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
+#include "daemon/state_storage.h"
 
 namespace curlew {
 
 /// Writes the audit history into the state directory.
 class HistoryOutput final : public Output {
  public:
-  /// `page` must already have its PageWriter. `worker` is that of the state directory. The
+  /// `page` must already have its PageWriter. The
   /// servers are read from `settings` and `status`, and the slew limit from `config`, at each
   /// handle_status().
   HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
-                const DaemonStatus& status, PublishedPage& page, Log& log, Worker& worker,
+                const DaemonStatus& status, PublishedPage& page, Log& log, StateStorage& storage,
                 CompletionQueue& completions);
 
   void handle_publication(const Segment& segment) override;
@@ -34,7 +35,7 @@ class HistoryOutput final : public Output {
   const DaemonConfig& config_;
   const DaemonStatus& daemon_status_;
   const CounterSource& counter_;
-  Worker& worker_;
+  StateStorage& storage_;
   CompletionQueue& completions_;
   HistoryRecorder recorder_;
   std::shared_ptr<HistoryWriter> writer_;

@@ -37,11 +37,11 @@ SessionFile load_nts_sessions(const DaemonConfig& config, Worker& worker, Log& l
 }
 
 NtsSessionOutput::NtsSessionOutput(const DaemonConfig& config, NtsClientPool& pool, Log& log,
-                                   Worker& worker, CompletionQueue& completions)
+                                   StateStorage& storage, CompletionQueue& completions)
     : Output(log, kSessionFileName),
       path_(config.state_directory / kSessionFileName),
       pool_(pool),
-      worker_(worker),
+      storage_(storage),
       completions_(completions) {}
 
 void NtsSessionOutput::handle_status(const HostStatus& status, CounterTicks /*now*/) {
@@ -61,16 +61,17 @@ void NtsSessionOutput::handle_status(const HostStatus& status, CounterTicks /*no
 
 bool NtsSessionOutput::finish_writing(SteadyTime deadline) {
   start_save();
-  return worker_.wait_until_idle(deadline);
+  return storage_.get_worker().wait_until_idle(deadline);
 }
 
 void NtsSessionOutput::start_save() {
   saved_session_count_ = pool_.get_session_count();
   last_save_time_ = steady_clock::now();
   if (!pool_.is_empty()) {
-    start_write(worker_, completions_, [path = path_, file = pool_.collect_sessions()] {
-      return save_session_file(path, file);
-    });
+    start_write(storage_.get_worker(), completions_,
+                storage_.guard_write([path = path_, file = pool_.collect_sessions()] {
+                  return save_session_file(path, file);
+                }));
   }
 }
 

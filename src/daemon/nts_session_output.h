@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/output.h"
+#include "daemon/state_storage.h"
 #include "nts/client_pool.h"
 
 namespace curlew {
@@ -13,7 +14,7 @@ namespace curlew {
 class NtsSessionOutput final : public Output {
  public:
   /// The output keeps the non-const references.
-  NtsSessionOutput(const DaemonConfig& config, NtsClientPool& pool, Log& log, Worker& worker,
+  NtsSessionOutput(const DaemonConfig& config, NtsClientPool& pool, Log& log, StateStorage& storage,
                    CompletionQueue& completions);
 
   void handle_status(const HostStatus& status, CounterTicks now) override;
@@ -24,7 +25,7 @@ class NtsSessionOutput final : public Output {
 
   std::filesystem::path path_;
   NtsClientPool& pool_;
-  Worker& worker_;
+  StateStorage& storage_;
   CompletionQueue& completions_;
   std::uint64_t saved_session_count_ = 0;
   bool has_known_time_ = false;

@@ -11,6 +11,7 @@
 
 #include "client/page_reader.h"
 #include "client/time_namespace.h"
+#include "curlew/clock.h"
 #include "host/counter_identification.h"
 #include "platform/directory_lock.h"
 
@@ -69,6 +70,31 @@ Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
   return {};
 }
 
+/// A container that has mounted a runtime directory keeps reading it after a rename.
+Result<> check_renamed_pages(const std::filesystem::path& runtime_directory) {
+  for (const std::filesystem::path& directory : find_renamed_directories(runtime_directory)) {
+    if (Clock(directory).read().has_time()) {
+      return make_failure(
+          "{} was renamed to {}, whose page still answers, so a new page could go backward; "
+          "delete {}, or wait until its holdover ends",
+          runtime_directory.string(), directory.string(),
+          (directory / kClockPageFileName).string());
+    }
+  }
+  return {};
+}
+
+/// Only the page's own counter tells how far it has run, so this precedes a change of counter.
+void end_answers(ClockPage& page, const std::filesystem::path& runtime_directory) {
+  const std::optional<CounterSource> counter =
+      CounterSource::open_counter(page.counter_kind, runtime_directory);
+  if (counter && counter->get_key() == page.counter_key) {
+    PageWriter(page, counter->measure_description(), [&counter] {
+      return counter->read_ticks();
+    }).publish_unsynchronized();
+  }
+}
+
 Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
   const std::optional<CounterKind> kind =
       config.counter_kind ? config.counter_kind : detect_counter_kind();
@@ -90,8 +116,9 @@ void PageReleaser::operator()(ClockPage* page) const noexcept {
 }
 
 Result<> PublishedPage::claim_file(PageWriter& writer) {
-  if (!is_descriptor_at_path(file, path)) {
+  if (needs_new_file || !is_descriptor_at_path(file, path)) {
     CURLEW_RETURN_IF_ERROR(replace_page_file(*this, writer));
+    needs_new_file = false;
     ownership.reset();
   }
   if (!ownership) {
@@ -110,6 +137,11 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
     return make_failure("the {} counter or its boot identifier is unavailable", get_name(kind));
   }
   const std::filesystem::path path = config.runtime_directory / kClockPageFileName;
+  // libcurlew cannot read an external counter.
+  if (std::error_code error;
+      kind != CounterKind::kExternal && !std::filesystem::exists(path, error)) {
+    CURLEW_RETURN_IF_ERROR(check_renamed_pages(config.runtime_directory));
+  }
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, open_owned_file(path, kPublicFileMode));
   CURLEW_ASSIGN_OR_RETURN(MappedFile mapping,
                           MappedFile::allocate_and_map(file, sizeof(ClockPage), path));
@@ -117,7 +149,11 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   const auto start_time = std::chrono::steady_clock::now() + kNewPageDelay;
   const CounterDescription description = counter->measure_description();
   std::this_thread::sleep_until(start_time);
-  return PublishedPage{std::move(*counter), description, path, std::move(file), std::move(mapping)};
+  PublishedPage page{std::move(*counter), description, path, std::move(file), std::move(mapping)};
+  if (page.get_page().counter_kind != kind) {
+    end_answers(page.get_page(), config.runtime_directory);
+  }
+  return page;
 }
 
 }  // namespace curlew

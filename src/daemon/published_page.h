@@ -20,6 +20,8 @@ struct PublishedPage {
   FileDescriptor file;
   MappedFile mapping;
   std::unique_ptr<ClockPage, PageReleaser> ownership;
+  /// Makes claim_file() treat the file as deleted.
+  bool needs_new_file = false;
 
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());

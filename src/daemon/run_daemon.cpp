@@ -28,18 +28,20 @@ Result<> run_daemon(const ConfigLoader& load_config, DaemonPlatform& platform) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_config());
   DaemonContext context{.load_config = load_config, .config = config, .platform = platform};
   CURLEW_ASSIGN_OR_RETURN(context.machine_id, platform.get_machine_id());
-  CURLEW_ASSIGN_OR_RETURN(context.runtime_lock, lock_runtime_directory(config.runtime_directory));
-  CURLEW_ASSIGN_OR_RETURN(context.state_lock, lock_state_directory(config.state_directory));
+  CURLEW_RETURN_IF_ERROR(context.runtime_lock.acquire_lock());
 
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(PublishedPage page, open_published_page(config));
-    Daemon daemon(context, std::move(page));
+    const SteadyTime load_deadline = std::chrono::steady_clock::now() + StateStorage::kLoadTimeout;
+    // After a disk fault, each write tries again.
+    if (Result<> locked = context.state_lock.acquire_lock(load_deadline);
+        !locked && !is_disk_fault(errno)) {
+      return locked;
+    }
+    Daemon daemon(context, std::move(page), load_deadline);
     const Result<Daemon::StopReason> stop_reason = daemon.serve_time();
     const bool is_requested_stop = stop_reason == Daemon::StopReason::kSignal;
     if (!daemon.shut_down(std::chrono::steady_clock::now() + kShutdownTimeout)) {
-      // A thread in an uninterruptible system call keeps the process's descriptors open.
-      context.runtime_lock.reset();
-      context.state_lock.reset();
       std::_Exit(is_requested_stop ? EXIT_SUCCESS : EXIT_FAILURE);
     }
     CURLEW_RETURN_IF_ERROR(stop_reason);

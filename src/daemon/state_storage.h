@@ -1,42 +1,62 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
+#include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "host/calibration_store.h"
+#include "platform/directory_lock.h"
 #include "platform/worker.h"
 
 namespace curlew {
 
-/// Loads and saves calibrations on a worker, so that a stalled disk cannot stop the event loop.
+/// Does the state directory's I/O on a worker, so that a stalled disk cannot stop the event loop.
 class StateStorage {
  public:
-  StateStorage(std::unique_ptr<FileSystem> file_system, CompletionQueue& completions);
+  /// A busy disk at boot is worth a wait, because the calibration took hours to learn.
+  static constexpr Duration kLoadTimeout = std::chrono::seconds{15};
 
   using LateLoadHandler = std::function<void(const LoadedCalibrations&)>;
+  using Write = std::function<Result<>()>;
 
-  /// Blocks for a limited time. After the timeout, returns an error and no generation, and holds
-  /// back any save so that it cannot replace the unread files. If the load then finds a generation,
-  /// that save is cancelled without a result, and a completion calls `handle_late_load`.
-  [[nodiscard]] LoadedCalibrations load_calibrations(LateLoadHandler handle_late_load);
+  /// `file_system` and `lock` are those of `directory`. From now on, only the worker uses `lock`.
+  StateStorage(std::filesystem::path directory, std::unique_ptr<FileSystem> file_system,
+               DirectoryLock& lock, CompletionQueue& completions);
+
+  /// Blocks until `deadline` at most. If the load has not ended then, or the directory cannot be
+  /// locked, returns an error and no generation, and no save precedes the load. If that load finds
+  /// a file, the pending save is cancelled without a result, and a completion calls
+  /// `handle_late_load`.
+  [[nodiscard]] LoadedCalibrations load_calibrations(SteadyTime deadline,
+                                                     LateLoadHandler handle_late_load);
 
   /// `encoded_calibration` must stay valid until a completion calls `handle_result`.
   void start_save(ByteView encoded_calibration,
                   const std::function<void(const Result<>&)>& handle_result);
 
+  /// Returns a task for the worker that calls `write`, unless the directory is another daemon's.
+  [[nodiscard]] Write guard_write(Write write);
+
   [[nodiscard]] Worker& get_worker() { return worker_; }
 
  private:
+  /// Runs on the worker. Locks the directory, and loads it unless that has been done.
+  [[nodiscard]] Result<> prepare_directory();
   void finish_late_load();
 
+  std::filesystem::path directory_;
+  DirectoryLock& lock_;
   CompletionQueue& completions_;
   std::unique_ptr<FileSystem> file_system_;
   CalibrationStore store_;
   /// Belongs to the worker until the load ends.
   LoadedCalibrations loaded_;
-  /// Set from the timeout until the load ends.
+  bool has_loaded_ = false;
+  std::atomic<bool> has_calibration_file_ = false;
+  /// Set while the host runs without the result of the load.
   LateLoadHandler handle_late_load_;
-  Task deferred_save_;
   Worker worker_{Worker::ThreadLifetime::kUntilDestruction};
 };
 

@@ -112,9 +112,17 @@ Result<> StatusWriter::create_file(const std::filesystem::path& runtime_director
   const std::filesystem::path path = runtime_directory / kFileName;
   const std::filesystem::path new_path = path.string() + ".new";
   // The file is private until it is locked, so that no reader can take a conflicting lock.
-  CURLEW_ASSIGN_OR_RETURN(file_, recreate_file(new_path, kPrivateFileMode));
-  CURLEW_ASSIGN_OR_RETURN(mapping_,
-                          MappedFile::allocate_and_map(file_, kSlotCount * kSlotSize, new_path));
+  const auto allocate_file = [&]() -> Result<> {
+    CURLEW_ASSIGN_OR_RETURN(file_, recreate_file(new_path, kPrivateFileMode));
+    CURLEW_ASSIGN_OR_RETURN(mapping_,
+                            MappedFile::allocate_and_map(file_, kSlotCount * kSlotSize, new_path));
+    return {};
+  };
+  if (!allocate_file()) {
+    // The file of an earlier daemon is outdated, and a full file system needs its space.
+    ::unlink(path.c_str());
+    CURLEW_RETURN_IF_ERROR(allocate_file());
+  }
   write_status(initial_status);
   const struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
   if (::fcntl(file_.get(), F_SETLK, &lock) != 0 || ::fchmod(file_.get(), kPublicFileMode) != 0 ||
@@ -125,6 +133,9 @@ Result<> StatusWriter::create_file(const std::filesystem::path& runtime_director
 }
 
 void StatusWriter::write_status(const DaemonStatus& status) {
+  if (mapping_.get_writable_bytes().empty()) {
+    return;
+  }
   body_.clear();
   ByteWriter writer(body_);
   writer.write_number(generation_);

@@ -73,11 +73,11 @@ struct Calibration {
   std::optional<OscillatorEnvelope> envelope;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
-  /// The reference for forward jumps; normally the last published estimate.
+  /// The last answer, which is the reference for jumps.
   std::optional<TimeAnchor> anchor;
   /// After a reboot, no time at or below this value of the continuous scale is served.
   UnixTime ceiling;
-  /// The ceiling of an earlier boot, while time has not passed it; otherwise zero.
+  /// The ceiling of an earlier page, while time has not passed it; otherwise zero.
   UnixTime inherited_ceiling;
   LeapState leap_state;
   /// Output of Estimator::save_state().

@@ -5,8 +5,8 @@
 namespace curlew {
 namespace {
 
-constexpr const char* kCurrentName = "calibration";
-constexpr const char* kPreviousName = "calibration.old";
+constexpr const char* kCurrentName = kCalibrationFileNames[0];
+constexpr const char* kPreviousName = kCalibrationFileNames[1];
 constexpr const char* kTemporaryName = "calibration.new";
 
 /// Returns whether `name` holds an intact calibration.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -8,11 +9,16 @@
 
 namespace curlew {
 
+/// The generations, newest first.
+inline constexpr std::array kCalibrationFileNames{"calibration", "calibration.old"};
+
 struct LoadedCalibrations {
   /// The intact generations, newest first.
   std::vector<Calibration> generations;
   /// "FILE: cause" for each file that exists but is unreadable or corrupt.
   std::vector<std::string> errors;
+  /// Whether a file exists whose read has not ended. Another host must replace this one after it.
+  bool has_unread_calibration = false;
 };
 
 /// Keeps the two latest calibrations in a state directory. Not thread-safe.

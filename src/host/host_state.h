@@ -33,6 +33,11 @@ struct Host::State {
   /// Call after each event that may have published an estimate.
   void observe_timekeeper() {
     progress.first_published_rate = timekeeper.get_first_published_rate();
+    // A save ends the alarm for a rejected calibration, which an operator must have time to see.
+    if (timekeeper.take_save_request() && !alarms.is_active(AlarmKind::kCalibrationRejected))
+        [[unlikely]] {
+      save_scheduler.request_immediate_save(timekeeper.get_counter_time());
+    }
     if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
       record_declarations();
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "curlew/reading.h"
+
 namespace curlew {
 namespace {
 
@@ -12,6 +14,10 @@ constexpr Duration kMaxForwardJump = std::chrono::seconds{1000};
 constexpr Duration kMaxUnverifiedDowntime = std::chrono::days{90};
 /// The drift of a counter that is 500 ppm slow is no jump, however long the host was cut off.
 constexpr std::int64_t kMaxDriftDivisor = 2000;
+/// The most by which two right answers for one instant differ.
+constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
+/// A page without a daemon stops answering long before it is this far above the saved ceiling.
+constexpr Duration kMaxUnattendedHoldover = std::chrono::minutes{10};
 
 /// Saturates, so that no sequence of events overflows an anchor.
 UnixTime advance_time(UnixTime time, Duration duration) {
@@ -19,62 +25,98 @@ UnixTime advance_time(UnixTime time, Duration duration) {
   return time + std::min(std::max(duration, Duration::zero()), kMaxTime - time);
 }
 
-}  // namespace
-
-void JumpGuard::restore_state(const ResumePlan& plan, CounterTime now) {
-  const Calibration& calibration = *plan.calibration;
-  ceiling_ = calibration.ceiling;
-  inherited_ceiling_ = plan.is_same_boot ? calibration.inherited_ceiling : calibration.ceiling;
-  if (plan.is_same_counter_run) {
-    anchor_ = calibration.anchor;
-  }
-  record_past_time(ceiling_, now);
+UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) {
+  const Duration elapsed = now - anchor.counter;
+  return advance_time(anchor.time, elapsed + elapsed / kMaxDriftDivisor);
 }
 
-void JumpGuard::save_state(Calibration& calibration) const {
+}  // namespace
+
+void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now) {
+  const Calibration& calibration = *plan.calibration;
+  ceiling_ = saved_ceiling_ = calibration.ceiling;
+  // Before release 0.5.0, the saved anchor could be an allowance, which is above the ceiling.
+  const std::optional<TimeAnchor> last_answer =
+      calibration.anchor && calibration.anchor->time <= ceiling_ ? calibration.anchor
+                                                                 : std::nullopt;
+  if (plan.is_same_counter_run) {
+    anchor_ = last_answer;
+  }
+  record_past_time(ceiling_ - kCeilingLead, now);
+
+  const UnixTime served_time = last_answer ? last_answer->time : ceiling_ - kCeilingLead;
+  // After a reset of its counter, the page cannot tell how far its last segment ran.
+  const bool is_counter_reset = plan.is_same_oscillator && !plan.is_same_counter_run;
+  if (plan.is_same_boot && !is_counter_reset && page_time + kMaxAnswerDifference >= served_time) {
+    inherited_ceiling_ = calibration.inherited_ceiling;
+  } else if (anchor_) {
+    // The counter shows how far the lost page can have run, which spares the wait for the ceiling.
+    inherited_ceiling_ =
+        std::min(advance_time(extrapolate_with_drift(*anchor_, now), kMaxAnswerDifference),
+                 advance_time(ceiling_, kMaxUnattendedHoldover));
+  } else {
+    inherited_ceiling_ = ceiling_;
+  }
+}
+
+void JumpGuard::save_state(Calibration& calibration, CounterTime now) {
+  // An unsynchronized host may resume at any moment, so the ceiling follows its own time.
+  saved_ceiling_ = std::max(
+      ceiling_,
+      anchor_ ? advance_time(anchor_->time, now - anchor_->counter + kCeilingLead) : UnixTime{});
   calibration.anchor = anchor_;
-  calibration.ceiling = ceiling_;
+  calibration.ceiling = saved_ceiling_;
   calibration.inherited_ceiling = inherited_ceiling_;
 }
 
-void JumpGuard::record_served_time(const TimeAnchor& anchor) {
-  // While the servers are behind, the page withholds time. Following them here would make their
-  // return a forward jump.
-  if (!anchor_ || anchor.time > anchor_->time) {
-    anchor_ = anchor;
+void JumpGuard::record_answer(const TimeAnchor& answer) {
+  // The page gave this answer while the calibration was unavailable.
+  if (answer.time <= inherited_ceiling_) {
+    return;
   }
-  raise_ceiling(anchor.time);
+  anchor_ = answer;
+  allowance_.reset();
+  ceiling_ = advance_time(answer.time, kCeilingLead);
+  needs_save_ = std::chrono::abs(ceiling_ - saved_ceiling_) > kCeilingLead / 2;
   // From here on, the page keeps time monotonic.
   inherited_ceiling_ = {};
 }
 
-void JumpGuard::raise_ceiling(UnixTime time) {
-  ceiling_ = std::max(ceiling_, advance_time(time, kCeilingLead));
-}
-
 void JumpGuard::record_past_time(UnixTime time, CounterTime now) {
-  if (!anchor_ && time > UnixTime{}) {
-    anchor_ = {now, advance_time(time, kMaxUnverifiedDowntime)};
+  if (time <= UnixTime{}) {
+    return;
+  }
+  ceiling_ = std::max(ceiling_, advance_time(time, kCeilingLead));
+  if (!find_permitted_time(now)) {
+    allowance_ = {now, advance_time(time, kMaxUnverifiedDowntime)};
   }
 }
 
 void JumpGuard::permit_time(UnixTime time, CounterTime now) {
-  if (anchor_) {
-    const UnixTime own_time = extrapolate_anchor(now);
-    anchor_ = {now, advance_time(own_time, time - own_time)};
+  if (const std::optional<UnixTime> permitted_time = find_permitted_time(now)) {
+    allowance_ = {now, advance_time(*permitted_time, time - *permitted_time)};
   }
+}
+
+void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
+  inherited_ceiling_ = {};
+  record_answer(estimate);
+  inherited_ceiling_ = std::max(estimate.time - kCeilingLead, UnixTime{});
 }
 
 void JumpGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
                                              Duration suspended_duration) {
+  const CounterTime latest_counter = std::max(last_counter, now);
+  if (const std::optional<UnixTime> permitted_time = find_permitted_time(latest_counter)) {
+    allowance_ = {now, advance_time(*permitted_time, suspended_duration)};
+  }
   if (anchor_) {
-    anchor_ = {now,
-               advance_time(extrapolate_anchor(std::max(last_counter, now)), suspended_duration)};
+    anchor_ = {now, advance_time(anchor_->time, last_counter - anchor_->counter)};
   }
 }
 
 std::optional<Duration> JumpGuard::find_refused_jump(UnixTime time, CounterTime now) const {
-  const Duration jump = anchor_ ? time - extrapolate_anchor(now) : Duration::zero();
+  const Duration jump = time - find_permitted_time(now).value_or(time);
   return jump > kMaxForwardJump ? std::optional{jump} : std::nullopt;
 }
 
@@ -82,9 +124,10 @@ std::optional<Duration> JumpGuard::find_ceiling_wait(UnixTime time) const {
   return time > inherited_ceiling_ ? std::nullopt : std::optional{inherited_ceiling_ - time};
 }
 
-UnixTime JumpGuard::extrapolate_anchor(CounterTime now) const {
-  const Duration elapsed = now - anchor_->counter;
-  return advance_time(anchor_->time, elapsed + elapsed / kMaxDriftDivisor);
+std::optional<UnixTime> JumpGuard::find_permitted_time(CounterTime now) const {
+  // An allowance is never behind the anchor.
+  const std::optional<TimeAnchor>& reference = allowance_ ? allowance_ : anchor_;
+  return reference ? std::optional{extrapolate_with_drift(*reference, now)} : std::nullopt;
 }
 
 }  // namespace curlew

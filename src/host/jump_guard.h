@@ -1,50 +1,67 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "host/resume_plan.h"
 
 namespace curlew {
 
-/// Decides whether an estimate may be served: it must be above the ceiling of the previous boot,
-/// and at most 1,000 s ahead of the host's own time. All times are on the continuous scale.
+/// Decides whether an estimate may be served. All times are on the continuous scale.
+///
+/// - No answer is earlier than a time that the calibration shows to have been served. The page
+///   orders its own answers, so this matters only if it has not seen that time.
+/// - No answer is over 1,000 s ahead of the host's own time, which is its last answer plus the
+///   counter's advance, or of an allowance. Each allowance ends at the next answer.
 class JumpGuard {
  public:
-  /// `plan` must have a calibration.
-  void restore_state(const ResumePlan& plan, CounterTime now);
+  /// `plan` must have a calibration. `page_time` is the latest time that the page has served.
+  void restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now);
 
   /// Writes the anchor and the ceilings.
-  void save_state(Calibration& calibration) const;
+  void save_state(Calibration& calibration, CounterTime now);
 
-  /// Records that the host serves `anchor.time` at `anchor.counter`.
-  void record_served_time(const TimeAnchor& anchor);
+  /// Returns true once after each answer that the last saved ceiling does not fit.
+  [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
-  /// Records that the page may have served `time`.
-  void raise_ceiling(UnixTime time);
+  /// Records that readers get `answer.time` at `answer.counter`.
+  void record_answer(const TimeAnchor& answer);
 
-  /// Records that the host served `time` an unknown duration before `now`. Has no effect if the
-  /// guard has better knowledge.
+  /// Records that the host served `time` an unknown duration before `now`.
   void record_past_time(UnixTime time, CounterTime now);
 
-  /// Permits a jump to `time`, for which there is local evidence at `now`.
+  /// Refuses every time, because a calibration exists and its ceiling is unknown.
+  void refuse_all_times() { inherited_ceiling_ = UnixTime{kTimestampLimit - Duration{1}}; }
+
+  /// Permits one forward jump to `time`, for which there is evidence or consent at `now`.
   void permit_time(UnixTime time, CounterTime now);
+
+  /// Records the operator's consent to go back to `estimate`, and no further.
+  void accept_backward_jump(const TimeAnchor& estimate);
 
   /// The counter went from `last_counter` to `now` and missed up to `suspended_duration`.
   void handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
                                     Duration suspended_duration);
 
-  /// Returns how far `time` is ahead of the host's own time, if that exceeds the limit.
+  /// Returns how far `time` is ahead of the host's own time and any allowance, if that exceeds the
+  /// limit.
   [[nodiscard]] std::optional<Duration> find_refused_jump(UnixTime time, CounterTime now) const;
 
-  /// Returns the time until `time` passes the ceiling of the previous boot, unless it has.
+  /// Returns the time until `time` passes the ceiling of an earlier page, unless it has.
   [[nodiscard]] std::optional<Duration> find_ceiling_wait(UnixTime time) const;
 
  private:
-  [[nodiscard]] UnixTime extrapolate_anchor(CounterTime now) const;
+  /// Returns the latest time that needs no jump, unless the host has never had a time.
+  [[nodiscard]] std::optional<UnixTime> find_permitted_time(CounterTime now) const;
 
+  /// The last answer on this counter.
   std::optional<TimeAnchor> anchor_;
+  std::optional<TimeAnchor> allowance_;
   UnixTime ceiling_;
   UnixTime inherited_ceiling_;
+  /// Of the last save that started.
+  UnixTime saved_ceiling_;
+  bool needs_save_ = false;
 };
 
 /// The ceiling is this far ahead of served time: three save intervals, so two saves may fail.

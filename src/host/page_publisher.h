@@ -10,6 +10,10 @@
 
 namespace curlew {
 
+[[nodiscard]] inline bool answers_at_start(const Segment& segment) {
+  return evaluate_segment(segment, segment.start_counter).has_time();
+}
+
 /// Converts estimates to the units of the clock page, and reports each new segment.
 class PagePublisher {
  public:
@@ -24,6 +28,11 @@ class PagePublisher {
   void forget_served_time();
 
   [[nodiscard]] const Segment& get_segment() const { return page_writer_.get_newest_segment(); }
+
+  /// As PageWriter::find_newest_segment().
+  [[nodiscard]] const Segment* find_newest_segment(const auto& predicate) const {
+    return page_writer_.find_newest_segment(predicate);
+  }
 
   /// Returns the newest segment's answer `delay` after `now`, or at its start if that is later.
   [[nodiscard]] Reading predict_reading(CounterTicks now, Duration delay = {}) const;

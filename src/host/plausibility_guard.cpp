@@ -40,7 +40,10 @@ void PlausibilityGuard::handle_counter_discontinuity(CounterTime last_counter, C
 std::optional<std::string> PlausibilityGuard::find_refusal_reason(UnixTime time, CounterTime now,
                                                                   const Estimator& estimator,
                                                                   const VoteTable& votes) const {
-  if (!system_clock_) {
+  if (!system_clock_ ||
+      (accepted_estimate_ &&
+       std::chrono::abs(time - accepted_estimate_->time - (now - accepted_estimate_->counter)) <=
+           kMaxSystemClockError)) {
     return std::nullopt;
   }
   const Duration elapsed = now - system_clock_->counter;

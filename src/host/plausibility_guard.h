@@ -16,8 +16,11 @@ class PlausibilityGuard {
   /// Without `system_time`, which is the system clock at `now`, every time is plausible.
   PlausibilityGuard(std::optional<UnixTime> system_time, CounterTime now);
 
-  /// Call once the host has a time of its own, or the operator's consent.
+  /// Call once the host has a time of its own.
   void disable_checks() { system_clock_.reset(); }
+
+  /// Records the operator's consent to `estimate`, which makes no other time plausible.
+  void accept_time(const TimeAnchor& estimate) { accepted_estimate_ = estimate; }
 
   /// The counter went from `last_counter` to `now` and missed up to `suspended_duration`.
   void handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
@@ -30,6 +33,7 @@ class PlausibilityGuard {
 
  private:
   std::optional<TimeAnchor> system_clock_;
+  std::optional<TimeAnchor> accepted_estimate_;
 };
 
 }  // namespace curlew

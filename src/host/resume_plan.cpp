@@ -20,7 +20,8 @@ bool is_same_oscillator(const CounterIdentity& saved, const CounterIdentity& cur
 
 ResumePlan make_resume_plan(const CounterIdentity& identity, const LoadedCalibrations& calibrations,
                             CounterTicks now) {
-  ResumePlan plan{.ticks_per_second = identity.nominal_ticks_per_second};
+  ResumePlan plan{.has_unread_calibration = calibrations.has_unread_calibration,
+                  .ticks_per_second = identity.nominal_ticks_per_second};
   for (const Calibration& calibration : calibrations.generations) {
     const CounterIdentity& saved = calibration.counter_identity;
     if (saved.machine_id != identity.machine_id) {

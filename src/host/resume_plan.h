@@ -11,6 +11,8 @@ namespace curlew {
 struct ResumePlan {
   /// The newest calibration of this machine, or nullptr. Its ceiling and leap state apply.
   const Calibration* calibration = nullptr;
+  /// As in LoadedCalibrations.
+  bool has_unread_calibration = false;
   bool is_same_boot = false;
   /// Whether its estimator state describes the host's counter source.
   bool is_same_oscillator = false;

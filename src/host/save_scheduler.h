@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <utility>
 
 #include "common/units.h"
 
@@ -32,7 +33,7 @@ class SaveScheduler {
   void record_save_start(CounterTime now) {
     restart_interval(now);
     is_saving_ = true;
-    next_interval_ = kSaveInterval;
+    next_interval_ = std::exchange(interval_after_next_save_, kSaveInterval);
   }
 
   void record_save_end() {
@@ -42,9 +43,19 @@ class SaveScheduler {
 
   /// Makes the next save due as soon as the spacing and the save in progress permit.
   void request_early_save() {
-    next_interval_ = kMinSaveSpacing;
+    next_interval_ = std::min(next_interval_, kMinSaveSpacing);
     if (!is_saving_) {
       deadline_ = std::min(deadline_, last_start_ + kMinSaveSpacing);
+    }
+  }
+
+  /// Makes an extra save due at once, or after the one in progress. The phase stays as it is.
+  void request_immediate_save(CounterTime now) {
+    if (is_saving_) {
+      next_interval_ = Duration::zero();
+    } else if (deadline_ > now) {
+      interval_after_next_save_ = std::max(deadline_ - now, kMinSaveSpacing);
+      deadline_ = now;
     }
   }
 
@@ -58,6 +69,7 @@ class SaveScheduler {
   CounterTime last_start_;
   /// From the start of the save in progress to the next one.
   Duration next_interval_ = kSaveInterval;
+  Duration interval_after_next_save_ = kSaveInterval;
   bool is_saving_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "common/duration_text.h"
 
@@ -43,24 +44,8 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
     has_restored_bound_ = has_bound();
   }
 
-  if (plan.calibration != nullptr) {
-    jump_guard_.restore_state(plan, now_);
-    if (plan.is_same_counter_run) {
-      plausibility_guard_.disable_checks();
-    }
-  }
-  const Segment& segment = publisher_.get_segment();
-  const UnixTime served_time = get_served_time();
-  has_inherited_segment_ = segment.span_ticks != 0;
-  if (evaluate_segment(segment, segment.start_counter).has_time()) {
-    jump_guard_.record_served_time({scale_.to_counter_time(segment.start_counter), served_time});
-    plausibility_guard_.disable_checks();
-  } else {
-    jump_guard_.record_past_time(served_time, now_);
-  }
-  if (settings.system_time) {
-    jump_guard_.permit_time(*settings.system_time, now_);
-  }
+  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  restore_guards(settings, plan);
 }
 
 void Timekeeper::create_estimator(const HostSettings& settings) {
@@ -131,11 +116,12 @@ void Timekeeper::discard_bound() {
 }
 
 /// The page is newer than any file. It shows a contradiction or a suspend that followed the save,
-/// by having no answer or another time.
+/// by a segment without an answer or by another time. A new page starts with such a segment.
 bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
-  if (const Segment& segment = publisher_.get_segment(); segment.span_ticks == 0) {
-    const bool has_served_time = segment.start_time_ns > 0;
-    return has_served_time && scale_.to_counter_time(segment.start_counter) > saved_counter;
+  const Segment* interruption = publisher_.find_newest_segment(std::not_fn(answers_at_start));
+  if (interruption != nullptr &&
+      scale_.to_counter_time(interruption->start_counter) > saved_counter) {
+    return true;
   }
   const Reading reading = publisher_.predict_reading(now_ticks_);
   const std::optional<Estimate> estimate = estimator_->update_estimate(now_);
@@ -177,7 +163,7 @@ void Timekeeper::update_calibration(Calibration& calibration) {
       std::isfinite(publisher_.to_page_rate(*diagnostics.local_rate).ppb)) {
     calibration.rate = publisher_.to_page_rate(*diagnostics.local_rate);
   }
-  jump_guard_.save_state(calibration);
+  jump_guard_.save_state(calibration, now_);
   calibration.leap_state = leap_tracker_.get_state();
 }
 

@@ -73,6 +73,9 @@ class Timekeeper {
   /// Also encodes `calibration` with the estimator's state into `output`.
   void save_state(Calibration& calibration, Bytes& output);
 
+  /// As JumpGuard::take_save_request().
+  [[nodiscard]] bool take_save_request() { return jump_guard_.take_save_request(); }
+
   /// Writes the fields of `status` that describe time, and each server's diagnostics and offset.
   void fill_status(CounterTicks now, HostStatus& status) const;
 
@@ -95,6 +98,8 @@ class Timekeeper {
   /// An answer of the previous boot was at most one bound ahead of true time, and a new one is at
   /// most one bound behind. The third bound covers the counter's frequency error.
   static constexpr Duration kCommitWait{3 * kMaxBoundNs};
+  /// Added to a wait for the estimate to pass some time, so that its whole interval has passed it.
+  static constexpr Duration kWaitMargin{2 * kMaxBoundNs};
   /// Without an exchange, a timer updates the page after this interval.
   static constexpr Duration kUpdateTimeout = std::chrono::milliseconds{1500};
   /// For this long after acquisition, each exchange adds enough information to update the page.
@@ -114,6 +119,8 @@ class Timekeeper {
   void withhold_time(ServiceLimit limit);
   void schedule_update(Duration delay);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
+  void restore_guards(const HostSettings& settings, const ResumePlan& plan);
+  void record_segment(const Segment& segment);
   [[nodiscard]] bool apply_guards(UnixTime time);
   [[nodiscard]] bool record_disagreement(const Exchange& exchange);
   [[nodiscard]] bool is_page_needlessly_wide() const;
@@ -122,10 +129,9 @@ class Timekeeper {
   [[nodiscard]] bool is_inherited_segment_better(const Bound& bound) const;
   [[nodiscard]] ServiceLimit find_limit(CounterTicks now) const;
 
-  /// Returns the latest time that the page may have served when its newest segment started.
-  [[nodiscard]] UnixTime get_served_time() const {
-    return UnixTime{Duration{publisher_.get_segment().start_time_ns} +
-                    leap_tracker_.get_state().offset};
+  /// Returns the latest time that the page may have served when `segment` started.
+  [[nodiscard]] UnixTime get_start_time(const Segment& segment) const {
+    return UnixTime{Duration{segment.start_time_ns} + leap_tracker_.get_state().offset};
   }
 
   /// Returns the estimated true time from the published estimate to `counter`.
@@ -171,6 +177,7 @@ class Timekeeper {
   AlarmSet& alarms_;
   PagePublisher publisher_;
   JumpGuard jump_guard_;
+  bool is_ceiling_unread_ = false;
   PlausibilityGuard plausibility_guard_;
   LeapTracker leap_tracker_;
 };

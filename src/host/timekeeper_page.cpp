@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/duration_text.h"
 #include "host/timekeeper.h"
 
 namespace curlew {
@@ -10,8 +9,6 @@ namespace {
 
 /// In steady state, the first exchange after this interval updates the page: about once a second.
 constexpr Duration kUpdateInterval = std::chrono::milliseconds{900};
-/// Added to a wait for the estimate to pass some time, so that its whole interval has passed it.
-constexpr Duration kWaitMargin{2 * kMaxBoundNs};
 
 }  // namespace
 
@@ -68,61 +65,6 @@ void Timekeeper::handle_missing_estimate() {
   }
 }
 
-/// Returns whether `time` may be served, and otherwise withholds it.
-bool Timekeeper::apply_guards(UnixTime time) {
-  last_estimate_ = {now_, time};
-  if (const std::optional<Duration> jump = jump_guard_.find_refused_jump(time, now_)) {
-    withhold_time(ServiceLimit::kForwardJump);
-    alarms_.raise_alarm(AlarmKind::kForwardJump,
-                        fmt::format("refused a forward jump of {}", format_duration(*jump)));
-    return false;
-  }
-  alarms_.clear_alarm(AlarmKind::kForwardJump);
-  if (const std::optional<Duration> wait = jump_guard_.find_ceiling_wait(time)) {
-    withhold_time(ServiceLimit::kBehindServedTime);
-    // A short wait is the normal result of a fast reboot.
-    if (*wait <= kCeilingLead) {
-      schedule_update(*wait + kWaitMargin);
-    } else {
-      alarms_.raise_alarm(
-          AlarmKind::kBehindServedTime,
-          fmt::format("the servers are {} behind the saved ceiling", format_duration(*wait)));
-    }
-    return false;
-  }
-  if (const auto reason =
-          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, votes_)) {
-    withhold_time(ServiceLimit::kImplausibleTime);
-    alarms_.raise_alarm(AlarmKind::kImplausibleTime, *reason);
-    return false;
-  }
-  alarms_.clear_alarm(AlarmKind::kImplausibleTime);
-  return true;
-}
-
-bool Timekeeper::accept_time_jump(std::string_view operator_name) {
-  const ServiceLimit limit = find_limit(now_ticks_);
-  if (!needs_consent(limit)) {
-    return false;
-  }
-  alarms_.raise_alarm(
-      AlarmKind::kOperatorConsent,
-      limit == ServiceLimit::kImplausibleTime
-          ? fmt::format("{} accepted an implausible time", operator_name)
-          : fmt::format("{} accepted a {} time jump", operator_name,
-                        limit == ServiceLimit::kForwardJump ? "forward" : "backward"));
-  alarms_.clear_alarm(AlarmKind::kOperatorConsent);
-  if (limit == ServiceLimit::kBehindServedTime) {
-    jump_guard_ = {};
-    publisher_.forget_served_time();
-  }
-  plausibility_guard_.disable_checks();
-  // The consent covers the time that the operator saw, not a later jump.
-  jump_guard_.permit_time(last_estimate_.time + (now_ - last_estimate_.counter), now_);
-  update_page();
-  return true;
-}
-
 void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (!published_estimate_) {
     acquisition_end_ = now_ + kAcquisitionDuration;
@@ -140,10 +82,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (publisher_.get_segment().span_ticks == 0) {
     return;
   }
-  jump_guard_.record_served_time({now_, estimate.time});
-  plausibility_guard_.disable_checks();
-  // After a forward jump of the counter, the page is ahead of the estimate.
-  jump_guard_.raise_ceiling(get_served_time());
+  record_segment(publisher_.get_segment());
   if (!first_published_rate_) {
     first_published_rate_ = publisher_.to_page_rate(estimate.rate);
   }

@@ -1,12 +1,19 @@
 #include "platform/directory_lock.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <chrono>
+#include <climits>
 #include <thread>
+
+#include "platform/path_lock.h"
 
 namespace curlew {
 namespace {
@@ -25,13 +32,17 @@ Result<FileDescriptor> open_protected_directory(const std::filesystem::path& pat
     std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode), error);
   }
   if (error) {
-    return make_input_error("cannot create directory {}: {}", path.string(), error.message());
+    errno = error.value();
+    return is_disk_fault(errno)
+               ? make_errno_failure("cannot create directory {}", path.string())
+               : make_input_error("cannot create directory {}: {}", path.string(), error.message());
   }
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor directory, open_file(path, O_RDONLY | O_DIRECTORY));
   struct stat attributes {};
   if (::fstat(directory.get(), &attributes) != 0) {
     return make_errno_failure("cannot stat {}", path.string());
   }
+  errno = EACCES;
   if (attributes.st_uid != ::geteuid() && attributes.st_uid != 0) {
     return make_input_error("{}: owned by user ID {}, but this process has user ID {}",
                             path.string(), attributes.st_uid, ::geteuid());
@@ -44,46 +55,137 @@ Result<FileDescriptor> open_protected_directory(const std::filesystem::path& pat
   return directory;
 }
 
-Result<FileDescriptor> acquire_lock(FileDescriptor file, const std::filesystem::path& directory) {
+Result<> lock_exclusively(const FileDescriptor& file, const PathLock& path_lock,
+                          const std::filesystem::path& directory) {
   for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
-      return file;
-    }
-    if (errno != EWOULDBLOCK) {
-      return make_errno_failure("cannot lock {}", directory.string());
+    // In this order, a refused daemon never holds a lock that the running one must renew.
+    if (!path_lock.is_held_by_peer()) {
+      if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+        return {};
+      }
+      if (errno != EWOULDBLOCK) {
+        return make_errno_failure("cannot lock {}", directory.string());
+      }
     }
     std::this_thread::sleep_for(kLockRetryInterval);
   }
+  errno = EWOULDBLOCK;
   return make_failure("{} is in use by another curlewd", directory.string());
+}
+
+/// The contents of a runtime directory's lock file. A copy of the file has another inode.
+Bytes make_lock_record(ino_t lock_inode, const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::string text =
+      fmt::format("{} {}\n", lock_inode, std::filesystem::canonical(directory, error).string());
+  return {text.begin(), text.end()};
 }
 
 }  // namespace
 
-Result<FileDescriptor> lock_runtime_directory(const std::filesystem::path& directory) {
-  CURLEW_RETURN_IF_ERROR(open_protected_directory(directory, kRuntimeDirectoryMode));
-  // Every user can open the directory itself, and could therefore hold a lock on it.
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file,
-                          open_owned_file(directory / kLockFileName, kPrivateFileMode));
-  return acquire_lock(std::move(file), directory);
+DirectoryLock::DirectoryLock(std::filesystem::path directory, Kind kind)
+    : directory_(std::move(directory)),
+      kind_(kind),
+      lock_path_(kind == Kind::kRuntime ? directory_ / kLockFileName : directory_) {}
+
+DirectoryLock::~DirectoryLock() {
+  std::ignore = worker_.post_task([this] {
+    file_.reset();
+    mount_root_.reset();
+  });
 }
 
-Result<> renew_runtime_lock(const std::filesystem::path& directory, FileDescriptor& lock) {
-  errno = 0;
-  if (!is_descriptor_at_path(lock, directory / kLockFileName)) {
-    // If the file is still there, a second lock would conflict with the first.
-    if (is_transient_error(errno)) {
-      return make_errno_failure("cannot stat the lock file in {}", directory.string());
+Result<> DirectoryLock::acquire_lock(SteadyTime deadline) {
+  CURLEW_RETURN_IF_ERROR(wait_for_worker(deadline));
+  if (locked_file_) {
+    errno = 0;
+    if (is_file_at_path(*locked_file_, lock_path_)) {
+      return {};
     }
-    CURLEW_ASSIGN_OR_RETURN(lock, lock_runtime_directory(directory));
+    // If the file is still there, a second lock would conflict with the first.
+    if (is_disk_fault(errno)) {
+      return make_errno_failure("cannot stat {}", lock_path_.string());
+    }
   }
+  const Result<> posted = worker_.post_task([this] {
+    result_ = take_locks();
+    error_number_ = errno;
+  });
+  errno = ENOMEM;
+  CURLEW_RETURN_IF_ERROR(posted);
+  CURLEW_RETURN_IF_ERROR(wait_for_worker(deadline));
+  errno = error_number_;
+  return result_;
+}
+
+Result<> DirectoryLock::wait_for_worker(SteadyTime deadline) {
+  if (worker_.wait_until_idle(deadline)) {
+    return {};
+  }
+  errno = ETIMEDOUT;
+  return make_errno_failure("cannot lock {}", directory_.string());
+}
+
+Result<> DirectoryLock::take_locks() {
+  if (!locked_file_) {
+    // Before Linux 5.9 this fails, and the thread shares the process's descriptors.
+    ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
+  }
+  const bool is_runtime = kind_ == Kind::kRuntime;
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file,
+                          open_protected_directory(directory_, is_runtime ? kRuntimeDirectoryMode
+                                                                          : kStateDirectoryMode));
+  if (is_runtime) {
+    CURLEW_ASSIGN_OR_RETURN(file, open_owned_file(lock_path_, kPrivateFileMode));
+  }
+  PathLock path_lock(directory_, is_runtime ? "runtime" : "state");
+  CURLEW_RETURN_IF_ERROR(lock_exclusively(file, path_lock, directory_));
+  struct stat attributes {};
+  if (::fstat(file.get(), &attributes) != 0) {
+    return make_errno_failure("cannot stat {}", lock_path_.string());
+  }
+  if (is_runtime && ::ftruncate(file.get(), 0) == 0) {
+    std::ignore = write_all(file, make_lock_record(attributes.st_ino, directory_), lock_path_);
+  } else if (!is_runtime && locked_file_) {
+    // Earlier saves made only the replaced directory's name durable.
+    CURLEW_RETURN_IF_ERROR(sync_parent_directories(directory_));
+  }
+  locked_file_ = {attributes.st_dev, attributes.st_ino};
+  file_ = std::move(file);
+  mount_root_.reset();
+  mount_root_ = path_lock.take_lock();
   return {};
 }
 
-Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory) {
-  // Locking the directory itself needs no write, so the daemon starts on a full or read-only disk.
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file,
-                          open_protected_directory(directory, kStateDirectoryMode));
-  return acquire_lock(std::move(file), directory);
+bool is_disk_fault(int error_number) {
+  constexpr std::array kErrorNumbers{EBADMSG, ECONNABORTED, ENODEV,    ENOTCONN, ENXIO,
+                                     EROFS,   ESTALE,       ETIMEDOUT, EUCLEAN};
+  return is_transient_error(error_number) || std::ranges::count(kErrorNumbers, error_number) != 0;
+}
+
+std::vector<std::filesystem::path> find_renamed_directories(
+    const std::filesystem::path& runtime_directory) {
+  std::error_code error;
+  const std::filesystem::path parent_path =
+      std::filesystem::canonical(runtime_directory, error).parent_path();
+  const FileDescriptor parent = open_file(parent_path, O_PATH).value_or(FileDescriptor());
+  std::vector<std::filesystem::path> directories;
+  for (std::filesystem::directory_iterator entry(parent_path, error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    // A rename stays within one mount, and another mount may be stalled.
+    const open_how options{.flags = O_RDONLY | O_NONBLOCK | O_CLOEXEC,
+                           .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
+    const std::filesystem::path name = entry->path().filename() / kLockFileName;
+    const FileDescriptor file(static_cast<int>(
+        ::syscall(SYS_openat2, parent.get(), name.c_str(), &options, sizeof options)));
+    if (struct stat attributes{}; ::fstat(file.get(), &attributes) == 0 &&
+                                  attributes.st_uid == ::geteuid() && S_ISREG(attributes.st_mode) &&
+                                  read_prefix(file, PATH_MAX, name) ==
+                                      make_lock_record(attributes.st_ino, runtime_directory)) {
+      directories.push_back(entry->path());
+    }
+  }
+  return directories;
 }
 
 Result<FileDescriptor> open_owned_file(const std::filesystem::path& path, mode_t mode) {
@@ -92,6 +194,7 @@ Result<FileDescriptor> open_owned_file(const std::filesystem::path& path, mode_t
   struct stat attributes {};
   if (::fstat(file.get(), &attributes) != 0 || !S_ISREG(attributes.st_mode) ||
       attributes.st_uid != ::geteuid()) {
+    errno = EACCES;
     return make_input_error("{}: not a regular file of user ID {}", path.string(), ::geteuid());
   }
   if (::fchmod(file.get(), mode) != 0) {

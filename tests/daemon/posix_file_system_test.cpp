@@ -14,7 +14,7 @@ TEST(PosixFileSystemTest, FirstSaveMakesThePathOfANewStateDirectoryDurable) {
   const TemporaryDirectory directory;
   const std::filesystem::path root = std::filesystem::canonical(directory.get_path());
   const std::filesystem::path state_directory = root / "new" / "state";
-  ASSERT_TRUE(lock_state_directory(state_directory));
+  ASSERT_TRUE(DirectoryLock(state_directory, DirectoryLock::Kind::kState).acquire_lock());
   PosixFileSystem file_system(state_directory);
   CalibrationStore store(file_system);
 

@@ -74,10 +74,10 @@ def test_load_that_exceeds_its_timeout_loses_neither_time_nor_the_calibration(
             assert daemon.wait(60) == 0
         saved = host.query_json("status")["saved_calibration"]
         assert saved
-        shutil.rmtree(host.runtime_directory)
 
     (tmp_path / "fault").write_text("r")
-    with host.start_daemon():
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid)
         host.wait_for_quorum()
         assert "exceeded the timeout" in host.get_alarms()["calibration_rejected"]
         time_ns = host.read_checked_time()
@@ -126,10 +126,13 @@ class TracedSaves:
                 trace = strace.stderr.read()
         self.durable_sequence = max(self.durable_sequence, get_saved_sequence(self.host))
         # The polling thread, whose ID is the process ID, must make none of the calls.
-        return re.findall(rf"^\[pid +(?!{daemon.pid}\])\d+\] (\w+)\(", trace, re.M)
+        calls = re.findall(rf"^\[pid +(?!{daemon.pid}\])(\d+)\] (\w+)\(", trace, re.M)
+        # After the save, another thread releases the directory's lock.
+        return [name for thread_id, name in calls if thread_id == calls[0][0]]
 
 
 SAVE_CALLS = [
+    "newfstatat",
     "unlink",
     "openat",
     "write",

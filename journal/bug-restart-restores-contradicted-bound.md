@@ -1,0 +1,8 @@
+# A restart served a bound that the servers had contradicted
+
+- **Found by** the model tester of restarts.
+- **Showed as** answers that were 60 s wrong, after a kill between a contradiction and the next save.
+- **Cause.** Only the newest segment was examined, and a segment that waits for served time has a span but no answer.
+- **Fix.** The saved bound is discarded if any segment since the save has no answer at its start. A new page starts with such a segment, so a lost page no longer vouches for a saved bound either.
+- **Cost.** With `route_floors = true`, a restart that also loses the page during a detour is unsynchronized until the detour ends.
+- **Test.** `tests/host/jump_model_test.cpp`: `KillAfterAContradictionDoesNotRestoreTheSavedBound`.

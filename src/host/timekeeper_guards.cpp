@@ -1,0 +1,102 @@
+// The members of Timekeeper that limit jumps of served time.
+
+#include "common/duration_text.h"
+#include "host/timekeeper.h"
+
+namespace curlew {
+
+void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
+  const UnixTime page_time = get_start_time(publisher_.get_segment());
+  if (plan.calibration != nullptr) {
+    jump_guard_.restore_state(plan, page_time, now_);
+    if (plan.is_same_counter_run) {
+      plausibility_guard_.disable_checks();
+    }
+  }
+  // A consent lowers the page's time, and earlier answers no longer count.
+  const Segment* last_answer = publisher_.find_newest_segment([](const Segment& segment) {
+    return answers_at_start(segment) || segment.start_time_ns <= 0;
+  });
+  if (last_answer != nullptr && answers_at_start(*last_answer)) {
+    record_segment(*last_answer);
+  } else if (plan.has_unread_calibration) {
+    is_ceiling_unread_ = true;
+    jump_guard_.refuse_all_times();
+  }
+  jump_guard_.record_past_time(page_time, now_);
+  if (settings.system_time) {
+    jump_guard_.permit_time(*settings.system_time, now_);
+  }
+}
+
+void Timekeeper::record_segment(const Segment& segment) {
+  if (answers_at_start(segment)) {
+    jump_guard_.record_answer(
+        {scale_.to_counter_time(segment.start_counter), get_start_time(segment)});
+    plausibility_guard_.disable_checks();
+  } else {
+    // After a forward jump of the counter, the page has run ahead of the last recorded answer.
+    jump_guard_.record_past_time(get_start_time(segment), now_);
+  }
+}
+
+/// Returns whether `time` may be served, and otherwise withholds it.
+bool Timekeeper::apply_guards(UnixTime time) {
+  last_estimate_ = {now_, time};
+  if (const std::optional<Duration> jump = jump_guard_.find_refused_jump(time, now_)) {
+    withhold_time(ServiceLimit::kForwardJump);
+    alarms_.raise_alarm(AlarmKind::kForwardJump,
+                        fmt::format("refused a forward jump of {}", format_duration(*jump)));
+    return false;
+  }
+  alarms_.clear_alarm(AlarmKind::kForwardJump);
+  if (const std::optional<Duration> wait = jump_guard_.find_ceiling_wait(time)) {
+    withhold_time(ServiceLimit::kBehindServedTime);
+    // A short wait is the normal result of a fast reboot.
+    if (*wait <= kCeilingLead) {
+      schedule_update(*wait + kWaitMargin);
+    } else {
+      alarms_.raise_alarm(
+          AlarmKind::kBehindServedTime,
+          is_ceiling_unread_
+              ? "the saved ceiling is unknown until the calibration has been read"
+              : fmt::format("the servers are {} behind the saved ceiling", format_duration(*wait)));
+    }
+    return false;
+  }
+  if (const auto reason =
+          plausibility_guard_.find_refusal_reason(time, now_, *estimator_, votes_)) {
+    withhold_time(ServiceLimit::kImplausibleTime);
+    alarms_.raise_alarm(AlarmKind::kImplausibleTime, *reason);
+    return false;
+  }
+  alarms_.clear_alarm(AlarmKind::kImplausibleTime);
+  return true;
+}
+
+bool Timekeeper::accept_time_jump(std::string_view operator_name) {
+  const ServiceLimit limit = find_limit(now_ticks_);
+  if (!needs_consent(limit)) {
+    return false;
+  }
+  alarms_.raise_alarm(
+      AlarmKind::kOperatorConsent,
+      limit == ServiceLimit::kImplausibleTime
+          ? fmt::format("{} accepted an implausible time", operator_name)
+          : fmt::format("{} accepted a {} time jump", operator_name,
+                        limit == ServiceLimit::kForwardJump ? "forward" : "backward"));
+  alarms_.clear_alarm(AlarmKind::kOperatorConsent);
+  // The consent covers the time that the operator saw, not a later jump.
+  plausibility_guard_.accept_time(last_estimate_);
+  if (limit == ServiceLimit::kBehindServedTime) {
+    jump_guard_.accept_backward_jump(last_estimate_);
+    publisher_.forget_served_time();
+  } else {
+    jump_guard_.permit_time(last_estimate_.time + (now_ - last_estimate_.counter), now_);
+  }
+  is_ceiling_unread_ = false;
+  update_page();
+  return true;
+}
+
+}  // namespace curlew

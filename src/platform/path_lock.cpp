@@ -1,0 +1,49 @@
+#include "platform/path_lock.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <functional>
+#include <string>
+
+namespace curlew {
+namespace {
+
+bool is_mount_root(const std::filesystem::path& path) {
+  struct statx attributes {};
+  return !path.has_relative_path() || ::statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) != 0 ||
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+}  // namespace
+
+PathLock::PathLock(const std::filesystem::path& directory, std::string_view purpose) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(directory, error);
+  std::filesystem::path root = path;
+  while (!is_mount_root(root)) {
+    root = root.parent_path();
+  }
+  mount_root_ = open_file(root, O_RDONLY | O_DIRECTORY).value_or(FileDescriptor());
+  const std::string name = fmt::format("{} {}", purpose, path.lexically_relative(root).string());
+  offset_ = static_cast<off_t>(std::hash<std::string>{}(name) >> 2);
+}
+
+bool PathLock::is_held_by_peer() const {
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset_, .l_len = 1};
+  struct stat holder {};
+  return ::fcntl(mount_root_.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
+         lock.l_start == offset_ && lock.l_len == 1 &&
+         ::stat(fmt::format("/proc/{}", lock.l_pid).c_str(), &holder) == 0 &&
+         (holder.st_uid == ::geteuid() || holder.st_uid == 0);
+}
+
+FileDescriptor PathLock::take_lock() {
+  const struct flock lock = {
+      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = offset_, .l_len = 1};
+  ::fcntl(mount_root_.get(), F_SETLK, &lock);
+  return std::move(mount_root_);
+}
+
+}  // namespace curlew

@@ -1,0 +1,207 @@
+"""curlewd starts on faulty disks, and keeps other daemons away from replaced directories."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import curlew
+import pytest
+from curlew_daemon import Host, start_local_servers
+from namespaces import requires_mount_namespace
+from programs import build_command, pause_processes, run_program, start_program, wait_until
+from scripted_server import get_addresses, start_scripted_servers
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_O_TRACEEXIT = 0x40
+
+
+@pytest.fixture
+def host(tmp_path: Path) -> Iterator[Host]:
+    with start_local_servers(3) as addresses:
+        yield Host(tmp_path, addresses)
+
+
+def start_with_injection(
+    host: Host, path: Path, injection: str
+) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+    """Starts the daemon, as the direct child, with a fault in its system calls on `path`."""
+    return start_program(
+        *("/usr/bin/strace", "-D", "-f", "-o", os.devnull, "-P", path, f"--inject={injection}"),
+        *build_command("curlewd", "--config", host.config_path),
+    )
+
+
+def run_second_daemon(host: Host, *arguments: object) -> str:
+    """Returns the message of a daemon that must refuse to start."""
+    result = run_program("curlewd", "--config", host.config_path, *arguments, timeout=20)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def save_calibration(host: Host) -> object:
+    with host.start_daemon() as daemon:
+        host.wait_for_quorum()
+        daemon.terminate()
+        assert daemon.wait(60) == 0
+    return host.query_json("status")["saved_calibration"]
+
+
+@pytest.mark.parametrize("error", ["ENOSPC", "EROFS", "EIO"])
+def test_first_start_serves_time_until_the_state_directory_can_be_created(
+    host: Host, error: str
+) -> None:
+    with start_with_injection(host, host.state_directory, f"mkdir,mkdirat:error={error}:when=1..2"):
+        host.wait_for_quorum()
+        wait_until(lambda: host.query_json("status")["saved_calibration"], "a save")
+
+
+def test_calibration_on_a_disk_that_returns_is_loaded_and_not_replaced(host: Host) -> None:
+    saved = save_calibration(host)
+    with start_with_injection(host, host.state_directory, "flock:error=EIO:when=1..2") as daemon:
+        host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved, state="serving")
+
+
+def test_stalled_state_directory_delays_the_start_only_until_the_timeout(host: Host) -> None:
+    host.state_directory.mkdir(mode=0o700)
+    with start_with_injection(host, host.state_directory, "%%stat:delay_enter=120s"):
+        host.wait_for_quorum()
+        assert "exceeded the timeout" in host.get_alarms()["calibration_rejected"]
+
+
+def test_unread_calibration_withholds_the_answers_of_a_new_page(tmp_path: Path) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, fault_path=tmp_path / "fault")
+        saved = save_calibration(host)
+        shutil.rmtree(host.runtime_directory)
+        (tmp_path / "fault").write_text("r")
+        with host.start_daemon():
+            host.wait_for_status(limit="behind_served_time", state="never_synchronized")
+            assert "calibration has been read" in host.get_alarms()["behind_served_time"]
+            (tmp_path / "fault").write_text("0")
+            host.wait_for_status(loaded_calibration=saved, state="serving")
+
+
+@requires_mount_namespace
+def test_restart_on_a_full_runtime_file_system(host: Host) -> None:
+    script = """
+        mount -t tmpfs -o size=1m,mode=755 none "$1"
+        "$2" --config "$3" & "$4" --runtime-dir "$1" wait-sync; kill $!; wait $!
+        cat /dev/zero >"$1/filler" || true
+        "$2" --config "$3" & trap "kill $!" EXIT
+        timeout 30 sh -c "until $4 --runtime-dir $1 status --json | grep -qw $!; do sleep 0.1; done"
+    """
+    host.runtime_directory.mkdir()
+    result = run_program(
+        *("/usr/bin/unshare", "--mount", "sh", "-ec", script, "sh", host.runtime_directory),
+        *(*build_command("curlewd"), host.config_path, *build_command("curlewctl")),
+    )
+    assert result.returncode == 0, result.stderr
+
+
+def test_thread_that_outlives_a_kill_does_not_block_the_next_daemon(host: Host) -> None:
+    ptrace = ctypes.CDLL(None).ptrace
+    with host.start_daemon() as daemon:
+        host.wait_for_quorum()
+        # A thread that stops at its exit keeps its descriptors, as one that waits for a disk does.
+        if ptrace(PTRACE_SEIZE, daemon.pid, None, ctypes.c_void_p(PTRACE_O_TRACEEXIT)) != 0:
+            pytest.skip("this user may not attach to a process")
+        os.kill(daemon.pid, signal.SIGKILL)
+        assert os.WIFSTOPPED(os.waitpid(daemon.pid, 0)[1])
+        try:
+            with host.start_daemon() as successor:
+                host.wait_for_status(process_id=successor.pid, state="serving")
+        finally:
+            ptrace(PTRACE_DETACH, daemon.pid, None, None)
+
+
+def test_paused_daemon_keeps_the_paths_of_its_deleted_directories(
+    host: Host, tmp_path: Path
+) -> None:
+    with host.start_daemon() as daemon:
+        host.wait_for_quorum()
+        with pause_processes([daemon.pid]):
+            os.waitpid(daemon.pid, os.WUNTRACED)
+            shutil.rmtree(host.runtime_directory)
+            shutil.rmtree(host.state_directory)
+            assert f"{host.runtime_directory} is in use" in run_second_daemon(host)
+            message = run_second_daemon(host, "--runtime-dir", tmp_path / "other")
+            assert f"{host.state_directory} is in use" in message
+        host.wait_for_status(process_id=daemon.pid, state="serving")
+        shutil.rmtree(host.state_directory, ignore_errors=True)
+        wait_until((host.state_directory / "calibration").exists, "a new calibration")
+
+
+def stop_in_holdover(host: Host) -> None:
+    with host.start_daemon() as daemon:
+        host.wait_for_sync()
+        wait_until(lambda: (host.query_json("now")["rate_bound_ppb"] or 1e9) < 3e4, "a rate")
+        daemon.terminate()
+        daemon.wait(60)
+
+
+def test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts(
+    host: Host, tmp_path: Path
+) -> None:
+    stop_in_holdover(host)
+    shutil.copytree(host.runtime_directory, tmp_path / "copy")
+    host.runtime_directory.rename(tmp_path / "renamed")
+    assert f"renamed to {tmp_path / 'renamed'}" in run_second_daemon(host)
+    (tmp_path / "renamed" / "clock").unlink()
+    with host.start_daemon():
+        host.wait_for_quorum()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-two-pages-of-one-path.md"
+)
+def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
+    host: Host, tmp_path: Path
+) -> None:
+    stop_in_holdover(host)
+    (tmp_path / "parent").mkdir()
+    old_clock = curlew.Clock(host.runtime_directory.rename(tmp_path / "parent" / "moved"))
+    new_clock = curlew.Clock(host.runtime_directory)
+    with host.start_daemon() as daemon:
+        wait_until(lambda: new_clock.now() or daemon.poll(), "an answer or a refusal")
+        assert not (new_clock.now() and old_clock.now())
+
+
+def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        stop_in_holdover(host)
+        if host.query_json("status")["counter_source"] != "tsc":
+            pytest.skip("this machine has only one counter")
+        time.sleep(3)
+        clock = curlew.Clock(host.runtime_directory)
+        last_stamp = wait_until(clock.now, "an answer in holdover")
+        for server in servers:
+            server.offset_ns = -2 * 10**9
+        host.config_path.write_text(f'counter = "monotonic_raw"\n{host.config_path.read_text()}')
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            assert wait_until(clock.now, "an answer").time_ns >= last_stamp.time_ns
+
+
+def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        page_path = host.runtime_directory / "clock"
+        with host.start_daemon():
+            host.wait_for_sync()
+            clock = curlew.Clock(host.runtime_directory)
+            stamp_before = wait_until(clock.now, "an answer")
+            inode_before = page_path.stat().st_ino
+            for server in servers:
+                server.offset_ns = -3600 * 10**9
+            host.wait_for_status(limit="behind_served_time")
+            assert host.run_control("accept-jump").returncode == 0
+            assert wait_until(clock.now, "an answer").time_ns < stamp_before.time_ns
+            assert page_path.stat().st_ino != inode_before
