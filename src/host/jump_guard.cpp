@@ -87,8 +87,14 @@ void JumpGuard::record_past_time(UnixTime time, CounterTime now) {
     return;
   }
   ceiling_ = std::max(ceiling_, advance_time(time, kCeilingLead));
-  if (!find_permitted_time(now)) {
-    allowance_ = {now, advance_time(time, kMaxUnverifiedDowntime)};
+  if (!anchor_) {
+    allowance_ = {now, std::max(time, find_permitted_time(now).value_or(time))};
+  }
+}
+
+void JumpGuard::permit_unverified_downtime() {
+  if (!anchor_ && allowance_) {
+    allowance_->time = advance_time(allowance_->time, kMaxUnverifiedDowntime);
   }
 }
 

@@ -30,6 +30,9 @@ class JumpGuard {
   /// Records that the host served `time` an unknown duration before `now`.
   void record_past_time(UnixTime time, CounterTime now);
 
+  /// Permits a jump of 90 days from a time that record_past_time() could not place on the counter.
+  void permit_unverified_downtime();
+
   /// Refuses every time, because a calibration exists and its ceiling is unknown.
   void refuse_all_times() { inherited_ceiling_ = UnixTime{kTimestampLimit - Duration{1}}; }
 

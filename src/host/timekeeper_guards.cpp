@@ -24,6 +24,10 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
     jump_guard_.refuse_all_times();
   }
   jump_guard_.record_past_time(page_time, now_);
+  // Within a boot, the system clock has run all the time.
+  if ((plan.calibration != nullptr && !plan.is_same_boot) || !settings.system_time) {
+    jump_guard_.permit_unverified_downtime();
+  }
   if (settings.system_time) {
     jump_guard_.permit_time(*settings.system_time, now_);
   }

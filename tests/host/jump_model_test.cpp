@@ -68,6 +68,15 @@ TEST_F(JumpInvariantTest, AllowanceOfARebootDoesNotReturnWithAnUnsavedCalibratio
   expect_limit(ServiceLimit::kForwardJump);
 }
 
+TEST_F(JumpInvariantTest, RestartInTheSameBootGivesNoAllowance) {
+  set_server_errors(6, kMonth);
+  expect_limit(ServiceLimit::kForwardJump);
+  settings.system_time = true_time;
+  settings.counter_identity.source_name = "tsc";
+  restart_without_page();
+  expect_limit(ServiceLimit::kForwardJump);
+}
+
 TEST_F(JumpInvariantTest, AllowanceOfTheSystemClockEndsAtTheFirstAnswer) {
   settings.system_time = true_time + kMonth;
   restart_host();
