@@ -159,6 +159,7 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
     host_settings_.system_time = read_system_clock();
   }
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
+  host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
                                  static_cast<HostActions&>(*this), page_.counter.read_ticks());
@@ -341,6 +342,7 @@ Result<> Daemon::restore_runtime_files() {
   if (page_.file.get() != page_descriptor) {
     log_.write_line(LogLevel::kWarn, "{} was deleted; restored it", page_.path.string());
     page_settings_.write_file();
+    distrust_file_.write_file();
   }
   return status_writer_.has_file(directory) ? Result<>{}
                                             : status_writer_.create_file(directory, status_);

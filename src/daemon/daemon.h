@@ -7,6 +7,7 @@
 
 #include "daemon/config_reload.h"
 #include "daemon/daemon_platform.h"
+#include "daemon/distrust_file.h"
 #include "daemon/output.h"
 #include "daemon/page_settings.h"
 #include "daemon/published_page.h"
@@ -50,6 +51,7 @@ class Daemon final : private HostActions {
  private:
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
+  void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }
   void handle_exchange(const Exchange& exchange) override;
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
@@ -89,6 +91,7 @@ class Daemon final : private HostActions {
   TransportClocks clocks_;
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};
+  DistrustFile distrust_file_{config_.runtime_directory};
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/byte_stream.h"
@@ -13,6 +14,7 @@
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
+#include "estimator/state_indexes.h"
 
 namespace curlew {
 
@@ -54,15 +56,15 @@ struct EstimatorSettings {
 };
 
 /// The format version of the calibration file, which includes the estimator's state.
-inline constexpr std::uint32_t kCalibrationVersion = 3;
+inline constexpr std::uint32_t kCalibrationVersion = 4;
 
 /// How saved state relates to the running host.
 struct RestoreContext {
   /// Whether the counter has run without interruption since the save.
   bool is_same_boot = false;
   CounterTime now;
-  /// For each configured server, its index in the saved state; unset for a new server.
-  std::vector<std::optional<std::size_t>> saved_server_indexes;
+  /// Refer to the saved state.
+  StateIndexes saved_server_indexes;
   /// The version of the calibration file that held the state.
   std::uint32_t format_version = kCalibrationVersion;
 };
@@ -91,6 +93,24 @@ class Estimator {
   /// Discards everything tied to the counter's origin and keeps the rate, as after a reboot. The
   /// next `now` may have any value.
   virtual void handle_counter_discontinuity() = 0;
+
+  /// Applies `settings`, and keeps everything about the servers in `state_indexes`, which has an
+  /// element for each server. Returns false, with no effect, if the estimator must be replaced.
+  [[nodiscard]] virtual bool reconfigure(const EstimatorSettings& /*settings*/,
+                                         const StateIndexes& /*state_indexes*/) {
+    return false;
+  }
+
+  /// Widens the bound by as much as removed or corrected servers may have narrowed it. `min_delays`
+  /// has the declaration of each server whose earlier exchanges still count. Returns false if those
+  /// servers support no useful bound; the caller must then call handle_counter_discontinuity().
+  [[nodiscard]] virtual bool widen_bound(std::span<const std::optional<MinDelays>> /*min_delays*/,
+                                         CounterTime /*now*/) {
+    return false;
+  }
+
+  /// Unless there is a bound, the next one needs as many votes as after a contradiction.
+  virtual void require_full_quorum() {}
 
   virtual void save_state(ByteWriter& writer) const = 0;
 

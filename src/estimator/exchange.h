@@ -10,6 +10,8 @@ namespace curlew {
 /// Largest number of servers that one host can poll.
 inline constexpr std::size_t kMaxServerCount = 16;
 
+inline constexpr Duration kMaxExchangeRootDistance = std::chrono::seconds{16};
+
 /// The operator's declaration that no packet crosses a path faster. Each value is in [0, 1 s].
 struct MinDelays {
   Duration forward{};
@@ -31,6 +33,19 @@ struct Exchange {
   /// The server's maximum error, taken as given: the caller allows for the wire's resolution.
   Duration root_distance{};
   MinDelays min_delays;
+  /// The scheduled time between this server's polls; zero if it is unknown, as in a trace.
+  Duration poll_interval{};
+
+  /// Returns whether the timestamps and `root_distance` are in the ranges above.
+  [[nodiscard]] bool is_in_range() const {
+    const auto get_bits = [](auto time) {
+      return static_cast<std::uint64_t>(time.time_since_epoch().count());
+    };
+    return (get_bits(counter_send) | get_bits(server_receive) | get_bits(server_transmit) |
+            get_bits(counter_receive)) < std::uint64_t{kTimestampLimit.count()} &&
+           counter_send <= counter_receive && root_distance >= Duration::zero() &&
+           root_distance <= kMaxExchangeRootDistance;
+  }
 
   /// Returns the time on the network, on the counter's scale. A liar can make it negative.
   [[nodiscard]] Duration get_round_trip() const {

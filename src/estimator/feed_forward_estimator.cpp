@@ -52,6 +52,24 @@ class FeedForwardEstimator final : public Estimator {
     point_estimator_.handle_counter_discontinuity();
   }
 
+  bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
+    uses_carried_interval_ = settings.use_route_floors;
+    bound_estimator_.reconfigure(settings, state_indexes);
+    point_estimator_.reconfigure(settings, state_indexes);
+    return true;
+  }
+
+  bool widen_bound(std::span<const std::optional<MinDelays>> min_delays, CounterTime now) override {
+    // Beyond this, the estimate is unsupported too, and a new bound is narrower than the old one.
+    constexpr double kMaxMarginUs = 500;
+    const auto [late_us, early_us] = point_estimator_.widen_limits(min_delays, now);
+    return late_us <= kMaxMarginUs && early_us <= kMaxMarginUs &&
+           bound_estimator_.widen_bound(
+               {-round_to_duration(1e3 * early_us), round_to_duration(1e3 * late_us)}, min_delays);
+  }
+
+  void require_full_quorum() override { bound_estimator_.require_full_quorum(); }
+
   void save_state(ByteWriter& writer) const override {
     point_estimator_.save_state(writer);
     bound_estimator_.save_state(writer);

@@ -55,8 +55,7 @@ class VoteMap {
   }
 
   /// Returns whether enough of the servers voted on a saved bound to include an honest one.
-  [[nodiscard]] bool has_saved_quorum(const RestoreContext& context) const {
-    const auto& indexes = context.saved_server_indexes;
+  [[nodiscard]] bool has_saved_quorum(const StateIndexes& indexes) const {
     return has_quorum([&](std::size_t index) { return index < indexes.size() && indexes[index]; });
   }
 

@@ -14,25 +14,29 @@ bool is_wider(const OscillatorEnvelope& current, const OscillatorEnvelope& previ
          current.rate_change_limit_ppb_per_s > previous.rate_change_limit_ppb_per_s;
 }
 
-bool implies_declarations(const ServerSettings& current, const SavedServer& previous) {
-  const MinDelays used =
-      previous.declaration_state == DeclarationState::kTrusted ? previous.min_delays : MinDelays{};
-  return current.min_delays.forward >= used.forward && current.min_delays.reverse >= used.reverse &&
+MinDelays get_used_delays(const SavedServer& server) {
+  return server.declaration_state == DeclarationState::kTrusted ? server.min_delays : MinDelays{};
+}
+
+bool implies_declarations(const SavedServer& current, const SavedServer& previous) {
+  return get_used_delays(current).forward >= get_used_delays(previous).forward &&
+         get_used_delays(current).reverse >= get_used_delays(previous).reverse &&
          current.max_error.value_or(Duration::max()) <=
              previous.max_error.value_or(Duration::max());
 }
 
 /// Returns the index of the polled server that stands for the path of `previous`, if any.
 std::optional<std::size_t> find_successor(const ServerIdentity& previous,
-                                          std::span<const ServerIdentity> servers) {
-  const auto get_rank = [&previous](const ServerIdentity& server) {
+                                          std::span<const SavedServer> servers) {
+  const auto get_rank = [&previous](const SavedServer& candidate) {
+    const ServerIdentity& server = candidate.identity;
     return std::array{server.source_address == previous.source_address &&
                           server.lookup.has_address(previous.path_address),
                       server.path_address == previous.path_address,
                       server.configured_address == previous.configured_address};
   };
   const auto best = std::ranges::max_element(servers, {}, get_rank);
-  if (!get_rank(*best).front() || best->is_duplicate) {
+  if (!get_rank(*best).front() || best->identity.is_duplicate) {
     return std::nullopt;
   }
   return best - servers.begin();
@@ -40,34 +44,42 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
 
 }  // namespace
 
-std::size_t BoundAssumptions::count_withdrawn_votes(const HostSettings& settings,
-                                                    const ServerIdentities& identities) const {
-  const VoteTable& votes = identities.get_votes();
-  if (votes.liar_count > tolerated_liar_count || is_wider(settings.envelope, envelope)) {
-    return kMaxServerCount;
+Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) const {
+  if (current.tolerated_liar_count > tolerated_liar_count || is_wider(current.envelope, envelope)) {
+    return {kMaxServerCount};
   }
   ServerMask withdrawn_votes;
+  ServerMask corrected_servers;
   std::array<std::optional<std::uint8_t>, kMaxServerCount> previous_votes;
   for (const SavedServer& previous : servers) {
     if (previous.identity.path_address.empty()) {
       continue;
     }
     const std::uint8_t previous_vote = previous.identity.vote_index;
-    const auto index = find_successor(previous.identity, identities.get_servers());
-    if (!index || !implies_declarations(settings.servers[*index], previous)) {
+    const auto index = find_successor(previous.identity, current.servers);
+    if (!index) {
       withdrawn_votes.set(previous_vote);
+      continue;
     }
-    if (index && std::exchange(previous_votes[votes.vote_indexes[*index]], previous_vote)
-                         .value_or(previous_vote) != previous_vote) {
-      return kMaxServerCount;
+    const SavedServer& successor = current.servers[*index];
+    if (!implies_declarations(successor, previous)) {
+      withdrawn_votes.set(previous_vote);
+      corrected_servers.set(*index);
+    }
+    if (std::exchange(previous_votes[successor.identity.vote_index], previous_vote)
+            .value_or(previous_vote) != previous_vote) {
+      return {kMaxServerCount};
     }
   }
-  return withdrawn_votes.count();
+  return {withdrawn_votes.count(), corrected_servers};
 }
 
-bool BoundAssumptions::needs_new_estimator(const ServerIdentities& identities,
-                                           const StateIndexes& state_indexes) const {
+bool BoundAssumptions::needs_reconfiguration(const ServerIdentities& identities,
+                                             const StateIndexes& state_indexes) const {
   const VoteTable& votes = identities.get_votes();
+  if (state_indexes.size() != servers.size() || votes.liar_count != tolerated_liar_count) {
+    return true;
+  }
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const ServerIdentity& previous = servers[index].identity;
     if (previous.vote_index != votes.vote_indexes[index] ||
@@ -76,7 +88,7 @@ bool BoundAssumptions::needs_new_estimator(const ServerIdentities& identities,
       return true;
     }
   }
-  return votes.liar_count != tolerated_liar_count;
+  return false;
 }
 
 std::size_t WithdrawalCounter::add_votes(std::size_t vote_count, CounterTime now) {

@@ -23,7 +23,8 @@ void visit_declared_fields(MaybeConst<SavedServer> auto& server, auto& visitor) 
           server.declaration_state);
 }
 
-void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
+/// The fields of version 3.
+void visit_identity_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
   visit_declared_fields(server, visitor);
   auto& identity = server.identity;
   visitor(identity.configured_address, identity.source_address, identity.group,
@@ -31,11 +32,21 @@ void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
           identity.is_duplicate);
 }
 
+void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
+  visitor(reply.time, reply.error, reply.stratum);
+}
+
+void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
+  visit_identity_fields(server, visitor);
+  visitor(server.holdover_evidence.referenced_reply, server.holdover_evidence.has_varied);
+}
+
 namespace {
 
 constexpr std::uint64_t kMagic = 0x4c43'5745'4c52'5543;  // "CURLEWCL"
 constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
+constexpr std::uint8_t kContradictedFlag = 4;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -66,8 +77,10 @@ SavedServer read_server(ByteReader& reader, std::uint32_t version, std::size_t i
   SavedServer server;
   ServerIdentity& identity = server.identity;
   FieldDecoder<SavedServerFormat> decoder{reader};
-  if (version >= 3) {
+  if (version >= 4) {
     decoder(server);
+  } else if (version == 3) {
+    visit_identity_fields(server, decoder);
   } else {
     version == 1 ? decoder(identity.name) : visit_declared_fields(server, decoder);
     identity.address = identity.path_address;
@@ -76,6 +89,10 @@ SavedServer read_server(ByteReader& reader, std::uint32_t version, std::size_t i
   }
   reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{} &&
                        identity.vote_index < kMaxServerCount);
+  const ReferencedReply reply =
+      server.holdover_evidence.referenced_reply.value_or(ReferencedReply{});
+  reader.require_valid(
+      Exchange{.server_receive = reply.time, .root_distance = reply.error}.is_in_range());
   return server;
 }
 
@@ -98,6 +115,7 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   if ((flags & kHasAnchorFlag) != 0) {
     calibration.anchor = anchor;
   }
+  calibration.is_contradicted = (flags & kContradictedFlag) != 0;
   calibration.servers.resize(reader.read_number<std::uint8_t>());
   reader.require_valid(calibration.servers.size() <= kMaxServerCount);
   for (std::size_t index = 0; index < calibration.servers.size(); ++index) {
@@ -134,8 +152,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   writer.write_number(
       static_cast<std::int16_t>(calibration.leap_state.offset / std::chrono::seconds{1}));
   writer.write_number(static_cast<std::int16_t>(calibration.leap_state.direction));
-  writer.write_number(static_cast<std::uint8_t>((calibration.rate ? kHasRateFlag : 0) |
-                                                (calibration.anchor ? kHasAnchorFlag : 0)));
+  writer.write_number(static_cast<std::uint8_t>(
+      (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
+      (calibration.is_contradicted ? kContradictedFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
   if (estimator != nullptr) {

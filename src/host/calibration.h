@@ -12,6 +12,7 @@
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
 #include "host/declaration_state.h"
+#include "host/holdover_evidence.h"
 #include "host/identity/server_identity.h"
 
 namespace curlew {
@@ -55,6 +56,7 @@ struct SavedServer {
   MinDelays min_delays;
   std::optional<Duration> max_error;
   DeclarationState declaration_state = DeclarationState::kTrusted;
+  HoldoverEvidence holdover_evidence;
 
   bool operator==(const SavedServer&) const = default;
 };
@@ -80,6 +82,8 @@ struct Calibration {
   /// The ceiling of an earlier page, while time has not passed it; otherwise zero.
   UnixTime inherited_ceiling;
   LeapState leap_state;
+  /// Whether there has been no bound since a contradiction.
+  bool is_contradicted = false;
   /// Output of Estimator::save_state().
   Bytes estimator_state;
   /// Of the file that was read. The encoder always writes kCalibrationVersion.

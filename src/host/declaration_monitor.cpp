@@ -41,6 +41,18 @@ bool DeclarationMonitor::exceeds_liar_count(const auto& predicate) const {
   return votes.count() > settings_.get_liar_count();
 }
 
+void DeclarationMonitor::reconfigure(EstimatorSettings settings,
+                                     const StateIndexes& state_indexes) {
+  settings_ = std::move(settings);
+  paths_ = select_states(paths_, state_indexes, settings_.server_count);
+}
+
+void DeclarationMonitor::restore_states(const DeclarationMonitor& earlier) {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    restore_state(index, earlier.paths_[index].min_delays, earlier.paths_[index].state);
+  }
+}
+
 void DeclarationMonitor::restore_state(std::size_t server_index, const MinDelays& min_delays,
                                        DeclarationState state) {
   Path& path = paths_[server_index];
@@ -60,6 +72,7 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
     return DeclarationAction::kNone;
   }
   const CounterTime now = exchange.counter_receive;
+  start_counter_ = start_counter_.value_or(now);
   const Duration round_trip = get_max_round_trip(exchange);
   const bool has_conflict = compare_with_bound(exchange, round_trip);
   ++path.exchange_count;
@@ -71,14 +84,15 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   }
   if (round_trip < path.min_delays.forward + path.min_delays.reverse) [[unlikely]] {
     set_state(path, DeclarationState::kDisproved);
-    const auto is_disproved = [this](std::size_t index) {
-      return paths_[index].state == DeclarationState::kDisproved;
+    const auto is_disproved = [&](std::size_t index) {
+      return paths_[index].state == DeclarationState::kDisproved &&
+             is_recent(paths_[index].disproof_counter.value_or(*start_counter_), now);
     };
     return exceeds_liar_count(is_disproved) ? DeclarationAction::kWithdrawBound
                                             : DeclarationAction::kNone;
   }
-  // A declaration that has been ignored since the bound was acquired contradicts nothing.
-  if (!has_conflict || (path.state == DeclarationState::kSuspect && !path.conflict_counter)) {
+  // The server of an ignored declaration is honest again, so its conflict counts only once.
+  if (!has_conflict || path.state == DeclarationState::kSuspect) {
     return DeclarationAction::kNone;
   }
   path.conflict_counter = now;
@@ -253,6 +267,9 @@ void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
     path.step.reset();
   }
   path.declared_limits.reset();
+  if (state == DeclarationState::kDisproved) {
+    path.disproof_counter = path.last_counter;
+  }
   has_state_change_ |= std::exchange(path.state, state) != state;
 }
 

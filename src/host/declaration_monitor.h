@@ -16,7 +16,8 @@ namespace curlew {
 /// What the host must do before it passes a checked exchange to the estimator.
 enum class DeclarationAction : std::uint8_t {
   kNone,
-  /// More declarations are disproved than servers may lie, so the bound may rest on them.
+  /// More declarations are disproved within kLiarWindow than servers may lie, so the bound may rest
+  /// on them.
   kWithdrawBound,
   /// More paths exclude the proved bound than servers may lie.
   kReportContradiction,
@@ -30,6 +31,12 @@ class DeclarationMonitor {
  public:
   /// Trusts every declaration.
   explicit DeclarationMonitor(EstimatorSettings settings);
+
+  /// Applies `settings`, and keeps what is known about the paths in `state_indexes`.
+  void reconfigure(EstimatorSettings settings, const StateIndexes& state_indexes);
+
+  /// Sets the states that `earlier` has found for the same servers.
+  void restore_states(const DeclarationMonitor& earlier);
 
   /// Sets a state that an earlier monitor found for `min_delays`.
   void restore_state(std::size_t server_index, const MinDelays& min_delays, DeclarationState state);
@@ -92,8 +99,10 @@ class DeclarationMonitor {
     Duration server_error{};
     Duration min_round_trip = Duration::max();
     std::optional<RouteStep> step;
-    /// The last exchange that excluded the proved bound only because of `min_delays`.
+    /// The exchange that made the declaration suspect, since the bound was acquired.
     std::optional<CounterTime> conflict_counter;
+    /// When the declaration was disproved; unset if an earlier monitor did that.
+    std::optional<CounterTime> disproof_counter;
     /// The last exchange that was further from the proved bound than its own round trip.
     std::optional<CounterTime> jump_counter;
   };
@@ -116,6 +125,8 @@ class DeclarationMonitor {
   EstimatorSettings settings_;
   std::vector<Path> paths_;
   std::optional<Bound> proved_bound_;
+  /// Of the first exchange.
+  std::optional<CounterTime> start_counter_;
   bool has_declaration_ = false;
   bool has_state_change_ = false;
 };

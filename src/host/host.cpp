@@ -13,6 +13,17 @@ std::vector<SavedServer> get_saved_servers(const ResumePlan& plan) {
   return plan.calibration != nullptr ? plan.calibration->servers : std::vector<SavedServer>{};
 }
 
+Calibration read_distrust_record(const HostSettings& settings) {
+  return decode_calibration(settings.distrust_record).value_or(Calibration{});
+}
+
+/// The record and the calibration may each be the newer one, so both apply.
+std::vector<SavedServer> get_known_servers(const HostSettings& settings, const ResumePlan& plan) {
+  std::vector<SavedServer> servers = get_saved_servers(plan);
+  std::ranges::move(read_distrust_record(settings).servers, std::back_inserter(servers));
+  return servers;
+}
+
 ServerIdentities restore_identities(const ResumePlan& plan) {
   std::vector<ServerIdentity> identities;
   std::ranges::transform(get_saved_servers(plan), std::back_inserter(identities),
@@ -42,7 +53,7 @@ Host::State::State(const HostSettings& host_settings, const ResumePlan& plan,
     : settings(host_settings),
       actions(host_actions),
       nonce_source(host_nonce_source),
-      servers(settings, get_saved_servers(plan)),
+      servers(settings, get_known_servers(settings, plan)),
       identities(restore_identities(plan)),
       saved_state_indexes(assign_servers()),
       poll_scheduler(settings.servers.size(), settings.poll_interval, settings.seed,
@@ -94,6 +105,13 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     // Version 1 has no envelope, and no addresses to compare.
     const Calibration& saved = *plan.calibration;
     state_->check_assumptions({saved.servers, saved.tolerated_liar_count, *saved.envelope});
+  }
+  if (!settings.use_route_floors) {
+    state_->timekeeper.withdraw_carried_answers();
+  }
+  if (read_distrust_record(settings).is_contradicted ||
+      (plan.calibration != nullptr && plan.calibration->is_contradicted)) {
+    state_->timekeeper.restore_contradiction();
   }
 }
 

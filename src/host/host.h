@@ -29,6 +29,11 @@ class HostActions : public HostObserver {
   /// then, `encoded_calibration` stays valid and the host starts no other save.
   virtual void start_save(ByteView encoded_calibration) = 0;
 
+  /// Replaces HostSettings::distrust_record of the next process in this boot. Unlike a save, it is
+  /// complete on return and need not be durable, so no kill loses what the host has found to be
+  /// false.
+  virtual void write_distrust_record(ByteView /*record*/) {}
+
   /// Whether anything can read a save that starts now. If not, start_save() gets no bytes. Only a
   /// simulation, which knows its next fault, can tell.
   [[nodiscard]] virtual bool needs_save_contents() const { return true; }

@@ -22,6 +22,7 @@ void Host::State::record_declarations() {
     servers.get_server(index).declaration_state =
         timekeeper.get_declaration_monitor().get_state(index);
   }
+  record_distrust();
   save_scheduler.request_early_save();
   update_declaration_alarm();
 }

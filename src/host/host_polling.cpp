@@ -33,6 +33,12 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
   ServerState& server = servers.get_server(server_index);
   server.root_distance =
       server.error_limit.limit_error(measurement, server.settings.max_error, now);
+  if (server.error_limit.take_evidence_change()) [[unlikely]] {
+    record_distrust();
+  }
+  const Duration poll_interval =
+      std::max(servers.get_poll_interval(server),
+               settings.poll_interval * (poll_scheduler.get_plan(server_index).is_halved ? 2 : 1));
   const CounterScale& scale = timekeeper.get_scale();
   const Exchange exchange{.server_index = server_index,
                           .counter_send = scale.to_counter_time(measurement.counter_send),
@@ -40,7 +46,8 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
                           .server_transmit = measurement.server_transmit,
                           .counter_receive = scale.to_counter_time(measurement.counter_receive),
                           .root_distance = *server.root_distance,
-                          .min_delays = server.settings.min_delays};
+                          .min_delays = server.settings.min_delays,
+                          .poll_interval = poll_interval};
   // A reply that waited in the socket during a long pause is too old to vote.
   if (now - exchange.counter_send > kLiarWindow) {
     return false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
+#include <utility>
 
 #include "host/host_state.h"
 
@@ -14,14 +16,10 @@ StateIndexes Host::State::assign_servers() {
   return identities.assign_servers(std::move(configured_servers), settings.tolerated_liars);
 }
 
+// An earlier path at this index leads to the same machine, so the estimator sees a change of route.
 void Host::State::confirm_path(std::size_t server_index) {
-  const bool has_other_path = !identities.get_servers()[server_index].path_address.empty();
-  const StateIndexes state_indexes = identities.confirm_path(server_index);
+  std::ignore = identities.confirm_path(server_index);
   servers.get_server(server_index).is_path_confirmed = true;
-  if (has_other_path) {
-    timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
-    restore_declarations();
-  }
 }
 
 BoundAssumptions Host::State::get_assumptions() const {
@@ -33,13 +31,16 @@ void Host::State::change_identity(std::size_t server_index, const auto& change, 
   advance_counter(now);
   const BoundAssumptions previous = get_assumptions();
   if (const StateIndexes state_indexes = change();
-      previous.needs_new_estimator(identities, state_indexes)) {
+      previous.needs_reconfiguration(identities, state_indexes)) {
     timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
   }
   apply_identities();
   // A lookup that precedes the server's first exchange completes a start or a reload.
   const ServerState& server = servers.get_server(server_index);
-  check_assumptions(previous, server.exchange_count == server.exchange_count_at_reload.value_or(0));
+  if (check_assumptions(previous,
+                        server.exchange_count == server.exchange_count_at_reload.value_or(0))) {
+    poll_scheduler.start_burst(timekeeper.get_counter_time());
+  }
 }
 
 void Host::State::apply_identities() {
@@ -47,18 +48,21 @@ void Host::State::apply_identities() {
   restore_declarations();
 }
 
-void Host::State::check_assumptions(const BoundAssumptions& previous, bool is_correction) {
-  const std::size_t vote_count = previous.count_withdrawn_votes(settings, identities);
-  if (vote_count == 0) {
-    return;
-  }
-  if (withdrawal_counter.add_votes(vote_count, timekeeper.get_counter_time()) >
-      previous.tolerated_liar_count) {
-    timekeeper.withdraw_bound();
-  } else if (is_correction) {
-    timekeeper.reacquire_bound();
+bool Host::State::check_assumptions(const BoundAssumptions& previous, bool is_correction) {
+  const Withdrawal withdrawal = previous.find_withdrawal(get_assumptions());
+  if (withdrawal.vote_count == 0) {
+    return false;
   }
   save_scheduler.request_early_save();
+  if (withdrawal_counter.add_votes(withdrawal.vote_count, timekeeper.get_counter_time()) >
+      previous.tolerated_liar_count) {
+    timekeeper.withdraw_bound();
+    return true;
+  }
+  if (is_correction) {
+    timekeeper.widen_bound(withdrawal.corrected_servers);
+  }
+  return is_correction;
 }
 
 void Host::set_server_lookup(std::size_t server_index, const LookupResult& lookup,
@@ -82,16 +86,31 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   State& state = *state_;
   const CounterTime counter_time = state.advance_counter(now);
   const BoundAssumptions previous = state.get_assumptions();
-  state.settings = settings;
+  const HostSettings previous_settings = std::exchange(state.settings, settings);
   const StateIndexes state_indexes = state.assign_servers();
-  state.servers.reconfigure(settings, previous.servers);
-  state.next_review = counter_time + State::kFirstReviewDelay;
-  state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
+  const bool has_new_server = state.servers.reconfigure(settings, previous.servers);
+  const bool is_estimator_changed =
+      previous.needs_reconfiguration(state.identities, state_indexes) ||
+      settings.envelope != previous_settings.envelope ||
+      settings.use_route_floors != previous_settings.use_route_floors;
+  if (is_estimator_changed) {
+    state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
+  }
   state.apply_identities();
+  if (!is_estimator_changed && !has_new_server &&
+      settings.poll_interval == previous_settings.poll_interval &&
+      state.get_assumptions().servers == previous.servers) {
+    return;
+  }
+  state.next_review = counter_time + State::kFirstReviewDelay;
   state.withdrawal_counter = {};
   state.check_assumptions(previous);
+  if (!settings.use_route_floors) {
+    state.timekeeper.withdraw_carried_answers();
+  }
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
                           counter_time};
+  state.record_distrust();
 }
 
 }  // namespace curlew

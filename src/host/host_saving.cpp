@@ -7,6 +7,18 @@
 
 namespace curlew {
 
+void Host::State::record_distrust() {
+  is_contradiction_recorded = timekeeper.is_contradicted();
+  Calibration record{.servers = servers.save_servers(identities.get_servers()),
+                     .is_contradicted = timekeeper.is_contradicted()};
+  for (SavedServer& server : record.servers) {
+    server.healthy_root_distance.reset();
+  }
+  Bytes bytes;
+  encode_calibration(record, bytes);
+  actions.write_distrust_record(bytes);
+}
+
 bool Host::State::start_save() {
   // Until the first publication, the stored calibration is at least as good as a new one.
   if (save_scheduler.is_saving() || !progress.first_published_rate) {

@@ -63,6 +63,8 @@ struct HostSettings {
   /// Set if the inherited page rests on other settings. Only a calibration that was saved at or
   /// after this counter value describes them.
   std::optional<CounterTicks> page_settings_counter;
+  /// The last argument of HostActions::write_distrust_record(). Other bytes are ignored.
+  Bytes distrust_record;
   EstimatorFactory estimator_factory = make_feed_forward_estimator;
 
   /// Returns the most requests to one server in a poll interval.

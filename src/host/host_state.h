@@ -41,6 +41,12 @@ struct Host::State {
     if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
       record_declarations();
     }
+    if (timekeeper.is_contradicted() != is_contradiction_recorded) [[unlikely]] {
+      if (is_contradiction_recorded) {
+        save_scheduler.request_early_save();
+      }
+      record_distrust();
+    }
   }
 
   // Defined in host.cpp.
@@ -60,9 +66,10 @@ struct Host::State {
   /// Calls `change`, which changes the identity of `server_index` and returns StateIndexes.
   void change_identity(std::size_t server_index, const auto& change, CounterTicks now);
   void apply_identities();
-  /// Ends the bound if it may rest on something that no longer holds. If the operator made the
-  /// change, a few withdrawn votes can be the last step of a larger correction.
-  void check_assumptions(const BoundAssumptions& previous, bool is_correction = true);
+  /// Widens or ends the bound if it may rest on something that no longer holds. If the operator
+  /// made the change, a few withdrawn votes can be the last step of a larger correction. Returns
+  /// whether the page's answers must be replaced.
+  bool check_assumptions(const BoundAssumptions& previous, bool is_correction = true);
 
   // Defined in host_declarations.cpp.
   /// Call after the timekeeper is created or reconfigured, and after a change of address.
@@ -71,6 +78,8 @@ struct Host::State {
   void update_declaration_alarm();
 
   // Defined in host_saving.cpp.
+  /// Calls HostActions::write_distrust_record().
+  void record_distrust();
   bool start_save();
   void handle_save_deadline(CounterTime now);
 
@@ -91,6 +100,8 @@ struct Host::State {
   Timekeeper timekeeper;
   std::optional<CounterTime> last_save_end;
   WithdrawalCounter withdrawal_counter;
+  /// Unset until the first distrust record is written.
+  std::optional<bool> is_contradiction_recorded;
   /// The latest save. Its buffers are reused.
   Calibration calibration;
   Bytes encoded_calibration;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <numeric>
+#include <utility>
 
 #include "client/page_reader.h"
 #include "host/timekeeper.h"
@@ -74,8 +76,18 @@ class ReplayHost {
   void start_timekeeper(const LoadedCalibrations& calibrations) {
     StateIndexes state_indexes(settings_.servers.size());
     std::iota(state_indexes.begin(), state_indexes.end(), std::size_t{0});
-    timekeeper_.emplace(settings_, make_resume_plan(settings_.counter_identity, calibrations, now_),
-                        votes_, state_indexes, page_writer_, observer_, alarms_, now_);
+    const std::unique_ptr<Timekeeper> previous = std::exchange(
+        timekeeper_,
+        std::make_unique<Timekeeper>(
+            settings_, make_resume_plan(settings_.counter_identity, calibrations, now_), votes_,
+            state_indexes, page_writer_, observer_, alarms_, now_));
+    // The daemon's distrust record has these, however old the calibration is.
+    if (previous) {
+      timekeeper_->get_declaration_monitor().restore_states(previous->get_declaration_monitor());
+      if (previous->is_contradicted()) {
+        timekeeper_->restore_contradiction();
+      }
+    }
   }
 
   void run_until(CounterTime counter) {
@@ -108,7 +120,7 @@ class ReplayHost {
   PageWriter page_writer_{page_, CounterDescription{}, [this] { return now_; }};
   HostObserver observer_;
   AlarmSet alarms_{observer_};
-  std::optional<Timekeeper> timekeeper_;
+  std::unique_ptr<Timekeeper> timekeeper_;
   std::array<DuplicateFilter, kMaxServerCount> duplicate_filters_;
 };
 

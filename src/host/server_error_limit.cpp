@@ -1,8 +1,10 @@
 #include "host/server_error_limit.h"
 
+#include <limits>
 #include <span>
 #include <utility>
 
+#include "estimator/exchange.h"
 #include "ntp/local_reference.h"
 
 namespace curlew {
@@ -23,22 +25,38 @@ constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
 
 }  // namespace
 
+ServerErrorLimit::ServerErrorLimit(std::optional<Duration> healthy_distance,
+                                   const HoldoverEvidence& evidence)
+    : healthy_distance_(healthy_distance), evidence_(evidence) {
+  // A calibration before version 4 shows that the server had a reference, but not when.
+  if (healthy_distance && !evidence.referenced_reply) {
+    evidence_.referenced_reply = {.stratum = std::numeric_limits<std::uint8_t>::max()};
+  }
+}
+
 Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Duration distance,
                                            Duration max_error, CounterTime now) {
+  std::optional<ReferencedReply>& referenced_reply = evidence_.referenced_reply;
   const bool has_reference =
       !is_local_reference(measurement.stratum, measurement.reference_id) &&
-      !(referenced_reply_ && measurement.stratum > referenced_reply_->stratum &&
+      !(referenced_reply && measurement.stratum > referenced_reply->stratum &&
         measurement.root_distance < kMaxOrphanDistance);
-  if (!has_reference && referenced_reply_) {
+  if (!has_reference && referenced_reply) {
     // An orphan advertises no dispersion, although it is in holdover.
-    const double seconds = std::max(to_seconds(now - referenced_reply_->counter), 0.0);
-    return std::max(distance,
-                    referenced_reply_->error + round_to_duration(seconds * kDispersionRate.ppb));
+    const double seconds = to_seconds(abs(measurement.server_receive - referenced_reply->time));
+    return std::min(std::max(distance, referenced_reply->error +
+                                           round_to_duration(seconds * kDispersionRate.ppb)),
+                    kMaxExchangeRootDistance);
   }
-  // A reply that overtook another is no decrease.
-  if (std::exchange(last_server_receive_, measurement.server_receive) <=
-      measurement.server_receive) {
-    record_distance(distance, series_[measurement.has_fine_root_distance ? 1 : 0], has_reference);
+  Series& series = series_[measurement.has_fine_root_distance ? 1 : 0];
+  if (distance != series.last_distance.value_or(distance)) {
+    has_new_evidence_ |= !std::exchange(evidence_.has_varied, true);
+  }
+  // An overtaken reply is no decrease. The counter orders the replies after a step of the server.
+  if (measurement.server_receive >= recorded_reply_.server_receive ||
+      measurement.counter_send > recorded_reply_.counter_receive) {
+    recorded_reply_ = {measurement.server_receive, measurement.counter_receive};
+    record_distance(distance, series, has_reference);
   }
   first_counter_ = first_counter_.value_or(now);
 
@@ -48,18 +66,19 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   Duration error = distance;
   if (healthy_distance_ && has_reference) {
     error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), overdue_growth));
-  } else if (!healthy_distance_ && is_constant_ && now - *first_counter_ >= kMinConstantDuration) {
+  } else if (!healthy_distance_ && !evidence_.has_varied &&
+             now - *first_counter_ >= kMinConstantDuration) {
     error = std::min(distance, max_error + overdue_growth);
   }
   if (has_reference) {
-    referenced_reply_ = {now, error, measurement.stratum};
+    has_new_evidence_ |= !referenced_reply;
+    referenced_reply = {measurement.server_receive, error, measurement.stratum};
   }
   return error;
 }
 
 void ServerErrorLimit::record_distance(Duration distance, Series& series, bool has_reference) {
   const Duration last_distance = std::exchange(series.last_distance, distance).value_or(distance);
-  is_constant_ &= distance == last_distance;
   if (!has_reference) {
     return;
   }

@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "common/units.h"
+#include "host/holdover_evidence.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -21,9 +23,9 @@ inline constexpr Duration kRootDistanceResolution{15'259};
 /// widens the bound. See journal/server-error-limit.md.
 class ServerErrorLimit {
  public:
-  /// `healthy_distance` is an earlier result of get_healthy_distance() for the same server.
-  explicit ServerErrorLimit(std::optional<Duration> healthy_distance = std::nullopt)
-      : healthy_distance_(healthy_distance) {}
+  /// The arguments are earlier results of get_healthy_distance() and get_evidence().
+  explicit ServerErrorLimit(std::optional<Duration> healthy_distance = std::nullopt,
+                            const HoldoverEvidence& evidence = {});
 
   /// Records a reply, and returns the largest error of its timestamps if the server is honest.
   [[nodiscard]] Duration limit_error(const Measurement& measurement,
@@ -40,6 +42,19 @@ class ServerErrorLimit {
   /// Returns the lowest root distance of a server that has shown an update from its reference.
   [[nodiscard]] std::optional<Duration> get_healthy_distance() const { return healthy_distance_; }
 
+  [[nodiscard]] const HoldoverEvidence& get_evidence() const { return evidence_; }
+
+  /// Returns whether the evidence has gained a part since the last call. Its referenced reply is
+  /// also valid when it is no longer the latest.
+  [[nodiscard]] bool take_evidence_change() { return std::exchange(has_new_evidence_, false); }
+
+  /// Lets a constant root distance count as healthy again, for a new `max_error`.
+  void forget_variation() {
+    if (std::exchange(evidence_.has_varied, false)) {
+      first_counter_.reset();
+    }
+  }
+
  private:
   /// The replies of one resolution. Rounding makes those of two resolutions incomparable.
   struct Series {
@@ -47,11 +62,10 @@ class ServerErrorLimit {
     Duration last_increase{};
   };
 
-  /// The latest reply of a server that had a reference.
-  struct ReferencedReply {
-    CounterTime counter;
-    Duration error{};
-    std::uint8_t stratum = 0;
+  /// Orders later replies against one whose root distance was recorded.
+  struct RecordedReply {
+    UnixTime server_receive;
+    std::uint64_t counter_receive = 0;
   };
 
   static constexpr std::size_t kPeakCount = 4;
@@ -70,9 +84,9 @@ class ServerErrorLimit {
   std::array<Duration, kPeakCount> peaks_{};
   std::size_t update_count_ = 0;
   std::optional<CounterTime> first_counter_;
-  bool is_constant_ = true;
-  UnixTime last_server_receive_;
-  std::optional<ReferencedReply> referenced_reply_;
+  RecordedReply recorded_reply_;
+  HoldoverEvidence evidence_;
+  bool has_new_evidence_ = false;
 };
 
 }  // namespace curlew

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "estimator/bound/fault_model.h"
-
 namespace curlew {
 namespace {
 
@@ -17,6 +15,8 @@ constexpr Duration kMinOutlierDuration = std::chrono::seconds{30};
 constexpr int kMaxSilentPollCount = 4;
 /// A server's samples vote for minutes after its last reply, but operators hear of it sooner.
 constexpr Duration kMinSilenceDuration = std::chrono::seconds{15};
+/// Limits the memory for names that keep resolving to new addresses.
+constexpr std::size_t kMaxSavedServerCount = 16 * kMaxServerCount;
 
 ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdict,
                            Duration poll_interval, CounterTime now) {
@@ -30,9 +30,11 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
       server.exchange_count == server.exchange_count_at_reload) {
     source_verdict = server.reviewed_verdict;
   }
-  if (!server.last_exchange ||
-      now - *server.last_exchange >
-          std::max(kMinSilenceDuration, kMaxSilentPollCount * poll_interval)) {
+  const auto is_recent = [&](const std::optional<CounterTime>& counter) {
+    return counter &&
+           now - *counter <= std::max(kMinSilenceDuration, kMaxSilentPollCount * poll_interval);
+  };
+  if (!is_recent(server.last_exchange)) {
     source_verdict = SourceVerdict::kSilent;
   }
   switch (source_verdict) {
@@ -49,8 +51,20 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
     case SourceVerdict::kSilent:
       break;
   }
-  return server.last_drop && now - *server.last_drop < kLiarWindow ? ServerVerdict::kInvalidReplies
-                                                                   : ServerVerdict::kSilent;
+  // The network may have duplicated the last valid reply.
+  const bool may_be_duplicate = server.last_exchange && server.last_drop &&
+                                *server.last_drop - *server.last_exchange < poll_interval / 2;
+  return is_recent(server.last_drop) && !may_be_duplicate ? ServerVerdict::kInvalidReplies
+                                                          : ServerVerdict::kSilent;
+}
+
+SavedServer save_server(const ServerState& server, const ServerIdentity& identity) {
+  return {identity,
+          server.error_limit.get_healthy_distance(),
+          server.settings.min_delays,
+          server.settings.max_error,
+          server.declaration_state,
+          server.error_limit.get_evidence()};
 }
 
 /// Returns whether both declare the same delays, under one name or for one path.
@@ -67,28 +81,43 @@ ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> save
   reconfigure(settings, std::move(saved_servers));
 }
 
-void ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
+bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
   std::vector<ServerState> old_servers = std::exchange(servers_, {});
   saved_servers_ = std::move(saved_servers);
   servers_.reserve(settings.servers.size());
+  bool has_changed = false;
   for (const ServerSettings& server_settings : settings.servers) {
-    ServerState& server = servers_.emplace_back(settings, servers_.size());
+    const std::size_t index = servers_.size();
+    ServerState& server = servers_.emplace_back(settings, index);
     const auto old_server = std::ranges::find_if(old_servers, [&](const ServerState& candidate) {
       return candidate.settings.name == server_settings.name &&
              candidate.settings.source_address == server_settings.source_address &&
              candidate.settings.association == server_settings.association;
     });
-    if (old_server != old_servers.end() && settings.poll_interval == poll_interval_) {
-      server = std::move(*old_server);
-      old_servers.erase(old_server);
-      server.settings = server_settings;
-      server.association.discard_requests();
-      server.declaration_state = DeclarationState::kTrusted;
-      server.poller.set_max_request_count(settings.get_max_request_count());
-      server.exchange_count_at_reload = server.exchange_count;
+    // While the lists match, each server is the first of those that are left.
+    has_changed = has_changed || old_servers.empty() || old_server != old_servers.begin();
+    if (old_server == old_servers.end()) {
+      continue;
     }
+    server = std::move(*old_server);
+    old_servers.erase(old_server);
+    if (has_changed) {
+      server.association.discard_requests();
+    }
+    if (settings.poll_interval != poll_interval_) {
+      server.backoff = {settings.poll_interval, index};
+      server.poller.reset_path();
+    }
+    if (server_settings.max_error != server.settings.max_error) {
+      server.error_limit.forget_variation();
+    }
+    server.settings = server_settings;
+    server.declaration_state = DeclarationState::kTrusted;
+    server.poller.set_max_request_count(settings.get_max_request_count());
+    server.exchange_count_at_reload = server.exchange_count;
   }
   poll_interval_ = settings.poll_interval;
+  return has_changed;
 }
 
 void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now) {
@@ -102,6 +131,7 @@ void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply,
   }
   if (!is_drop_reason(status)) {
     server.backoff.handle_valid_reply();
+    server.exchange_poll_interval = get_poll_interval(server);
     return;
   }
   ++server.dropped_packet_count;
@@ -147,7 +177,8 @@ void ServerSet::set_address(std::size_t server_index, const ServerIdentity& iden
     server.backoff = {poll_interval_, server_index};
   }
   server.poller.reset_path();
-  server.error_limit = ServerErrorLimit(find_healthy_distance(identity.address));
+  save_error_limit(server);
+  server.error_limit = find_error_limit(identity, server.settings.max_error);
   server.reviewed_verdict = SourceVerdict::kSilent;
   server.last_drop.reset();
   server.outlier_since.reset();
@@ -158,10 +189,7 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
   std::vector<SavedServer> saved_servers;
   saved_servers.reserve(servers_.size());
   for (std::size_t index = 0; index < servers_.size(); ++index) {
-    const ServerState& server = servers_[index];
-    saved_servers.push_back({identities[index], server.error_limit.get_healthy_distance(),
-                             server.settings.min_delays, server.settings.max_error,
-                             server.declaration_state});
+    saved_servers.push_back(save_server(servers_[index], identities[index]));
   }
   return saved_servers;
 }
@@ -175,18 +203,41 @@ void ServerSet::restore_disproof(ServerState& server) const {
   }
 }
 
-std::optional<Duration> ServerSet::find_healthy_distance(const std::string& address) const {
-  if (address.empty()) {
-    return std::nullopt;
+/// Keeps what is known about the machine that `server` leaves, for a server that polls it later.
+void ServerSet::save_error_limit(const ServerState& server) {
+  if (server.address.empty()) {
+    return;
   }
-  if (const auto server = std::ranges::find(servers_, address, &ServerState::address);
-      server != servers_.end()) {
-    return server->error_limit.get_healthy_distance();
-  }
-  const auto saved = std::ranges::find_if(saved_servers_, [&address](const SavedServer& server) {
-    return server.identity.address == address;
+  std::erase_if(saved_servers_, [&server](const SavedServer& saved) {
+    return saved.identity.address == server.address &&
+           saved.declaration_state == DeclarationState::kTrusted;
   });
-  return saved != saved_servers_.end() ? saved->healthy_root_distance : std::nullopt;
+  saved_servers_.insert(saved_servers_.begin(), save_server(server, {.address = server.address}));
+  saved_servers_.front().declaration_state = DeclarationState::kTrusted;
+  saved_servers_.resize(std::min(saved_servers_.size(), kMaxSavedServerCount));
+}
+
+ServerErrorLimit ServerSet::find_error_limit(const ServerIdentity& identity,
+                                             std::optional<Duration> max_error) const {
+  std::optional<Duration> healthy_distance;
+  HoldoverEvidence evidence;
+  const auto inherit_state = [&](const SavedServer& saved) {
+    const std::string& address = saved.identity.address;
+    if (address.empty() || !identity.has_machine_address(address)) {
+      return;
+    }
+    // A name's addresses may be separate machines, so only what raises the error passes to another.
+    if (address == identity.address && !healthy_distance) {
+      healthy_distance = saved.healthy_root_distance;
+    }
+    evidence.merge_with({saved.holdover_evidence.referenced_reply,
+                         saved.holdover_evidence.has_varied && saved.max_error == max_error});
+  };
+  for (const ServerState& server : servers_) {
+    inherit_state(save_server(server, {.address = server.address}));
+  }
+  std::ranges::for_each(saved_servers_, inherit_state);
+  return ServerErrorLimit(healthy_distance, evidence);
 }
 
 void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now) {
@@ -243,12 +294,8 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
 bool ServerSet::has_independent_server(CounterTime now) const {
   return std::ranges::any_of(servers_, [&](const ServerState& server) {
     return !server.is_fed_by_curlew && server.last_exchange &&
-           now - *server.last_exchange <= kMaxSilentPollCount * get_poll_interval(server);
+           now - *server.last_exchange <= kMaxSilentPollCount * server.exchange_poll_interval;
   });
-}
-
-Duration ServerSet::get_poll_interval(const ServerState& server) const {
-  return std::max(poll_interval_, server.backoff.get_min_interval());
 }
 
 }  // namespace curlew

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -30,6 +31,8 @@ struct ServerState {
   RequestBackoff backoff;
   PathPoller poller;
   std::optional<CounterTime> last_exchange;
+  /// The poll interval at `last_exchange`. A later kiss code does not prolong that exchange.
+  Duration exchange_poll_interval{};
   std::uint64_t exchange_count = 0;
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
@@ -64,9 +67,9 @@ class ServerSet {
  public:
   ServerSet(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
-  /// A server keeps its counters and its backoff if its name and association stay the same. Call
-  /// set_identities() next.
-  void reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers);
+  /// A server keeps its state if its name, source address and association stay the same. Returns
+  /// whether any server is new or has moved. Call set_identities() next.
+  bool reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
   [[nodiscard]] ServerState& get_server(std::size_t server_index) { return servers_[server_index]; }
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
@@ -92,6 +95,11 @@ class ServerSet {
     }
   }
 
+  /// Returns the configured poll interval, or the longer one that the server demands.
+  [[nodiscard]] Duration get_poll_interval(const ServerState& server) const {
+    return std::max(poll_interval_, server.backoff.get_min_interval());
+  }
+
   /// Counts a packet, and adapts that server's backoff only.
   void record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now);
 
@@ -111,14 +119,16 @@ class ServerSet {
   void fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const;
 
  private:
-  [[nodiscard]] std::optional<Duration> find_healthy_distance(const std::string& address) const;
-  [[nodiscard]] Duration get_poll_interval(const ServerState& server) const;
+  [[nodiscard]] ServerErrorLimit find_error_limit(const ServerIdentity& identity,
+                                                  std::optional<Duration> max_error) const;
+  void save_error_limit(const ServerState& server);
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void restore_disproof(ServerState& server) const;
   void set_address(std::size_t server_index, const ServerIdentity& identity);
 
   std::vector<ServerState> servers_;
   Duration poll_interval_{};
+  /// Of earlier configurations and addresses.
   std::vector<SavedServer> saved_servers_;
 };
 

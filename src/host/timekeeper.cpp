@@ -48,63 +48,6 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
   restore_guards(settings, plan);
 }
 
-void Timekeeper::create_estimator(const HostSettings& settings) {
-  EstimatorSettings estimator_settings{.server_count = settings.servers.size(),
-                                       .envelope = settings.envelope,
-                                       .use_route_floors = settings.use_route_floors,
-                                       .tolerated_liars = votes_.liar_count,
-                                       .vote_indexes = votes_.vote_indexes};
-  estimator_settings.envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
-  estimator_ = settings.estimator_factory(estimator_settings);
-  declaration_monitor_ = DeclarationMonitor(std::move(estimator_settings));
-}
-
-void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& votes,
-                             const StateIndexes& state_indexes) {
-  check_contradictions(estimator_->get_diagnostics(now_));
-  earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);
-  Bytes state;
-  ByteWriter writer(state);
-  estimator_->save_state(writer);
-  votes_ = votes;
-  create_estimator(settings);
-  ByteReader reader(state);
-  has_restored_estimator_ = estimator_->restore_state(
-      reader, {.is_same_boot = true, .now = now_, .saved_server_indexes = state_indexes});
-  has_restored_bound_ = has_bound();
-
-  leap_tracker_.reset_votes(votes_);
-  disagreeing_servers_.reset();
-  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
-  acquisition_end_ = now_ + kAcquisitionDuration;
-  if (published_estimate_) {
-    exchange_deadline_ = now_;
-  }
-}
-
-void Timekeeper::withdraw_bound() {
-  declaration_monitor_.forget_proved_bound();
-  start_withdrawal();
-}
-
-void Timekeeper::start_withdrawal() {
-  discard_bound();
-  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
-  withdrawal_deadline_ =
-      std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);
-  schedule_update(*withdrawal_deadline_ - now_);
-}
-
-void Timekeeper::reacquire_bound() {
-  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) == 0 &&
-      votes_.count_votes(slow_servers_) <= votes_.liar_count) {
-    declaration_monitor_.forget_proved_bound();
-    discard_bound();
-    has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
-    withdrawal_deadline_ = withdrawal_deadline_.value_or(CounterTime::max());
-  }
-}
-
 bool Timekeeper::has_bound() const {
   return estimator_->get_diagnostics(now_).acquisition_state == AcquisitionState::kAcquired;
 }
@@ -165,11 +108,17 @@ void Timekeeper::update_calibration(Calibration& calibration) {
   }
   jump_guard_.save_state(calibration, now_);
   calibration.leap_state = leap_tracker_.get_state();
+  calibration.is_contradicted = is_contradicted_;
 }
 
 void Timekeeper::save_state(Calibration& calibration, Bytes& output) {
   update_calibration(calibration);
   encode_calibration(calibration, output, estimator_.get());
+}
+
+void Timekeeper::restore_contradiction() {
+  is_contradicted_ = true;
+  estimator_->require_full_quorum();
 }
 
 void Timekeeper::check_contradictions(const EstimatorDiagnostics& diagnostics) {
@@ -180,6 +129,7 @@ void Timekeeper::check_contradictions(const EstimatorDiagnostics& diagnostics) {
 }
 
 void Timekeeper::handle_contradiction() {
+  is_contradicted_ = true;
   declaration_monitor_.handle_contradiction(now_);
   declaration_review_counter_ = now_ + kDeclarationReviewInterval;
   alarms_.raise_alarm(AlarmKind::kContradiction, get_description(ServiceLimit::kContradiction));

@@ -51,18 +51,25 @@ class Timekeeper {
     }
   }
 
-  /// Replaces the estimator with one for `settings`, which continues from the paths in
-  /// `state_indexes`. The page keeps its segment until the new estimator has a better one. The
-  /// caller must restore the states of the declarations.
+  /// Applies `settings`, and keeps everything about the servers in `state_indexes`. If that ends
+  /// the bound, the page keeps its segment until there is a better one. The caller must restore the
+  /// states of the declarations.
   void reconfigure(const HostSettings& settings, const VoteTable& votes,
                    const StateIndexes& state_indexes);
 
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
-  /// As withdraw_bound(), but the page's answers have no deadline. Does nothing behind a detour or
-  /// a queue, where a new bound would be too wide to serve.
-  void reacquire_bound();
+  /// Widens the bound to what the servers other than `corrected_servers` support, or withdraws it
+  /// if they support too little. The page's answers end as in withdraw_bound().
+  void widen_bound(ServerMask corrected_servers);
+  /// Ends the page's answers as withdraw_bound() does, if they are route_compensated.
+  void withdraw_carried_answers();
+
+  /// Whether there has been no bound since a contradiction, of this process or an earlier one.
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
+  /// Continues after a contradiction that an earlier process found.
+  void restore_contradiction();
 
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
@@ -107,6 +114,7 @@ class Timekeeper {
   /// Between reviews of suspect declarations, and from a contradiction to the first one.
   static constexpr Duration kDeclarationReviewInterval = std::chrono::seconds{5};
 
+  [[nodiscard]] EstimatorSettings make_estimator_settings(const HostSettings& settings) const;
   void create_estimator(const HostSettings& settings);
   void check_declaration(Exchange& exchange);
   void review_declarations();
@@ -127,6 +135,8 @@ class Timekeeper {
   [[nodiscard]] bool has_bound() const;
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] bool is_inherited_segment_better(const Bound& bound) const;
+  [[nodiscard]] bool agrees_with_page(const Bound& bound) const;
+  [[nodiscard]] bool defer_withdrawal(const Estimate& estimate);
   [[nodiscard]] ServiceLimit find_limit(CounterTicks now) const;
 
   /// Returns the latest time that the page may have served when `segment` started.
@@ -153,8 +163,6 @@ class Timekeeper {
   HostObserver& observer_;
   /// The servers whose latest exchange lies outside the published bound.
   ServerMask disagreeing_servers_;
-  /// The servers whose latest exchange was too long for reacquire_bound().
-  ServerMask slow_servers_;
   /// On the continuous scale. While it is unset, `withholding_limit_` is the reason.
   std::optional<Estimate> published_estimate_;
   std::optional<Rate> first_published_rate_;
@@ -165,6 +173,7 @@ class Timekeeper {
   bool has_restored_estimator_ = false;
   /// A restored estimator may have only a rate.
   bool has_restored_bound_ = false;
+  bool is_contradicted_ = false;
   /// Set while the inherited segment is from a withdrawn bound.
   std::optional<CounterTime> withdrawal_deadline_;
   /// The latest estimate, whether it was published or refused.

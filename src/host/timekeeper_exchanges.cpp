@@ -6,32 +6,17 @@
 namespace curlew {
 namespace {
 
-/// A new bound from exchanges that are this much longer than usual may be too wide to serve.
-constexpr Duration kMaxReacquiredExcess = std::chrono::microseconds{500};
 /// An end at such a distance from the time is published as soon as it narrows by kMinNarrowing,
 /// because that can decide whether answers meet a limit of 50 or 100 us.
 constexpr Interval<Duration> kNarrowedDistances{std::chrono::microseconds{35},
                                                 std::chrono::microseconds{150}};
 constexpr Duration kMinNarrowing = std::chrono::microseconds{4};
 constexpr Duration kIgnoredNarrowing = std::chrono::seconds{1};
-/// The limit that Exchange states.
-constexpr Duration kMaxRootDistance = std::chrono::seconds{16};
-
-bool is_in_range(const Exchange& exchange) {
-  const auto get_bits = [](auto time) {
-    return static_cast<std::uint64_t>(time.time_since_epoch().count());
-  };
-  return (get_bits(exchange.counter_send) | get_bits(exchange.server_receive) |
-          get_bits(exchange.server_transmit) | get_bits(exchange.counter_receive)) <
-             std::uint64_t{kTimestampLimit.count()} &&
-         exchange.counter_send <= exchange.counter_receive &&
-         exchange.root_distance >= Duration::zero() && exchange.root_distance <= kMaxRootDistance;
-}
 
 }  // namespace
 
 std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
-  if (!is_in_range(exchange) || exchange.counter_receive > now_) {
+  if (!exchange.is_in_range() || exchange.counter_receive > now_) {
     return std::nullopt;
   }
   const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
@@ -41,7 +26,7 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   Exchange continuous_exchange = exchange;
   continuous_exchange.server_receive += *offset;
   continuous_exchange.server_transmit += *offset;
-  if (*offset != Duration::zero() && !is_in_range(continuous_exchange)) {
+  if (*offset != Duration::zero() && !continuous_exchange.is_in_range()) {
     return std::nullopt;
   }
   // The exchange that costs a path its declaration still has it, so that a replay does the same.
@@ -51,11 +36,6 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   }
   check_declaration(continuous_exchange);
   estimator_->add_exchange(continuous_exchange);
-  if (const BlockSummary summary = estimator_->get_path_summary(exchange.server_index);
-      summary.block_count > 0) {
-    slow_servers_[exchange.server_index] =
-        exchange.get_round_trip() > summary.shortest_round_trip + kMaxReacquiredExcess;
-  }
   observer_.handle_exchange(observed_exchange);
   if (record_disagreement(continuous_exchange) || now_ >= exchange_deadline_ ||
       is_page_needlessly_wide()) {
@@ -71,6 +51,7 @@ void Timekeeper::check_declaration(Exchange& exchange) {
       break;
     case DeclarationAction::kWithdrawBound:
       // The monitor keeps the old bound, to date the disproofs that follow.
+      discard_bound();
       start_withdrawal();
       exchange_deadline_ = now_;
       break;
@@ -78,6 +59,7 @@ void Timekeeper::check_declaration(Exchange& exchange) {
       ++earlier_contradiction_count_;
       handle_contradiction();
       discard_bound();
+      estimator_->require_full_quorum();
       withhold_time(ServiceLimit::kContradiction);
       exchange_deadline_ = now_;
       break;

@@ -28,6 +28,7 @@ void Timekeeper::update_page() {
   if (resumed_rate_ && !resumed_rate_->has_expired(now_)) {
     estimate->rate = resumed_rate_->limit_rate(*estimate);
   }
+  is_contradicted_ = false;
   alarms_.clear_alarm(AlarmKind::kContradiction);
   alarms_.clear_alarm(AlarmKind::kCounterDiscontinuity);
   if (!apply_guards(estimate->time)) {
@@ -40,9 +41,10 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
-  if (has_inherited_segment_ && !withdrawal_deadline_ &&
-      is_inherited_segment_better(estimate->bound)) {
-    schedule_update(kUpdateTimeout);
+  if (has_inherited_segment_ &&
+      (withdrawal_deadline_ ? defer_withdrawal(*estimate)
+                            : is_inherited_segment_better(estimate->bound))) {
+    schedule_update(withdrawal_deadline_.value_or(now_ + kUpdateTimeout) - now_);
   } else {
     publish_estimate(*estimate);
   }
@@ -98,9 +100,10 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (has_lasting_answer && resumed_rate_) {
     resumed_rate_->record_lasting_answer(now_);
   }
-  if (has_lasting_answer && now_ >= acquisition_end_ &&
-      estimate.bound.fresh_until >= now_ + kUpdateTimeout) {
-    exchange_deadline_ = now_ + kUpdateInterval;
+  if (has_lasting_answer && now_ >= acquisition_end_) {
+    const Duration fresh_duration = estimate.bound.fresh_until - now_;
+    exchange_deadline_ =
+        now_ + (fresh_duration >= kUpdateTimeout ? kUpdateInterval : fresh_duration / 4);
   }
   if (!has_lasting_answer && find_limit(now_ticks_) == ServiceLimit::kBehindServedTime) {
     alarms_.raise_alarm(AlarmKind::kBehindServedTime,
@@ -123,6 +126,14 @@ void Timekeeper::schedule_update(Duration delay) {
   timer_deadline_ = std::min(timer_deadline_, now_ + delay);
 }
 
+bool Timekeeper::agrees_with_page(const Bound& bound) const {
+  const Reading reading = publisher_.predict_reading(now_ticks_);
+  // The reading is for a later counter value if the segment has not started yet.
+  const UnixTime time{Duration{reading.time_ns} - (scale_.to_counter_time(reading.counter) - now_)};
+  return reading.has_time() && time >= leap_tracker_.to_utc(bound.earliest) &&
+         time <= leap_tracker_.to_utc(bound.latest);
+}
+
 /// After a restart without a saved bound, the old segment knows the rate better than the first
 /// estimates do. It stays while it agrees with `bound` and would be the narrower of the two, or has
 /// the only fresh quorum.
@@ -134,9 +145,7 @@ bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
       to_nanoseconds(bound.latest - bound.earliest) + rate_width_ppb * to_seconds(kUpdateTimeout);
   const bool is_calibrated_and_fresh =
       has_restored_bound_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
-  return !is_calibrated_and_fresh && current.has_time() && future.has_time() &&
-         UnixTime{Duration{current.time_ns}} >= leap_tracker_.to_utc(bound.earliest) &&
-         UnixTime{Duration{current.time_ns}} <= leap_tracker_.to_utc(bound.latest) &&
+  return !is_calibrated_and_fresh && agrees_with_page(bound) && future.has_time() &&
          (static_cast<double>(future.latest_ns - future.earliest_ns) < future_width_ns ||
           (current.status == ClockStatus::kSynchronized && bound.fresh_until < now_));
 }

@@ -54,6 +54,22 @@ TEST(CalibrationTest, DecodesWhatItEncodes) {
   EXPECT_EQ(decode_calibration(encode_example(7)).value(), make_calibration(7));
 }
 
+TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
+  Calibration calibration = make_calibration(7);
+  calibration.is_contradicted = true;
+  calibration.servers[0].holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2},
+                                              true};
+  Bytes bytes;
+  encode_calibration(calibration, bytes);
+  EXPECT_EQ(decode_calibration(bytes).value(), calibration);
+}
+
+TEST(CalibrationTest, ReadsTheVersion3Fixture) {
+  Calibration expected = make_calibration(7);
+  expected.format_version = 3;
+  EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v3")).value(), expected);
+}
+
 TEST(CalibrationTest, ReadsTheVersion2Fixture) {
   const std::string address = "192.0.2.1:123";
   Calibration expected = make_calibration(7);
@@ -86,10 +102,10 @@ TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
 
 TEST(CalibrationTest, NamesAnUnsupportedVersion) {
   Bytes bytes = encode_example(7);
-  bytes[8] = 4;
+  bytes[8] = 5;
   bytes.resize(bytes.size() - 4);
   ByteWriter(bytes).write_number(compute_crc32(bytes));
-  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 4"));
+  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 5"));
 }
 
 TEST(CalibrationStoreTest, KeepsThePreviousGeneration) {

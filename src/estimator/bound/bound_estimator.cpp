@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/field_codec.h"
 #include "estimator/bound/fault_model.h"
 
 namespace curlew {
@@ -48,7 +49,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
   if (!causal) {
     return std::nullopt;
   }
-  is_contradicted_ = false;
+  is_contradicted_ = needs_full_quorum_ = false;
 
   return Bound{.counter = now,
                .earliest = causal->time.low,
@@ -64,26 +65,66 @@ void BoundEstimator::handle_counter_discontinuity() {
   min_counter_send_ = {};
 }
 
+void BoundEstimator::reconfigure(const EstimatorSettings& settings,
+                                 const StateIndexes& state_indexes) {
+  const bool has_same_envelope = settings.envelope == settings_.envelope;
+  settings_ = settings;
+  min_delays_ = select_states(min_delays_, state_indexes, settings.server_count);
+  if (!causal_) {
+    return;
+  }
+  causal_->reconfigure(settings, state_indexes);
+  const std::optional<BoundSnapshot> snapshot = get_snapshot();
+  if (snapshot ? !VoteMap(settings).has_saved_quorum(state_indexes) : !has_same_envelope) {
+    causal_.reset();
+  } else if (!has_same_envelope) {
+    // The servers' limits are relative to integrals of the old envelope.
+    causal_ = CausalBound(settings, *snapshot, causal_->get_mark_expiries());
+  }
+}
+
+bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
+                                 std::span<const std::optional<MinDelays>> min_delays) {
+  if (!get_snapshot()) {
+    return false;
+  }
+  causal_->widen_limits(shifts);
+  for (std::size_t index = 0; index < min_delays.size(); ++index) {
+    if (!min_delays[index]) {
+      causal_->reset_source(index);
+    }
+  }
+  return true;
+}
+
+void BoundEstimator::require_full_quorum() {
+  if (!get_snapshot()) {
+    needs_full_quorum_ = true;
+    causal_.reset();
+  }
+}
+
 bool BoundEstimator::has_state_for(CounterTime counter) const {
   return causal_ && counter - causal_->get_counter() <= kMaxIntegrationStep;
 }
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
-  causal_.emplace(settings_, counter, is_contradicted_ ? kLiarWindow : kFirstRoundTimeout);
+  causal_.emplace(settings_, counter, needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout);
 }
 
 void BoundEstimator::handle_contradiction(CounterTime counter) {
   contradiction_count_ += is_contradicted_ ? 0 : 1;
-  is_contradicted_ = true;
+  is_contradicted_ = needs_full_quorum_ = true;
   min_counter_send_ = counter + kReacquisitionDelay;
   start_acquisition(counter);
 }
 
 void BoundEstimator::save_state(ByteWriter& writer) const {
-  const std::optional<BoundSnapshot> causal = causal_ ? causal_->get_snapshot() : std::nullopt;
+  const std::optional<BoundSnapshot> causal = get_snapshot();
   writer.write_number<std::uint8_t>(causal ? 1 : 0);
   if (causal) {
     write_snapshot(writer, *causal);
+    FieldEncoder{writer}(causal_->get_mark_expiries());
   }
 }
 
@@ -98,12 +139,18 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     return !reader.has_failed();
   }
   const BoundSnapshot causal = read_snapshot(reader);
+  std::vector<CounterTime> mark_expiries;
+  if (context.format_version >= 4) {
+    FieldDecoder{reader}(mark_expiries);
+  }
   if (reader.has_failed()) {
     return false;
   }
   if (context.is_same_boot && causal.counter <= context.now &&
-      VoteMap(settings_).has_saved_quorum(context)) {
-    causal_.emplace(settings_, causal);
+      VoteMap(settings_).has_saved_quorum(context.saved_server_indexes)) {
+    causal_.emplace(
+        settings_, causal,
+        select_states(mark_expiries, context.saved_server_indexes, settings_.server_count));
   }
   return true;
 }

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "estimator/bound/causal_bound.h"
 #include "estimator/estimator.h"
@@ -13,7 +14,8 @@ namespace curlew {
 /// estimate. Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
 class BoundEstimator {
  public:
-  explicit BoundEstimator(const EstimatorSettings& settings) : settings_(settings) {}
+  explicit BoundEstimator(const EstimatorSettings& settings)
+      : settings_(settings), min_delays_(settings.server_count) {}
 
   void add_exchange(const Exchange& exchange);
 
@@ -27,6 +29,16 @@ class BoundEstimator {
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
   /// counter's frequency, and the nominal limits suffice for a bound from one round of replies.
   void handle_counter_discontinuity();
+
+  /// The bound is discarded unless more of its votes remain than may lie.
+  void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
+
+  /// Moves the ends outward by `shifts`, and discards the limits of the servers without
+  /// `min_delays`. Returns false if there is no bound.
+  [[nodiscard]] bool widen_bound(const Interval<Duration>& shifts,
+                                 std::span<const std::optional<MinDelays>> min_delays);
+
+  void require_full_quorum();
 
   void save_state(ByteWriter& writer) const;
 
@@ -48,17 +60,22 @@ class BoundEstimator {
  private:
   /// Whether causal_ exists and is recent enough to be evaluated at `counter`.
   [[nodiscard]] bool has_state_for(CounterTime counter) const;
+  [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
+    return causal_ ? causal_->get_snapshot() : std::nullopt;
+  }
   void start_acquisition(CounterTime counter);
   void handle_contradiction(CounterTime counter);
 
   EstimatorSettings settings_;
   /// Of each server's last exchange.
-  std::array<MinDelays, kMaxServerCount> min_delays_;
+  std::vector<MinDelays> min_delays_;
   /// Unset until the first counter value is known.
   std::optional<CausalBound> causal_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
   bool is_contradicted_ = false;
+  /// Until the next bound.
+  bool needs_full_quorum_ = false;
   std::uint64_t contradiction_count_ = 0;
 };
 

@@ -16,13 +16,40 @@ CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime counter,
     : votes_(settings),
       integrator_(settings.envelope, counter),
       sources_(settings.server_count),
+      verdicts_(settings.server_count),
       full_quorum_timeout_(full_quorum_timeout) {}
 
-CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot)
+CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot,
+                         std::span<const CounterTime> mark_expiries)
     : CausalBound(settings, snapshot.counter, Duration{}) {
   time_ = snapshot.time;
   integrator_.reset_drift(snapshot.drift);
   history_.add_bound(snapshot.counter, snapshot.time);
+  std::ranges::transform(mark_expiries, sources_.begin(),
+                         [](CounterTime expiry) { return CausalSource(expiry); });
+}
+
+void CausalBound::reconfigure(const EstimatorSettings& settings,
+                              const StateIndexes& state_indexes) {
+  votes_ = VoteMap(settings);
+  sources_ = select_states(sources_, state_indexes, settings.server_count);
+  verdicts_ = select_states(verdicts_, state_indexes, settings.server_count);
+  // The next vote decides.
+  is_agreeing_ = {};
+}
+
+void CausalBound::widen_limits(const Interval<Duration>& shifts) {
+  // The drift limits come from pairs of bounds, which are usually at least this far apart.
+  constexpr double kMinDriftSpanS = 20;
+  time_ = time_->advance_by(shifts);
+  history_.widen_bounds(shifts);
+  integrator_.widen_limits(shifts, to_nanoseconds(shifts.get_width()) / kMinDriftSpanS);
+}
+
+std::vector<CounterTime> CausalBound::get_mark_expiries() const {
+  std::vector<CounterTime> expiries(sources_.size());
+  std::ranges::transform(sources_, expiries.begin(), &CausalSource::get_mark_expiry);
+  return expiries;
 }
 
 bool CausalBound::add_exchange(const Exchange& exchange) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "estimator/bound/bound_history.h"
@@ -19,8 +20,23 @@ class CausalBound {
   /// `full_quorum_timeout` after the first exchange, one more than the tolerated liars is enough.
   CausalBound(const EstimatorSettings& settings, CounterTime counter, Duration full_quorum_timeout);
 
-  /// Resumes from `snapshot`.
-  CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot);
+  /// Resumes from `snapshot`, and from a result of get_mark_expiries() for the same servers.
+  CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot,
+              std::span<const CounterTime> mark_expiries);
+
+  /// Applies the servers and the votes of `settings`, but not its envelope.
+  void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
+
+  /// Moves the ends of every earlier bound outward by `shifts`. Requires a snapshot.
+  void widen_limits(const Interval<Duration>& shifts);
+
+  /// Forgets the server's exchanges, but not that they contradicted each other.
+  void reset_source(std::size_t server_index) {
+    sources_[server_index] = CausalSource(sources_[server_index].get_mark_expiry());
+  }
+
+  /// Returns, for each server, the counter value until which it is marked.
+  [[nodiscard]] std::vector<CounterTime> get_mark_expiries() const;
 
   /// Returns false if more servers have contradicted themselves than may lie.
   [[nodiscard]] bool add_exchange(const Exchange& exchange);
@@ -73,7 +89,7 @@ class CausalBound {
   DriftIntegrator integrator_;
   std::optional<TimeInterval> time_;
   std::vector<CausalSource> sources_;
-  std::array<SourceVerdict, kMaxServerCount> verdicts_{};
+  std::vector<SourceVerdict> verdicts_;
   /// Whether each server's interval overlapped the last bound.
   std::array<bool, kMaxServerCount> is_agreeing_{};
   Duration full_quorum_timeout_;

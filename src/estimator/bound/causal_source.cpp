@@ -17,11 +17,14 @@ void CausalSource::record_width(Duration width) {
 
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
   const CounterTime counter = exchange.counter_receive;
-  // The upper clamp keeps one outage from being read as a long poll interval, and the lower one a
-  // pair of requests from being read as a short one.
-  poll_interval_ = std::clamp(counter - last_counter_,
-                              std::max(kMinPollInterval, poll_interval_ - poll_interval_ / 16),
-                              2 * poll_interval_);
+  // Without a schedule, the upper clamp keeps one outage from being read as a long poll interval,
+  // and the lower one a pair of requests from being read as a short one.
+  poll_interval_ =
+      exchange.poll_interval > Duration::zero()
+          ? exchange.poll_interval
+          : std::clamp(counter - last_counter_,
+                       std::max(kMinPollInterval, poll_interval_ - poll_interval_ / 16),
+                       std::max(kMinPollInterval, 2 * poll_interval_));
   last_counter_ = counter;
 
   const Interval<Duration> integral = integrator.get_integral(counter);

@@ -12,6 +12,9 @@ namespace curlew {
 /// Every call takes the same integrator.
 class CausalSource {
  public:
+  CausalSource() = default;
+  explicit CausalSource(CounterTime mark_expiry) : mark_expiry_(mark_expiry) {}
+
   /// An exchange that contradicts the stored limits replaces them and marks the server.
   void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator);
 
@@ -39,6 +42,7 @@ class CausalSource {
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
+  [[nodiscard]] CounterTime get_mark_expiry() const { return mark_expiry_; }
 
   /// Whether the server has recently withdrawn a limit, or contradicted one.
   [[nodiscard]] bool has_retracted(CounterTime counter) const {

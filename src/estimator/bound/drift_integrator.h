@@ -43,6 +43,13 @@ class DriftIntegrator {
   /// Replaces the drift limits and discards what earlier limits implied about the baseline.
   void reset_drift(const DriftInterval& drift);
 
+  /// Widens the drift limits by `drift_margin`, and all earlier normalized limits by `shifts`.
+  void widen_limits(const Interval<Duration>& shifts, double drift_margin) {
+    integral_ = integral_.advance_by(shifts);
+    drift_ = drift_.widen_by(drift_margin);
+    baseline_ = baseline_.widen_by(drift_margin);
+  }
+
   /// Returns the lower and upper integrals at `counter`, which may precede get_counter().
   [[nodiscard]] Interval<Duration> get_integral(CounterTime counter) const {
     return integral_.advance_by(get_increment(counter));

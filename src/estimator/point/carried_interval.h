@@ -38,6 +38,27 @@ class CarriedInterval {
   /// Returns the limits at `time_s`, relative to the local clock.
   [[nodiscard]] CarriedLimits get_limits(double time_s) const;
 
+  /// Applies other settings. get_paths() must then get an element for each server.
+  void set_assumptions(const VoteMap& votes, double max_curvature_ppm_per_s) {
+    const CarriedInterval other(votes, max_curvature_ppm_per_s);
+    votes_ = other.votes_;
+    max_curvature_ppm_per_s_ = other.max_curvature_ppm_per_s_;
+  }
+
+  /// Allows for errors of `margins_us` in every earlier proof.
+  void widen_limits(const OffsetLimits& margins_us) {
+    for (const std::size_t end : kDirections) {
+      proofs_us_[end] += margins_us[end];
+    }
+    for (std::size_t index = 0; index < limits_.size(); ++index) {
+      limits_[index].voted_us += margins_us[index % 2];
+      limits_[index].proved_us += margins_us[index % 2];
+    }
+    for (CarriedPath& path : paths_) {
+      path.widen_limits(margins_us);
+    }
+  }
+
   /// A path that is replaced with a new one starts from the voted limits.
   [[nodiscard]] std::vector<CarriedPath>& get_paths() { return paths_; }
 

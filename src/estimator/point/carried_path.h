@@ -63,6 +63,12 @@ class CarriedPath {
   /// explains, as a lie can leave it.
   void follow_vote(std::size_t index, double valid_us, double majority_us);
 
+  void widen_limits(const OffsetLimits& margins_us) {
+    for (std::size_t index = 0; index < limits_.size(); ++index) {
+      limits_[index].shown_us += margins_us[index % 2];
+    }
+  }
+
   [[nodiscard]] double get_shown_limit_us(std::size_t index) const {
     return limits_[index].shown_us;
   }

@@ -31,15 +31,19 @@ struct LocalClock::WeightedResidual {
   }
 };
 
-// As in CarriedInterval: a minority of paths that ramp must not move the clock, even if the
-// operator tolerates no liar.
 LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
                        std::vector<PathLevels> paths, const Trajectory& trajectory,
                        double slope_error_ppm)
-    : parameters_(&parameters),
-      votes_(votes.tolerate_liars(get_tolerated_liar_count(votes.get_vote_count()))),
-      paths_(std::move(paths)),
-      filter_(parameters, trajectory, slope_error_ppm) {}
+    : parameters_(&parameters), votes_(votes), filter_(parameters, trajectory, slope_error_ppm) {
+  set_paths(votes, std::move(paths));
+}
+
+// As in CarriedInterval: a minority of paths that ramp must not move the clock, even if the
+// operator tolerates no liar.
+void LocalClock::set_paths(const VoteMap& votes, std::vector<PathLevels> paths) {
+  votes_ = votes.tolerate_liars(get_tolerated_liar_count(votes.get_vote_count()));
+  paths_ = std::move(paths);
+}
 
 double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s,
                               double baseline_slope_ppm, std::span<const double> server_errors_us) {

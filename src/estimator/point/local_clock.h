@@ -42,6 +42,9 @@ class LocalClock {
   LocalClock(const Parameters& parameters, const VoteMap& votes, std::vector<PathLevels> paths,
              const Trajectory& trajectory, double slope_error_ppm);
 
+  /// Replaces the servers, and continues the trajectory.
+  void set_paths(const VoteMap& votes, std::vector<PathLevels> paths);
+
   /// Fits one of `blocks` for each path, which are measured with get_trajectory() and end at
   /// `time_s`. Returns how far that advanced the clock at their time.
   double fit_blocks(std::span<const RecentBlock> blocks, double time_s, double baseline_slope_ppm,

@@ -114,6 +114,7 @@ void PointEstimator::close_block() {
   offset_us_ =
       find_offset(histories_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
           .value;
+  update_supported_limits();
 }
 
 UncertainValue PointEstimator::find_offset(std::span<const PathHistory> histories,

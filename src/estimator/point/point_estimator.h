@@ -35,6 +35,13 @@ class PointEstimator {
   /// Also permits a jump of the rate, because the counter may have a new frequency.
   void handle_counter_discontinuity();
 
+  void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
+
+  /// Widens the carried interval by how much less the servers with `min_delays` prove than all
+  /// servers did at the last block. Returns those margins, which may be infinite.
+  [[nodiscard]] OffsetLimits widen_limits(std::span<const std::optional<MinDelays>> min_delays,
+                                          CounterTime now);
+
   void save_state(ByteWriter& writer) const;
 
   /// The estimator must be discarded if `reader` has failed afterwards.
@@ -78,6 +85,14 @@ class PointEstimator {
     std::optional<Bound> bound;
   };
 
+  /// Moves the saved members that have an element for each server. `time_s` is that of the clock.
+  void select_paths(const StateIndexes& state_indexes, double time_s);
+  /// Votes on the limits that the stored exchanges prove. A server for which
+  /// `get_min_delays(index)` returns std::nullopt is silent.
+  [[nodiscard]] OffsetLimits find_supported_limits(const auto& get_min_delays) const;
+  void update_supported_limits();
+  void save_first_exchanges(ByteWriter& writer) const;
+  void restore_first_exchanges(ByteReader& reader, const RestoreContext& context);
   void add_first_exchange(const Exchange& exchange);
   void track_exchange(const Exchange& exchange);
   void close_block();
@@ -136,6 +151,8 @@ class PointEstimator {
   std::vector<PathOffset> offsets_;
   /// True time minus the local clock.
   double offset_us_ = 0;
+  /// The limits of that offset by the stored exchanges at the last block.
+  OffsetLimits supported_limits_us_{};
   /// The limits of that offset by the latest bound, and the time of that bound.
   OffsetRange range_;
   /// The limits of the clock's slope by that bound.

@@ -1,5 +1,6 @@
 // The point estimator's part of the calibration. docs/reference/estimate.md specifies the bytes.
 
+#include <algorithm>
 #include <cmath>
 #include <concepts>
 #include <cstdint>
@@ -33,20 +34,23 @@ struct SavedEstimateFormat : FixedWidthFormat {
   }
 };
 
-/// Returns an element of `saved` for each configured server, or a new one for a new server.
-template <typename Value>
-std::vector<Value> select_saved(const std::vector<Value>& saved, const RestoreContext& context,
-                                std::size_t server_count) {
-  std::vector<Value> values(server_count);
-  for (std::size_t index = 0; index < std::min(server_count, context.saved_server_indexes.size());
-       ++index) {
-    if (const auto saved_index = context.saved_server_indexes[index];
-        saved_index && *saved_index < saved.size()) {
-      values[index] = saved[*saved_index];
-    }
-  }
-  return values;
+/// One of the exchanges of an unfinished acquisition.
+struct SavedExchange {
+  Exchange exchange;
+};
+
+void visit_fields(MaybeConst<SavedExchange> auto& saved, auto& visitor) {
+  auto& exchange = saved.exchange;
+  visitor(exchange.counter_send, exchange.server_receive, exchange.server_transmit,
+          exchange.counter_receive, exchange.root_distance);
 }
+
+/// By server, oldest first.
+using SavedExchanges = std::vector<std::vector<SavedExchange>>;
+
+struct SavedExchangeFormat : FixedWidthFormat {
+  static constexpr std::size_t kMaxElementCount = 128;
+};
 
 }  // namespace
 
@@ -58,8 +62,46 @@ void PointEstimator::save_state(ByteWriter& writer) const {
     encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
             drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_,
             carried_, clock_.get_trajectory().slope_ppm,
-            clock_.get_filter().get_slope_variance_ppm2());
+            clock_.get_filter().get_slope_variance_ppm2(), supported_limits_us_[kForward],
+            supported_limits_us_[kReverse]);
   }
+  save_first_exchanges(writer);
+}
+
+void PointEstimator::save_first_exchanges(ByteWriter& writer) const {
+  SavedExchanges saved(first_exchanges_.empty() ? 0 : histories_.size());
+  for (const FirstExchange& first : first_exchanges_) {
+    std::vector<SavedExchange>& exchanges = saved[first.exchange.server_index];
+    if (exchanges.size() == SavedExchangeFormat::kMaxElementCount) {
+      // Dropping every second exchange keeps their span.
+      for (std::size_t index = 0; 2 * index < exchanges.size(); ++index) {
+        exchanges[index] = exchanges[2 * index];
+      }
+      exchanges.resize(exchanges.size() / 2);
+    }
+    exchanges.push_back({first.exchange});
+  }
+  FieldEncoder<SavedExchangeFormat>{writer}(saved);
+}
+
+void PointEstimator::restore_first_exchanges(ByteReader& reader, const RestoreContext& context) {
+  SavedExchanges saved;
+  FieldDecoder<SavedExchangeFormat>{reader}(saved);
+  saved = select_states(saved, context.saved_server_indexes, votes_.get_server_count());
+  for (std::size_t index = 0; index < saved.size(); ++index) {
+    for (auto [exchange] : saved[index]) {
+      exchange.server_index = index;
+      reader.require_valid(exchange.is_in_range());
+      if (!reader.has_failed() && context.is_same_boot && exchange.counter_receive <= context.now &&
+          to_seconds(context.now - exchange.counter_receive) <= kMaxGapS) {
+        first_exchanges_.push_back({exchange});
+      }
+    }
+  }
+  std::ranges::stable_sort(first_exchanges_, {}, [](const FirstExchange& first) {
+    return first.exchange.counter_receive;
+  });
+  unfitted_count_ = first_exchanges_.size();
 }
 
 void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
@@ -90,6 +132,13 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
       carried_.get_paths().clear();
       decoder(carried_, fitted_slope_ppm, slope_variance_ppm2);
     }
+    supported_limits_us_ = {offset_us_, -offset_us_};
+    if (context.format_version >= 4) {
+      decoder(supported_limits_us_[kForward], supported_limits_us_[kReverse]);
+    }
+  }
+  if (context.format_version >= 4) {
+    restore_first_exchanges(reader, context);
   }
   const Baseline baseline = baseline_.value_or(Baseline{});
   reader.require_valid(
@@ -100,12 +149,9 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   }
   const std::size_t server_count = histories_.size();
   origin_ = origin;
-  offsets_ = select_saved(offsets, context, server_count);
-  histories_ = select_saved(histories, context, server_count);
-  carried_.get_paths() = select_saved(carried_.get_paths(), context, server_count);
-  if (!votes_.has_saved_quorum(context)) {
-    carried_ = CarriedInterval(votes_, max_curvature_ppm_per_s_, trajectory.time_s);
-  }
+  offsets_ = std::move(offsets);
+  histories_ = std::move(histories);
+  select_paths(context.saved_server_indexes, trajectory.time_s);
   // The first block has its full length, so the first answers have the saved rate.
   block_start_s_ = origin.get_time_s(context.now);
   block_end_s_ = trajectory.time_s;
@@ -115,7 +161,8 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   Trajectory resumed = trajectory;
   resumed.slope_ppm =
       is_tracking_ && context.format_version >= 3 ? fitted_slope_ppm : trajectory.slope_ppm;
-  clock_ = LocalClock(*parameters_, votes_, select_saved(paths, context, server_count), resumed,
+  clock_ = LocalClock(*parameters_, votes_,
+                      select_states(paths, context.saved_server_indexes, server_count), resumed,
                       std::max(kSavedSlopeErrorPpm, std::sqrt(std::abs(slope_variance_ppm2))));
   // Another boot may have calibrated the counter differently, so its rate error stays the nominal
   // one.

@@ -9,6 +9,7 @@
 #include "estimator/exchange.h"
 #include "estimator/point/parameters.h"
 #include "estimator/point/sample.h"
+#include "estimator/state_indexes.h"
 
 namespace curlew::point {
 
@@ -33,6 +34,11 @@ class ServerErrors {
           to_seconds(exchange.counter_receive - *previous) / parameters_->server_error_rise_s;
       error_us += std::clamp(gain, 0.0, 1.0) * (advertised_us - error_us);
     }
+  }
+
+  void select_servers(const StateIndexes& state_indexes) {
+    counters_ = select_states(counters_, state_indexes, state_indexes.size());
+    errors_us_ = select_states(errors_us_, state_indexes, state_indexes.size());
   }
 
   /// Returns the errors by server index. A server without exchanges has none.

@@ -3,19 +3,15 @@
 #include <algorithm>
 #include <bitset>
 #include <cstddef>
-#include <optional>
 #include <vector>
 
 #include "estimator/exchange.h"
+#include "estimator/state_indexes.h"
 
 namespace curlew {
 
 /// One bit for each server index.
 using ServerMask = std::bitset<kMaxServerCount>;
-
-/// For each configured server, the index of its state in an earlier estimator; unset if it has
-/// none.
-using StateIndexes = std::vector<std::optional<std::size_t>>;
 
 /// Maps servers to votes. The servers of one vote are one fault domain.
 struct VoteTable {

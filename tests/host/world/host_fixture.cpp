@@ -33,10 +33,15 @@ void HostFixture::kill_host() {
   pending_save_.reset();
 }
 
+void HostFixture::delete_runtime_files() {
+  *page = {};
+  settings.distrust_record.clear();
+}
+
 void HostFixture::reboot_machine(Duration downtime) {
   kill_host();
   disk.lose_power();
-  *page = {};
+  delete_runtime_files();
   boot_time_ = true_time += downtime;
   settings.counter_identity.boot_id += "+";
 }

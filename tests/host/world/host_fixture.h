@@ -48,6 +48,7 @@ class HostFixture : public testing::Test, public HostActions {
   /// Starts the daemon, on the existing page and disk.
   virtual void start_host();
   void kill_host();
+  void delete_runtime_files();
   /// Kills the host and lets `downtime` pass. The page and unsynced writes are lost.
   void reboot_machine(Duration downtime);
   /// Starts the host and runs until it has learned and saved its rate.
@@ -73,6 +74,9 @@ class HostFixture : public testing::Test, public HostActions {
 
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override { pending_save_ = encoded_calibration; }
+  void write_distrust_record(ByteView record) override {
+    settings.distrust_record.assign(record.begin(), record.end());
+  }
   void handle_alarm(const Alarm& alarm) override { alarms.push_back(alarm); }
   /// Called with each periodic read of the clock.
   virtual void handle_probe(const Reading& /*reading*/) {}

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/byte_stream.h"
+
+namespace curlew {
+
+/// Keeps the record of HostActions::write_distrust_record() beside the clock page, where it
+/// outlasts the process.
+class DistrustFile {
+ public:
+  /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
+  explicit DistrustFile(const std::filesystem::path& runtime_directory);
+
+  [[nodiscard]] const Bytes& get_record() const { return record_; }
+
+  void set_record(ByteView record);
+
+  /// Also restores a deleted file. A failure leaves the previous record.
+  void write_file() const;
+
+ private:
+  std::filesystem::path path_;
+  Bytes record_;
+};
+
+}  // namespace curlew

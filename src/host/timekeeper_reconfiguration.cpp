@@ -1,0 +1,109 @@
+// The members of Timekeeper that apply settings, and end answers that rest on earlier ones.
+
+#include <algorithm>
+#include <cmath>
+
+#include "host/timekeeper.h"
+
+namespace curlew {
+namespace {
+
+/// In this time, each reachable server answers in two rounds of a burst.
+constexpr Duration kReplacementTimeout = std::chrono::milliseconds{200};
+
+}  // namespace
+
+EstimatorSettings Timekeeper::make_estimator_settings(const HostSettings& settings) const {
+  EstimatorSettings estimator_settings{.server_count = settings.servers.size(),
+                                       .envelope = settings.envelope,
+                                       .use_route_floors = settings.use_route_floors,
+                                       .tolerated_liars = votes_.liar_count,
+                                       .vote_indexes = votes_.vote_indexes};
+  estimator_settings.envelope.max_nominal_error.ppb += std::abs(publisher_.to_page_rate({}).ppb);
+  return estimator_settings;
+}
+
+void Timekeeper::create_estimator(const HostSettings& settings) {
+  EstimatorSettings estimator_settings = make_estimator_settings(settings);
+  estimator_ = settings.estimator_factory(estimator_settings);
+  declaration_monitor_ = DeclarationMonitor(std::move(estimator_settings));
+}
+
+void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& votes,
+                             const StateIndexes& state_indexes) {
+  check_contradictions(estimator_->get_diagnostics(now_));
+  votes_ = votes;
+  if (EstimatorSettings estimator_settings = make_estimator_settings(settings);
+      estimator_->reconfigure(estimator_settings, state_indexes)) {
+    declaration_monitor_.reconfigure(std::move(estimator_settings), state_indexes);
+  } else {
+    earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);
+    create_estimator(settings);
+  }
+  has_restored_bound_ = has_bound();
+  if (!has_restored_bound_) {
+    declaration_monitor_.forget_proved_bound();
+  }
+
+  leap_tracker_.reset_votes(votes_);
+  disagreeing_servers_.reset();
+  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  acquisition_end_ = now_ + kAcquisitionDuration;
+  if (published_estimate_) {
+    exchange_deadline_ = now_;
+  }
+}
+
+void Timekeeper::withdraw_bound() {
+  declaration_monitor_.forget_proved_bound();
+  discard_bound();
+  start_withdrawal();
+}
+
+void Timekeeper::widen_bound(ServerMask corrected_servers) {
+  std::vector<std::optional<MinDelays>> min_delays(votes_.vote_indexes.size());
+  for (std::size_t index = 0; index < min_delays.size(); ++index) {
+    if (!corrected_servers[index]) {
+      min_delays[index] = declaration_monitor_.get_usable_delays(index);
+    }
+  }
+  if (estimator_->widen_bound(min_delays, now_)) {
+    declaration_monitor_.forget_proved_bound();
+    start_withdrawal();
+  } else {
+    withdraw_bound();
+  }
+}
+
+void Timekeeper::withdraw_carried_answers() {
+  if ((publisher_.get_segment().flags & kRouteCompensatedFlag) != 0) {
+    start_withdrawal();
+  }
+}
+
+void Timekeeper::start_withdrawal() {
+  has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  withdrawal_deadline_ =
+      std::min(withdrawal_deadline_.value_or(CounterTime::max()), now_ + kUpdateTimeout);
+  schedule_update(*withdrawal_deadline_ - now_);
+  if (published_estimate_) {
+    exchange_deadline_ = now_;
+  }
+}
+
+/// Returns whether the withdrawn segment stays for further replies, because `estimate` agrees with
+/// it and is not yet fresh or not yet narrow enough to serve.
+bool Timekeeper::defer_withdrawal(const Estimate& estimate) {
+  const Bound& bound = estimate.bound;
+  const double max_error_ns =
+      to_nanoseconds(std::max(estimate.time - bound.earliest, bound.latest - estimate.time)) +
+      (bound.max_rate.ppb - bound.min_rate.ppb) / 2 * to_seconds(kReplacementTimeout);
+  if (now_ >= *withdrawal_deadline_ || !agrees_with_page(bound) ||
+      (bound.fresh_until >= now_ && max_error_ns <= kMaxBoundNs)) {
+    return false;
+  }
+  withdrawal_deadline_ = std::min(*withdrawal_deadline_, now_ + kReplacementTimeout);
+  return true;
+}
+
+}  // namespace curlew
