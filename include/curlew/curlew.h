@@ -76,7 +76,7 @@ CURLEW_EXPORT int curlew_create_converter(curlew_clock* clock, curlew_converter*
 CURLEW_EXPORT void curlew_close_converter(curlew_converter* converter);
 
 /* Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between two
- * conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 15% of the
+ * conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 30% of the
  * time to the nearest conversion. */
 CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t max_slew_ppm);
 

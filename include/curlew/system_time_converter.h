@@ -22,7 +22,7 @@ class CURLEW_EXPORT SystemTimeConverter {
   ~SystemTimeConverter();
 
   /// Declares that the system clock's frequency stays within `max_slew_ppm` of a constant between
-  /// two conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 15%
+  /// two conversions. Without it, an interval covers the kernel's fastest slew, and so grows by 30%
   /// of the time to the nearest conversion.
   void declare_max_slew(std::uint32_t max_slew_ppm) noexcept;
 

@@ -60,10 +60,14 @@ struct ClockSample {
   bool operator==(const ClockSample&) const = default;
 };
 
-/// The kernel slews by up to 10% through the tick length, or 12.5% in its phase-locked loop. A
-/// nanosecond of the system clock then differs from a nominal one by less than this fraction.
-inline constexpr double kMaxSlewFraction = 0.15;
-/// The largest declared limit on slews that is tighter than the kernel's own.
+/// The kernel's slews add up: 10% through the tick length, 12.5% in its phase-locked loop, and 500
+/// ppm each as a frequency and through adjtime(). At 22.6% slow, a nanosecond of the system clock
+/// is 29.2% longer than a nominal one. This limit on the difference also covers the counter's
+/// error.
+inline constexpr double kMaxSlewFraction = 0.30;
+/// A clock that runs fast shortens its nanosecond by less than a slow one lengthens it.
+inline constexpr double kMaxShorteningFraction = kMaxSlewFraction / (1 + 2 * kMaxSlewFraction);
+/// A declared limit on slews from this value on is treated as the kernel's own.
 inline constexpr std::uint32_t kMaxSlewPpm = 150'000;
 
 /// How far a range is extended toward earlier and later counter values.

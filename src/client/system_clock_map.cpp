@@ -9,7 +9,7 @@ namespace {
 /// The spacing of the samples that are kept. Under a tight declaration, it suffices to measure a
 /// rate. Otherwise the margin is proportional to the spacing.
 constexpr std::int64_t kSparseSpacingNs = 1'000'000;
-constexpr std::int64_t kDenseSpacingNs = 50'000;
+constexpr std::int64_t kDenseSpacingNs = 50'000;  // 10 s of samples take 8 MB.
 constexpr std::uint32_t kMaxSparseSlewPpm = 1'000;
 /// The intervals on each side of an event that show how steady the system clock's frequency is.
 constexpr std::size_t kNeighborCount = 4;
@@ -56,9 +56,10 @@ bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_re
   }
   const std::int64_t spacing_ns =
       max_slew_ppm_.value_or(kUndeclared) <= kMaxSparseSlewPpm ? kSparseSpacingNs : kDenseSpacingNs;
+  // An interval below the spacing stays only if the mean of it and the next one is not below it.
   if (run.samples.size() > 1 &&
       previous.system_time_ns - run.samples.end()[-2].system_time_ns < spacing_ns &&
-      sample.system_time_ns - previous.system_time_ns < spacing_ns) {
+      sample.system_time_ns - run.samples.end()[-2].system_time_ns < 2 * spacing_ns) {
     sample.max_slew_ppm = std::max(sample.max_slew_ppm, run.samples.back().max_slew_ppm);
     run.samples.back() = sample;
   } else {
@@ -120,8 +121,8 @@ std::optional<SampleInterval> SystemClockMap::find_interval(std::int64_t time_ns
   SampleInterval interval = make_interval(*run, after - run->samples.begin());
   interval.min_time_ns = std::max(min_time_ns, std::min(time_ns, interval.start_time_ns + 1));
   interval.max_time_ns = std::min(max_time_ns, interval.end_time_ns);
-  interval.resolution_ticks = static_cast<std::uint64_t>(
-      std::ceil(resolution_ns * nominal_ticks_per_ns_ * (1 + kMaxSlewFraction)));
+  interval.resolution_ticks =
+      static_cast<std::uint64_t>(std::ceil(resolution_ns * interval.max_ticks_per_ns));
   return interval;
 }
 
@@ -129,12 +130,14 @@ SampleInterval SystemClockMap::make_interval(const Run& run, std::size_t after_i
   const DeclaredSample& before = run.samples[after_index - 1];
   const DeclaredSample& after = run.samples[after_index];
   const double ticks_per_ns = get_elapsed_ticks(before, after) / get_elapsed_ns(before, after);
+  const double mean_rate_error = std::abs(ticks_per_ns - nominal_ticks_per_ns_);
   SampleInterval interval{
       .start_time_ns = before.system_time_ns,
       .end_time_ns = after.system_time_ns,
       .locator = {before.get_system_reading(), after.get_system_reading(), ticks_per_ns},
-      .max_rate_error =
-          kMaxSlewFraction * nominal_ticks_per_ns_ + std::abs(ticks_per_ns - nominal_ticks_per_ns_),
+      .max_rate_excess = kMaxSlewFraction * nominal_ticks_per_ns_ + mean_rate_error,
+      .max_rate_deficit = kMaxShorteningFraction * nominal_ticks_per_ns_ + mean_rate_error,
+      .max_ticks_per_ns = (1 + kMaxSlewFraction) * nominal_ticks_per_ns_,
       .bracket_ticks = sum_bracket_ticks(before, after)};
   const std::uint32_t max_slew_ppm =
       max_slew_ppm_.value_or(std::max(before.max_slew_ppm, after.max_slew_ppm));
@@ -142,6 +145,10 @@ SampleInterval SystemClockMap::make_interval(const Run& run, std::size_t after_i
     const double slew_fraction = max_slew_ppm * 1e-6;
     interval.declared_rate_variation = slew_fraction / (1 - slew_fraction) * nominal_ticks_per_ns_ +
                                        measure_rate_variation(run, after_index, ticks_per_ns);
+    // The mean may be at one end of the declared range, and the rate at the other.
+    interval.max_ticks_per_ns = std::min(
+        interval.max_ticks_per_ns, (1 + 2 * kMaxFrequencyCorrection) * nominal_ticks_per_ns_ +
+                                       mean_rate_error + 2 * *interval.declared_rate_variation);
   }
   return interval;
 }

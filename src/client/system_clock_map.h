@@ -35,10 +35,12 @@ struct SampleInterval {
   std::int64_t start_time_ns = 0;
   std::int64_t end_time_ns = 0;
   EventLocator locator;
-  /// Two limits on the difference of the rate from its mean, in ticks per nanosecond: the kernel's
-  /// and the declared one.
-  double max_rate_error = 0;
+  /// Limits on the difference of the rate from its mean, in ticks per nanosecond: the kernel's, for
+  /// a slow and for a fast system clock, and the declared one.
+  double max_rate_excess = 0;
+  double max_rate_deficit = 0;
   std::optional<double> declared_rate_variation;
+  double max_ticks_per_ns = 0;
   /// The samples' brackets hide a step of up to their width.
   double bracket_ticks = 0;
   std::uint64_t resolution_ticks = 0;
@@ -51,11 +53,13 @@ struct SampleInterval {
   [[nodiscard]] CounterRange locate_time(std::int64_t time_ns) const {
     const auto since_ns = static_cast<double>(time_ns - start_time_ns);
     const auto until_ns = static_cast<double>(end_time_ns - time_ns);
-    const double margin_ticks =
-        bracket_ticks +
-        std::min(max_rate_error * std::min(since_ns, until_ns),
-                 declared_rate_variation.value_or(max_rate_error) * std::max(since_ns, until_ns));
-    const CounterRange range = locator.locate_event(time_ns, {margin_ticks, margin_ticks});
+    const double declared_ticks =
+        declared_rate_variation.value_or(max_rate_excess) * std::max(since_ns, until_ns);
+    const CounterRange range = locator.locate_event(
+        time_ns, {bracket_ticks + std::min({max_rate_deficit * since_ns, max_rate_excess * until_ns,
+                                            declared_ticks}),
+                  bracket_ticks + std::min({max_rate_excess * since_ns, max_rate_deficit * until_ns,
+                                            declared_ticks})});
     return {range.earliest, range.latest + resolution_ticks};
   }
 };

@@ -15,8 +15,6 @@ namespace {
 // The system clock's lasting frequency error relative to the counter: the kernel's 500 ppm, and
 // 500 ppm for the counter's nominal frequency.
 constexpr double kMaxRelativeRate = 1e-3;
-// A clock that runs fast shortens its nanosecond by less than a slow one lengthens it.
-constexpr double kMaxShorteningFraction = kMaxSlewFraction / (1 + 2 * kMaxSlewFraction);
 
 }  // namespace
 
@@ -69,7 +67,8 @@ CounterRange convert_kernel_time(UnixTime kernel_time, const ClockReading& befor
   }
   // The frequency may change from one end of the declared range to the other.
   const double declared_fraction = kMaxRelativeRate + 2e-6 * max_slew_ppm.value_or(kMaxSlewPpm);
-  const double lengthening = std::min(declared_fraction, kMaxSlewFraction);
+  const double lengthening =
+      std::min(declared_fraction / (1 - declared_fraction), kMaxSlewFraction);
   const double shortening = std::min(declared_fraction, kMaxShorteningFraction);
   const double ticks_since = static_cast<double>(std::abs(time_ns - before.value)) * ticks_per_ns;
   const double ticks_until = static_cast<double>(std::abs(after.value - time_ns)) * ticks_per_ns;

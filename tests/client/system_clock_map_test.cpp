@@ -1,6 +1,7 @@
 #include "client/system_clock_map.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <poll.h>
 #include <sys/timerfd.h>
 
@@ -133,7 +134,8 @@ TEST_F(SystemClockMapTest, RecentEventIsNarrowAfterAnHourWithoutSamples) {
   const Event event = advance_time(3'600e9);
   advance_time(50'000);
   take_sample();
-  EXPECT_LT(measure_range_ns(event).value(), 17'000);
+  // The kernel's limits, 29.2% and 18.4% of 50 us, need 23.8 us.
+  EXPECT_LT(measure_range_ns(event).value(), 25'000);
 }
 
 TEST_F(SystemClockMapTest, HoldsEveryEventUnderSlewsThatStartAndEndAtAnyTime) {
@@ -185,6 +187,34 @@ TEST_F(SystemClockMapTest, HoldsAnEventBetweenTwoSlewsThatCancel) {
       EXPECT_TRUE(measure_range_ns(event));
     }
   }
+}
+
+TEST_F(SystemClockMapTest, HoldsAnEventBetweenTheKernelsFastestOppositeSlews) {
+  for (const double first_slew_rate : {-0.226, 0.226}) {
+    for (const double first_duration_ns : {1e4, 1e6, 1.9e6}) {
+      map = SystemClockMap(2'500'000'000);
+      run_intervals(10, 2e6);
+      slew_rate = first_slew_rate;
+      const Event event = advance_time(first_duration_ns);
+      slew_rate = -slew_rate;
+      advance_time(first_duration_ns);
+      slew_rate = 0;
+      take_sample();
+      EXPECT_TRUE(measure_range_ns(event));
+      EXPECT_TRUE(measure_range_ns(event, 1'000));
+    }
+  }
+}
+
+TEST_F(SystemClockMapTest, TenSecondsOfBurstsStayWithinTheMemoryLimit) {
+  const std::size_t initial_byte_count = mallinfo2().uordblks;
+  map = SystemClockMap(2'500'000'000);
+  for (int index = 0; index < 195'000; ++index) {
+    take_sample();
+    take_sample();
+    advance_time(51'000);
+  }
+  EXPECT_LT(mallinfo2().uordblks, initial_byte_count + (8U << 20));
 }
 
 TEST_F(SystemClockMapTest, FrequentSamplesGiveANarrowRangeWithoutADeclaration) {

@@ -53,12 +53,13 @@ TEST(TimestampConversionTest, RemovesWakeUpLatencyWithASteadyClock) {
 
 TEST(TimestampConversionTest, RemovesMostWakeUpLatencyWithoutADeclaredSlew) {
   const CounterRange range = convert_event({.slew_rate = 50e-6}, 500'000, 550'000, std::nullopt);
-  EXPECT_LT(range.latest, get_counter(505'900));
+  // The kernel's limit, 18.4% of 50 us, needs 9.2 us.
+  EXPECT_LT(range.latest, get_counter(509'500));
 }
 
 TEST(TimestampConversionTest, HoldsTheEventBetweenTwoSlewsThatCancel) {
   constexpr double kEndNs = 2e6;
-  for (const double slew_rate : {-0.126, -0.1, -0.002, 0.002, 0.1, 0.126}) {
+  for (const double slew_rate : {-0.226, -0.126, -0.1, -0.002, 0.002, 0.1, 0.126, 0.226}) {
     const auto declared_ppm = static_cast<std::uint32_t>(std::ceil(std::abs(slew_rate) * 1e6));
     for (int event_ns = 0; event_ns <= kEndNs; event_ns += 10'000) {
       const UnixTime time{
