@@ -6,7 +6,8 @@ import weakref
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from curlew._library import CReading, CStamp, library
+from curlew._handle import Handle
+from curlew._library import CReading, CStamp, encode_path, library
 
 
 class Status(enum.Enum):
@@ -44,12 +45,14 @@ class Clock:
     """Reads the time that curlewd publishes. Thread-safe. The daemon need not have started."""
 
     def __init__(self, runtime_dir: str | os.PathLike[str] | None = None) -> None:
-        path = None if runtime_dir is None else os.fsencode(runtime_dir)
-        self._handle = ctypes.c_void_p(library.curlew_open(path))
+        path = None if runtime_dir is None else encode_path(runtime_dir)
+        self._owner = Handle()
+        self._handle = self._owner.pointer
+        self._handle.value = library.curlew_open(path)
         if not self._handle:
             raise MemoryError("curlew_open failed")
         # Daemon threads may still be reading when the interpreter exits.
-        weakref.finalize(self, library.curlew_close, self._handle).atexit = False
+        weakref.finalize(self._owner, library.curlew_close, self._handle).atexit = False
 
     def now(self) -> Stamp | None:
         """Returns the current time, or None when unsynchronized."""

@@ -1,6 +1,7 @@
 """Declares the types and functions of curlew.h."""
 
 import ctypes
+import os
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 
@@ -35,6 +36,19 @@ def load_library() -> ctypes.CDLL:
     package_directory = Path(__file__).resolve().parent
     paths = [package_directory / soname, package_directory.parent.parent / "build/lib" / soname]
     return ctypes.CDLL(next((str(path) for path in paths if path.exists()), soname))
+
+
+def encode_path(path: str | os.PathLike[str]) -> bytes:
+    encoded_path = os.fsencode(path)
+    if b"\0" in encoded_path:
+        raise ValueError(f"path must not contain a null byte, got {path!r}")
+    return encoded_path
+
+
+def check_signed(name: str, value: int) -> None:
+    """ctypes would silently drop the high bits of `value`."""
+    if not -(2**63) <= value < 2**63:
+        raise ValueError(f"{name} must fit in 64 bits, got {value}")
 
 
 def declare_function(name: str, result_type: type | None, *argument_types: type) -> None:

@@ -1,3 +1,4 @@
+import contextlib
 import ctypes
 import os
 import threading
@@ -5,7 +6,12 @@ import weakref
 from typing import Self
 
 from curlew._clock import Stamp
-from curlew._library import CStamp, CStampFileOptions, library
+from curlew._handle import LockedHandle, list_locked_handles
+from curlew._library import CStamp, CStampFileOptions, check_signed, encode_path, library
+
+
+class WriterHandle(LockedHandle):
+    """The handle of a curlew_stamp_file."""
 
 
 class StampWriter:
@@ -27,17 +33,15 @@ class StampWriter:
         check_unsigned("max_file_age_ns", max_file_age_ns)
         check_unsigned("buffer_event_count", buffer_event_count)
         options = CStampFileOptions(
-            max_file_size, max_file_age_ns, buffer_event_count, refuses_when_full
+            max_file_size, max_file_age_ns, buffer_event_count, bool(refuses_when_full)
         )
         self._path = os.fspath(path)
-        self._lock = threading.Lock()
-        self._handle = ctypes.c_void_p()
+        self._owner = WriterHandle()
+        self._lock, self._handle = self._owner.lock, self._owner.pointer
         self._check_result(
-            library.curlew_create_stamp_writer(os.fsencode(path), options, self._handle)
+            library.curlew_create_stamp_writer(encode_path(path), options, self._handle)
         )
-        self._close_file = weakref.finalize(
-            self, close_handle, self._handle, self._lock, os.getpid()
-        )
+        weakref.finalize(self._owner, close_handle, self._handle, self._lock)
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
         """Buffers one event. A `stamp` of None records it as unsynchronized.
@@ -46,7 +50,7 @@ class StampWriter:
         stays usable.
         """
         check_unsigned("event_id", event_id)
-        c_stamp = None if stamp is None else CStamp(*stamp)
+        c_stamp = None if stamp is None else encode_stamp(stamp)
         with self._lock:
             self._check_result(library.curlew_append_stamp(self._handle, c_stamp, event_id))
 
@@ -57,7 +61,7 @@ class StampWriter:
 
     def close(self) -> None:
         """Marks the file as complete and syncs it to disk. Later calls do nothing."""
-        self._check_result(self._close_file() or 0)
+        self._check_result(close_handle(self._handle, self._lock))
 
     def __enter__(self) -> Self:
         return self
@@ -75,9 +79,29 @@ def check_unsigned(name: str, value: int) -> None:
         raise ValueError(f"{name} must be an unsigned 64-bit integer, got {value}")
 
 
-def close_handle(handle: ctypes.c_void_p, lock: threading.Lock, owner_process_id: int) -> int:
-    if os.getpid() != owner_process_id and lock.locked():
-        return 0  # The thread that held the lock at fork() does not exist in this process.
+def encode_stamp(stamp: Stamp) -> CStamp:
+    time_ns, earliest_ns, latest_ns = stamp
+    check_signed("time_ns", time_ns)
+    check_signed("earliest_ns", earliest_ns)
+    check_signed("latest_ns", latest_ns)
+    return CStamp(time_ns, earliest_ns, latest_ns)
+
+
+def close_handle(handle: ctypes.c_void_p, lock: "threading.RLock") -> int:
     with lock:
+        # Python runs no signal handler between the exchange and the call.
         address, handle.value = handle.value, None
-        return int(library.curlew_close_stamp_file(address))
+        return 0 if address is None else int(library.curlew_close_stamp_file(address))
+
+
+def flush_writers() -> None:
+    for handle in list_locked_handles():
+        if isinstance(handle, WriterHandle):
+            with handle.lock:
+                library.curlew_flush_stamp_file(handle.pointer)
+
+
+# A multiprocessing worker ends with os._exit(), and runs no exit handlers except those of
+# threading. The registration fails if the interpreter is already exiting.
+with contextlib.suppress(RuntimeError):
+    threading._register_atexit(flush_writers)  # type: ignore[attr-defined]

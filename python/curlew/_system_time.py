@@ -1,12 +1,11 @@
 import array
-import ctypes
 import os
-import threading
 import weakref
 from collections.abc import Iterable, Iterator
 
 from curlew._clock import Clock, Stamp, Status, convert_stamp
-from curlew._library import CStamp, library
+from curlew._handle import LockedHandle
+from curlew._library import CStamp, check_signed, library
 
 
 class StampBatch:
@@ -63,16 +62,16 @@ class SystemTimeConverter:
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._lock = threading.Lock()
-        self._handle = ctypes.c_void_p()
+        self._owner = LockedHandle()
+        self._lock, self._handle = self._owner.lock, self._owner.pointer
         if error_number := library.curlew_create_converter(clock._handle, self._handle):
             raise OSError(error_number, os.strerror(error_number))
-        weakref.finalize(self, library.curlew_close_converter, self._handle).atexit = False
+        weakref.finalize(self._owner, library.curlew_close_converter, self._handle).atexit = False
 
     def declare_max_slew(self, max_slew_ppm: int) -> None:
         """Declares how fast the system clock can be slewed.
 
-        Without it, an interval covers the kernel's fastest slew, and so grows by 15% of the time to
+        Without it, an interval covers the kernel's fastest slew, and so grows by 30% of the time to
         the nearest conversion.
         """
         if not 0 <= max_slew_ppm < 2**32:
@@ -85,9 +84,7 @@ class SystemTimeConverter:
 
         `resolution_ns` is 1000 for a timestamp that was truncated to microseconds.
         """
-        # ctypes would silently drop the high bits.
-        if not -(2**63) <= system_time_ns < 2**63:
-            raise ValueError(f"system_time_ns must fit in 64 bits, got {system_time_ns}")
+        check_signed("system_time_ns", system_time_ns)
         check_resolution(resolution_ns)
         stamp = CStamp()
         with self._lock:

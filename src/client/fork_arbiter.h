@@ -1,10 +1,19 @@
 #pragma once
 
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdint>
+#include <memory>
 #include <new>
+#include <tuple>
+#include <utility>
 
 namespace curlew {
 
@@ -20,25 +29,69 @@ class ForkArbiter {
   };
 
   ForkArbiter() {
-    void* const address = ::mmap(nullptr, sizeof *shared_generation_, PROT_READ | PROT_WRITE,
-                                 MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    void* const address =
+        ::mmap(nullptr, sizeof *shared_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (address == MAP_FAILED) {
       throw std::bad_alloc();
     }
-    shared_generation_ = new (address) std::atomic<std::uint64_t>(generation_);
+    shared_ = new (address) SharedState;
+    pthread_mutexattr_t attributes;
+    ::pthread_mutexattr_init(&attributes);
+    ::pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+    ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+    ::pthread_mutex_init(&shared_->mutex, &attributes);
+    ::pthread_mutexattr_destroy(&attributes);
   }
   ForkArbiter(const ForkArbiter&) = delete;
   ForkArbiter& operator=(const ForkArbiter&) = delete;
-  ~ForkArbiter() { ::munmap(shared_generation_, sizeof *shared_generation_); }
+  ~ForkArbiter() {
+    ::munmap(shared_, sizeof *shared_);
+    for (const int descriptor : pipe_) {
+      if (descriptor >= 0) {
+        ::close(descriptor);
+      }
+    }
+  }
+
+  /// Precedes fork(). Each process then holds a pipe's write end until it exits or calls exec().
+  void track_processes() {
+    if (!std::exchange(has_forked_, true)) {
+      std::ignore = ::pipe2(pipe_.data(), O_CLOEXEC);
+    }
+  }
+
+  /// Returns whether this was the last process with the writer. Call it at most once.
+  [[nodiscard]] bool leave_processes() {
+    pollfd entry{pipe_[0], POLLIN};
+    return pipe_[1] >= 0 && ::close(std::exchange(pipe_[1], -1)) == 0 && ::poll(&entry, 1, 0) > 0 &&
+           (entry.revents & POLLHUP) != 0;
+  }
+
+  [[nodiscard]] bool has_missed_write() const { return shared_->generation > (generation_ | 1); }
 
   // After kFileFinished, the caller must claim again before it makes a change.
   [[nodiscard]] Claim claim_write() { return advance_generation((generation_ | 1) + 1); }
   [[nodiscard]] Claim claim_finish() { return advance_generation(generation_ | 1); }
 
+  /// A process holds this lock from claim_finish() until the file is finished, and from the claim
+  /// that follows kFileFinished until it has reopened the file.
+  [[nodiscard]] auto lock_file_end() {
+    if (::pthread_mutex_lock(&shared_->mutex) == EOWNERDEAD) {
+      ::pthread_mutex_consistent(&shared_->mutex);
+    }
+    const auto unlock = [](pthread_mutex_t* mutex) { ::pthread_mutex_unlock(mutex); };
+    return std::unique_ptr<pthread_mutex_t, decltype(unlock)>(&shared_->mutex, unlock);
+  }
+
  private:
+  struct SharedState {
+    std::atomic<std::uint64_t> generation = 0;
+    pthread_mutex_t mutex{};
+  };
+
   Claim advance_generation(std::uint64_t next_generation) {
     std::uint64_t actual_generation = generation_;
-    if (shared_generation_->compare_exchange_strong(actual_generation, next_generation)) {
+    if (shared_->generation.compare_exchange_strong(actual_generation, next_generation)) {
       generation_ = next_generation;
       return Claim::kGranted;
     }
@@ -50,7 +103,9 @@ class ForkArbiter {
   }
 
   std::uint64_t generation_ = 0;  ///< The latest that this process has seen.
-  std::atomic<std::uint64_t>* shared_generation_;
+  SharedState* shared_;
+  bool has_forked_ = false;
+  std::array<int, 2> pipe_{-1, -1};
 };
 
 }  // namespace curlew

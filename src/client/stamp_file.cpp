@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <cstring>
 #include <limits>
 #include <memory>
 #include <mutex>
@@ -57,6 +58,11 @@ void isolate_from_caller(pthread_t thread) {
   if (::sched_getaffinity(0, sizeof processors, &processors) == 0 && CPU_COUNT(&processors) == 1 &&
       ::sched_getaffinity(1, sizeof processors, &processors) == 0) {
     CPU_CLR(::sched_getcpu(), &processors);
+    if (CPU_COUNT(&processors) == 0) {
+      // In a container, process 1 may be the caller. The kernel limits the set to the cpuset.
+      std::memset(&processors, UINT8_MAX, sizeof processors);
+      CPU_CLR(::sched_getcpu(), &processors);
+    }
     ::pthread_setaffinity_np(thread, sizeof processors, &processors);
   }
 }
@@ -123,15 +129,13 @@ struct curlew_stamp_file {
 
   int close_file() {
     if (!thread_) {
-      return error_number_;  // A forked child that appended nothing leaves the file to its parent.
+      // A forked child that appended nothing leaves the file to any other process that has it.
+      return run_unless_failed([this] { files_.finish_abandoned_series(); });
     }
     stop_thread();
     refused_count_ += refused_record_.has_value();
     if (drain_ring() == 0) {
-      run_unless_failed([this] {
-        files_.finish_file();
-        files_.wait_for_sync();
-      });
+      run_unless_failed([this] { files_.finish_series(); });
     }
     return record_error(refused_count_ > 0 ? ENOBUFS : 0);
   }
@@ -140,6 +144,7 @@ struct curlew_stamp_file {
   void prepare_fork() {
     files_mutex_.lock();
     drain_ring();
+    files_.prepare_fork();
     record_error(catch_error_number([this] { files_.wait_for_sync(); }));
   }
 
@@ -158,9 +163,11 @@ struct curlew_stamp_file {
   void update_page_id(const curlew_stamp& stamp) {
     const curlew::LastRead& last_read = curlew::thread_last_read;
     const bool is_first_stamp = !std::exchange(has_stamp_, true);
-    const bool is_same_page = last_read.page_id == page_id_.load(std::memory_order_relaxed);
-    const bool is_ordered = stamp == last_read.stamp && (is_first_stamp || is_same_page);
-    page_id_.store(is_ordered ? last_read.page_id : 0, std::memory_order_relaxed);
+    const std::uint32_t page_id = stamp == last_read.stamp ? last_read.page_id : 0;
+    if (page_id != page_id_.load(std::memory_order_relaxed)) [[unlikely]] {
+      page_event_index_ = is_first_stamp ? 0 : appended_count_.load(std::memory_order_relaxed);
+      page_id_ = page_id;
+    }
   }
 
   /// Keeps the first nonzero `error_number`, and returns it.
@@ -189,9 +196,19 @@ struct curlew_stamp_file {
     return 0;
   }
 
+  /// Claims the files at once, so that the parent cannot finish them without the buffered events.
+  int continue_in_child() {
+    start_thread();
+    const std::scoped_lock lock(files_mutex_);
+    return run_unless_failed([this] {
+      files_.rotate_by_age();
+      files_.prepare_write();
+    });
+  }
+
   /// Raises `append_limit_`, or refuses `record`.
   [[gnu::noinline]] int reserve_space(StampRecord record) {
-    if (!thread_ && start_thread() != 0) {
+    if (!thread_ && continue_in_child() != 0) {
       return error_number_;
     }
     if (waits_when_full_ && appended_count_ - written_count_ == ring_.size() && flush_file() != 0) {
@@ -218,7 +235,9 @@ struct curlew_stamp_file {
       for (const std::uint64_t end_count = appended_count_; written_count_ < end_count;) {
         const auto rest = ring_.subspan(written_count_ % ring_.size());
         const auto count = std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount});
-        files_.write_records(rest.first(count), page_id_);
+        // In this order, the index is at least as new as the identifier.
+        const std::uint32_t page_id = page_id_;
+        files_.write_records(rest.first(count), page_id, page_event_index_);
         written_count_ += count;
       }
     });
@@ -289,6 +308,7 @@ struct curlew_stamp_file {
   std::int64_t last_time_ns_ = std::numeric_limits<std::int64_t>::min();
   std::uint32_t synchronized_count_ = 0;
   std::atomic<std::uint32_t> page_id_ = 0;  ///< Published by the store to `appended_count_`.
+  std::atomic<std::uint64_t> page_event_index_ = 0;  ///< The first event that `page_id_` covers.
   bool has_stamp_ = false;
   std::optional<StampRecord> refused_record_;  ///< Not yet counted: the caller may retry it.
   std::atomic<std::uint64_t> refused_count_ = 0;

@@ -56,7 +56,12 @@ struct StampFileMetadata {
   std::uint64_t max_disorder_ns = 0;
   std::uint64_t refused_event_count = 0;
   std::array<std::uint8_t, 16> boot_id{};  ///< Zero if unknown.
-  std::array<char, 64> host_name{};        ///< Padded with NUL.
+  /// Padded with NUL. The last byte may instead be kSeriesContinues.
+  std::array<char, 64> host_name{};
+
+  /// Marks each file of a rotating writer, except the last one once the writer is closed. Readers
+  /// that predate it end the host name at the first NUL.
+  static constexpr char kSeriesContinues = 1;
 
   bool operator==(const StampFileMetadata&) const = default;
 };

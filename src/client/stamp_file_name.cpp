@@ -1,10 +1,15 @@
 #include "client/stamp_file_name.h"
 
+#include <fcntl.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <charconv>
 #include <string>
+#include <system_error>
 
 namespace curlew {
 namespace {
@@ -12,6 +17,21 @@ namespace {
 std::string get_number_attribute(const std::filesystem::path& writer_path) {
   return "user.curlew.next." + writer_path.filename().string();
 }
+
+std::filesystem::path get_number_path(const std::filesystem::path& writer_path) {
+  return writer_path.parent_path() /
+         std::string(".").append(writer_path.filename()).append(".next");
+}
+
+std::uint64_t read_number_attribute(const std::filesystem::path& writer_path) {
+  std::uint64_t file_number = 0;
+  ::getxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
+             &file_number, sizeof file_number);
+  return file_number;
+}
+
+/// The largest number has 20 digits, and a line feed follows.
+using NumberText = std::array<char, 21>;
 
 }  // namespace
 
@@ -48,14 +68,39 @@ std::filesystem::path get_writer_directory(const std::filesystem::path& writer_p
 
 std::uint64_t read_next_file_number(const std::filesystem::path& writer_path) {
   std::uint64_t file_number = 0;
-  ::getxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
-             &file_number, sizeof file_number);
-  return file_number;
+  const int descriptor =
+      ::open(get_number_path(writer_path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (descriptor >= 0) {
+    if (NumberText text{}; ::read(descriptor, text.data(), text.size()) > 0) {
+      std::from_chars(text.begin(), text.end(), file_number);
+    }
+    ::close(descriptor);
+  }
+  return std::max(file_number, read_number_attribute(writer_path));
 }
 
-void record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number) {
+int record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number) {
   ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
              &file_number, sizeof file_number, 0);
+  // Without read permission on the directory, the attribute can be set but not read.
+  if (read_number_attribute(writer_path) == file_number) {
+    return -1;
+  }
+  std::string text = std::to_string(file_number) + '\n';
+  text.insert(0, sizeof(NumberText) - text.size(), '0');
+  // A write in place, within one sector, leaves the old or the new number after a power loss.
+  const int descriptor =
+      ::open(get_number_path(writer_path).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666);
+  if (descriptor < 0) {
+    throw std::system_error(errno, std::generic_category());
+  }
+  errno = EIO;  // For a short write.
+  if (TEMP_FAILURE_RETRY(::pwrite(descriptor, text.data(), text.size(), 0)) != std::ssize(text)) {
+    const int error_number = errno;
+    ::close(descriptor);
+    throw std::system_error(error_number, std::generic_category());
+  }
+  return descriptor;
 }
 
 }  // namespace curlew

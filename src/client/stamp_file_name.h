@@ -20,9 +20,13 @@ struct RotatedFileName {
 
 [[nodiscard]] std::filesystem::path get_writer_directory(const std::filesystem::path& writer_path);
 
-/// An extended attribute of the writer's directory holds the next number, so that it survives the
-/// archiving of every file. Without that attribute, the number reads as 0.
+/// The writer's directory holds the next number, so that it survives the archiving of every file:
+/// in an extended attribute or, if that fails, in the file ".NAME.next". Returns 0 without either.
 [[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
-void record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number);
+
+/// Returns the descriptor of ".NAME.next", which the caller must sync and close, or -1 if the
+/// attribute has the number. Throws std::system_error if neither can be written.
+[[nodiscard]] int record_next_file_number(const std::filesystem::path& writer_path,
+                                          std::uint64_t file_number);
 
 }  // namespace curlew

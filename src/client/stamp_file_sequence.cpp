@@ -1,6 +1,8 @@
 #include "client/stamp_file_sequence.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -9,6 +11,8 @@
 #include <cstring>
 #include <limits>
 #include <random>
+#include <thread>
+#include <tuple>
 #include <utility>
 
 #include "client/counter_source.h"
@@ -24,8 +28,8 @@ void check_call(bool has_succeeded) {
   }
 }
 
-/// Returns a number above that of every known file of `writer_path`. The file system may lack
-/// extended attributes, and the directory read permission.
+/// Returns a number above that of every known file of `writer_path`. The directory may lack read
+/// permission.
 std::uint64_t find_next_file_number(const std::filesystem::path& writer_path) {
   std::uint64_t file_number = read_next_file_number(writer_path);
   std::error_code error;
@@ -66,6 +70,46 @@ void sync_and_close(int file_descriptor, int directory_descriptor) {
   check_call(error_number == 0);
 }
 
+/// Keeps writers from choosing their next numbers at the same time. It gives up after a timeout,
+/// because a stopped process or another program may hold the lock for long.
+class NumberLock {
+ public:
+  explicit NumberLock(int directory_descriptor) : descriptor_(directory_descriptor) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+    while (descriptor_ >= 0 && ::flock(descriptor_, LOCK_EX | LOCK_NB) != 0 &&
+           errno == EWOULDBLOCK && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(std::chrono::microseconds{100});
+    }
+  }
+  NumberLock(const NumberLock&) = delete;
+  NumberLock& operator=(const NumberLock&) = delete;
+  ~NumberLock() {
+    if (descriptor_ >= 0) {
+      ::flock(descriptor_, LOCK_UN);
+    }
+  }
+
+ private:
+  int descriptor_;
+};
+
+void wait_for_task(std::future<void>& task) {
+  if (task.valid()) {
+    task.get();
+  }
+}
+
+void write_metadata(int descriptor, const StampFileMetadata& metadata) {
+  errno = EIO;  // For a short write.
+  check_call(TEMP_FAILURE_RETRY(::pwrite(descriptor, &metadata, sizeof metadata,
+                                         sizeof(StampFileHeader))) == sizeof metadata);
+}
+
+StampFileMetadata mark_series_end(StampFileMetadata metadata) {
+  metadata.host_name.back() = '\0';
+  return metadata;
+}
+
 }  // namespace
 
 StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_options& options)
@@ -92,9 +136,18 @@ bool StampFileSequence::is_rotating() const {
 
 void StampFileSequence::open_file() {
   metadata_ = describe_host();
+  if (is_rotating()) {
+    metadata_.host_name.back() = StampFileMetadata::kSeriesContinues;
+  }
   // A directory without read permission cannot be synced.
   directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
   check_call(directory_descriptor_ >= 0 || errno == EACCES);
+  wait_for_task(pending_number_sync_);
+  const NumberLock lock(is_rotating() ? directory_descriptor_ : -1);
+  if (is_rotating()) {
+    // During a restart, the old and the new process may write at the same time.
+    next_file_number_ = std::max(next_file_number_, read_next_file_number(path_));
+  }
   std::filesystem::path path;
   do {
     path = is_rotating() ? format_rotated_path({path_, next_file_number_++}) : path_;
@@ -110,29 +163,50 @@ void StampFileSequence::open_file() {
   } prefix{.metadata = metadata_};
   try {
     write_bytes(std::as_bytes(std::span(&prefix, 1)));
+    if (is_rotating()) {
+      if (const int descriptor = record_next_file_number(path_, next_file_number_);
+          descriptor >= 0) {
+        pending_number_sync_ = std::async(sync_and_close, descriptor, -1);
+      }
+    }
   } catch (const std::system_error&) {
     ::unlink(path.c_str());
     throw;
   }
-  if (is_rotating()) {
-    record_next_file_number(path_, next_file_number_);
-  }
 }
 
 void StampFileSequence::prepare_write() {
-  ForkArbiter::Claim claim = arbiter_.claim_write();
-  if (claim == ForkArbiter::Claim::kFileFinished && is_rotating()) {
-    close_descriptors();
-    claim = arbiter_.claim_write();
+  const ForkArbiter::Claim claim = arbiter_.claim_write();
+  if (claim == ForkArbiter::Claim::kFileFinished) {
+    resume_finished_file();
   }
   errno = EBUSY;
-  check_call(claim == ForkArbiter::Claim::kGranted);
+  check_call(claim != ForkArbiter::Claim::kDenied);
   if (descriptor_ < 0) {
     open_file();
   }
 }
 
-void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id) {
+void StampFileSequence::resume_finished_file() {
+  const auto lock = arbiter_.lock_file_end();
+  errno = EBUSY;
+  check_call(arbiter_.claim_write() == ForkArbiter::Claim::kGranted);
+  if (is_rotating()) {
+    if (descriptor_ >= 0) {
+      write_metadata(descriptor_, metadata_);
+    }
+    close_descriptors();
+    return;
+  }
+  // The other process may have deleted the finished file, for example after compressing it.
+  struct stat status {};
+  check_call(::fstat(descriptor_, &status) == 0 && status.st_nlink > 0);
+  check_call(TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
+             ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0);
+}
+
+void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id,
+                                      std::uint64_t page_event_index) {
   const std::uint64_t max_event_count =
       options_.max_file_size == 0
           ? std::numeric_limits<std::uint64_t>::max()
@@ -141,7 +215,7 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
     prepare_write();
     const auto part = records.first(std::min(records.size(), max_event_count - event_count_));
     StampFileMetadata metadata = metadata_;
-    metadata.page_id = page_id;
+    metadata.page_id = page_event_index <= total_event_count_ - event_count_ ? page_id : 0;
     for (const StampRecord& record : part) {
       max_time_ns_ = std::max(max_time_ns_, record.time_ns);
       metadata.max_disorder_ns =
@@ -155,8 +229,9 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
     write_bytes(std::as_bytes(part));
     records = records.subspan(part.size());
     event_count_ += part.size();
-    if (event_count_ == max_event_count) {
-      finish_file();
+    total_event_count_ += part.size();
+    if (event_count_ == max_event_count && !try_finish_file()) {
+      throw std::system_error(EBUSY, std::generic_category());
     }
   }
 }
@@ -178,39 +253,81 @@ void StampFileSequence::rotate_by_age() {
   }
 }
 
-void StampFileSequence::finish_file() {
-  if (!try_finish_file()) {
-    throw std::system_error(EBUSY, std::generic_category());
+void StampFileSequence::finish_abandoned_series() {
+  if (arbiter_.leave_processes() && !arbiter_.has_missed_write()) {
+    finish_series();
   }
 }
 
-bool StampFileSequence::try_finish_file() {
+void StampFileSequence::finish_series() {
+  if (descriptor_ < 0) {
+    unmark_finished_file();
+  } else if (!try_finish_file(/*ends_series=*/true)) {
+    throw std::system_error(EBUSY, std::generic_category());
+  }
+  wait_for_sync();
+}
+
+off_t StampFileSequence::get_end_offset() const {
+  return static_cast<off_t>(sizeof(StampFileHeader) + sizeof(StampFileMetadata) +
+                            event_count_ * sizeof(StampRecord));
+}
+
+StampRecord StampFileSequence::make_end_record() const {
+  const StampFileId file_id{.ordinal = next_file_number_ & StampFileId::kMaxOrdinal,
+                            .writer_id = writer_id_ & StampFileId::kMaxWriterId};
+  return {.time_ns = std::bit_cast<std::int64_t>(file_id),
+          .earliest_distance_ns = StampRecord::kEnd,
+          .latest_distance_ns = metadata_.page_id,
+          .event_id = event_count_};
+}
+
+bool StampFileSequence::try_finish_file(bool ends_series) {
   if (descriptor_ < 0) {
     return true;
   }
+  auto lock = arbiter_.lock_file_end();
   if (const ForkArbiter::Claim claim = arbiter_.claim_finish();
       claim != ForkArbiter::Claim::kGranted) {
     close_descriptors();
     return claim == ForkArbiter::Claim::kFileFinished;
   }
-  const StampFileId file_id{.ordinal = next_file_number_ & StampFileId::kMaxOrdinal,
-                            .writer_id = writer_id_ & StampFileId::kMaxWriterId};
-  const StampRecord end{.time_ns = std::bit_cast<std::int64_t>(file_id),
-                        .earliest_distance_ns = StampRecord::kEnd,
-                        .latest_distance_ns = metadata_.page_id,
-                        .event_id = event_count_};
+  if (ends_series && is_rotating()) {
+    write_metadata(descriptor_, mark_series_end(metadata_));
+  }
+  const StampRecord end = make_end_record();
   write_bytes(std::as_bytes(std::span(&end, 1)));
-  wait_for_sync();
+  lock.reset();
+  wait_for_task(pending_sync_);
   // fsync(2) can take seconds, during which new events must still reach the next file.
   pending_sync_ = std::async(sync_and_close, descriptor_, directory_descriptor_);
   descriptor_ = directory_descriptor_ = -1;
   return true;
 }
 
-void StampFileSequence::wait_for_sync() {
-  if (pending_sync_.valid()) {
-    pending_sync_.get();
+/// The last file was finished by rotation. If it has been moved or cannot be written, its mark
+/// stays, and the merge warns that a later file may be missing.
+void StampFileSequence::unmark_finished_file() {
+  const auto lock = arbiter_.lock_file_end();
+  if (arbiter_.claim_finish() == ForkArbiter::Claim::kDenied) {
+    return;
   }
+  const int descriptor = ::open(format_rotated_path({path_, next_file_number_ - 1}).c_str(),
+                                O_RDWR | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor < 0) {
+    return;
+  }
+  const StampFileMetadata metadata = mark_series_end(metadata_);
+  if (StampRecord end; ::pread(descriptor, &end, sizeof end, get_end_offset()) == sizeof end &&
+                       end == make_end_record()) {
+    std::ignore = ::pwrite(descriptor, &metadata, sizeof metadata, sizeof(StampFileHeader));
+  }
+  sync_and_close(descriptor, -1);
+}
+
+void StampFileSequence::wait_for_sync() {
+  wait_for_task(pending_number_sync_);
+  wait_for_task(pending_sync_);
 }
 
 void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
@@ -223,9 +340,7 @@ void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
 
 void StampFileSequence::update_metadata(const StampFileMetadata& metadata) {
   if (metadata != metadata_) {
-    errno = EIO;  // For a short write.
-    check_call(TEMP_FAILURE_RETRY(::pwrite(descriptor_, &metadata, sizeof metadata,
-                                           sizeof(StampFileHeader))) == sizeof metadata);
+    write_metadata(descriptor_, metadata);
     metadata_ = metadata;
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <chrono>
 #include <filesystem>
 #include <future>
@@ -27,16 +29,26 @@ class StampFileSequence {
   /// Creates the next file. None may be open. A failure leaves no file behind.
   void open_file();
 
-  /// `page_id` describes `records` and all earlier ones.
-  void write_records(std::span<const StampRecord> records, std::uint32_t page_id);
+  /// Ensures that a file is open and that no other process continues it.
+  void prepare_write();
+
+  void prepare_fork() { arbiter_.track_processes(); }
+
+  /// `page_id` describes the writer's events from `page_event_index` on, up to the end of
+  /// `records`. A file with an earlier event gets the identifier 0.
+  void write_records(std::span<const StampRecord> records, std::uint32_t page_id,
+                     std::uint64_t page_event_index);
 
   void record_refused_events(std::uint64_t event_count);
 
   /// Finishes the open file if it has an event and has reached the maximum age.
   void rotate_by_age();
 
-  /// Writes the end record of the open file, if any, and starts to sync it in another thread.
-  void finish_file();
+  /// Finishes the open file, if any, marks the last file as such, and waits until it is durable.
+  void finish_series();
+
+  /// As finish_series(), but only if no other process has the writer or has continued its files.
+  void finish_abandoned_series();
 
   /// Waits until every finished file is durable.
   void wait_for_sync();
@@ -45,10 +57,14 @@ class StampFileSequence {
   [[nodiscard]] bool is_rotating() const;
   void write_bytes(std::span<const std::byte> bytes);
   void update_metadata(const StampFileMetadata& metadata);
-  /// Ensures that a file is open and that no other process continues it.
-  void prepare_write();
+  /// Undoes what another process wrote to end the file or the series.
+  void resume_finished_file();
+  /// Writes the end record of the open file, if any, and starts to sync it in another thread.
   /// Returns false if another process has continued the files.
-  bool try_finish_file();
+  bool try_finish_file(bool ends_series = false);
+  void unmark_finished_file();
+  [[nodiscard]] StampRecord make_end_record() const;
+  [[nodiscard]] off_t get_end_offset() const;
   void close_descriptors();
 
   std::filesystem::path path_;
@@ -57,8 +73,10 @@ class StampFileSequence {
   std::uint64_t next_file_number_ = 0;
   ForkArbiter arbiter_;
   std::future<void> pending_sync_;
+  std::future<void> pending_number_sync_;
+  std::uint64_t total_event_count_ = 0;
 
-  // These describe the open file.
+  // These describe the open file, or else the last one.
   int descriptor_ = -1;
   int directory_descriptor_ = -1;
   std::uint64_t event_count_ = 0;

@@ -111,6 +111,28 @@ TEST_F(SharedClockTest, OneModifiedStampAmongReadsIsUncertain) {
   EXPECT_TRUE(conflicts_with_read({read_now, widen_read, read_now}));
 }
 
+TEST_F(SharedClockTest, LaterRotatedFileRegainsItsClockIdentifier) {
+  ASSERT_FALSE(writers[0].create_file(directory.get_path() / "a", {.max_file_size = 192}));
+  for (const bool is_read : {true, false, true, true, false, true, true, true}) {
+    std::optional<Stamp> stamp;
+    while (!stamp) {
+      page.publish_time();
+      stamp = clock.now();
+    }
+    stamp->latest_ns += is_read ? 0 : 1;
+    writers[0].append_stamp(stamp, 0);
+    ASSERT_FALSE(writers[0].flush_file());
+  }
+  ASSERT_FALSE(writers[0].close_file());
+  std::vector<bool> has_identifier;
+  for (int number = 0; number < 4; ++number) {
+    paths = {directory.get_path() / fmt::format("a.{:08}", number)};
+    merge_files();
+    has_identifier.push_back(summary.sources[0].page_id != 0);
+  }
+  EXPECT_THAT(has_identifier, testing::ElementsAre(false, true, false, true));
+}
+
 TEST_F(SharedClockTest, ReportsAFileThatLostItsOrderAfterItsHeaderWasRead) {
   paths = {directory.get_path() / "growing"};
   ASSERT_FALSE(writers[0].create_file(paths[0]));

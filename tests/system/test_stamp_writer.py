@@ -1,5 +1,6 @@
 """The stamp writer in processes that are killed, exit without closing it, or fork."""
 
+import os
 import re
 import signal
 import subprocess
@@ -128,3 +129,186 @@ except OSError as error:
 sys.exit("no event was refused")
 """
     run_script(tmp_path, script)
+
+
+@pytest.mark.parametrize("max_file_size", [0, 1000])
+def test_child_continues_after_its_parent_has_finished_the_file(
+    tmp_path: Path, max_file_size: int
+) -> None:
+    script = f"""
+writer = curlew.StampWriter("feed", max_file_size={max_file_size})
+append_event(1)
+parent_id = os.getpid()
+if os.fork():
+    sys.exit()
+while os.getppid() == parent_id:
+    time.sleep(0.01)
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(*tmp_path.glob("feed*")) == ([1, 2], True)
+
+
+def test_child_gets_an_error_if_its_parent_has_deleted_the_finished_file(tmp_path: Path) -> None:
+    script = """
+if os.fork():
+    writer.close()
+    os.unlink("stamps")
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+while os.path.exists("stamps"):
+    time.sleep(0.01)
+try:
+    append_event(2)
+    writer.close()
+except OSError as error:
+    sys.exit(error.errno != errno.EBUSY)
+sys.exit("close() succeeded")
+"""
+    run_script(tmp_path, script)
+
+
+def test_idle_child_finishes_the_file_that_its_parent_abandoned(tmp_path: Path) -> None:
+    script = """
+parent_id = os.getpid()
+if os.fork():
+    os._exit(0)
+while os.getppid() == parent_id:
+    time.sleep(0.01)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1], True)
+
+
+def test_multiprocessing_worker_writes_its_buffer_at_exit(tmp_path: Path) -> None:
+    script = """
+import multiprocessing
+def append_events():
+    time.sleep(0.001)
+    append_event(2)
+    time.sleep(0.001)
+    append_event(3)
+worker = multiprocessing.get_context("fork").Process(target=append_events)
+worker.start()
+worker.join()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2, 3]
+
+
+# Runs `action` each time that a C function of the library returns, as a signal handler would.
+INTERRUPTION = """
+import signal
+def interrupt_call(name, action):
+    signal.signal(signal.SIGUSR1, lambda *_: action())
+    getattr(curlew._library.library, name).errcheck = (
+        lambda result, *_: (signal.raise_signal(signal.SIGUSR1), result)[1]
+    )
+"""
+
+
+def test_signal_handler_can_close_the_writer_during_an_append(tmp_path: Path) -> None:
+    script = """
+interrupt_call("curlew_append_stamp", lambda: (writer.flush(), writer.close(), os._exit(0)))
+append_event(2)
+"""
+    run_script(tmp_path, INTERRUPTION + script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+@pytest.mark.parametrize(
+    ("function_name", "call"),
+    [
+        ("curlew_append_stamp", "append_event(2)"),
+        ("curlew_convert_system_time", "converter.convert_system_time(0)"),
+    ],
+)
+def test_child_can_use_an_object_that_another_thread_held_at_the_fork(
+    tmp_path: Path, function_name: str, call: str
+) -> None:
+    script = f"""
+import signal, threading, warnings
+warnings.simplefilter("ignore", DeprecationWarning)
+converter = curlew.SystemTimeConverter(curlew.Clock("."))
+is_in_call = threading.Event()
+def delay_first_return(result, *_):
+    if not is_in_call.is_set():
+        is_in_call.set()
+        time.sleep(0.5)
+    return result
+curlew._library.library.{function_name}.errcheck = delay_first_return
+threading.Thread(target=lambda: {call}).start()
+is_in_call.wait()
+if os.fork() == 0:
+    signal.alarm(30)
+    {call}
+    os._exit(0)
+sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+    run_script(tmp_path, script)
+
+
+def test_close_in_a_child_waits_for_an_appending_thread(tmp_path: Path) -> None:
+    script = """
+import threading
+if os.fork():
+    os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+is_in_call = threading.Event()
+curlew._library.library.curlew_append_stamp.errcheck = (
+    lambda result, *_: (is_in_call.set(), time.sleep(0.5), result)[2]
+)
+threading.Thread(target=append_event, args=[2]).start()
+is_in_call.wait()
+writer.close()
+os._exit(0)
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+def test_copies_keep_their_handles_open(tmp_path: Path) -> None:
+    script = """
+import copy
+closed_handles = []
+library = curlew._library.library
+library.curlew_close = library.curlew_close_converter = closed_handles.append
+clock = copy.copy(curlew.Clock("."))
+converter = copy.copy(curlew.SystemTimeConverter(clock))
+writer = copy.copy(writer)
+append_event(2)
+assert closed_handles == []
+del clock, converter
+assert len(closed_handles) == 2
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+@pytest.mark.parametrize(
+    "call",
+    ["writer.append_stamp(curlew.Stamp(2**64 + 5, 0, 1000), 5)", "curlew.StampWriter('a\\0b')"],
+)
+def test_value_that_c_would_truncate_is_refused(tmp_path: Path, call: str) -> None:
+    run_script(
+        tmp_path, f"try:\n    {call}\nexcept ValueError:\n    sys.exit()\nsys.exit('no error')"
+    )
+    assert merge_event_ids(*tmp_path.iterdir()) == ([1], True)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two processors")
+def test_thread_leaves_the_processor_of_a_pinned_process_1(tmp_path: Path) -> None:
+    container = ["/usr/bin/unshare", "--user", "--map-root-user", "--pid", "--fork"]
+    if run_program(*container, "/bin/true").returncode != 0:
+        pytest.skip("needs a PID namespace")
+    script = """
+processor = min(os.sched_getaffinity(0))
+os.sched_setaffinity(0, {processor})
+writer.close()
+writer = curlew.StampWriter("pinned")
+import glob
+lines = [line for path in glob.glob("/proc/self/task/*/status") for line in open(path)]
+assert len({line for line in lines if line.startswith("Cpus_allowed_list")}) == 2
+"""
+    result = run_program(*container, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")

@@ -1,0 +1,15 @@
+# After daemon(3), closing an idle writer left its file unfinished
+
+**Found by:** the model tester of the clients.
+
+**Symptom:** `close` returned 0, but the file had no end record and was not synced.
+
+**Cause:** A child that had not appended always left the file to its parent, even to one that had exited.
+
+**Fix:** The processes that have the writer hold a pipe, and the last one to close finishes the file. An idle child
+still has no thread, because one in every child would break `unshare` and `setns` before `exec`. It applies
+`max_file_age_ns` before its first append.
+
+**Cost:** Two descriptors for each writer after a `fork`.
+
+**Test:** `test_idle_child_finishes_the_file_that_its_parent_abandoned` in `test_stamp_writer.py`.
