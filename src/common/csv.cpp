@@ -114,15 +114,21 @@ Result<> CsvReader::read_header() {
   return {};
 }
 
+std::string_view CsvReader::get_separator_hint() const {
+  return column_names_.size() == 1 && column_names_[0].find_first_of(";\t") != std::string::npos
+             ? "; the file uses semicolons or tabs as separators, so save it with commas"
+             : "";
+}
+
 Result<std::size_t> CsvReader::find_column(std::string_view name) const {
   const auto matches = [name](const std::string& column_name) {
     return equals_ignoring_case(column_name, name);
   };
   const auto match_count = std::ranges::count_if(column_names_, matches);
   if (match_count != 1) {
-    return make_input_error("{}:{}: {}: column is {} the comma-separated header", name_,
-                            header_line_number_, name,
-                            match_count == 0 ? "missing from" : "repeated in");
+    return make_input_error(
+        "{}:{}: {}: column is {} the comma-separated header{}", name_, header_line_number_, name,
+        match_count == 0 ? "missing from" : "repeated in", get_separator_hint());
   }
   return std::ranges::find_if(column_names_, matches) - column_names_.begin();
 }

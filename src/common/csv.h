@@ -43,6 +43,9 @@ class CsvReader {
   /// Returns the index of column `name`, in any letter case. Fails if it is missing or repeated.
   [[nodiscard]] Result<std::size_t> find_column(std::string_view name) const;
 
+  /// Returns a suffix for the error about a missing column if the header has another separator.
+  [[nodiscard]] std::string_view get_separator_hint() const;
+
   /// Makes read_row() return, instead of skipping, a row with a blank field for every column.
   void keep_empty_rows() { keeps_empty_rows_ = true; }
 

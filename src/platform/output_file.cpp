@@ -7,26 +7,28 @@
 #include <cstdio>
 #include <random>
 
-#include "platform/recording_guard.h"
-
 namespace curlew {
 
-Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path) {
-  OutputFile output(path);
+Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, OutputKind kind) {
+  OutputFile output(path, kind);
   struct stat previous {};
   const bool exists = ::stat(path.c_str(), &previous) == 0;
   if (exists ? ::access(path.c_str(), W_OK) != 0 : errno != ENOENT) {
     return make_errno_failure("cannot write {}", path.string());
   }
+  if (exists && S_ISBLK(previous.st_mode)) {
+    return make_input_error("{} is a block device, which the output would overwrite",
+                            path.string());
+  }
   if (exists && !S_ISREG(previous.st_mode)) {
     CURLEW_ASSIGN_OR_RETURN(output.descriptor_, open_file(path, O_WRONLY));
     return output;
   }
-  CURLEW_RETURN_IF_ERROR(check_not_recording(path));
   // stat(2) has excluded a cycle. The final target need not exist.
   for (std::error_code error; std::filesystem::is_symlink(output.path_, error);) {
     output.path_ = output.path_.parent_path() / std::filesystem::read_symlink(output.path_, error);
   }
+  CURLEW_RETURN_IF_ERROR(check_replaceable(output.path_, kind));
   output.temporary_path_ =
       output.path_.parent_path() / fmt::format(".curlew-{:08x}.partial", std::random_device{}());
   const mode_t mode = exists ? previous.st_mode & ACCESSPERMS : DEFFILEMODE;
@@ -65,6 +67,8 @@ Result<> OutputFile::commit_file() {
     return {};
   }
   CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, path_));
+  // Another program may have created the file while the output was written.
+  CURLEW_RETURN_IF_ERROR(check_replaceable(path_, kind_));
   if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     return make_errno_failure("cannot replace {}", path_.string());
   }
@@ -72,8 +76,9 @@ Result<> OutputFile::commit_file() {
   return sync_directory(path_.parent_path() / ".");
 }
 
-Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents) {
-  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(path));
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents,
+                               OutputKind kind) {
+  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(path, kind));
   CURLEW_RETURN_IF_ERROR(output.write_text(contents));
   return output.commit_file();
 }

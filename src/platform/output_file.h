@@ -6,16 +6,18 @@
 
 #include "common/result.h"
 #include "platform/file_descriptor.h"
+#include "platform/recording_guard.h"
 
 namespace curlew {
 
 /// A command's output file, which keeps its previous contents until commit_file() succeeds. The
 /// data goes to a temporary file in the same directory, which is removed on a failure. Permissions
-/// and symbolic links are preserved. A device or pipe is written directly.
+/// and symbolic links are preserved. A character device or pipe is written directly.
 class OutputFile {
  public:
-  /// Fails if `path` holds recorded data; see check_not_recording().
-  [[nodiscard]] static Result<OutputFile> create_output(const std::filesystem::path& path);
+  /// Fails if `path` is not safe to replace; see check_replaceable().
+  [[nodiscard]] static Result<OutputFile> create_output(const std::filesystem::path& path,
+                                                        OutputKind kind);
 
   OutputFile(OutputFile&&) noexcept = default;
   ~OutputFile();
@@ -28,9 +30,10 @@ class OutputFile {
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
-  explicit OutputFile(std::filesystem::path path) : path_(std::move(path)) {}
+  OutputFile(std::filesystem::path path, OutputKind kind) : path_(std::move(path)), kind_(kind) {}
 
   std::filesystem::path path_;
+  OutputKind kind_;
   std::filesystem::path temporary_path_;  ///< Empty if `path_` is written directly.
   FileDescriptor descriptor_;
   std::size_t dirty_size_ = 0;  ///< The bytes written since the last writeback started.
@@ -38,6 +41,7 @@ class OutputFile {
 
 /// Writes `contents` as an OutputFile.
 [[nodiscard]] Result<> write_file_atomically(const std::filesystem::path& path,
-                                             std::string_view contents);
+                                             std::string_view contents,
+                                             OutputKind kind = OutputKind::kSwarmFile);
 
 }  // namespace curlew

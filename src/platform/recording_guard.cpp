@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
+#include <cstring>
+#include <limits>
 
 #include "common/csv.h"
 #include "common/text.h"
@@ -13,12 +14,13 @@
 namespace curlew {
 namespace {
 
+constexpr std::string_view kPcapngMagic = "\n\r\r\n";
+
+/// These only improve the error message.
 struct RecordingFormat {
   std::string_view magic;
   std::string_view description;
 };
-
-constexpr std::string_view kPcapngMagic = "\n\r\r\n";
 
 constexpr auto kRecordingFormats = std::to_array<RecordingFormat>({
     {"\211CURLEWS", "a stamp file"},
@@ -26,58 +28,120 @@ constexpr auto kRecordingFormats = std::to_array<RecordingFormat>({
     {"CURLEWCL", "a calibration"},
     {"\xd4\xc3\xb2\xa1", "a capture"},
     {"\x4d\x3c\xb2\xa1", "a capture"},
-    {"\x34\xcd\xb2\xa1", "a capture"},
     {"\xa1\xb2", "a capture"},
     {kPcapngMagic, "a capture"},
-    {"\x1f\x8b", "a gzip file"},
-    {"\x28\xb5\x2f\xfd", "a zstd file"},
     {"SQLite format 3", "a database"},
 });
 
-/// Each CSV input of merge, restamp and replay has one of these columns.
-constexpr auto kRecordedColumns =
-    std::to_array<std::string_view>({"time_ns", "system_time_ns", "counter", "counter_receive"});
-
-bool is_recorded_csv(const std::filesystem::path& path) {
-  const Result<CsvReader> reader = CsvReader::open_file(std::filesystem::path(".") / path);
-  if (!reader) {
-    return false;
+bool is_merged_row(std::span<const std::string> fields) {
+  const auto time_ns = parse_integer<std::int64_t>(fields[0]);
+  const auto earliest_ns = parse_integer<std::int64_t>(fields[1]);
+  const auto latest_ns = parse_integer<std::int64_t>(fields[2]);
+  if (time_ns && earliest_ns && latest_ns) {
+    return *earliest_ns <= *time_ns && *time_ns <= *latest_ns &&
+           (fields.back() == "0" || fields.back() == "1");
   }
-  const std::vector<std::string>& names = reader->get_column_names();
-  const bool is_merged = names.size() > 2 && names.front() == "time_ns" &&
-                         names.end()[-2] == "source" && names.back() == "uncertain";
-  return !is_merged &&
-         std::ranges::find_first_of(names, kRecordedColumns, equals_ignoring_case) != names.end();
+  return std::ranges::all_of(fields.first(3), &std::string::empty) && fields.back() == "1";
 }
 
-std::optional<std::string_view> describe_recording(std::string_view prefix,
-                                                   const std::filesystem::path& path) {
-  if (prefix.starts_with(kPcapngMagic) && prefix.find(kMergeApplicationName) != prefix.npos) {
-    return std::nullopt;
+/// With --no-header, the first row is an event.
+bool is_merged_csv(const std::filesystem::path& path) {
+  constexpr std::size_t kMinFieldCount = 5;
+  const Result<CsvReader> reader = CsvReader::open_file(std::filesystem::path(".") / path);
+  if (!reader || reader->get_column_names().size() < kMinFieldCount) {
+    return false;
   }
-  for (const auto& [magic, description] : kRecordingFormats) {
-    if (prefix.starts_with(magic)) {
-      return description;
+  const std::vector<std::string>& fields = reader->get_column_names();
+  return is_merged_row(fields) ||
+         (fields[0] == "time_ns" && fields[1] == "earliest_ns" && fields[2] == "latest_ns" &&
+          fields.end()[-2] == "source" && fields.back() == "uncertain");
+}
+
+/// Recognizes the npy output with --no-header.
+bool has_merged_records(std::string_view prefix) {
+  struct Record {
+    std::int64_t time_ns;
+    std::int64_t earliest_ns;
+    std::int64_t latest_ns;
+    std::uint64_t event_id;
+    std::uint32_t source;
+    std::uint8_t uncertain;
+    std::uint8_t synchronized;
+    std::uint16_t reserved;
+  } record{};
+  for (; prefix.size() >= sizeof record; prefix.remove_prefix(sizeof record)) {
+    std::memcpy(&record, prefix.data(), sizeof record);
+    const bool has_time = record.latest_ns != std::numeric_limits<std::int64_t>::min();
+    if (record.time_ns < record.earliest_ns || record.time_ns > record.latest_ns ||
+        record.uncertain > 1 || record.synchronized != (has_time ? 1 : 0) || record.reserved != 0) {
+      return false;
     }
   }
-  return is_recorded_csv(path) ? std::optional{"a CSV file of recorded times"} : std::nullopt;
+  return prefix.empty();
+}
+
+bool is_earlier_output(OutputKind kind, std::string_view prefix,
+                       const std::filesystem::path& path) {
+  const auto contains = [prefix](std::string_view text,
+                                 std::size_t max_offset = std::string_view::npos - 1) {
+    return prefix.find(text) <= max_offset;
+  };
+  constexpr std::size_t kPcapngApplicationOffset = 28;
+  switch (kind) {
+    case OutputKind::kMerge:
+      return (prefix.starts_with(kPcapngMagic) &&
+              contains(kMergeApplicationName, kPcapngApplicationOffset)) ||
+             (prefix.starts_with("\x93NUMPY") && contains(kMergedRecordType)) ||
+             has_merged_records(prefix) || is_merged_csv(path);
+    case OutputKind::kBenchReport:
+      return prefix.starts_with("<!doctype html>") &&
+             contains("<title>Curlew bench report</title>");
+    case OutputKind::kSwarmFile:
+      return (prefix.starts_with("# ") && contains("\nname = \"swarm-")) ||
+             prefix.starts_with("send_time_s,server_index,forward_us,reverse_us\n0.000,");
+    case OutputKind::kRestampedCapture:
+      break;
+  }
+  return false;
+}
+
+/// SQLite's companion files are empty or absent at times, and later hold committed transactions.
+bool is_database_companion(const std::string& path) {
+  return std::ranges::any_of(
+      std::array{"-wal", "-shm", "-journal"}, [&path](std::string_view suffix) {
+        std::error_code error;
+        return path.ends_with(suffix) &&
+               std::filesystem::is_regular_file(path.substr(0, path.size() - suffix.size()), error);
+      });
 }
 
 }  // namespace
 
-Result<> check_not_recording(const std::filesystem::path& path) {
-  constexpr std::size_t kPrefixSize = 48;
+Result<> check_replaceable(const std::filesystem::path& path, OutputKind kind) {
+  constexpr std::size_t kPrefixSize = 4000;  // A whole number of npy records.
+  const auto refuse = [&path](std::string_view description) {
+    return make_input_error(
+        "{} is {}, which the output would overwrite; choose another output name", path.string(),
+        description);
+  };
+  if (is_database_companion(path)) {
+    return refuse("part of a database");
+  }
   if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
     return {};
   }
   CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY));
-  CURLEW_ASSIGN_OR_RETURN(const Bytes prefix, read_prefix(file, kPrefixSize, path));
-  if (const auto description = describe_recording(view_as_text(prefix), path)) {
-    return make_input_error(
-        "{} is {}, which the output would overwrite; choose another output name", path.string(),
-        *description);
+  CURLEW_ASSIGN_OR_RETURN(const Bytes bytes, read_prefix(file, kPrefixSize, path));
+  const std::string_view prefix = view_as_text(bytes);
+  if (prefix.empty() || is_earlier_output(kind, prefix, path)) {
+    return {};
   }
-  return {};
+  for (const auto& [magic, description] : kRecordingFormats) {
+    if (prefix.starts_with(magic)) {
+      return refuse(description);
+    }
+  }
+  return refuse("a file that this command did not write");
 }
 
 }  // namespace curlew

@@ -10,8 +10,15 @@ namespace curlew {
 /// The application name in the pcapng files of `curlewctl merge`, which can be made again.
 inline constexpr std::string_view kMergeApplicationName = "curlewctl merge";
 
-/// Returns an input error if `path` holds recorded data, which cannot be made again. An omitted
-/// output name, as in `-o *.stamps`, makes the first input the output.
-[[nodiscard]] Result<> check_not_recording(const std::filesystem::path& path);
+/// The NumPy type of the records in the npy output of `curlewctl merge`.
+inline constexpr std::string_view kMergedRecordType =
+    "[('time_ns', '<i8'), ('earliest_ns', '<i8'), ('latest_ns', '<i8'), ('event_id', '<u8'), "
+    "('source', '<u4'), ('uncertain', '|b1'), ('synchronized', '|b1'), ('reserved', '<u2')]";
+
+enum class OutputKind { kMerge, kRestampedCapture, kBenchReport, kSwarmFile };
+
+/// Returns an input error unless `path` is absent, empty or an earlier output of `kind`, which can
+/// be made again. An omitted output name, as in `-o *.stamps`, makes the first input the output.
+[[nodiscard]] Result<> check_replaceable(const std::filesystem::path& path, OutputKind kind);
 
 }  // namespace curlew

@@ -24,7 +24,10 @@ class BinaryStampReader final : public StampReader {
   void apply_metadata(const StampFileMetadata& metadata) {
     declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
     SourceSummary& summary = get_summary();
-    summary.host_name = {metadata.host_name.begin(), std::ranges::find(metadata.host_name, '\0')};
+    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
+    const auto name = std::span(metadata.host_name)
+                          .first(metadata.host_name.size() - (is_series_continued_ ? 1 : 0));
+    summary.host_name = {name.begin(), std::ranges::find(name, '\0')};
     if (metadata.boot_id != StampFileMetadata{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
       summary.page_id = metadata.page_id;
@@ -33,26 +36,21 @@ class BinaryStampReader final : public StampReader {
   }
 
   Result<InputOrigin> read_origin() override {
-    InputOrigin origin = infer_stamp_file_origin(file_.get_path());
-    std::array<StampRecord, 2> last_records;
-    CURLEW_ASSIGN_OR_RETURN(const std::string suffix, file_.is_seekable()
-                                                          ? file_.read_suffix(sizeof last_records)
-                                                          : std::string());
-    suffix.copy(reinterpret_cast<char*>(last_records.data()), sizeof last_records);
-    const auto& [last_event, end] = last_records;
-    if (end.earliest_distance_ns != StampRecord::kEnd) {
-      return origin;
-    }
-    const std::string boot_key = get_summary().boot_id + get_summary().host_name;
+    ContentSample sample = read_sample();
+    CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
-    if (file_id.writer_id != 0) {
-      origin = identify_by_ordinal(file_id.ordinal);
-      origin.writer_key = fmt::format("{} {}", boot_key, std::uint64_t{file_id.writer_id});
+    const bool has_id = end.earliest_distance_ns == StampRecord::kEnd && file_id.writer_id != 0;
+    InputOrigin origin =
+        has_id ? identify_by_ordinal(file_id.ordinal) : infer_stamp_file_origin(file_.get_path());
+    if (has_id) {
+      origin.writer_key = fmt::format("{} {}", sample.host_key, std::uint64_t{file_id.writer_id});
+      origin.fingerprint =
+          fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal}, end.event_id);
+      origin.is_series_continued = is_series_continued_;
     }
-    // The unsynchronized events of two writers can be equal.
-    if (file_id.writer_id != 0 || (end.event_id > 0 && last_event.is_synchronized())) {
-      origin.fingerprint = boot_key + suffix;
-    }
+    // A finished file without an identifier is from release 0.2.0 or earlier.
+    sample.refuses_copy = has_id || (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd);
+    origin.sample = std::move(sample);
     return origin;
   }
 
@@ -99,9 +97,60 @@ class BinaryStampReader final : public StampReader {
     return declared_limits_ ? std::optional{declared_limits_->max_disorder_ns} : std::nullopt;
   }
 
+  [[nodiscard]] std::uint64_t get_declared_bound_ns() const override {
+    return declared_limits_ ? declared_limits_->max_distance_ns : 0;
+  }
+
  private:
+  ContentSample read_sample() {
+    ContentSample sample = ContentSample::peek_file(file_, get_record_offset(version_, 0));
+    sample.host_key = get_summary().boot_id + get_summary().host_name;
+    StampRecord record;
+    for (std::size_t offset = 0; offset + sizeof record <= sample.bytes.size();
+         offset += sizeof record) {
+      std::memcpy(&record, &sample.bytes[offset], sizeof record);
+      sample.has_time |=
+          record.earliest_distance_ns <= StampRecord::kMaxDistanceNs && record != StampRecord{};
+    }
+    return sample;
+  }
+
+  /// Returns zeros if the end is unknown, as in a long pipe.
+  Result<StampRecord> read_last_record(std::string_view sample_bytes) {
+    StampRecord record;
+    std::string suffix;
+    if (sample_bytes.size() < ContentSample::kMaxSize) {
+      suffix = sample_bytes;
+    } else if (file_.is_reopenable()) {
+      CURLEW_ASSIGN_OR_RETURN(suffix, file_.read_suffix(sizeof record));
+    }
+    if (suffix.size() >= sizeof record) {
+      std::memcpy(&record, &suffix[suffix.size() - sizeof record], sizeof record);
+    }
+    return record;
+  }
+
+  /// After a power loss, zeros can replace the data from a sector boundary inside a record.
+  /// `record` has an `event_id` of 0, and `buffered_bytes` follow it.
+  Result<bool> is_torn(const StampRecord& record, std::string_view buffered_bytes) {
+    constexpr std::uint64_t kSectorSize = 512;
+    const std::uint64_t tail_size = get_record_offset(version_, record_index_ + 1) % kSectorSize;
+    const bool lacks_distances = tail_size == sizeof record - sizeof record.time_ns &&
+                                 record.earliest_distance_ns == 0 && record.latest_distance_ns == 0;
+    if (!lacks_distances && tail_size != sizeof record.event_id) {
+      return false;
+    }
+    std::string next_bytes(buffered_bytes.substr(0, sizeof record));
+    if (next_bytes.empty()) {
+      CURLEW_ASSIGN_OR_RETURN(next_bytes, file_.peek_bytes(sizeof record));
+    }
+    // A killed writer's last event may well have an `event_id` of 0.
+    return next_bytes.empty() ? lacks_distances
+                              : next_bytes.find_first_not_of('\0') == std::string::npos;
+  }
+
   [[nodiscard]] InputOrigin identify_by_ordinal(std::uint64_t ordinal) const {
-    const auto name = parse_rotated_path(file_.get_path());
+    const auto name = parse_rotated_path(strip_compression_extension(file_.get_path()));
     if (name && ((name->file_number + 1) & StampFileId::kMaxOrdinal) == ordinal) {
       return {name->writer_path, name->file_number};
     }
@@ -149,8 +198,17 @@ class BinaryStampReader final : public StampReader {
       if (record.earliest_distance_ns == StampRecord::kEnd) [[unlikely]] {
         return check_end(record, offset < size);
       }
-      if (record == StampRecord{}) [[unlikely]] {
-        return make_record_error("the record is all zeros, as in a file truncated by a power loss");
+      if (record.event_id == 0) [[unlikely]] {
+        if (record == StampRecord{}) {
+          return make_record_error(
+              "the record is all zeros, as in a file truncated by a power loss");
+        }
+        CURLEW_ASSIGN_OR_RETURN(const bool is_partial,
+                                is_torn(record, {buffer.data() + offset, size - offset}));
+        if (is_partial) {
+          return make_record_error(
+              "the record ends in zeros, as in a file truncated by a power loss");
+        }
       }
       if (!record.is_synchronized()) {
         append_unsynchronized(batch, declared_limits_ ? record.time_ns : get_last_time_ns(),
@@ -209,6 +267,7 @@ class BinaryStampReader final : public StampReader {
   InputFile file_;
   std::uint32_t version_;
   std::size_t event_id_column_;
+  bool is_series_continued_ = false;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

@@ -50,8 +50,8 @@ std::string encode_pcap_header(std::span<const CaptureInterface> interfaces) {
     snapshot_size = std::max(snapshot_size, interface.snapshot_size == 0 ? kDefaultSnapshotSize
                                                                          : interface.snapshot_size);
   }
-  return encode_numbers(kNanosecondPcapMagic, std::uint16_t{2}, std::uint16_t{4}, std::uint64_t{0},
-                        snapshot_size,
+  return encode_numbers(kNanosecondPcapMagic, std::uint16_t{2}, std::uint16_t{4}, std::uint32_t{0},
+                        kConvertedPcapMarker, snapshot_size,
                         interfaces.empty() ? kEthernetLinkType : interfaces[0].link_type);
 }
 

@@ -9,7 +9,7 @@
 // Encoders of little-endian capture files with nanosecond timestamps.
 namespace curlew {
 
-/// `interfaces` must have one link type.
+/// Marks the file as converted. `interfaces` must have one link type.
 [[nodiscard]] std::string encode_pcap_header(std::span<const CaptureInterface> interfaces);
 void append_pcap_record(std::string& output, const CapturedPacket& packet);
 

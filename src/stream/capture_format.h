@@ -13,6 +13,9 @@ inline constexpr std::uint32_t kNanosecondPcapMagic = 0xa1b2'3c4d;
 inline constexpr std::uint32_t kPcapngByteOrderMagic = 0x1a2b'3c4d;
 /// Starts the application name of a pcapng file whose times are already converted.
 inline constexpr std::string_view kConverterApplicationName = "curlewctl";
+/// "CRLW" marks a pcap file whose times are already converted. It is in the header's second
+/// reserved field, which other readers ignore.
+inline constexpr std::uint32_t kConvertedPcapMarker = 0x574c'5243;
 
 enum class PcapngBlock : std::uint32_t {
   kInterface = 1,

@@ -16,6 +16,8 @@ constexpr std::uint64_t kCaptureNsPerSecond = 1'000'000'000;
 constexpr std::int64_t kEndOfCaptureSeconds = std::int64_t{1} << 32;
 /// 4,000 inputs take 63 MiB.
 constexpr std::size_t kCaptureBufferSize = std::size_t{16} << 10;
+constexpr std::string_view kConvertedFileCause =
+    "curlewctl wrote this file, so its timestamps are not system times";
 
 template <typename Number>
 Number load_in_byte_order(std::string_view bytes, std::size_t offset, bool is_big_endian) {
@@ -111,6 +113,9 @@ Result<> CaptureReader::read_file_header() {
   if (const auto version = load_number<std::uint16_t>(header, 4); version != 2) {
     return make_input_error("{}: byte 4: expected pcap version 2, got {}", name_, version);
   }
+  if (load_number<std::uint32_t>(header, 12) == kConvertedPcapMarker) {
+    return make_packet_error(kConvertedFileCause);
+  }
   const auto magic = load_number<std::uint32_t>(header, 0);
   format_ = Format::kPcap;
   pcap_record_header_size_ = magic == kModifiedPcapMagic ? 24 : 16;
@@ -133,10 +138,19 @@ Result<std::optional<CapturedPacket>> CaptureReader::read_pcap_record() {
       .time_ns = static_cast<std::int64_t>(seconds * kCaptureNsPerSecond + fraction_ns),
       .resolution_ns = tick_ns,
       .original_size = load_number<std::uint32_t>(header, 12)};
-  if (seconds == 0 && fraction_ns == 0 && packet.original_size == 0) {
-    return make_packet_error("the record is all zeros, as in a file truncated by a power loss");
+  const auto captured_size = load_number<std::uint32_t>(header, 8);
+  if (packet.original_size == 0) [[unlikely]] {
+    if (seconds == 0 && fraction_ns == 0) {
+      return make_packet_error("the record is all zeros, as in a file truncated by a power loss");
+    }
+    // The zeros may also start inside the record's header.
+    CURLEW_ASSIGN_OR_RETURN(const std::string_view next_bytes,
+                            peek_bytes(pcap_record_header_size_));
+    if (!next_bytes.empty() && next_bytes.find_first_not_of('\0') == std::string_view::npos) {
+      return make_packet_error("the record ends in zeros, as in a file truncated by a power loss");
+    }
   }
-  CURLEW_ASSIGN_OR_RETURN(packet.bytes, take_bytes(load_number<std::uint32_t>(header, 8)));
+  CURLEW_ASSIGN_OR_RETURN(packet.bytes, take_bytes(captured_size));
   return packet;
 }
 
@@ -164,10 +178,9 @@ Result<> CaptureReader::parse_section_header(std::string_view body) {
       parse_options(body.substr(kFixedSize), [&](PcapngOption code, std::string_view value) {
         is_converted |=
             code == PcapngOption::kApplication && value.starts_with(kConverterApplicationName);
+        is_joined_ |= code == PcapngOption::kApplication && value.starts_with("Mergecap");
       }));
-  return is_converted ? make_packet_error(
-                            "curlewctl wrote this file, so its timestamps are not system times")
-                      : Result<>{};
+  return is_converted ? make_packet_error(kConvertedFileCause) : Result<>{};
 }
 
 Result<> CaptureReader::parse_interface(std::string_view body) {

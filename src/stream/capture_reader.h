@@ -38,6 +38,9 @@ class CaptureReader {
   /// Returns the distinct interfaces read so far, by CapturedPacket::interface_index.
   [[nodiscard]] const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
+  /// Returns whether mergecap wrote the file. It gives similar interfaces of its inputs one index.
+  [[nodiscard]] bool is_joined() const { return is_joined_; }
+
  private:
   enum class Format { kUnread, kPcap, kPcapng };
 
@@ -76,6 +79,7 @@ class CaptureReader {
   std::size_t end_index_ = 0;
   Format format_ = Format::kUnread;
   bool is_big_endian_ = false;
+  bool is_joined_ = false;
   std::size_t pcap_record_header_size_ = 0;
   std::uint64_t packet_count_ = 0;
   std::vector<CaptureInterface> interfaces_;

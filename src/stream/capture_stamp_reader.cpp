@@ -17,6 +17,7 @@ class CaptureStampReader final : public StampReader {
   CaptureStampReader(InputFile file, HostHistory& history, CaptureCatalog& catalog,
                      std::optional<std::size_t> event_id_column)
       : file_(std::move(file)),
+        sample_(ContentSample::peek_file(file_)),
         capture_(file_.get_path(),
                  [this](std::span<char> buffer) { return file_.read_bytes(buffer); }),
         history_(history),
@@ -30,30 +31,31 @@ class CaptureStampReader final : public StampReader {
     CURLEW_RETURN_IF_ERROR(history_.load_window(time_ns, catalog_.get_window_duration()));
     get_summary().host_name = history_.get_host_name();
     get_summary().warnings = history_.take_defects();
-    InputOrigin origin{history_.get_state_directory()};
-    if (has_packet && file_.is_seekable()) {
-      constexpr std::size_t kSuffixSize = 64;
-      CURLEW_ASSIGN_OR_RETURN(const std::string suffix, file_.read_suffix(kSuffixSize));
-      origin.fingerprint =
-          fmt::format("{} {} {} {}", origin.source, time_ns, file_.get_size(), suffix);
-    }
-    return origin;
+    sample_.host_key = fmt::format("{} {}", history_.get_host_name(), time_ns);
+    sample_.has_time = has_packet;
+    return InputOrigin{.source = history_.get_state_directory(),
+                       .capture_start_ns = time_ns,
+                       .sample = has_packet ? std::move(sample_) : ContentSample{}};
   }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
     std::shared_ptr<const HostHistory::Window> window;
     SystemTimeRestamper::Cursor cursor;
-    for (; next_packet_ && *next_packet_; next_packet_ = read_packet()) {
+    while (next_packet_ && *next_packet_) {
       if (batch.get_byte_count() >= byte_count) {
         return true;
       }
-      const CapturedPacket& packet = **next_packet_;
+      const CapturedPacket packet = **next_packet_;
       if (!window || !window->contains_time(packet.time_ns)) [[unlikely]] {
         CURLEW_ASSIGN_OR_RETURN(
             window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
         cursor = {};
       }
       append_packet(batch, packet, *window, cursor);
+      next_packet_ = read_packet();
+      batch.events.back().is_uncertain |= std::exchange(is_tied_, false);
+      is_tied_ = is_tied_with_next(packet);
+      batch.events.back().is_uncertain |= is_tied_;
     }
     add_warnings();
     CURLEW_RETURN_IF_ERROR(next_packet_);
@@ -78,6 +80,12 @@ class CaptureStampReader final : public StampReader {
     return packet;
   }
 
+  /// mergecap orders packets with the same timestamp arbitrarily, and hides their interfaces.
+  [[nodiscard]] bool is_tied_with_next(const CapturedPacket& packet) const {
+    return capture_.is_joined() && next_packet_ && *next_packet_ &&
+           (*next_packet_)->time_ns == packet.time_ns;
+  }
+
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
                      const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
@@ -97,6 +105,8 @@ class CaptureStampReader final : public StampReader {
       append_unsynchronized(batch, std::max(get_last_time_ns(), packet.time_ns + correction_ns_),
                             payload);
     }
+    static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
+    batch.events.back().source_index = packet.interface_index * StampedEvent::kMaxSourceCount;
     if (!event_id_column_) {
       const PacketPrefix prefix{packet.time_ns, interface_indices_[packet.interface_index],
                                 packet.original_size};
@@ -149,12 +159,14 @@ class CaptureStampReader final : public StampReader {
   }
 
   InputFile file_;
+  ContentSample sample_;
   CaptureReader capture_;
   HostHistory& history_;
   CaptureCatalog& catalog_;
   std::optional<std::size_t> event_id_column_;    ///< Empty if events carry their packets.
   std::vector<std::uint32_t> interface_indices_;  ///< Maps those of the file to the catalog's.
   Result<std::optional<CapturedPacket>> next_packet_;
+  bool is_tied_ = false;  ///< `next_packet_` has no known order with the previous packet.
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;
   std::optional<std::string_view> slew_warning_;

@@ -16,8 +16,10 @@ constexpr std::string_view kTruncationHint =
 
 class CsvStampReader final : public StampReader {
  public:
-  CsvStampReader(CsvReader reader, CarriedColumns& columns, bool carries_only_event_ids)
+  CsvStampReader(CsvReader reader, CarriedColumns& columns, bool carries_only_event_ids,
+                 ContentSample sample)
       : reader_(std::move(reader)),
+        sample_(std::move(sample)),
         columns_(columns),
         carries_only_event_ids_(carries_only_event_ids) {}
 
@@ -44,6 +46,17 @@ class CsvStampReader final : public StampReader {
     }
     std::ranges::sort(carried_fields_, {}, &CarriedField::output_index);
     return {};
+  }
+
+  Result<InputOrigin> read_origin() override {
+    Result<CsvReader> rows = CsvReader::open_text("", sample_.bytes, ContentSample::kMaxSize);
+    while (rows && !sample_.has_time && rows->read_row().value_or(false)) {
+      sample_.has_time = rows->has_line_terminator() &&
+                         rows->get_fields().size() > stamp_columns_[0] &&
+                         !trim_whitespace(rows->get_fields()[stamp_columns_[0]]).empty();
+    }
+    sample_.refuses_copy = true;
+    return InputOrigin{.source = get_summary().name, .sample = std::move(sample_)};
   }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
@@ -158,6 +171,7 @@ class CsvStampReader final : public StampReader {
   }
 
   CsvReader reader_;
+  ContentSample sample_;
   CarriedColumns& columns_;
   bool carries_only_event_ids_;
   std::uint64_t row_count_ = 0;
@@ -171,14 +185,15 @@ class CsvStampReader final : public StampReader {
 
 Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file, CarriedColumns& columns,
                                                      const MergeOptions& options) {
+  ContentSample sample = ContentSample::peek_file(file);
   const auto input = std::make_shared<InputFile>(std::move(file));
   const auto read_bytes = [input](std::span<char> buffer) { return input->read_bytes(buffer); };
   Result<CsvReader> csv = CsvReader::open_stream(input->get_path(), read_bytes, kReadBufferSize);
   if (!csv) {
     return make_defective_reader(csv.error().message);
   }
-  auto reader =
-      std::make_unique<CsvStampReader>(std::move(*csv), columns, options.carries_only_event_ids);
+  auto reader = std::make_unique<CsvStampReader>(std::move(*csv), columns,
+                                                 options.carries_only_event_ids, std::move(sample));
   const Result<> header_result = reader->find_columns();
   if (!header_result && !reader->has_line_terminator()) {
     return make_defective_reader(

@@ -14,11 +14,15 @@ namespace curlew {
 /// Without text, this has the layout of a record of the binary output.
 struct StampedEvent {
   static constexpr std::size_t kMaxTextSize = (std::size_t{1} << 23) - 1;
+  static constexpr std::uint32_t kMaxSourceCount = 1U << 19;
+  static constexpr std::uint32_t kMaxInterfaceCount = 1U << 12;
 
   /// An unsynchronized event has only `time_ns`: that of its predecessor, as a sort key.
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
+  /// Until OverlapMarker releases the event, a packet's interface index times kMaxSourceCount is
+  /// added, because a file's order holds only within one interface.
   std::uint32_t source_index;
   /// The event may be out of true order with another one.
   bool is_uncertain : 8;
@@ -26,6 +30,11 @@ struct StampedEvent {
   std::uint32_t text_size : 23;
 
   [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
+
+  /// Returns the part of `source_index` that names the interface.
+  [[nodiscard]] std::uint32_t get_interface_bits() const {
+    return source_index & ~(kMaxSourceCount - 1);
+  }
 
   // These extend a running extreme by the event's interval, if it has one.
   void raise_latest(std::optional<std::int64_t>& latest_ns) const {

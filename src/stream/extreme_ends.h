@@ -26,12 +26,18 @@ class ExtremeEnds {
     }
   }
 
-  void add_ends(const ExtremeEnds& other) {
-    for (const End& end : {other.first_, other.second_}) {
+  /// Calls `visit_end` with the time and group of each end that can affect a result.
+  void visit_ends(const auto& visit_end) const {
+    for (const End& end : {first_, second_}) {
       if (end.group != kNoGroup) {
-        add_end(end.time_ns, end.group);
+        visit_end(end.time_ns, end.group);
       }
     }
+  }
+
+  void add_ends(const ExtremeEnds& other) {
+    other.visit_ends(
+        [this](std::int64_t time_ns, std::uint32_t group) { add_end(time_ns, group); });
   }
 
   /// Returns whether a group other than `group` has an end at or beyond `time_ns`.
@@ -61,5 +67,11 @@ class ExtremeEnds {
 
 using EarliestEnds = ExtremeEnds<std::less<>>;
 using LatestEnds = ExtremeEnds<std::greater<>>;
+
+/// The interval ends of one input's events outside a slice, grouped by interface.
+struct OutsideEnds {
+  LatestEnds latest_before;
+  EarliestEnds earliest_after;
+};
 
 }  // namespace curlew

@@ -30,6 +30,8 @@ class GzipDecoder {
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer,
                                                const ReadFunction& read_compressed);
 
+  [[nodiscard]] bool has_defect() const { return defect_ != nullptr; }
+
  private:
   std::string path_;
   z_stream stream_{};

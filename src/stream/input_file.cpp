@@ -65,9 +65,11 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
   peeked_bytes_.erase(0, peeked_size);
   const auto read_raw = [this](std::span<char> bytes) { return read_descriptor(bytes); };
   const std::span<char> rest = buffer.subspan(peeked_size);
-  CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
-                          decoder_ ? decoder_->read_bytes(rest, read_raw) : read_raw(rest));
-  return peeked_size + size;
+  const Result<std::size_t> size = decoder_ ? decoder_->read_bytes(rest, read_raw) : read_raw(rest);
+  if (!size && peeked_size > 0 && decoder_ && decoder_->has_defect()) {
+    return peeked_size;  // The next read reports the defect.
+  }
+  return size.map([peeked_size](std::size_t read_size) { return peeked_size + read_size; });
 }
 
 Result<std::size_t> InputFile::read_descriptor(std::span<char> buffer) {
@@ -104,6 +106,18 @@ Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
 }
 
 Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
+  if (decoder_) {
+    constexpr std::size_t kChunkSize = std::size_t{64} << 10;
+    CURLEW_ASSIGN_OR_RETURN(InputFile file, open_input(path_));
+    std::string suffix;
+    std::string chunk(kChunkSize, '\0');
+    // The input's reader reports a defect.
+    while (const std::size_t size = file.read_bytes(chunk).value_or(0)) {
+      suffix.append(chunk, 0, size);
+      suffix.erase(0, suffix.size() - std::min(suffix.size(), byte_count));
+    }
+    return suffix;
+  }
   std::string bytes(std::min(byte_count, size_), '\0');
   const off_t previous_offset = std::exchange(offset_, static_cast<off_t>(size_ - bytes.size()));
   const Result<std::size_t> size = read_descriptor(bytes);

@@ -46,7 +46,8 @@ class InputFile {
   /// Returns the next `byte_count` bytes, or fewer at the end, without consuming them.
   [[nodiscard]] Result<std::string> peek_bytes(std::size_t byte_count);
 
-  /// Returns the last `byte_count` bytes, or all of a shorter file. Requires is_seekable().
+  /// Returns the last `byte_count` bytes, or all of a shorter file. It decodes the whole of a
+  /// compressed file. Requires is_reopenable().
   [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }

@@ -133,8 +133,8 @@ std::vector<OverlapMarker::MarkedBatch> merge_buffered_events(std::span<MergeSou
   for (std::size_t index = 0; index < sources.size(); ++index) {
     const bool is_ready = next_ready != ready.end() && next_ready->source_index == index;
     sources[index].consume_events(is_ready ? next_ready++->events.size() : 0);
-    sources[index].set_merged_time_ns(
-        add_saturating(last.stamp.time_ns, index < last.source_index ? 1 : 0));
+    sources[index].set_merged_time_ns(add_saturating(
+        last.stamp.time_ns, index < last.source_index % StampedEvent::kMaxSourceCount ? 1 : 0));
   }
   return batches;
 }

@@ -101,13 +101,12 @@ void MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
     summary.defect = has_more.error().message;
   }
   if (summary.reordered_count > previous_reordered_count) {
-    const auto& earliest_after_ns = outside_ends_.earliest_after_ns;
     for (StampedEvent& event : std::span(batch.events).subspan(previous_count)) {
       const bool is_late = event.stamp.time_ns < merged_time_ns_;
       summary.requires_max_disorder |= is_late;
       // The sort cannot see the events that were removed for following the slice.
-      event.is_uncertain |=
-          is_late || (earliest_after_ns && *earliest_after_ns <= event.stamp.latest_ns);
+      event.is_uncertain |= is_late || outside_ends_.earliest_after.reaches_time(
+                                           event.stamp.latest_ns, EarliestEnds::kNoGroup);
     }
     sort_input_events(batch);
   }
@@ -169,7 +168,9 @@ bool MergeSource::remove_events_outside_slice() {
   for (; !events.empty() && events.back().stamp.time_ns > options_.slice.last_ns;
        events.pop_back()) {
     uncount_event(events.back());
-    events.back().lower_earliest(outside_ends_.earliest_after_ns);
+    if (const StampedEvent& event = events.back(); event.is_synchronized) {
+      outside_ends_.earliest_after.add_end(event.stamp.earliest_ns, event.get_interface_bits());
+    }
   }
   if (!text.empty()) {
     text.resize(events.empty() ? 0 : events.back().payload + events.back().text_size);
@@ -179,7 +180,9 @@ bool MergeSource::remove_events_outside_slice() {
       break;
     }
     uncount_event(event);
-    event.raise_latest(outside_ends_.latest_before_ns);
+    if (event.is_synchronized) {
+      outside_ends_.latest_before.add_end(event.stamp.latest_ns, event.get_interface_bits());
+    }
     ++consumed_count_;
   }
   return events.size() < previous_count;
@@ -222,7 +225,8 @@ Result<> MergeSource::extend_buffer(std::size_t byte_count) {
     byte_count =
         std::max({byte_count, buffer_.get_byte_count() / 4, is_past_slice ? kMinSkipByteCount : 0});
   }
-  lookahead_ns_ = get_summary().max_earliest_distance_ns;
+  lookahead_ns_ =
+      std::max(get_summary().max_earliest_distance_ns, reader_->get_declared_bound_ns());
   if (!has_unread_input_) {
     compact_buffer(0);
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "stream/extreme_ends.h"
 #include "stream/spilled_runs.h"
 #include "stream/stamp_reader.h"
 
@@ -11,12 +12,6 @@ namespace curlew {
 /// One input, with the events of the slice that are decoded and sorted but not yet merged.
 class MergeSource {
  public:
-  /// The extreme interval ends of the events read so far that are outside the slice.
-  struct OutsideEnds {
-    std::optional<std::int64_t> latest_before_ns;
-    std::optional<std::int64_t> earliest_after_ns;
-  };
-
   /// Past `max_reorder_byte_count`, events that wait for late ones move to `scratch_file`. It and
   /// `options` must outlive the source.
   MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
@@ -47,7 +42,8 @@ class MergeSource {
   }
   /// Returns the argument of the last consume_events().
   [[nodiscard]] std::size_t get_last_consumed_count() const { return last_consumed_count_; }
-  /// Returns SourceSummary::max_earliest_distance_ns without a cache miss on the reader.
+  /// Returns the widest bound that the input declares or has shown, without a cache miss on the
+  /// reader.
   [[nodiscard]] std::uint64_t get_lookahead_ns() const { return lookahead_ns_; }
   [[nodiscard]] bool has_unread_input() const { return has_unread_input_; }
   [[nodiscard]] const OutsideEnds& get_outside_ends() const { return outside_ends_; }

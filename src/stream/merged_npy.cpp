@@ -1,5 +1,6 @@
 #include <cstddef>
 
+#include "platform/recording_guard.h"
 #include "stream/merged_output.h"
 
 namespace curlew {
@@ -9,11 +10,7 @@ namespace {
 constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
 
 static_assert(sizeof(StampedEvent) == 40 && offsetof(StampedEvent, source_index) == 32,
-              "events are written as records of kRecordType");
-
-constexpr std::string_view kRecordType =
-    "[('time_ns', '<i8'), ('earliest_ns', '<i8'), ('latest_ns', '<i8'), ('event_id', '<u8'), "
-    "('source', '<u4'), ('uncertain', '|b1'), ('synchronized', '|b1'), ('reserved', '<u2')]";
+              "events are written as records of kMergedRecordType");
 
 }  // namespace
 
@@ -22,7 +19,7 @@ std::string format_npy_header(std::uint64_t event_count) {
   constexpr std::string_view kPrefix{"\x93NUMPY\x01\x00\xf6\x00", 10};
   return fmt::format("{}{:245}\n", kPrefix,
                      fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': ({},)}}",
-                                 kRecordType, event_count));
+                                 kMergedRecordType, event_count));
 }
 
 BatchEncoder make_npy_encoder(const StampMerger& merger) {

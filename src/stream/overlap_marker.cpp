@@ -27,7 +27,7 @@ template <typename Ends>
 [[gnu::always_inline]] inline void OverlapMarker::add_event(Frontier<Ends>& frontier,
                                                             const StampedEvent& event) const {
   frontier.intervals.add_end(kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns,
-                             clock_indices_[event.source_index]);
+                             get_clock_index(event.source_index));
   if (has_shared_clock_) {
     frontier.times.add_end(event.stamp.time_ns, event.source_index);
   }
@@ -45,7 +45,7 @@ OverlapMarker::Frontier<Ends> OverlapMarker::mark_conflicts(std::span<StampedEve
     if (!event.is_uncertain &&
         (frontier.intervals.reaches_time(
              kIsLatest<Ends> ? event.stamp.earliest_ns : event.stamp.latest_ns,
-             clock_indices_[event.source_index]) ||
+             get_clock_index(event.source_index)) ||
          frontier.times.reaches_time(event.stamp.time_ns, event.source_index))) {
       event.is_uncertain = true;
     }
@@ -58,6 +58,7 @@ void OverlapMarker::summarize_certain_events(MarkedBatch& marked) const {
   marked.certain_events = {};
   marked.certain_count = 0;
   for (const StampedEvent& event : marked.batch.events) {
+    marked.has_interface_bits |= event.get_interface_bits() != 0;
     if (!event.is_uncertain) {
       add_event(marked.certain_events.earliest, event);
       add_event(marked.certain_events.latest, event);
@@ -83,12 +84,13 @@ void OverlapMarker::mark_against(MarkedBatch& marked, const Frontier<Ends>& fron
   }
 }
 
-void OverlapMarker::add_earlier_interval(std::int64_t latest_ns, std::size_t source_index) {
-  earlier_events_.intervals.add_end(latest_ns, clock_indices_[source_index]);
-}
-
-void OverlapMarker::add_later_interval(std::int64_t earliest_ns, std::size_t source_index) {
-  events_after_stream_.intervals.add_end(earliest_ns, clock_indices_[source_index]);
+void OverlapMarker::add_outside_ends(const OutsideEnds& ends, std::uint32_t source_index) {
+  ends.latest_before.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
+    earlier_events_.intervals.add_end(time_ns, get_clock_index(interface_bits | source_index));
+  });
+  ends.earliest_after.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
+    events_after_stream_.intervals.add_end(time_ns, get_clock_index(interface_bits | source_index));
+  });
 }
 
 Result<> OverlapMarker::add_batches(std::vector<MarkedBatch> batches) {
@@ -135,6 +137,11 @@ Result<std::optional<EventBatch>> OverlapMarker::release_batch(
   }
   released_certain_events_.add_frontier(marked.certain_events.latest);
   uncertain_count_ += marked.batch.events.size() - marked.certain_count;
+  if (marked.has_interface_bits) {
+    for (StampedEvent& event : marked.batch.events) {
+      event.source_index %= StampedEvent::kMaxSourceCount;
+    }
+  }
   std::optional batch = std::move(marked.batch);
   held_batches_.pop_front();
   return batch;

@@ -13,8 +13,9 @@
 namespace curlew {
 
 /// Sets `is_uncertain` on a stream of events in time order. Two events conflict if they come from
-/// different clocks and their intervals overlap, or from different sources and their times are
-/// equal. A batch is held back while a future event could conflict with one of its unmarked events.
+/// different clocks or interfaces and their intervals overlap, or from different sources and their
+/// times are equal. A batch is held back while a future event could conflict with one of its
+/// unmarked events.
 class OverlapMarker {
  public:
   /// What decides whether a set of events conflicts with an event on one side of it.
@@ -44,6 +45,7 @@ class OverlapMarker {
     Extent all_events;
     Extent certain_events;
     std::uint64_t certain_count = 0;
+    bool has_interface_bits = false;
   };
 
   /// `clock_indices` has the clock of each source.
@@ -52,10 +54,9 @@ class OverlapMarker {
   /// `batch` is in time order. Thread-safe.
   [[nodiscard]] MarkedBatch mark_batch(EventBatch batch) const;
 
-  /// These add an interval of a source that precedes or follows the whole stream. It takes effect
-  /// with the next add_batches().
-  void add_earlier_interval(std::int64_t latest_ns, std::size_t source_index);
-  void add_later_interval(std::int64_t earliest_ns, std::size_t source_index);
+  /// Adds intervals of a source that precede or follow the whole stream. It takes effect with the
+  /// next add_batches().
+  void add_outside_ends(const OutsideEnds& ends, std::uint32_t source_index);
 
   [[nodiscard]] Result<> add_batches(std::vector<MarkedBatch> batches);
 
@@ -76,6 +77,11 @@ class OverlapMarker {
     Frontier<EarliestEnds> later_events;
   };
 
+  /// Each interface of a capture counts as a clock.
+  [[nodiscard]] std::uint32_t get_clock_index(std::uint32_t source_index) const {
+    const std::uint32_t file_index = source_index % StampedEvent::kMaxSourceCount;
+    return source_index - file_index + clock_indices_[file_index];
+  }
   template <typename Ends>
   void add_event(Frontier<Ends>& frontier, const StampedEvent& event) const;
   /// Scans away from `outside`, and marks each event that conflicts with it or with a scanned

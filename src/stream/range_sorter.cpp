@@ -91,7 +91,7 @@ EventBatch merge_runs(std::span<const EventRun> runs) {
     for (const StampedEvent& event : run.events) {
       StampedEvent& copy = *next_event++ = event;
       copy.payload = event.payload + text_shift;
-      copy.source_index = run.source_index;
+      copy.source_index = event.get_interface_bits() | run.source_index;
       are_synchronized &= event.is_synchronized;
     }
   }

@@ -48,6 +48,10 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   if (paths.empty()) {
     return make_input_error("merge needs at least one file");
   }
+  if (paths.size() > StampedEvent::kMaxSourceCount) {
+    return make_input_error("merge takes at most {} files, got {}", StampedEvent::kMaxSourceCount,
+                            paths.size());
+  }
   CURLEW_RETURN_IF_ERROR(check_not_negative("--max-bound", options.max_bound.value_or(Duration{})));
   CURLEW_RETURN_IF_ERROR(
       check_not_negative("--max-disorder", options.max_disorder.value_or(Duration{})));
@@ -87,15 +91,9 @@ Result<std::optional<EventBatch>> StampMerger::read_batch() {
 Result<> StampMerger::merge_next_round() {
   CURLEW_RETURN_IF_ERROR(refill_sources(sources_, buffer_byte_count_));
   std::uint64_t lookahead_ns = lookahead_ns_.value_or(0);
-  for (std::size_t index = 0; index < sources_.size(); ++index) {
+  for (std::uint32_t index = 0; index < sources_.size(); ++index) {
     lookahead_ns = std::max(lookahead_ns, sources_[index].get_lookahead_ns());
-    const auto& [latest_before_ns, earliest_after_ns] = sources_[index].get_outside_ends();
-    if (latest_before_ns) {
-      marker_.add_earlier_interval(*latest_before_ns, index);
-    }
-    if (earliest_after_ns) {
-      marker_.add_later_interval(*earliest_after_ns, index);
-    }
+    marker_.add_outside_ends(sources_[index].get_outside_ends(), index);
   }
   auto batches = merge_buffered_events(sources_, marker_);
   lookahead_ns_ = batches.empty() ? std::nullopt : std::optional{lookahead_ns};

@@ -65,11 +65,24 @@ std::string StampReader::describe_rejection(Stamp stamp) {
                      stamp.earliest_ns, stamp.latest_ns);
 }
 
+ContentSample ContentSample::peek_file(InputFile& file, std::size_t offset) {
+  // The next read reports a defect again.
+  return {file.peek_bytes(kMaxSize).value_or(""), offset, file.is_reopenable()};
+}
+
+std::string strip_compression_extension(const std::string& path) {
+  for (const std::string_view extension : {".gz", ".bz2", ".lz4", ".xz", ".zip", ".zst"}) {
+    if (path.ends_with(extension)) {
+      return path.substr(0, path.size() - extension.size());
+    }
+  }
+  return path;
+}
+
 InputOrigin infer_stamp_file_origin(const std::string& path) {
   // Eight digits without a leading zero are more likely a date than a rotation number.
   constexpr std::uint64_t kMaxInferredNumber = 9'999'999;
-  const auto name =
-      parse_rotated_path(path.ends_with(".gz") ? path.substr(0, path.size() - 3) : path);
+  const auto name = parse_rotated_path(strip_compression_extension(path));
   return name && name->file_number <= kMaxInferredNumber
              ? InputOrigin{name->writer_path, name->file_number}
              : InputOrigin{path};

@@ -15,12 +15,33 @@
 
 namespace curlew {
 
+/// The start of an input's decoded bytes, by which the merge finds copies.
+struct ContentSample {
+  static constexpr std::size_t kMaxSize = 1024;
+
+  /// Reads the sample of `file`, which is at `offset`, without consuming it.
+  [[nodiscard]] static ContentSample peek_file(InputFile& file, std::size_t offset = 0);
+
+  std::string bytes;
+  std::size_t offset = 0;  ///< The bytes before the sample change while a file grows.
+  bool is_reopenable = false;
+  std::string host_key;  ///< Inputs of different hosts are not copies.
+  /// The sample has the time of an event. Without one, it can be equal for different writers.
+  bool has_time = false;
+  /// A copy is an error, and not a warning.
+  bool refuses_copy = false;
+};
+
 /// What an input tells about its origin.
 struct InputOrigin {
   std::string source;                        ///< The name of its writer in the output.
   std::optional<std::uint64_t> file_number;  ///< In a rotated series.
   std::string writer_key;   ///< Equal exactly for the files of one StampWriter. May be empty.
-  std::string fingerprint;  ///< Equal for copies; with a `writer_key`, for them only. May be empty.
+  std::string fingerprint;  ///< Equal exactly for copies. Empty without a `writer_key`.
+  bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
+  /// Of a capture: the time of its first packet.
+  std::optional<std::int64_t> capture_start_ns;
+  ContentSample sample;
 };
 
 /// Decodes and validates the events of one input.
@@ -46,6 +67,9 @@ class StampReader {
 
   /// Returns the input's own limit on SourceSummary::max_disorder_ns.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_declared_disorder_ns() const { return {}; }
+
+  /// Returns the input's own limit on the distance from a time to an end of its interval, or 0.
+  [[nodiscard]] virtual std::uint64_t get_declared_bound_ns() const { return 0; }
 
   /// Returns the default of MergeOptions::max_disorder for an input that declares none.
   [[nodiscard]] virtual Duration get_expected_disorder() const { return {}; }
@@ -96,6 +120,9 @@ class StampReader {
   std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
 };
+
+/// Returns `path` without the extension that a compression program adds.
+[[nodiscard]] std::string strip_compression_extension(const std::string& path);
 
 /// Returns what the name of a stamp file without a StampFileId tells.
 [[nodiscard]] InputOrigin infer_stamp_file_origin(const std::string& path);

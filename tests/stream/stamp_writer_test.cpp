@@ -1,7 +1,6 @@
 #include "curlew/stamp_writer.h"
 
 #include <sys/resource.h>
-#include <sys/xattr.h>
 
 #include <csignal>
 #include <fstream>
@@ -188,13 +187,73 @@ TEST_F(StampWriterTest, ContinuesAfterTheHighestNumberInTheDirectory) {
 }
 
 TEST_F(StampWriterTest, DoesNotReuseANumberAfterEveryFileWasArchived) {
-  if (::setxattr(directory.get_path().c_str(), "user.test", "", 0, 0) != 0) {
-    GTEST_SKIP() << "the temporary directory has no extended attributes";
-  }
   for (const char* name : {"a.00000000", "a.00000001"}) {
     ASSERT_FALSE(writer.create_file(directory.get_path() / "a", {.max_file_size = 168}));
     ASSERT_FALSE(writer.close_file());
     EXPECT_TRUE(remove(directory.get_path() / name)) << name;
+  }
+}
+
+TEST_F(StampWriterTest, KeepsTheNumberInAFileIfTheAttributeCannotBeSet) {
+  // The attribute's name would exceed 255 bytes.
+  const std::filesystem::path writer_path = directory.get_path() / std::string(245, 'a');
+  for (const std::string suffix : {".00000000", ".00000001"}) {
+    ASSERT_FALSE(writer.create_file(writer_path, {.max_file_size = 168}));
+    ASSERT_FALSE(writer.close_file());
+    EXPECT_TRUE(std::filesystem::remove(writer_path.string() + suffix)) << suffix;
+  }
+}
+
+TEST_F(StampWriterTest, FailsIfTheNumberCannotBeRecorded) {
+  const std::string name(245, 'a');
+  create_directory(directory.get_path() / fmt::format(".{}.next", name));
+  EXPECT_EQ(writer.create_file(directory.get_path() / name, {.max_file_size = 168}),
+            std::errc::is_a_directory);
+  EXPECT_FALSE(exists(directory.get_path() / (name + ".00000000")));
+}
+
+TEST_F(StampWriterTest, OverlappingWritersDoNotReuseAnArchivedNumber) {
+  StampWriter new_writer;
+  ASSERT_FALSE(writer.create_file(path, {.max_file_size = 168}));
+  ASSERT_FALSE(new_writer.create_file(path, {.max_file_size = 168}));
+  ASSERT_FALSE(new_writer.close_file());
+  ASSERT_TRUE(remove(directory.get_path() / "a.00000001.stamps"));
+  append_event(10);
+  append_event(20);
+  ASSERT_FALSE(writer.close_file());
+  EXPECT_FALSE(exists(directory.get_path() / "a.00000001.stamps"));
+  EXPECT_TRUE(exists(directory.get_path() / "a.00000002.stamps"));
+}
+
+TEST_F(StampWriterTest, MergeLooksAsFarAheadAsTheHeaderDeclares) {
+  for (const std::int64_t offset_ns : {0, 500}) {
+    ASSERT_FALSE(writer.create_file(directory.get_path() / std::to_string(offset_ns)));
+    for (std::int64_t index = 0; index < 1000; ++index) {
+      const std::int64_t time_ns = index * 1'000'000 + offset_ns;
+      const std::int64_t bound_ns = index == 990 && offset_ns == 0 ? 1'500'000'000 : 100;
+      writer.append_stamp(Stamp{time_ns, time_ns - bound_ns, time_ns + bound_ns}, index);
+    }
+    ASSERT_FALSE(writer.close_file());
+  }
+  merge_directory({.buffer_byte_count = 1000});
+  EXPECT_EQ(summary.event_count, 2000U);
+  EXPECT_EQ(summary.uncertain_count, 1001U);
+}
+
+TEST_F(StampWriterTest, MergeOmitsARecordThatAPowerLossTore) {
+  // The sector boundaries at 512 and 1,024 bytes are 8 and 16 bytes into a record.
+  for (const auto& [durable_size, expected_count] : {std::pair{512U, 16U}, {1024U, 37U}}) {
+    std::filesystem::remove(path);
+    ASSERT_FALSE(writer.create_file(path));
+    for (std::int64_t time_ns = 10; time_ns < 110; ++time_ns) {
+      append_event(time_ns);
+    }
+    ASSERT_FALSE(writer.close_file());
+    resize_file(path, durable_size);
+    resize_file(path, 2048);
+    merge_directory();
+    EXPECT_EQ(summary.event_count, expected_count);
+    EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("power loss"));
   }
 }
 

@@ -1,9 +1,12 @@
 """Tests the command line of curlewctl merge."""
 
+import bz2
 import csv
 import gzip
 import json
+import lzma
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -115,7 +118,7 @@ with curlew.StampWriter({str(path)!r}, max_file_size=168) as writer:
     path.parent.mkdir(exist_ok=True)
     result = run_program(sys.executable, "-B", "-c", script, cwd=SOURCE_DIRECTORY / "python")
     assert result.returncode == 0, result.stderr
-    return sorted(path.parent.iterdir())
+    return sorted(path.parent.glob("[!.]*"))
 
 
 def erase_file_id(path: Path) -> None:
@@ -177,8 +180,6 @@ def test_reports_missing_first_and_last_files(tmp_path: Path, has_file_ids: bool
         f"warning: {paths[2]}: the output lacks the events of 2 rotated file(s) after this file",
     ]
     paths.pop().unlink()
-    if not os.listxattr(tmp_path):
-        pytest.skip("only an extended attribute records a deleted last file")
     assert list_warnings(*paths) == [
         f"warning: {paths[3]}: the output lacks the events of 1 rotated file(s) after this file"
     ]
@@ -204,8 +205,24 @@ def test_reads_gzip_files_up_to_a_defect(tmp_path: Path) -> None:
         b"\xd4\xc3\xb2\xa1" + bytes(20),
         b"\n\r\r\n" + bytes(24),
         b"CURLEWHB",
+        lzma.compress(HEADER.encode()),
+        bz2.compress(HEADER.encode()),
+        b"notes\n",
+        bytes(400),
     ],
-    ids=["stamps", "csv", "restamp input", "gzip", "pcap", "pcapng", "history"],
+    ids=[
+        "stamps",
+        "csv",
+        "restamp input",
+        "gzip",
+        "pcap",
+        "pcapng",
+        "history",
+        "xz",
+        "bzip2",
+        "text",
+        "zeros",
+    ],
 )
 def test_output_never_replaces_recorded_data(tmp_path: Path, contents: bytes) -> None:
     (tmp_path / "a").write_bytes(contents)
@@ -214,7 +231,10 @@ def test_output_never_replaces_recorded_data(tmp_path: Path, contents: bytes) ->
     assert "which the output would overwrite" in result.stderr
 
 
-@pytest.mark.parametrize("options", [["-oout.csv"], ["-oout.npy"], ["-oout", "--no-header"]])
+@pytest.mark.parametrize(
+    "options",
+    [["-oout.csv"], ["-oout.npy"], ["-oout", "--no-header"], ["-oout.npy", "--no-header"]],
+)
 def test_output_replaces_an_earlier_output(tmp_path: Path, options: list[str]) -> None:
     outputs = set()
     for time_ns in (1, 2):
@@ -233,3 +253,74 @@ def test_disorder_past_the_memory_limit_needs_the_temporary_directory(tmp_path: 
     assert [int(row["time_ns"]) for row in rows] == list(range(1, 50_001))
     result = run_program(*command, cwd=tmp_path, env={**os.environ, "TMPDIR": "absent"})
     assert (result.returncode, "temporary file absent/" in result.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("name", ["results.db-wal", "results.db-journal"])
+def test_output_is_never_part_of_a_database(tmp_path: Path, name: str) -> None:
+    (tmp_path / "results.db").write_bytes(b"SQLite format 3")
+    (tmp_path / "results.db-wal").touch()
+    result = run_program(
+        "curlewctl", "merge", "-o", tmp_path / name, write_times(tmp_path / "a", 1)
+    )
+    assert (result.returncode, "part of a database" in result.stderr) == (2, True)
+
+
+def write_stamps(path: Path, event_count: int) -> Path:
+    script = f"""
+import curlew
+with curlew.StampWriter({str(path)!r}) as writer:
+    for time_ns in range(1, {event_count} + 1):
+        writer.append_stamp(curlew.Stamp(time_ns, time_ns, time_ns), time_ns)
+"""
+    run_program(
+        sys.executable, "-B", "-c", script, cwd=SOURCE_DIRECTORY / "python"
+    ).check_returncode()
+    return path
+
+
+@pytest.mark.parametrize("is_csv", [False, True])
+@pytest.mark.parametrize("copy_kind", ["plain", "gzip", "pipe", "partial"])
+def test_refuses_a_copy_in_any_form(tmp_path: Path, is_csv: bool, copy_kind: str) -> None:
+    path = tmp_path / "feed"
+    contents = (
+        write_times(path, *range(10_000)) if is_csv else write_stamps(path, 10_000)
+    ).read_bytes()
+    copies = {"gzip": gzip.compress(contents), "partial": contents[:100_000]}
+    (tmp_path / "copy").write_bytes(copies.get(copy_kind, contents))
+    command = build_command("curlewctl", "merge", "feed", "-" if copy_kind == "pipe" else "copy")
+    result = subprocess.run(command, input=contents, cwd=tmp_path, capture_output=True, check=False)
+    assert (result.returncode, result.stdout) == (2, b"")
+    assert b"is a copy of the input" in result.stderr
+
+
+def test_files_that_differ_only_at_the_end_are_not_copies(tmp_path: Path) -> None:
+    paths = [
+        write_times(tmp_path / f"{last}.csv", *range(10_000), last) for last in (10_001, 10_002)
+    ]
+    assert list_warnings(*paths, *(write_stamps(tmp_path / name, 100) for name in "ab")) == []
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_reports_the_missing_last_file_of_a_copied_series(
+    tmp_path: Path, is_compressed: bool
+) -> None:
+    paths = []
+    for path in write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3):
+        paths.append(tmp_path / (path.name + ".gz" * is_compressed))
+        paths[-1].write_bytes(
+            gzip.compress(path.read_bytes()) if is_compressed else path.read_bytes()
+        )
+    assert list_warnings(*paths) == []
+    paths.pop().unlink()
+    (warning,) = list_warnings(*paths)
+    assert f"{paths[1]}: the writer was still running" in warning
+
+
+@pytest.mark.parametrize("extension", [".gz", ".zst"])
+def test_reports_a_later_compressed_file(tmp_path: Path, extension: str) -> None:
+    originals = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3)
+    first_path = Path(shutil.copy(originals[0], tmp_path))
+    (tmp_path / (originals[2].name + extension)).touch()
+    assert list_warnings(first_path) == [
+        f"warning: {first_path}: the output lacks the events of 2 rotated file(s) after this file"
+    ]

@@ -3,6 +3,7 @@
 import csv
 import gzip
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -159,3 +160,75 @@ def test_packet_with_a_contradicted_time_gets_no_interval(tmp_path: Path) -> Non
     assert "1 of 2 packets have no unique record" in result.stderr
     comments = read_fields(tmp_path / "all.pcapng", "frame.comment")
     assert ["earliest_ns=" in comment for (comment,) in comments] == [False, True]
+
+
+SERIES_NAMES = {
+    "tcpdump": [f"feed.pcap{number or ''}" for number in range(12)],
+    "tcpdump without an extension": [f"feed{number or ''}" for number in range(12)],
+    "dumpcap": [f"feed_{number:05}_202701150800{number:02}.pcap" for number in range(1, 13)],
+}
+
+
+@pytest.mark.parametrize("names", SERIES_NAMES.values(), ids=list(SERIES_NAMES))
+def test_rotated_captures_keep_their_order_and_report_gaps(
+    tmp_path: Path, names: list[str]
+) -> None:
+    write_history(tmp_path, Block(0, 10))
+    for index, name in enumerate(names):
+        (tmp_path / name).write_bytes(
+            encode_pcap([(EPOCH_NS + 5 * SECOND_NS, make_frame(str(index)))])
+        )
+    assert "warning" not in run_merge(tmp_path, *names, "-o", "all.pcapng").stderr
+    assert read_payloads(tmp_path / "all.pcapng") == [str(index) for index in range(12)]
+    errors = run_merge(tmp_path, *names[1:5], *names[7:9]).stderr
+    assert re.findall(r"(\d) rotated file\(s\) (\w+)", errors) == [
+        ("1", "before"),
+        ("2", "between"),
+        ("3", "after"),
+    ]
+
+
+def test_reports_a_compressed_copy_of_a_capture(fleet_directory: Path) -> None:
+    contents = (fleet_directory / "b/feed.pcapng").read_bytes()
+    (fleet_directory / "b/spare.gz").write_bytes(gzip.compress(contents))
+    assert (
+        "appears to be a copy" in run_merge(fleet_directory, "b/feed.pcapng", "b/spare.gz").stderr
+    )
+
+
+def list_uncertain_flags(directory: Path, *arguments: object) -> str:
+    rows = csv.DictReader(run_merge(directory, *arguments).stdout.splitlines())
+    return "".join(row["uncertain"] for row in rows)
+
+
+def test_order_of_a_file_holds_only_within_one_interface(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    capture = PcapngEncoder()
+    capture.add_interface()
+    capture.add_interface()
+    for interface_index, time_us in [(0, 0), (1, 0), (1, 1000), (1, 1000), (0, 2000), (1, 2020)]:
+        capture.add_packet(
+            interface_index, EPOCH_NS + 5 * SECOND_NS + time_us * 1000, make_frame("")
+        )
+    (tmp_path / "feed").write_bytes(capture.contents)
+    assert list_uncertain_flags(tmp_path, "feed") == "110011"
+    limit_ns = EPOCH_NS + 5 * SECOND_NS + 2_010_000
+    assert list_uncertain_flags(tmp_path, "feed", "--to", limit_ns) == "11001"
+    assert list_uncertain_flags(tmp_path, "feed", "--from", limit_ns) == "1"
+
+
+def test_ties_are_uncertain_after_mergecap_has_joined_interfaces(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    for name, times_us in {"a": (0, 1000), "b": (1000, 1001)}.items():
+        packets = [(EPOCH_NS + 5 * SECOND_NS + us * 1000, make_frame(name)) for us in times_us]
+        (tmp_path / name).write_bytes(encode_pcap(packets, tick_ns=1000))
+    run_program("/usr/bin/mergecap", "-w", "joined", "a", "b", cwd=tmp_path).check_returncode()
+    assert list_uncertain_flags(tmp_path, "joined") == "0110"
+
+
+def test_packet_that_a_power_loss_tore_is_omitted(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    packet = (EPOCH_NS + 5 * SECOND_NS + 500, make_frame("order"))
+    durable_size = len(encode_pcap([packet])) + 4
+    (tmp_path / "feed").write_bytes(encode_pcap([packet, packet])[:durable_size] + bytes(512))
+    assert list_uncertain_flags(tmp_path, "feed") == "0"

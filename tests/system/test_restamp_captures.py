@@ -16,7 +16,7 @@ from capture_files import (
     read_fields,
 )
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
-from programs import build_command
+from programs import build_command, run_program
 
 BOUND_NS = 100
 # Just after a clock sample, where the declared slew adds almost nothing to the bound.
@@ -67,9 +67,24 @@ def test_pipe_and_gzip_give_rows_and_output(tmp_path: Path, name: str, is_compre
     packets = [(TIME_NS + 1000 * index, make_frame(f"{index:1000}")) for index in range(1500)]
     contents = gzip.compress(encode_pcap(packets)) if is_compressed else encode_pcap(packets)
     rows, _ = restamp_bytes(tmp_path, contents, "--output=output", name=name)
-    assert (tmp_path / "output").read_bytes() == encode_pcap(
+    expected = encode_pcap(
         (int(row["time_ns"]), frame) for row, (_, frame) in zip(rows, packets, strict=True)
     )
+    assert (tmp_path / "output").read_bytes() == expected[:12] + b"CRLW" + expected[16:]
+
+
+def test_pcap_output_is_not_converted_again(tmp_path: Path) -> None:
+    restamp_bytes(tmp_path, encode_pcap([(TIME_NS, FRAME)]), "--output=output.pcap")
+    assert len(read_fields(tmp_path / "output.pcap", "frame.number")) == 1
+    for command in ("restamp", "merge"):
+        result = run_program("curlewctl", command, "--state-dir=.", "output.pcap", cwd=tmp_path)
+        assert (result.returncode, "not system times" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("separator", ";\t")
+def test_names_a_separator_other_than_the_comma(tmp_path: Path, separator: str) -> None:
+    _, errors = restamp_bytes(tmp_path, f"counter{separator}note\n5{separator}x\n".encode())
+    assert "semicolons or tabs" in errors
 
 
 def test_sections_with_different_link_types_give_pcapng(tmp_path: Path) -> None:

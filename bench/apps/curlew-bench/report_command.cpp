@@ -15,7 +15,8 @@ struct ReportOptions {
 Result<int> write_report(const ReportOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<ScoredRun> runs,
                           read_selected_runs(options.results_location, options.selection));
-  CURLEW_RETURN_IF_ERROR(write_file_atomically(options.output_path, format_html_report(runs)));
+  CURLEW_RETURN_IF_ERROR(write_file_atomically(options.output_path, format_html_report(runs),
+                                               OutputKind::kBenchReport));
   fmt::print("Wrote {}\n", options.output_path.string());
   return kExitSuccess;
 }

@@ -79,7 +79,8 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
     return 0;
   }
   CURLEW_ASSIGN_OR_RETURN(CaptureReader reader, reopen_capture(file_.get_path(), piped_bytes_));
-  CURLEW_ASSIGN_OR_RETURN(OutputFile output, OutputFile::create_output(*output_path_));
+  CURLEW_ASSIGN_OR_RETURN(OutputFile output,
+                          OutputFile::create_output(*output_path_, OutputKind::kRestampedCapture));
   const bool is_pcapng = needs_pcapng(*output_path_, interfaces_);
   std::string bytes =
       is_pcapng ? encode_pcapng_header(interfaces_) : encode_pcap_header(interfaces_);

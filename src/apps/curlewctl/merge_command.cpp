@@ -108,7 +108,8 @@ Result<> write_standard_output(std::string_view text) {
 Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
   std::optional<OutputFile> file;
   if (arguments.output_path) {
-    CURLEW_ASSIGN_OR_RETURN(OutputFile created, OutputFile::create_output(*arguments.output_path));
+    CURLEW_ASSIGN_OR_RETURN(OutputFile created,
+                            OutputFile::create_output(*arguments.output_path, OutputKind::kMerge));
     file.emplace(std::move(created));
   }
   const auto write_bytes = [&](std::string_view bytes) {

@@ -76,8 +76,8 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
   if (!has_counters && !has_column(kSystemTimeColumn)) {
     return make_input_error(
         "{}: expected a pcap file, a pcapng file, or CSV with a column named counter or {} in its "
-        "comma-separated first row",
-        reader.get_name(), kSystemTimeColumn);
+        "comma-separated first row{}",
+        reader.get_name(), kSystemTimeColumn, reader.get_separator_hint());
   }
   std::optional<RestampTable> table;
   const auto read_table = [&]() -> Result<> {

@@ -1,0 +1,24 @@
+# The merge did not report the missing last file of a copied series
+
+**Found by:** the model tester of the clients (L-1).
+
+**Symptom:** 200 of 300 events were merged, with exit code 0 and no warning. A later file beside the inputs was also
+missed if it was compressed.
+
+**Cause:** Only the writer's directory recorded that the writer had continued, and the merge probed it for
+uncompressed names.
+
+**Fix:** A rotating writer marks each file's header, and clears the mark in its last file when it is closed. The mark
+is the last byte of the host name, so the format stays at version 2 and earlier merges read it. The merge lists the
+directory and parses each name. Files of earlier releases have no mark. A series whose writer was closed has the same
+bytes whether or not a later process continued it, so the loss of all files of that process still shows only in the
+directory.
+
+**Cost:** A rotating writer's host name has at most 63 bytes. `close_file` changes one byte of a last file that was
+already rotated out; a copy from before then gives a warning.
+
+**Rejected:** An empty last file at each close would change the number of files. A bit of the file identifier would
+make earlier merges misnumber the series.
+
+**Test:** `test_reports_the_missing_last_file_of_a_copied_series` and `test_reports_a_later_compressed_file` in
+`test_merge.py`.

@@ -1,0 +1,137 @@
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "stream/identified_input.h"
+
+namespace curlew {
+namespace {
+
+/// How the contents of two inputs compare. If one is a prefix of the other, it is the lesser.
+struct ContentOrder {
+  int sign = 0;
+  bool is_prefix = false;
+};
+
+ContentOrder compare_bytes(std::string_view left, std::string_view right) {
+  return {left.compare(right), left.starts_with(right) || right.starts_with(left)};
+}
+
+/// Reads the contents of an input again, in chunks. Those of a pipe end with its sample, and those
+/// of a file at a defect.
+class ContentReader {
+ public:
+  explicit ContentReader(const IdentifiedInput& input) : input_(input) {}
+
+  /// Returns whether the previous chunk was the last one.
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
+  std::string read_chunk() {
+    constexpr std::size_t kChunkSize = std::size_t{64} << 10;
+    const ContentSample& sample = input_.origin.sample;
+    if (has_ended_) {
+      return {};
+    }
+    if (!std::exchange(has_read_sample_, true)) {
+      has_ended_ = !sample.is_reopenable || sample.bytes.size() < ContentSample::kMaxSize;
+      return sample.bytes;
+    }
+    if (!file_) {
+      file_.emplace(InputFile::open_input(input_.get_path()));
+      read_file(sample.offset + sample.bytes.size());
+    }
+    return read_file(kChunkSize);
+  }
+
+ private:
+  std::string read_file(std::size_t size) {
+    std::string bytes(size, '\0');
+    bytes.resize(*file_ ? (*file_)->read_bytes(bytes).value_or(0) : 0);
+    has_ended_ = bytes.size() < size;
+    return bytes;
+  }
+
+  const IdentifiedInput& input_;
+  std::optional<Result<InputFile>> file_;
+  bool has_read_sample_ = false;
+  bool has_ended_ = false;
+};
+
+/// Reads past the samples only if they are equal.
+ContentOrder compare_contents(const IdentifiedInput& left, const IdentifiedInput& right) {
+  if (const int sign = left.origin.sample.host_key.compare(right.origin.sample.host_key);
+      sign != 0) {
+    return {sign, false};
+  }
+  ContentReader left_reader(left);
+  ContentReader right_reader(right);
+  ContentOrder order;
+  while (order.sign == 0 && !(left_reader.has_ended() && right_reader.has_ended())) {
+    order = compare_bytes(left_reader.read_chunk(), right_reader.read_chunk());
+  }
+  return order;
+}
+
+tl::unexpected<Error> make_copy_error(const IdentifiedInput& copy,
+                                      const IdentifiedInput& original) {
+  return make_input_error("{}: the file is a copy of the input {}", copy.get_path(),
+                          original.get_path());
+}
+
+/// `first` is not after `second` in the order of their contents.
+Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& second) {
+  if (!first.origin.fingerprint.empty() && !second.origin.fingerprint.empty()) {
+    return {};
+  }
+  const ContentOrder order = compare_contents(first, second);
+  if (!order.is_prefix) {
+    return {};
+  }
+  const IdentifiedInput& copy = order.sign == 0 ? second : first;
+  const IdentifiedInput& original = order.sign == 0 ? first : second;
+  const ContentSample& sample = first.origin.sample;
+  // A few equal events at the start of a longer file are no proof.
+  if (sample.refuses_copy && second.origin.sample.refuses_copy && sample.has_time &&
+      (order.sign == 0 || sample.bytes.size() == ContentSample::kMaxSize)) {
+    return make_copy_error(copy, original);
+  }
+  copy.add_warning(fmt::format(
+      "the file appears to be a copy of the input {}, so the output has its events twice",
+      original.get_path()));
+  return {};
+}
+
+}  // namespace
+
+Result<> check_copies(std::span<const IdentifiedInput> inputs) {
+  std::map<std::string_view, const IdentifiedInput*> originals;
+  std::vector<const IdentifiedInput*> candidates;
+  for (const IdentifiedInput& input : inputs) {
+    if (!input.origin.fingerprint.empty()) {
+      if (const auto [entry, is_new] = originals.emplace(input.origin.fingerprint, &input);
+          !is_new) {
+        return make_copy_error(input, *entry->second);
+      }
+    }
+    if (const ContentSample& sample = input.origin.sample;
+        sample.has_time ||
+        (sample.is_reopenable && sample.bytes.size() == ContentSample::kMaxSize)) {
+      candidates.push_back(&input);
+    }
+  }
+  // Each file is then followed by its copies, and by the files that it is the start of. Files with
+  // identifiers need no comparison among themselves.
+  if (originals.size() == inputs.size()) {
+    return {};
+  }
+  std::ranges::stable_sort(candidates,
+                           [](const IdentifiedInput* left, const IdentifiedInput* right) {
+                             return compare_contents(*left, *right).sign < 0;
+                           });
+  for (std::size_t index = 1; index < candidates.size(); ++index) {
+    CURLEW_RETURN_IF_ERROR(check_neighbors(*candidates[index - 1], *candidates[index]));
+  }
+  return {};
+}
+
+}  // namespace curlew

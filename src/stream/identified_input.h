@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "stream/stamp_reader.h"
+
+namespace curlew {
+
+/// Sorts captures by the name of their series, and then as they were written.
+using CaptureOrder = std::tuple<std::string, std::int64_t, std::uint64_t>;
+
+struct IdentifiedInput {
+  std::unique_ptr<StampReader> reader;
+  InputOrigin origin;
+  CaptureOrder capture_order;
+
+  [[nodiscard]] const std::string& get_path() const { return reader->get_summary().name; }
+  void add_warning(std::string_view cause) const {
+    reader->get_summary().warnings.push_back(fmt::format("{}: {}", get_path(), cause));
+  }
+};
+
+/// Fails if one input is certainly a copy of another, and adds a warning for each probable copy.
+[[nodiscard]] Result<> check_copies(std::span<const IdentifiedInput> inputs);
+
+/// Adds a warning for each missing file of a rotated series.
+void check_rotated_series(std::span<const IdentifiedInput> inputs);
+
+/// Returns the same value for every input that is not a capture.
+[[nodiscard]] CaptureOrder get_capture_order(const IdentifiedInput& input);
+
+}  // namespace curlew

@@ -1,0 +1,168 @@
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <regex>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "client/stamp_file_name.h"
+#include "stream/identified_input.h"
+
+namespace curlew {
+namespace {
+
+/// The position of a file in a rotated series, from 0.
+struct SeriesPosition {
+  std::string series_name;
+  std::uint64_t index = 0;
+};
+
+/// tcpdump -C writes NAME, NAME1, NAME2 and so on; with -W it starts at NAME0 and pads the numbers.
+/// dumpcap and editcap write STEM_00001_DATE.EXTENSION or STEM_DATE_00001.EXTENSION.
+SeriesPosition parse_capture_name(const std::string& path) {
+  static const std::regex kTcpdumpName(R"((.*\D)(\d{1,7}))");
+  static const std::regex kDumpcapName(R"((.*)_(?:(\d{5})_\d{14}|\d{14}_(\d{5}))(\.[^.]*)?)");
+  std::filesystem::path series_path = strip_compression_extension(path);
+  const std::string name = series_path.filename();
+  std::smatch match;
+  if (std::regex_match(name, match, kDumpcapName)) {
+    const std::uint64_t number = std::stoull(match.str(2) + match.str(3));
+    return {series_path.replace_filename(match.str(1) + "_*" + match.str(4)), number};
+  }
+  if (std::regex_match(name, match, kTcpdumpName)) {
+    const auto first_path = std::filesystem::path(series_path).replace_filename(match.str(1));
+    const std::string extension = first_path.extension();
+    std::error_code error;
+    // A name such as eth1 is no series unless its first file exists.
+    if (extension.ends_with("cap") || extension == ".pcapng" || extension == ".dump" ||
+        is_regular_file(first_path, error) ||
+        is_regular_file(std::filesystem::path(first_path) += ".gz", error)) {
+      return {first_path, std::stoull(match.str(2))};
+    }
+  }
+  return {series_path, 0};
+}
+
+std::optional<SeriesPosition> parse_stamp_name(const std::string& path) {
+  const InputOrigin origin = infer_stamp_file_origin(path);
+  return origin.file_number ? std::optional{SeriesPosition{origin.source, *origin.file_number}}
+                            : std::nullopt;
+}
+
+/// Finds the last file of each series in the inputs' directories, which it lists only once.
+class DirectoryIndex {
+ public:
+  /// Returns the index after that of the last file of `series_name`, which is a path.
+  std::uint64_t find_end_index(const std::string& series_name, bool is_capture) {
+    const std::filesystem::path directory = std::filesystem::path(series_name).parent_path();
+    if (listed_directories_.emplace(directory, is_capture).second) {
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(get_writer_directory(series_name), error), end;
+           !error && entry != end; entry.increment(error)) {
+        const std::string entry_path = directory / entry->path().filename();
+        if (const auto position =
+                is_capture ? parse_capture_name(entry_path) : parse_stamp_name(entry_path)) {
+          std::uint64_t& end_index = end_indices_[{position->series_name, is_capture}];
+          end_index = std::max(end_index, position->index + 1);
+        }
+      }
+    }
+    return end_indices_[{series_name, is_capture}];
+  }
+
+ private:
+  using Key = std::pair<std::filesystem::path, bool>;
+
+  std::set<Key> listed_directories_;
+  std::map<Key, std::uint64_t> end_indices_;
+};
+
+struct NumberedInput {
+  std::uint64_t index;
+  const IdentifiedInput* input;
+};
+
+void check_file_number(const NumberedInput& previous, const NumberedInput& current) {
+  if (current.index == previous.index) {
+    current.input->add_warning(
+        fmt::format("the input {} has the same file number, so the output may have events twice",
+                    previous.input->get_path()));
+  } else if (current.index != previous.index + 1) {
+    current.input->add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) between {} and this file",
+                    current.index - previous.index - 1, previous.input->get_path()));
+  }
+}
+
+void check_series_end(const std::string& series_name, std::span<const NumberedInput> series,
+                      DirectoryIndex& directories) {
+  const IdentifiedInput& last = *series.back().input;
+  const std::uint64_t next_index = series.back().index + 1;
+  std::uint64_t end_index = 0;
+  std::uint64_t recorded_end_index = 0;
+  std::set<std::string> writer_paths;
+  if (last.origin.capture_start_ns) {
+    end_index = directories.find_end_index(series_name, true);
+  } else {
+    for (const NumberedInput& numbered : series) {
+      const std::string writer_path = infer_stamp_file_origin(numbered.input->get_path()).source;
+      if (writer_paths.insert(writer_path).second) {
+        recorded_end_index = std::max(recorded_end_index, read_next_file_number(writer_path));
+        end_index = std::max(
+            {end_index, recorded_end_index, directories.find_end_index(writer_path, false)});
+      }
+    }
+  }
+  if (end_index > next_index) {
+    last.add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) after this file",
+                    end_index - next_index));
+  } else if (last.origin.is_series_continued && recorded_end_index != next_index) {
+    last.add_warning(
+        "the writer was still running after this file, so the output lacks the events of any later "
+        "rotated file");
+  }
+}
+
+}  // namespace
+
+CaptureOrder get_capture_order(const IdentifiedInput& input) {
+  if (!input.origin.capture_start_ns) {
+    return {};
+  }
+  const SeriesPosition position = parse_capture_name(input.get_path());
+  // The ring of tcpdump -W reuses the numbers.
+  return {position.series_name, *input.origin.capture_start_ns, position.index};
+}
+
+void check_rotated_series(std::span<const IdentifiedInput> inputs) {
+  std::map<std::string, std::vector<NumberedInput>> all_series;
+  for (const IdentifiedInput& input : inputs) {
+    if (input.origin.capture_start_ns) {
+      const SeriesPosition position = parse_capture_name(input.get_path());
+      all_series[position.series_name].push_back({position.index, &input});
+    } else if (input.origin.file_number) {
+      all_series[input.origin.source].push_back({*input.origin.file_number, &input});
+    }
+  }
+  DirectoryIndex directories;
+  for (auto& [series_name, series] : all_series) {
+    std::ranges::stable_sort(series, {}, &NumberedInput::index);
+    const auto& [first_index, first] = series.front();
+    // dumpcap counts from 1, and editcap from 0.
+    const std::uint64_t start_index =
+        first->origin.capture_start_ns && series_name.find("_*") != std::string::npos ? 1 : 0;
+    if (first_index > start_index) {
+      first->add_warning(
+          fmt::format("the output lacks the events of {} rotated file(s) before this file",
+                      first_index - start_index));
+    }
+    for (std::size_t index = 1; index < series.size(); ++index) {
+      check_file_number(series[index - 1], series[index]);
+    }
+    check_series_end(series_name, series, directories);
+  }
+}
+
+}  // namespace curlew
