@@ -13,3 +13,4 @@ still has no thread, because one in every child would break `unshare` and `setns
 **Cost:** Two descriptors for each writer after a `fork`.
 
 **Test:** `test_idle_child_finishes_the_file_that_its_parent_abandoned` in `test_stamp_writer.py`.
+`test_idle_child_rotates_by_age` is the expected failure for the rotation.

@@ -17,7 +17,9 @@ directory.
 **Cost:** A rotating writer's host name has at most 63 bytes. `close_file` changes one byte of a last file that was
 already rotated out; a copy from before then gives a warning.
 
-**Rejected:** An empty last file at each close would change the number of files. A bit of the file identifier would
+**Rejected:** Marking the previous file at a restart would change a closed file, which may have a recorded checksum.
+`test_reports_the_missing_files_of_a_restarted_writer_in_a_copied_series` is the expected failure for that case.
+An empty last file at each close would change the number of files. A bit of the file identifier would
 make earlier merges misnumber the series.
 
 **Test:** `test_reports_the_missing_last_file_of_a_copied_series` and `test_reports_a_later_compressed_file` in

@@ -21,23 +21,23 @@ struct SeriesPosition {
 /// tcpdump -C writes NAME, NAME1, NAME2 and so on; with -W it starts at NAME0 and pads the numbers.
 /// dumpcap and editcap write STEM_00001_DATE.EXTENSION or STEM_DATE_00001.EXTENSION.
 SeriesPosition parse_capture_name(const std::string& path) {
-  static const std::regex kTcpdumpName(R"((.*\D)(\d{1,7}))");
-  static const std::regex kDumpcapName(R"((.*)_(?:(\d{5})_\d{14}|\d{14}_(\d{5}))(\.[^.]*)?)");
+  static const std::regex tcpdump_pattern(R"((.*\D)(\d{1,7}))");
+  static const std::regex dumpcap_pattern(R"((.*)_(?:(\d{5})_\d{14}|\d{14}_(\d{5}))(\.[^.]*)?)");
   std::filesystem::path series_path = strip_compression_extension(path);
   const std::string name = series_path.filename();
   std::smatch match;
-  if (std::regex_match(name, match, kDumpcapName)) {
+  if (std::regex_match(name, match, dumpcap_pattern)) {
     const std::uint64_t number = std::stoull(match.str(2) + match.str(3));
     return {series_path.replace_filename(match.str(1) + "_*" + match.str(4)), number};
   }
-  if (std::regex_match(name, match, kTcpdumpName)) {
+  if (std::regex_match(name, match, tcpdump_pattern)) {
     const auto first_path = std::filesystem::path(series_path).replace_filename(match.str(1));
     const std::string extension = first_path.extension();
     std::error_code error;
     // A name such as eth1 is no series unless its first file exists.
     if (extension.ends_with("cap") || extension == ".pcapng" || extension == ".dump" ||
         is_regular_file(first_path, error) ||
-        is_regular_file(std::filesystem::path(first_path) += ".gz", error)) {
+        std::filesystem::is_regular_file(first_path.string() + ".gz", error)) {
       return {first_path, std::stoull(match.str(2))};
     }
   }

@@ -324,3 +324,12 @@ def test_reports_a_later_compressed_file(tmp_path: Path, extension: str) -> None
     assert list_warnings(first_path) == [
         f"warning: {first_path}: the output lacks the events of 2 rotated file(s) after this file"
     ]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-misses-last-file.md"
+)
+def test_reports_the_missing_files_of_a_restarted_writer_in_a_copied_series(tmp_path: Path) -> None:
+    write_rotated_stamps(tmp_path / "live/feed.stamps", 1)
+    first_path, _ = write_rotated_stamps(tmp_path / "live/feed.stamps", 2)
+    assert list_warnings(Path(shutil.copy(first_path, tmp_path))) != []

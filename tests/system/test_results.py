@@ -132,7 +132,8 @@ def test_failed_report_keeps_the_previous_file(tmp_path: Path) -> None:
     output_directory = tmp_path / "reports"
     output_directory.mkdir()
     report_path, link_path = output_directory / "report.html", tmp_path / "link.html"
-    report_path.write_text("previous")
+    previous_report = "<!doctype html><title>Curlew bench report</title>previous"
+    report_path.write_text(previous_report)
     report_path.chmod(0o640)
     link_path.symlink_to(report_path)
     command = build_command("curlew-bench", "report", "--output", link_path)
@@ -141,9 +142,17 @@ def test_failed_report_keeps_the_previous_file(tmp_path: Path) -> None:
     result = run_program("/bin/bash", "-c", script, "bash", *command, cwd=tmp_path)
     assert result.returncode == 1
     assert "report.html: File too large" in result.stderr
-    assert report_path.read_text() == "previous"
+    assert report_path.read_text() == previous_report
     assert list(output_directory.iterdir()) == [report_path]
 
     run_program(*command, cwd=tmp_path).check_returncode()
     assert report_path.read_text().rstrip().endswith("</html>")
     assert report_path.stat().st_mode & 0o777 == 0o640
+
+
+@pytest.mark.parametrize("name", ["notes.html", "curlew-results.db-wal"])
+def test_report_replaces_only_an_earlier_report(tmp_path: Path, name: str) -> None:
+    record_run(tmp_path, "run")
+    (tmp_path / "notes.html").write_text("<!doctype html><title>Notes</title>")
+    result = run_program("curlew-bench", "report", "--output", name, cwd=tmp_path)
+    assert (result.returncode, "would overwrite" in result.stderr) == (2, True)

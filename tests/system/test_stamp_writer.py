@@ -312,3 +312,18 @@ assert len({line for line in lines if line.startswith("Cpus_allowed_list")}) == 
 """
     result = run_program(*container, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-idle-child-leaves-file-unfinished.md"
+)
+def test_idle_child_rotates_by_age(tmp_path: Path) -> None:
+    script = """
+writer = curlew.StampWriter("aged", max_file_age_ns=3600 * 10**9)
+append_event(1)
+if os.fork():
+    os._exit(0)
+# Only the writer's thread can finish the file while the application is idle.
+assert len(os.listdir("/proc/self/task")) > 1
+"""
+    run_script(tmp_path, script)
