@@ -170,11 +170,12 @@ sys.exit("close() succeeded")
 
 def test_idle_child_finishes_the_file_that_its_parent_abandoned(tmp_path: Path) -> None:
     script = """
-parent_id = os.getpid()
+import select
+# getppid() can change before the parent's last thread has closed its descriptors.
+parent_descriptor = os.pidfd_open(os.getpid())
 if os.fork():
     os._exit(0)
-while os.getppid() == parent_id:
-    time.sleep(0.01)
+select.select([parent_descriptor], [], [])
 writer.close()
 """
     run_script(tmp_path, script)
