@@ -86,8 +86,9 @@ void ServerErrorLimit::record_distance(Duration distance, Series& series, bool h
   const bool is_update = distance < last_distance && distance <= kMaxHealthyDistance;
   if (is_update) {
     // The distance kept growing between the last reply and the update.
-    peaks_[update_count_++ % kPeakCount] =
-        last_distance + std::min(series.last_increase, 2 * kRootDistanceResolution);
+    const std::size_t index = update_count_++ % kPeakCount;
+    peaks_[index] = last_distance + std::min(series.last_increase, 2 * kRootDistanceResolution);
+    falls_[index] = peaks_[index] - distance;
   }
   series.last_increase = std::max(distance - last_distance, Duration{});
   lowest_distance_ = std::min(lowest_distance_, distance);
@@ -101,8 +102,13 @@ Duration ServerErrorLimit::get_healthy_peak() const {
   if (update_count_ < 2) {
     return *healthy_distance_;
   }
-  return std::clamp(std::ranges::min(std::span(peaks_).first(std::min(update_count_, kPeakCount))),
-                    *healthy_distance_, *healthy_distance_ + kMaxHealthyGrowth);
+  const std::size_t count = std::min(update_count_, kPeakCount);
+  // Growth that no update takes back, as on a more distant source, is an error of the server.
+  const Duration max_growth =
+      std::min(std::ranges::min(std::span(falls_).first(count)) + kRootDistanceResolution,
+               kMaxHealthyGrowth);
+  return std::clamp(std::ranges::min(std::span(peaks_).first(count)), *healthy_distance_,
+                    *healthy_distance_ + max_growth);
 }
 
 }  // namespace curlew

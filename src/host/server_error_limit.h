@@ -80,8 +80,9 @@ class ServerErrorLimit {
   Duration lowest_distance_ = Duration::max();
   /// Coarse, then fine.
   std::array<Series, 2> series_;
-  /// A ring of the root distances just before the latest updates.
+  /// Rings of the root distances just before the latest updates, and of their falls.
   std::array<Duration, kPeakCount> peaks_{};
+  std::array<Duration, kPeakCount> falls_{};
   std::size_t update_count_ = 0;
   std::optional<CounterTime> first_counter_;
   RecordedReply recorded_reply_;

@@ -58,6 +58,21 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
                                                           : ServerVerdict::kSilent;
 }
 
+/// Returns the element of `old_servers` with the name of `settings`, or else one with its address
+/// whose name is no longer in `configured_servers`.
+auto find_old_server(std::vector<ServerState>& old_servers, const ServerSettings& settings,
+                     std::span<const ServerSettings> configured_servers) {
+  return std::ranges::find_if(old_servers, [&](const ServerState& candidate) {
+    const ServerSettings& old = candidate.settings;
+    const auto is_renamed = [&] {
+      return !old.address.empty() && old.address == settings.address &&
+             std::ranges::count(configured_servers, old.name, &ServerSettings::name) == 0;
+    };
+    return (old.name == settings.name || is_renamed()) &&
+           old.source_address == settings.source_address && old.association == settings.association;
+  });
+}
+
 SavedServer save_server(const ServerState& server, const ServerIdentity& identity) {
   return {identity,
           server.error_limit.get_healthy_distance(),
@@ -89,11 +104,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
   for (const ServerSettings& server_settings : settings.servers) {
     const std::size_t index = servers_.size();
     ServerState& server = servers_.emplace_back(settings, index);
-    const auto old_server = std::ranges::find_if(old_servers, [&](const ServerState& candidate) {
-      return candidate.settings.name == server_settings.name &&
-             candidate.settings.source_address == server_settings.source_address &&
-             candidate.settings.association == server_settings.association;
-    });
+    const auto old_server = find_old_server(old_servers, server_settings, settings.servers);
     // While the lists match, each server is the first of those that are left.
     has_changed = has_changed || old_servers.empty() || old_server != old_servers.begin();
     if (old_server == old_servers.end()) {

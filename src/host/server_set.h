@@ -67,8 +67,8 @@ class ServerSet {
  public:
   ServerSet(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
-  /// A server keeps its state if its name, source address and association stay the same. Returns
-  /// whether any server is new or has moved. Call set_identities() next.
+  /// A server keeps its state if its name or address, its source address and its association stay
+  /// the same. Returns whether any server is new or has moved. Call set_identities() next.
   bool reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers);
 
   [[nodiscard]] ServerState& get_server(std::size_t server_index) { return servers_[server_index]; }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_failure.h"
+
 namespace curlew {
 namespace {
 
@@ -90,6 +92,34 @@ TEST_F(ServerErrorLimitTest, OvertakenReplyIsNoUpdate) {
   EXPECT_THAT(limit_errors({402us, 404us}), ElementsAre(402us, 404us));
 }
 
+TEST_F(ServerErrorLimitTest, SeveralOvertakenRepliesAreNoUpdate) {
+  reply.has_fine_root_distance = true;
+  EXPECT_THAT(limit_errors({401us, 405us}), ElementsAre(401us, 405us));
+  reply.server_receive -= 3100ms;
+  EXPECT_THAT(limit_errors({402us, 403us, 404us, 406us}), ElementsAre(402us, 403us, 404us, 406us));
+}
+
+TEST_F(ServerErrorLimitTest, UpdateCountsAfterABackwardStepOfTheServer) {
+  EXPECT_EQ(limit_error(1200us), 1200us);
+  reply.server_receive -= 1h;
+  reply.counter_send = reply.counter_receive = 1;
+  EXPECT_EQ(limit_error(1000us), 5us);
+}
+
+TEST_F(ServerErrorLimitTest, OrphanWithAReferenceAtAnUnknownTimeHasNoUsefulError) {
+  limit = ServerErrorLimit(1ms);
+  reply.server_receive = UnixTime{1'800'000'000s};
+  reply.reference_id = 0x7f7f'0101;
+  reply.stratum = 10;
+  EXPECT_EQ(limit_error(0us), 16s);
+}
+
+TEST_F(ServerErrorLimitTest, HoldoverWithConstantDistanceAndAdvancingReferenceTimestamp) {
+  // The server has lost its reference, and drifts at 1 ppm.
+  const std::vector<Duration> errors = limit_errors(std::vector<Duration>(100, 400us));
+  EXPECT_KNOWN_FAILURE(errors.back() >= 100us, "journal/bug-hidden-server-holdover.md");
+}
+
 TEST_F(ServerErrorLimitTest, GrowthBetweenRegularUpdatesIsFreeAndAMissedUpdateIsNot) {
   run_update_interval(16);
   run_update_interval(16);
@@ -97,6 +127,13 @@ TEST_F(ServerErrorLimitTest, GrowthBetweenRegularUpdatesIsFreeAndAMissedUpdateIs
   // A holdover does not become the regular interval, even if it repeats.
   for (int repetition = 0; repetition < 3; ++repetition) {
     EXPECT_EQ(run_update_interval(57).back(), 5us + 40 * 15us);
+  }
+}
+
+TEST_F(ServerErrorLimitTest, GrowthThatUpdatesDoNotRemoveIsNeverFree) {
+  limit_errors({30us, 20us, 30us, 20us, 30us, 20us});
+  for (int update_count = 0; update_count < 10; ++update_count) {
+    EXPECT_THAT(limit_errors({530us, 520us}), Each(testing::Gt(450us)));
   }
 }
 

@@ -1,0 +1,143 @@
+// What a restart keeps besides the rate and the bound.
+
+#include "host/replay.h"
+#include "host/world/host_fixture.h"
+#include "support/fixture_file.h"
+
+namespace curlew {
+namespace {
+
+class RestoredStateTest : public HostFixture {
+ protected:
+  void restart_host() {
+    kill_host();
+    start_host();
+  }
+
+  /// Declares a `max_error` for the first server, and sets the source that it advertises.
+  void set_first_source(std::uint8_t stratum, std::uint32_t reference_id) {
+    settings.servers[0].max_error = 5us;
+    servers[0].modify_reading = [=](ReferenceReading& reading) {
+      reading.stratum = stratum;
+      reading.reference_id = reference_id;
+    };
+  }
+
+  [[nodiscard]] Duration get_first_error() const {
+    return get_status().servers[0].root_distance.value();
+  }
+};
+
+TEST_F(RestoredStateTest, FrequentRestartsStillAcquireARate) {
+  start_host();
+  for (int restart_count = 0; restart_count < 10; ++restart_count) {
+    run_for(3s);
+    host->request_save(read_counter());
+    run_for(1ms);
+    restart_host();
+  }
+  EXPECT_NEAR(get_status().local_rate.value_or(Rate{}).ppb, kTrueRatePpb, 500);
+}
+
+TEST_F(RestoredStateTest, Version3CalibrationResumesTheBoundInItsBoot) {
+  const Bytes bytes = read_fixture("host/fixtures/calibration-v3-six-servers");
+  const Calibration saved = decode_calibration(bytes).value();
+  ASSERT_EQ(saved.format_version, 3U);
+  synchronize_host();
+  kill_host();
+  disk.restore_image({{"calibration", bytes}});
+  stop_servers(6);
+  start_host();
+  run_for(11s);
+  EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
+  EXPECT_TRUE(get_status().bound_terms);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(RestoredStateTest, ContradictionBeforeTheFirstAnswerOutlastsAKill) {
+  set_server_errors(3, 200ms);
+  start_host();
+  run_for(10s);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kContradiction));
+  servers[5].is_reachable = false;
+  restart_host();
+  EXPECT_EQ(run_until_answer(1min), 1min);
+  set_server_errors(3, 0s);
+  EXPECT_LT(run_until_answer(), 10s);
+}
+
+TEST_F(RestoredStateTest, ServerThatContradictedItselfStaysMarked) {
+  synchronize_host();
+  set_server_errors(1, 5ms);
+  run_for(3s);
+  set_server_errors(1, 0s);
+  run_for(11s);
+  restart_host();
+  run_for(5s);
+  EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kSelfContradictory);
+}
+
+TEST_F(RestoredStateTest, OrphanStaysInHoldoverAcrossARebootAndAFailover) {
+  set_first_source(1, make_reference_id("GPS"));
+  settings.servers[0].address = "dual.invalid:123";
+  settings.servers[0].lookup = {{"192.0.2.1:123", "[2001:db8::1]:123"}, ""};
+  synchronize_host();
+  set_first_source(10, 0x7f7f'0101);
+  run_for(20s);
+  reboot_machine(1min);
+  start_host();
+  run_for(10s);
+  EXPECT_NEAR(to_microseconds(get_first_error()), 15 * 90, 30);
+  host->select_next_address(0, read_counter());
+  settings.poll_interval = 500ms;
+  host->reconfigure(settings, read_counter());
+  run_for(10s);
+  EXPECT_NEAR(to_microseconds(get_first_error()), 15 * 100, 30);
+}
+
+TEST_F(RestoredStateTest, GrownRootDistanceIsNotTakenForAConstantOne) {
+  set_first_source(1, make_reference_id("GPS"));
+  servers[0].root_distance = 400us;
+  start_host();
+  run_for(1s);
+  servers[0].root_distance = 430us;
+  run_for(5s);
+  restart_host();
+  run_for(5s);
+  EXPECT_GE(get_first_error(), 430us);
+}
+
+TEST_F(RestoredStateTest, RenamedServerKeepsItsDenial) {
+  settings.servers[0].address = "denying.invalid:123";
+  settings.servers[0].lookup = {{"192.0.2.1:123"}};
+  set_first_source(0, make_reference_id("DENY"));
+  synchronize_host();
+  settings.servers[0].name = "renamed";
+  host->reconfigure(settings, read_counter());
+  EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kKissCode);
+}
+
+TEST(ReplayRestartTest, KeepsDisprovedDeclarations) {
+  const UnixTime start{1'800'000'000s};
+  Trace trace{.vote_indexes = {0},
+              .queries = {CounterTime{40s}},
+              .restarts = {{CounterTime{30s}, CounterTime{29s}}},
+              .min_counter = CounterTime{}};
+  for (Duration time{}; time < 40s; time += 1s) {
+    // Only the first round trips are below the declared sum.
+    const Duration forward_delay = time < 5s ? 100us : 700us;
+    const UnixTime server_time = start + time + forward_delay;
+    trace.exchanges.push_back({.counter_send = CounterTime{time},
+                               .server_receive = server_time,
+                               .server_transmit = server_time,
+                               .counter_receive = CounterTime{time + forward_delay + 100us},
+                               .min_delays = {380us, 380us}});
+  }
+  Reading reading;
+  replay_trace(trace, {}, [&](const ReplayAnswer& answer) { reading = answer.reading; });
+  ASSERT_TRUE(reading.has_time());
+  EXPECT_LE(UnixTime{Duration{reading.earliest_ns}}, start + 40s);
+}
+
+}  // namespace
+}  // namespace curlew

@@ -1,0 +1,160 @@
+// A change of at most the tolerated number of votes keeps the answers that the other servers
+// support, and no others.
+
+#include <fmt/core.h>
+
+#include "host/world/host_fixture.h"
+#include "support/known_failure.h"
+
+namespace curlew {
+namespace {
+
+/// The parameter selects a restart instead of a reload.
+class ServerCorrectionTest : public HostFixture, public testing::WithParamInterface<bool> {
+ protected:
+  ServerCorrectionTest() { settings.use_route_floors = true; }
+
+  void apply_settings() {
+    if (GetParam()) {
+      kill_host();
+      start_host();
+    } else {
+      host->reconfigure(settings, read_counter());
+    }
+  }
+
+  /// A server's name is also its address.
+  void replace_server(std::size_t index) { settings.servers[index].name += "-new"; }
+
+  void start_detour(std::size_t first_index = 0) {
+    for (TestServer& server : std::span(servers).subspan(first_index)) {
+      server.forward_delay += 3ms;
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ReloadAndRestart, ServerCorrectionTest, testing::Bool());
+
+TEST_P(ServerCorrectionTest, ReplacementEarlyInADetourKeepsTheAnswers) {
+  synchronize_host();
+  start_detour();
+  run_for(15s);
+  replace_server(5);
+  apply_settings();
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(ServerCorrectionTest, RemovalOfASilentServerInADetourKeepsTheAnswers) {
+  synchronize_host();
+  start_detour(2);
+  servers[4].is_reachable = servers[5].is_reachable = false;
+  run_for(15s);
+  settings.servers.pop_back();
+  apply_settings();
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(ServerCorrectionTest, ImpreciseServersCauseNoGap) {
+  servers[0].root_distance = servers[1].root_distance = 5ms;
+  synchronize_host();
+  for (settings.seed = 0; settings.seed < 12; ++settings.seed) {
+    // The second kind of change ends the old bound.
+    settings.envelope.max_nominal_error.ppb += static_cast<double>(settings.seed % 2);
+    replace_server(5);
+    apply_settings();
+    for (int step = 0; step < 300; ++step) {
+      run_for(1ms);
+    }
+    run_for(20s);
+  }
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsWithItsRemovalInADetour) {
+  for (const Duration error : {150us, -150us, 400us, -400us}) {
+    reboot_machine(1min);
+    disk.restore_image({});
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      const Duration delay = index < 3 ? 10us : abs(error) + 50us;
+      servers[index].forward_delay = servers[index].reverse_delay = delay;
+    }
+    set_server_errors(3, error);
+    expected_error.reset();
+    synchronize_host();
+    start_detour();
+    run_for(10s);
+    const Reading reading = read_clock();
+    ASSERT_TRUE(reading.has_time());
+    ASSERT_GT(abs(UnixTime{Duration{reading.time_ns}} - get_utc()),
+              Duration{reading.get_bound_ns()});
+
+    replace_server(2);
+    servers[2] = servers[3];
+    apply_settings();
+    run_for(1500ms);
+    expected_error = 0s;
+    run_for(5min);
+  }
+}
+
+TEST_P(ServerCorrectionTest, ReplacementInSeveralStepsEndsTheOldAnswers) {
+  synchronize_host();
+  stop_servers(6);
+  for (const std::size_t index : {0U, 2U}) {
+    run_for(2s);
+    ASSERT_TRUE(read_clock().has_time());
+    replace_server(index);
+    replace_server(index + 1);
+    apply_settings();
+  }
+  run_for(1600ms);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_P(ServerCorrectionTest, CarriedAnswersEndWithRouteFloors) {
+  synchronize_host();
+  start_detour();
+  run_for(5min);
+  ASSERT_TRUE(read_clock().route_compensated);
+  settings.use_route_floors = false;
+  apply_settings();
+  run_for(1500ms);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_P(ServerCorrectionTest, ReplacementOfAllServersInADetour) {
+  synchronize_host();
+  start_detour();
+  run_for(1min);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    replace_server(index);
+  }
+  apply_settings();
+  run_for(1min);
+  EXPECT_KNOWN_FAILURE(read_clock().has_time(), "journal/bug-large-change-in-detour.md");
+}
+
+TEST_F(HostFixture, FailoverToAnotherAddressKeepsTheRouteThroughADetour) {
+  settings.use_route_floors = true;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    ServerSettings& server = settings.servers[index];
+    server.address = server.name + ".invalid:123";
+    server.lookup = {
+        {fmt::format("192.0.2.{}:123", index), fmt::format("[2001:db8::{}]:123", index)}, ""};
+  }
+  synchronize_host();
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].forward_delay += 3ms;
+    host->select_next_address(index, read_counter());
+    ASSERT_EQ(host->get_server_identities()[index].address,
+              settings.servers[index].lookup.addresses[1]);
+  }
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_LT(abs(UnixTime{Duration{read_clock().time_ns}} - get_utc()), 10us);
+}
+
+}  // namespace
+}  // namespace curlew
