@@ -99,8 +99,10 @@ def start_program(program: str | Path, *arguments: object, **options: Any) -> It
         try:
             yield process
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(process.pid, signal.SIGKILL)
+            # After the program was reaped, a process with its ID is an unrelated one.
+            if process.returncode is None or not Path(f"/proc/{process.pid}").exists():
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
 
 
 def wait_until(get_value: Callable[[], Value], description: str, timeout: float = 60) -> Value:
