@@ -127,6 +127,13 @@ struct curlew_stamp_file {
     return drain_ring();
   }
 
+  /// The thread that syncs a rotated file would end with the process.
+  int prepare_exit() {
+    const std::scoped_lock lock(files_mutex_);
+    drain_ring();
+    return record_error(catch_error_number([this] { files_.wait_for_sync(); }));
+  }
+
   int close_file() {
     if (!thread_) {
       // A forked child that appended nothing leaves the file to any other process that has it.
@@ -362,7 +369,7 @@ class WriterRegistry {
         });
     std::ignore = std::atexit([] {
       const std::scoped_lock lock(get_instance().mutex_);
-      call_writers(&curlew_stamp_file::flush_file);
+      call_writers(&curlew_stamp_file::prepare_exit);
     });
   }
 

@@ -37,6 +37,7 @@ double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
 bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_reported,
                                 std::optional<std::uint32_t> max_slew_ppm) {
   DeclaredSample sample{clock_sample, max_slew_ppm.value_or(kUndeclared)};
+  sample.monotonic_time_ns += monotonic_offset_ns_;
   if (runs_.empty()) {
     runs_.push_back({sample.system_time_ns, sample.system_time_ns, {sample}});
     return false;
@@ -44,6 +45,7 @@ bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_re
   Run& run = runs_.back();
   const ClockSample& previous = run.samples.back();
   if (is_step_reported || is_stepped(previous, sample)) {
+    remove_namespace_offset(previous, sample);
     // The step was at any time in between, so either run may extend over the whole interval.
     const std::int64_t interval_ns =
         std::abs(sample.monotonic_time_ns - previous.monotonic_time_ns);
@@ -69,7 +71,25 @@ bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_re
   return false;
 }
 
+/// If the system clock and the counter agree and CLOCK_MONOTONIC does not, `sample` was taken in
+/// another time namespace. Its offset is no elapsed time. A suspend only makes it advance less.
+void SystemClockMap::remove_namespace_offset(const ClockSample& previous, ClockSample& sample) {
+  const std::int64_t elapsed_ns = sample.system_time_ns - previous.system_time_ns;
+  const std::int64_t monotonic_ns = sample.monotonic_time_ns - previous.monotonic_time_ns;
+  const double counter_ns = get_elapsed_ticks(previous, sample) / nominal_ticks_per_ns_;
+  const double tolerance_ns =
+      kMaxSlewFraction * counter_ns + sum_bracket_ticks(previous, sample) / nominal_ticks_per_ns_;
+  if (std::abs(static_cast<double>(elapsed_ns) - counter_ns) <= tolerance_ns &&
+      (monotonic_ns < 0 || static_cast<double>(monotonic_ns) > counter_ns + tolerance_ns)) {
+    // A step may be hidden as well, so this is the longest time that the counter allows.
+    const std::int64_t correction_ns = std::llround(counter_ns + tolerance_ns) - monotonic_ns;
+    monotonic_offset_ns_ += correction_ns;
+    sample.monotonic_time_ns += correction_ns;
+  }
+}
+
 void SystemClockMap::discard_before(std::int64_t monotonic_time_ns) {
+  monotonic_time_ns += monotonic_offset_ns_;
   while (runs_.size() > 1 && runs_[1].samples.front().monotonic_time_ns < monotonic_time_ns) {
     runs_.pop_front();
   }
@@ -179,9 +199,10 @@ double SystemClockMap::measure_rate_variation(const Run& run, std::size_t after_
     if (index != after_index && after.system_time_ns - before.system_time_ns >= kSparseSpacingNs) {
       const double elapsed_ns = get_elapsed_ns(before, after);
       const double difference = get_elapsed_ticks(before, after) / elapsed_ns - ticks_per_ns;
-      max_difference = std::max(max_difference.value_or(0), std::abs(difference));
-      measurement_error =
-          std::min(measurement_error, sum_bracket_ticks(before, after) / elapsed_ns);
+      const double bracket_error = sum_bracket_ticks(before, after) / elapsed_ns;
+      // The brackets of a short neighbor can explain a large difference.
+      max_difference = std::max(max_difference.value_or(0), std::abs(difference) - bracket_error);
+      measurement_error = std::min(measurement_error, bracket_error);
     }
   }
   return measurement_error +

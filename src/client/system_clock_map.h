@@ -110,6 +110,7 @@ class SystemClockMap {
     std::deque<DeclaredSample> samples;
   };
 
+  void remove_namespace_offset(const ClockSample& previous, ClockSample& sample);
   [[nodiscard]] bool is_stepped(const ClockSample& before, const ClockSample& after) const;
   [[nodiscard]] SampleInterval make_interval(const Run& run, std::size_t after_index) const;
   [[nodiscard]] double measure_rate_variation(const Run& run, std::size_t after_index,
@@ -118,6 +119,8 @@ class SystemClockMap {
   double nominal_ticks_per_ns_;
   std::optional<std::uint32_t> max_slew_ppm_;
   std::deque<Run> runs_;
+  /// Is added to CLOCK_MONOTONIC, to make it continuous across time namespaces.
+  std::int64_t monotonic_offset_ns_ = 0;
 };
 
 /// Returns the answer for an event at an unknown counter value in `range`. `convert_counter`

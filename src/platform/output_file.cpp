@@ -67,10 +67,13 @@ Result<> OutputFile::commit_file() {
     return {};
   }
   CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, path_));
-  // Another program may have created the file while the output was written.
-  CURLEW_RETURN_IF_ERROR(check_replaceable(path_, kind_));
-  if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
-    return make_errno_failure("cannot replace {}", path_.string());
+  if (::renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_NOREPLACE) !=
+      0) {
+    // Another program may have created the file while the output was written.
+    CURLEW_RETURN_IF_ERROR(check_replaceable(path_, kind_));
+    if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+      return make_errno_failure("cannot replace {}", path_.string());
+    }
   }
   descriptor_.reset();
   return sync_directory(path_.parent_path() / ".");

@@ -295,8 +295,11 @@ Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file, CarriedC
   }
   StampFileMetadata metadata;
   const std::span expected_metadata(&metadata, header.version > 1 ? 1 : 0);
-  CURLEW_ASSIGN_OR_RETURN(const std::size_t metadata_size, file.read_objects(expected_metadata));
-  size += metadata_size;
+  const Result<std::size_t> metadata_size = file.read_objects(expected_metadata);
+  if (!metadata_size) {
+    return make_defective_reader(metadata_size.error().message);
+  }
+  size += *metadata_size;
   if (size < sizeof header + expected_metadata.size_bytes()) {
     return make_defective_reader(
         fmt::format("{}: byte {}: the file is truncated inside the header", file.get_path(), size));

@@ -26,7 +26,11 @@ class DefectiveReader final : public StampReader {
 Result<std::unique_ptr<StampReader>> select_reader(InputFile file, CarriedColumns& columns,
                                                    CaptureCatalog& catalog,
                                                    const MergeOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(CaptureReader::kSignatureSize));
+  const Result<std::string> peeked = file.peek_bytes(CaptureReader::kSignatureSize);
+  if (!peeked) {
+    return make_defective_reader(peeked.error().message);
+  }
+  const std::string& prefix = *peeked;
   if (CaptureReader::has_signature(prefix)) {
     return open_capture_stamps(std::move(file), columns, catalog, options);
   }

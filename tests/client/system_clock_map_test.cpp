@@ -36,8 +36,9 @@ class SystemClockMapTest : public testing::Test {
     const std::int64_t system_time_ns = advance_time(10 + 100 * draw_uniform()).system_time_ns;
     advance_time(10 + 100 * draw_uniform());
     const std::int64_t monotonic_ns = std::llround(monotonic_ns_);
-    map.add_sample({{earliest, advance_time(10).counter}, system_time_ns, monotonic_ns}, false,
-                   recorded_slew_ppm);
+    map.add_sample(
+        {{earliest, advance_time(10).counter}, system_time_ns, monotonic_ns + namespace_offset_ns},
+        false, recorded_slew_ppm);
   }
 
   /// Returns the width of the range, after checking that it holds `event`.
@@ -74,6 +75,7 @@ class SystemClockMapTest : public testing::Test {
 
   double slew_rate = 0;
   std::int64_t step_ns = 0;
+  std::int64_t namespace_offset_ns = 0;
   std::optional<std::uint32_t> recorded_slew_ppm;
   SystemClockMap map{2'500'000'000};
 
@@ -215,6 +217,31 @@ TEST_F(SystemClockMapTest, TenSecondsOfBurstsStayWithinTheMemoryLimit) {
     advance_time(51'000);
   }
   EXPECT_LT(mallinfo2().uordblks, initial_byte_count + (8U << 20));
+}
+
+TEST_F(SystemClockMapTest, CloseSamplesDoNotWidenTheNeighboringIntervals) {
+  for (int iteration = 0; iteration < 50; ++iteration) {
+    const std::vector<Event> events = run_intervals(5, 1e9);
+    run_intervals(1, 1.5e6);
+    for (const Event& event : events) {
+      ASSERT_LT(measure_range_ns(event).value(), 26'000);
+    }
+  }
+}
+
+TEST_F(SystemClockMapTest, AnotherTimeNamespaceCostsOnlyTheTimesAroundTheChange) {
+  constexpr std::int64_t kDayNs = 86'400'000'000'000;
+  std::vector<Event> events;
+  for (const std::int64_t offset_ns : {std::int64_t{0}, kDayNs, std::int64_t{0}}) {
+    namespace_offset_ns = offset_ns;
+    events.push_back(run_intervals(10, 1e9)[5]);
+  }
+  for (const Event& event : events) {
+    EXPECT_TRUE(measure_range_ns(event));
+  }
+  map.discard_before(23'000'000'000);
+  EXPECT_FALSE(measure_range_ns(events[1]));
+  EXPECT_TRUE(measure_range_ns(events[2]));
 }
 
 TEST_F(SystemClockMapTest, FrequentSamplesGiveANarrowRangeWithoutADeclaration) {

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from programs import SOURCE_DIRECTORY, build_command, run_program
+from programs import SOURCE_DIRECTORY, build_command, run_program, wait_until
 
 HEADER = "time_ns,earliest_ns,latest_ns\n"
 
@@ -333,3 +333,22 @@ def test_reports_the_missing_files_of_a_restarted_writer_in_a_copied_series(tmp_
     write_rotated_stamps(tmp_path / "live/feed.stamps", 1)
     first_path, _ = write_rotated_stamps(tmp_path / "live/feed.stamps", 2)
     assert list_warnings(Path(shutil.copy(first_path, tmp_path))) != []
+
+
+def test_gzip_file_that_ends_at_any_early_byte_stops_no_other_input(tmp_path: Path) -> None:
+    compressed = gzip.compress(write_stamps(tmp_path / "a", 1).read_bytes(), compresslevel=0)
+    write_times(tmp_path / "b", 5)
+    for size in range(2, 150):
+        (tmp_path / "a.gz").write_bytes(compressed[:size])
+        result = run_program("curlewctl", "merge", "a.gz", "b", cwd=tmp_path)
+        assert (result.returncode, result.stdout[-5:]) == (2, ",b,0\n"), size
+
+
+def test_output_does_not_replace_a_file_that_appears_during_the_merge(tmp_path: Path) -> None:
+    command = build_command("curlewctl", "merge", "-o", "output", "-")
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as process:
+        process.stdin.write((HEADER + "1,1,1\n" * 10_000).encode())
+        process.stdin.flush()
+        wait_until(lambda: any(tmp_path.iterdir()), "the temporary output")
+        (tmp_path / "output").write_text("notes")
+    assert (process.returncode, (tmp_path / "output").read_text()) == (2, "notes")

@@ -328,3 +328,22 @@ if os.fork():
 assert len(os.listdir("/proc/self/task")) > 1
 """
     run_script(tmp_path, script)
+
+
+def test_exit_waits_for_the_sync_of_a_rotated_file(tmp_path: Path) -> None:
+    tracer = [
+        "/usr/bin/strace",
+        "--follow-forks",
+        "--decode-fds",
+        "--trace=fsync",
+        "--inject=fsync:delay_enter=300000",
+    ]
+    script = """
+rotating_writer = curlew.StampWriter("part", max_file_size=168)
+rotating_writer.append_stamp(None, 1)
+ctypes.CDLL(None).exit(0)
+"""
+    result = run_program(
+        *tracer, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path, timeout=60
+    )
+    assert str(tmp_path) in re.findall(r"fsync\(\d+<(.*?)>", result.stderr)
