@@ -113,7 +113,7 @@ bool Daemon::shut_down(SteadyTime deadline) {
 void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
   ServerLink& link = links_[server_index];
   link.send_request(flow_id, packet, steady_clock::now());
-  needs_address_update_ = needs_address_update_ || link.has_address_failure();
+  needs_address_update_ = needs_address_update_ || link.needs_address_update();
 }
 
 void Daemon::start_save(ByteView encoded_calibration) {
@@ -270,6 +270,7 @@ void Daemon::handle_events() {
   }
   if (steady_clock::now() >= next_status_time_) {
     check_counter_kind();
+    links_.refresh_lookups(steady_clock::now());
     publish_status();
   }
 }
@@ -302,6 +303,7 @@ void Daemon::receive_reply(std::size_t server_index, int descriptor) {
     host_->handle_packet(server_index, reply->bytes, reply->counter_receive, read_event_counter(),
                          reply->counter_send);
   }
+  needs_address_update_ = needs_address_update_ || links_[server_index].needs_address_update();
 }
 
 void Daemon::check_counter_kind() {

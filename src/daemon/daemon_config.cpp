@@ -200,14 +200,7 @@ class ConfigReader {
   }
 
   void read_tolerated_liars(const TomlValue& value) {
-    if (value.has_error()) {
-      return;
-    }
-    if (!value.is_present()) {
-      // Lookups are not authenticated. Forged ones could merge every vote into that of one liar.
-      if (std::ranges::any_of(config_.servers, &ServerConfig::is_authenticated)) {
-        config_.tolerated_liars = config_.get_liar_count();
-      }
+    if (value.has_error() || !value.is_present()) {
       return;
     }
     const auto liar_count = static_cast<std::size_t>(value.get_integer(0, kMaxServerCount));
@@ -341,6 +334,7 @@ class ConfigReader {
     if (const TomlValue name = table.find_key("name"); name.is_present()) {
       check_result(name, parse_name(server.name));
     }
+    server.is_pool = table.find_key("pool").get_boolean(false);
     server.min_delays = read_min_delays(table);
     server.max_error =
         read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);

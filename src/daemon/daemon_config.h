@@ -34,6 +34,8 @@ struct ServerConfig {
   std::optional<SocketAddress> source_address;
   /// If set, every request and reply must have NTS.
   std::optional<NtsSettings> nts;
+  /// Whether the addresses of one family that `address` resolves to are different machines.
+  bool is_pool = false;
 
   [[nodiscard]] bool is_authenticated() const { return nts || association.key; }
   /// Returns the same text for all spellings of one numeric address or DNS name.
@@ -59,7 +61,7 @@ struct DaemonConfig {
   std::filesystem::path runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR;
   Duration poll_interval = std::chrono::seconds{1};
   std::optional<Duration> min_poll_interval;
-  /// If unset, the count follows from the votes that remain after the lookups.
+  /// If unset, the count follows from the configured votes.
   std::optional<std::size_t> tolerated_liars;
   std::uint8_t dscp = 0;
   /// The operator's limit on slews of the system clock.

@@ -21,7 +21,8 @@ HostSettings Daemon::make_host_settings() const {
                                 .max_error = server.max_error,
                                 .group = server.group,
                                 .address = server.get_address_text(),
-                                .source_address = server.get_source_text()});
+                                .source_address = server.get_source_text(),
+                                .is_pool = server.is_pool});
   }
   return settings;
 }

@@ -5,12 +5,6 @@
 #include "ntp/timing_loop.h"
 
 namespace curlew {
-namespace {
-
-/// The resolver may be unreachable at boot.
-constexpr Duration kAliasRetryInterval = std::chrono::minutes{5};
-
-}  // namespace
 
 ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& options,
                        LinkEnvironment& environment)
@@ -21,10 +15,12 @@ ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& optio
       nts_error_(environment.log, "authentication of server " + config.name),
       lookup_(config, environment.resolver, environment.log, environment.completions) {}
 
-void ServerLink::set_address(const std::string& address) {
+void ServerLink::set_address(const std::string& address, std::size_t address_count) {
+  address_count_ = address_count;
+  has_new_redirect_ = false;
   // One text can stand for a new address: a re-created interface has another IPv6 scope ID.
-  if (const std::optional<SocketAddress> resolved = lookup_.find_address(address);
-      resolved != address_) {
+  const Result<SocketAddress> parsed = parse_socket_address(address, 0);
+  if (const auto resolved = parsed ? std::optional{*parsed} : std::nullopt; resolved != address_) {
     address_ = resolved;
     address_text_ = resolved ? address : "";
     first_request_time_.reset();
@@ -40,10 +36,6 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
   // Without its alias, a server could have two votes.
   if (lookup_.is_alias_pending() && now - *first_request_time_ < kLookupTimeout) {
     return;
-  }
-  if (now - std::max(*first_request_time_, last_alias_retry_time_) >= kAliasRetryInterval) {
-    last_alias_retry_time_ = now;
-    lookup_.start_alias_lookup();
   }
   if (silence_detector_.record_request(now)) {
     // A NAT may have stale state for the old ports, and their source address may be gone.
@@ -64,7 +56,7 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
     if (!(*transport)->send_request(nts_client_ ? nts_request : request)) {
       socket_error_.record_result(make_errno_failure("cannot send to {}", address_text_));
     }
-  } else if (++unroutable_count_ < lookup_.get_result().addresses.size()) {
+  } else if (++unroutable_count_ < address_count_) {
     // Such as an IPv6 address on an IPv4 host.
     has_address_failed_ = true;
   } else {
@@ -81,6 +73,14 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   }
   if (reply && nts_client_) {
     reply->bytes = nts_client_->unwrap_reply(reply->bytes);
+    // Only an authentic reply counts, so a key server cannot claim another server's address.
+    if (nts_client_->is_last_reply_valid()) {
+      has_new_redirect_ |= lookup_.set_redirect_address(
+          nts_destination_ == address_ ? "" : nts_destination_.to_string());
+    }
+    if (has_new_redirect_) {
+      return std::nullopt;
+    }
   }
   return reply;
 }

@@ -35,11 +35,15 @@ class ServerLink {
 
   [[nodiscard]] ServerLookup& get_lookup() { return lookup_; }
 
-  [[nodiscard]] bool has_address_failure() const { return has_address_failed_; }
+  /// Returns whether the host must hear of an address failure or a redirect.
+  [[nodiscard]] bool needs_address_update() const {
+    return has_address_failed_ || has_new_redirect_;
+  }
   /// Returns, once, whether the address in use is silent or has no route.
   [[nodiscard]] bool take_address_failure() { return std::exchange(has_address_failed_, false); }
-  /// Requests are dropped unless `address` is in the lookup's result.
-  void set_address(const std::string& address);
+  /// `address` is numeric, and one of `address_count` that the host knows for the server. It may be
+  /// from an earlier link or process. While it is empty, requests are dropped.
+  void set_address(const std::string& address, std::size_t address_count = 1);
 
   /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);
@@ -47,7 +51,8 @@ class ServerLink {
   void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
     sockets_.append_poll_entries(now, entries);
   }
-  /// Reads one packet from the socket of a poll entry.
+  /// Reads one packet from the socket of a poll entry. Withholds the replies from the target of a
+  /// new NTS redirect until the next set_address(), because another server may have the same one.
   [[nodiscard]] std::optional<ReceivedReply> receive_reply(int descriptor);
   /// Reports that this packet was a valid reply, which shows that the address works.
   void record_exchange();
@@ -76,10 +81,11 @@ class ServerLink {
   HardwareTimestampUse hardware_timestamps_;
   SilenceDetector silence_detector_;
   bool has_address_failed_ = false;
+  bool has_new_redirect_ = false;
+  std::size_t address_count_ = 0;
   /// Addresses for which no socket could be opened, since the last timeout.
   std::size_t unroutable_count_ = 0;
   std::optional<SteadyTime> first_request_time_;
-  SteadyTime last_alias_retry_time_;
   ErrorTracker socket_error_;
   ErrorTracker nts_error_;
   ServerLookup lookup_;

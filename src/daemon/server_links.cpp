@@ -14,6 +14,24 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
                      server.get_address_text(), server.name, nts_text);
 }
 
+/// Returns the lookup of the server at `index`. A periodic one keeps an address that answers, or a
+/// name with rotating answers would lose its path every minute.
+LookupResult select_lookup(const ServerLookup& lookup, const std::vector<ServerIdentity>& servers,
+                           std::size_t index) {
+  LookupResult result = lookup.get_result();
+  const ServerIdentity& server = servers[index];
+  const auto is_other_user = [&server](const ServerIdentity& other) {
+    return other.configured_address != server.configured_address &&
+           other.has_machine_address(server.address);
+  };
+  if (lookup.is_refreshed() && !result.addresses.empty() && !server.path_address.empty() &&
+      server.path_address == server.address && !result.has_address(server.address) &&
+      std::ranges::none_of(servers, is_other_user)) {
+    result.addresses.insert(result.addresses.begin(), server.address);
+  }
+  return result;
+}
+
 }  // namespace
 
 void ServerLinks::start_lookups(const DaemonConfig& config) {
@@ -25,6 +43,12 @@ void ServerLinks::start_lookups(const DaemonConfig& config) {
           server, TransportOptions{.dscp = config.dscp, .source_address = server.source_address},
           environment_);
     }
+  }
+}
+
+void ServerLinks::refresh_lookups(SteadyTime now) {
+  for (ServerLink* const link : active_links_) {
+    link->get_lookup().refresh_lookup(now);
   }
 }
 
@@ -55,13 +79,17 @@ void ServerLinks::assign_servers(const DaemonConfig& config) {
 
 void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
   for (std::size_t index = 0; index < size(); ++index) {
-    host.set_server_lookup(index, active_links_[index]->get_lookup().get_result(), now);
+    host.set_server_lookup(
+        index,
+        select_lookup(active_links_[index]->get_lookup(), host.get_server_identities(), index),
+        now);
     if (active_links_[index]->take_address_failure()) {
       host.select_next_address(index, now);
     }
   }
   for (std::size_t index = 0; index < size(); ++index) {
-    active_links_[index]->set_address(host.get_server_identities()[index].address);
+    const ServerIdentity& server = host.get_server_identities()[index];
+    active_links_[index]->set_address(server.address, server.lookup.addresses.size());
   }
 }
 

@@ -17,6 +17,8 @@ class ServerLinks {
 
   /// Starts a lookup for each server of `config`, and leaves the links in use unchanged.
   void start_lookups(const DaemonConfig& config);
+  /// Call it every few seconds. Resolves the names of all servers again, polled or not.
+  void refresh_lookups(SteadyTime now);
   [[nodiscard]] bool has_pending_lookup() const;
   /// Blocks, and runs completions, until no lookup is pending or until `deadline`.
   void wait_for_lookups(SteadyTime deadline);

@@ -14,6 +14,11 @@ namespace curlew {
 /// and one that is down must not hold back the other servers.
 inline constexpr Duration kLookupTimeout = std::chrono::milliseconds{250};
 
+/// Every name is resolved again at this interval.
+inline constexpr Duration kLookupInterval = std::chrono::minutes{1};
+/// A result that is unchanged for this long has outlived the cached copies of the previous one.
+inline constexpr Duration kStableLookupDuration = std::chrono::hours{1};
+
 /// The blocking calls of a lookup, which run on a worker.
 struct Resolver {
   std::function<Result<std::vector<SocketAddress>>(const HostAndPort&)> resolve_name =
@@ -31,6 +36,10 @@ class ServerLookup {
 
   /// Resolves the name again. After a failure, the known addresses stay.
   void start_lookup();
+  /// Call it every few seconds. Starts a lookup once in each kLookupInterval.
+  void refresh_lookup(SteadyTime now);
+  /// Returns whether refresh_lookup() started the latest lookup.
+  [[nodiscard]] bool is_refreshed() const { return is_refreshed_; }
   /// For a server with only an IPv6 address: looks for its IPv4 address, until one is found.
   void start_alias_lookup();
 
@@ -38,15 +47,20 @@ class ServerLookup {
   [[nodiscard]] bool is_alias_pending() const { return is_alias_lookup_pending_; }
 
   [[nodiscard]] const LookupResult& get_result() const { return result_; }
-  /// Returns the element of the result that has the text `address`.
-  [[nodiscard]] std::optional<SocketAddress> find_address(const std::string& address) const;
+  /// Records where NTS key establishment sends the requests; empty without a redirect. Returns
+  /// whether the result changed.
+  bool set_redirect_address(const std::string& address);
 
   [[nodiscard]] const std::string& get_error() const { return error_.get_error(); }
   void clear_error() { error_.record_result({}); }
   [[nodiscard]] Worker& get_worker() { return worker_; }
 
  private:
+  void post_lookup();
   void finish_lookup(Result<std::vector<SocketAddress>> addresses);
+  void set_reverse_addresses(const std::vector<SocketAddress>& addresses);
+  void update_possible_aliases();
+  void reset_stability();
 
   HostAndPort name_;
   const Resolver& resolver_;
@@ -54,6 +68,13 @@ class ServerLookup {
   /// In the order of `result_.addresses`.
   std::vector<SocketAddress> addresses_;
   LookupResult result_;
+  /// The other addresses of the name that the only address maps back to, unless they are one alias.
+  std::vector<std::string> reverse_addresses_;
+  std::string redirect_address_;
+  std::optional<SteadyTime> next_refresh_time_;
+  /// Successive lookups that refresh_lookup() started, and that changed nothing.
+  std::int64_t unchanged_lookup_count_ = 0;
+  bool is_refreshed_ = false;
   bool is_lookup_pending_ = false;
   bool is_alias_lookup_pending_ = false;
   ErrorTracker error_;

@@ -36,7 +36,7 @@ struct EstimatorSettings {
   /// directions' delays ramp in opposite ways, which no host can detect. Turn it on only for a
   /// network that rules this out; see journal/bug-default-bound-is-not-proved.md.
   bool use_route_floors = false;
-  /// At most get_tolerated_liar_count(get_vote_count()), which is also the default.
+  /// At most get_tolerated_liar_count(server_count). The default follows from the votes.
   std::optional<std::size_t> tolerated_liars;
   /// For each server, the index of its vote, numbered from 0 without gaps. Servers with one vote
   /// are one fault domain, and their limits intersect. If empty, each server has its own vote.
@@ -46,8 +46,11 @@ struct EstimatorSettings {
     return vote_indexes.empty() ? server_index : vote_indexes[server_index];
   }
 
+  /// Votes that `tolerated_liars` requires and no server has are silent.
   [[nodiscard]] std::size_t get_vote_count() const {
-    return vote_indexes.empty() ? server_count : std::ranges::max(vote_indexes) + 1;
+    return vote_indexes.empty()
+               ? server_count
+               : std::max(std::ranges::max(vote_indexes), 2 * tolerated_liars.value_or(0)) + 1;
   }
 
   [[nodiscard]] std::size_t get_liar_count() const {

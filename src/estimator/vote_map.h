@@ -22,11 +22,13 @@ class VoteMap {
     for (std::size_t index = 0; index < server_count_; ++index) {
       vote_indexes_[index] = static_cast<std::uint8_t>(settings.get_vote_index(index));
     }
+    has_shared_vote_ = count_votes([](std::size_t) { return true; }) < server_count_;
   }
 
   [[nodiscard]] std::size_t get_server_count() const { return server_count_; }
   [[nodiscard]] std::size_t get_vote_count() const { return vote_count_; }
   [[nodiscard]] std::size_t get_liar_count() const { return liar_count_; }
+  [[nodiscard]] bool has_shared_vote() const { return has_shared_vote_; }
   [[nodiscard]] std::size_t get_vote_index(std::size_t server_index) const {
     return vote_indexes_[server_index];
   }
@@ -82,6 +84,7 @@ class VoteMap {
   std::size_t server_count_;
   std::size_t vote_count_;
   std::size_t liar_count_;
+  bool has_shared_vote_ = false;
   std::array<std::uint8_t, kMaxServerCount> vote_indexes_{};
 };
 

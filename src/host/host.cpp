@@ -180,6 +180,10 @@ HostStatus Host::get_status(CounterTicks now) const {
     status.servers[index].vote_index = votes.vote_indexes[index];
     polled_servers[index] = !state_->servers.get_server(index).is_duplicate;
     state_->servers.fill_status(index, counter_time, status.servers[index]);
+    if (const std::string& reason = get_server_identities()[index].shared_vote_reason;
+        !reason.empty()) {
+      status.servers[index].reason += "; " + reason;
+    }
     if (const PollPlan& plan = state_->poll_scheduler.get_plan(index);
         plan.poll_count > 1 || plan.is_halved) {
       status.servers[index].poll_interval =

@@ -29,13 +29,16 @@ struct ServerSettings {
   std::string source_address;
   /// What `address` is known to resolve to; Host::set_server_lookup() reports later results.
   LookupResult lookup;
+  /// Whether `address` stands for several machines.
+  bool is_pool = false;
 
   [[nodiscard]] ServerIdentity make_identity() const {
     return {.name = name,
             .configured_address = address.empty() ? name : address,
             .source_address = source_address,
             .group = group,
-            .lookup = address.empty() ? LookupResult{{name}} : lookup};
+            .lookup = address.empty() ? LookupResult{{name}} : lookup,
+            .is_pool_name = is_pool};
   }
 };
 

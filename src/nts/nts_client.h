@@ -43,6 +43,9 @@ class NtsClient {
   /// crypto-NAK, which it counts as an authentication failure. Valid until the next call.
   [[nodiscard]] ByteView unwrap_reply(ByteView reply);
 
+  /// Returns whether the last unwrap_reply() returned the server's packet.
+  [[nodiscard]] bool is_last_reply_valid() const { return !unwrapped_reply_.empty(); }
+
   /// Returns nullptr before the first key establishment.
   [[nodiscard]] const NtsSession* get_session() const;
   /// Returns why key establishment fails or replies are rejected; otherwise an empty string.

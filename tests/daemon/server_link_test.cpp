@@ -24,7 +24,7 @@ class ServerLinkTest : public testing::Test {
     ServerLookup& lookup = link->get_lookup();
     ASSERT_TRUE(lookup.get_worker().wait_until_idle(std::chrono::steady_clock::now() + 1min));
     completions.run_completions();
-    link->set_address(first_address.to_string());
+    link->set_address(first_address.to_string(), lookup.get_result().addresses.size());
   }
 
   void send_requests(int count) {
@@ -75,13 +75,43 @@ TEST_F(ServerLinkTest, BlockedResolverDoesNotBlockRequests) {
   std::promise<Addresses> answer;
   environment.resolver.resolve_name = [&](const HostAndPort&) { return answer.get_future().get(); };
   link.emplace(config, TransportOptions{}, environment);
-  link->set_address(first_address.to_string());
+  link->set_address("");
   send_requests(100);
   EXPECT_TRUE(get_poll_entries().empty());
 
   answer.set_value({first_address});
   finish_lookup();
   EXPECT_EQ(link->get_status().address, first_address.to_string());
+}
+
+TEST_F(ServerLinkTest, AddressFromTheHostIsPolledWhileTheResolverFails) {
+  lookup_result = make_failure("resolver timeout");
+  start_link();
+  send_requests(1);
+  EXPECT_EQ(get_poll_entries().size(), 1U);
+}
+
+TEST_F(ServerLinkTest, UnpolledNameIsResolvedPeriodicallyUntilItIsStable) {
+  start_link();
+  const auto refresh_for = [this](Duration duration) {
+    for (const SteadyTime end = now + duration; now < end; now += 10s) {
+      link->get_lookup().refresh_lookup(now);
+      finish_lookup();
+    }
+  };
+  const LookupResult& result = link->get_lookup().get_result();
+  refresh_for(kStableLookupDuration);
+  EXPECT_EQ(lookup_count, kStableLookupDuration / kLookupInterval);
+  EXPECT_FALSE(result.is_stable);
+  refresh_for(kLookupInterval);
+  EXPECT_TRUE(result.is_stable);
+
+  lookup_result = make_failure("resolver timeout");
+  refresh_for(kLookupInterval);
+  EXPECT_FALSE(result.is_stable);
+  lookup_result = Addresses{second_address};
+  refresh_for(2 * kLookupInterval);
+  EXPECT_EQ(result, (LookupResult{{second_address.to_string()}}));
 }
 
 TEST_F(ServerLinkTest, AnsweringServerIsResolvedOnce) {
@@ -102,7 +132,7 @@ TEST_F(ServerLinkTest, SilenceAsksForTheNextAddressEvenIfTheResolverFails) {
   finish_lookup();
   EXPECT_TRUE(link->take_address_failure());
   EXPECT_EQ(link->get_status().error, "resolver timeout");
-  EXPECT_EQ(link->get_lookup().find_address(second_address.to_string()), second_address);
+  EXPECT_TRUE(link->get_lookup().get_result().has_address(second_address.to_string()));
 }
 
 TEST_F(ServerLinkTest, EachAddressWithoutARouteIsTriedOnce) {
@@ -183,11 +213,11 @@ TEST_F(AliasTest, LookupIsRepeatedUntilItGivesOneAddressOfEachFamily) {
   for (const Addresses& answer :
        {Addresses{first_address}, Addresses{ipv6_address, first_address, second_address},
         dual_stack_pair}) {
-    EXPECT_EQ(link->get_lookup().get_result(), (LookupResult{{ipv6_address.to_string()}, ""}));
+    EXPECT_EQ(link->get_lookup().get_result().alias, "");
+    EXPECT_EQ(link->get_lookup().get_result().possible_aliases.size(), aliases.size() == 3 ? 2 : 0);
     aliases = answer;
-    for (const Duration delay : {0min, 5min}) {
-      link->send_request(0, Bytes(48), now += delay);
-      link->record_exchange();
+    for (const Duration delay : {Duration{}, kLookupInterval}) {
+      link->get_lookup().refresh_lookup(now += delay);
     }
     finish_lookup();
   }

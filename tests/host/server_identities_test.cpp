@@ -24,11 +24,24 @@ std::vector<ServerIdentity> make_resolved_servers(const std::vector<Addresses>& 
   return servers;
 }
 
+/// The same, and each name with more than two addresses is a declared pool.
+std::vector<ServerIdentity> make_pool_servers(const std::vector<Addresses>& lookups) {
+  std::vector<ServerIdentity> servers = make_resolved_servers(lookups);
+  for (ServerIdentity& server : servers) {
+    server.is_pool_name = server.lookup.addresses.size() > 2;
+  }
+  return servers;
+}
+
 ServerIdentities make_identities(std::vector<ServerIdentity> servers,
                                  std::optional<std::size_t> tolerated_liars = std::nullopt) {
   ServerIdentities identities({}, 0);
   std::ignore = identities.assign_servers(std::move(servers), tolerated_liars);
   return identities;
+}
+
+std::size_t count_used_votes(const ServerIdentities& identities) {
+  return identities.get_votes().count_votes(ServerMask().set());
 }
 
 Addresses get_polled_addresses(const ServerIdentities& identities) {
@@ -39,12 +52,13 @@ Addresses get_polled_addresses(const ServerIdentities& identities) {
   return addresses;
 }
 
-TEST(ServerIdentitiesTest, DuplicatesDoNotRaiseTheLiarCount) {
+TEST(ServerIdentitiesTest, DuplicatesDoNotChangeTheLiarCount) {
   const auto servers = make_resolved_servers({{"a"}, {"b"}, {"a"}, {"c"}, {"a"}, {"b"}, {"c"}});
   const ServerIdentities identities = make_identities(servers);
-  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 0, 2, 0, 1, 2}, 1}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 0, 2, 0, 1, 2}, 3}));
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "", "c", "", "", ""}));
-  EXPECT_EQ(make_identities(servers, 2).get_votes(), (VoteTable{{0, 1, 3, 2, 4, 1, 2}, 2}));
+  EXPECT_EQ(make_identities(servers, 2).get_votes(), (VoteTable{{0, 1, 0, 2, 0, 1, 2}, 2}));
+  EXPECT_EQ(make_identities(servers, 2).get_votes().get_vote_count(), 5U);
 }
 
 TEST(ServerIdentitiesTest, DualStackNameJoinsBothOfItsAddressesInAnyOrder) {
@@ -63,7 +77,7 @@ TEST(ServerIdentitiesTest, DualStackNameJoinsBothOfItsAddressesInAnyOrder) {
 
 TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
   const Addresses pool{"a", "b", "c", "d"};
-  ServerIdentities identities = make_identities(make_resolved_servers({pool, pool, pool}));
+  ServerIdentities identities = make_identities(make_pool_servers({pool, pool, pool}));
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "c", "b"}));
   for (std::size_t index = 0; index < 3; ++index) {
     std::ignore = identities.confirm_path(index);
@@ -72,45 +86,104 @@ TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"d", "c", "b"}));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
 
-  identities = make_identities(make_resolved_servers({pool, pool, pool, pool, {"a"}}));
-  EXPECT_EQ(identities.get_votes().get_vote_count(), 4U);
+  identities = make_identities(make_pool_servers({pool, pool, pool, pool, {"a"}}));
+  EXPECT_EQ(count_used_votes(identities), 4U);
 }
 
 TEST(ServerIdentitiesTest, PoolNameDoesNotMergeItsListedMembers) {
   const Addresses pool{"a", "b", "c", "d", "e"};
   std::vector<Addresses> lookups{pool, {"a"}, {"b"}, {"c"}, {"d"}};
-  ServerIdentities identities = make_identities(make_resolved_servers(lookups));
+  ServerIdentities identities = make_identities(make_pool_servers(lookups));
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"e", "a", "b", "c", "d"}));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2, 3, 4}, 2}));
 
   lookups.push_back({"e"});
-  identities = make_identities(make_resolved_servers(lookups));
+  identities = make_identities(make_pool_servers(lookups));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1, 2, 3, 4}, 2}));
 }
 
 TEST(ServerIdentitiesTest, GroupedAddressesOfOneNameAreNoPool) {
   std::vector<ServerIdentity> servers = make_resolved_servers({{"a"}, {"b"}, {"a", "b", "c"}});
   servers[0].group = servers[1].group = "machine";
-  EXPECT_EQ(make_identities(servers).get_votes().get_vote_count(), 1U);
+  EXPECT_EQ(count_used_votes(make_identities(servers)), 1U);
 }
 
 TEST(ServerIdentitiesTest, DualStackPoolIsPolledInOneAddressFamily) {
   const Addresses pool{"[a]", "[b]", "[c]", "a", "b", "c"};
-  ServerIdentities identities = make_identities(make_resolved_servers({pool, pool, pool}));
+  ServerIdentities identities = make_identities(make_pool_servers({pool, pool, pool}));
   const Addresses ipv6_addresses = get_polled_addresses(identities);
   EXPECT_EQ(ipv6_addresses, (Addresses{"[a]", "[c]", "[b]"}));
   std::ignore = identities.select_next_address(1);
   EXPECT_EQ(get_polled_addresses(identities), ipv6_addresses);
 
-  identities = make_identities(make_resolved_servers({pool, pool, pool, pool, pool}));
-  EXPECT_EQ(identities.get_votes().get_vote_count(), 3U);
+  identities = make_identities(make_pool_servers({pool, pool, pool, pool, pool}));
+  EXPECT_EQ(count_used_votes(identities), 3U);
 
-  identities = make_identities(make_resolved_servers({{"a", "b", "c"}, pool}));
+  identities = make_identities(make_pool_servers({{"a", "b", "c"}, pool}));
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b"}));
 
-  std::vector<ServerIdentity> servers = make_resolved_servers({pool, pool});
+  std::vector<ServerIdentity> servers = make_pool_servers({pool, pool});
   servers[0].source_address = servers[1].source_address = "ipv4";
   EXPECT_EQ(get_polled_addresses(make_identities(servers)), (Addresses{"a", "b"}));
+}
+
+TEST(ServerIdentitiesTest, DualStackPoolUsesTheFamilyOfItsListedMembers) {
+  const Addresses pool{"[a]", "[b]", "[c]", "a", "b", "c"};
+  const auto get_addresses = [](const std::vector<Addresses>& lookups) {
+    return get_polled_addresses(make_identities(make_pool_servers(lookups)));
+  };
+  EXPECT_EQ(get_addresses({{"a"}, {"b"}, pool}), (Addresses{"a", "b", "c"}));
+  EXPECT_EQ(get_addresses({{"[a]"}, {"a", "b", "[a]", "[b]"}}), (Addresses{"[a]", "[b]"}));
+  EXPECT_EQ(get_addresses({pool, {"a"}, {"[b]"}}), (Addresses{"", "a", "[b]"}));
+}
+
+TEST(ServerIdentitiesTest, NamesOfAMachineWithManyAddressesHaveOneVote) {
+  const Addresses machine{"a", "b", "c"};
+  std::vector<ServerIdentity> servers = make_resolved_servers({machine, machine, {"d"}});
+  servers[0].name = "first";
+  const ServerIdentities identities = make_identities(servers);
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  EXPECT_EQ(identities.get_servers()[1].shared_vote_reason,
+            "shares a vote with first, because both lead to a; set pool = true if the name has "
+            "several machines");
+}
+
+TEST(ServerIdentitiesTest, FormerAddressSharesAVoteUntilBothLookupsAreStable) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"old"}, {"old"}, {"b"}}));
+  std::ignore = identities.set_lookup(0, {{"new"}});
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"new", "old", "b"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  std::ignore = identities.set_lookup(0, {.addresses = {"new"}, .is_stable = true});
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  std::ignore = identities.set_lookup(1, {.addresses = {"old"}, .is_stable = true});
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+}
+
+TEST(ServerIdentitiesTest, NameThatAlternatesBetweenTwoAddressesRelatesThem) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}}));
+  for (const char* const address : {"b", "a", "b", "a"}) {
+    std::ignore = identities.set_lookup(0, {{address}});
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  }
+}
+
+TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAResolverGaveEveryNameAForeignAddress) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"x"}, {"x"}, {"x"}}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 0}, 1}));
+  for (std::size_t index = 0; index < 3; ++index) {
+    std::ignore = identities.set_lookup(index, {{std::to_string(index)}});
+  }
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+}
+
+TEST(ServerIdentitiesTest, PossibleAliasSharesAVoteAcrossAReload) {
+  const std::vector<ServerIdentity> servers = make_resolved_servers({{"a"}, {"b"}, {"c"}});
+  ServerIdentities identities = make_identities(servers);
+  std::ignore = identities.set_lookup(0, {.addresses = {"a"}, .possible_aliases = {"target"}});
+  std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"target"}});
+  std::ignore = identities.assign_servers(servers, std::nullopt);
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "c"}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 0}, 1}));
 }
 
 TEST(ServerIdentitiesTest, TwoNamesOfADualHomedMachineAreNoPool) {
@@ -145,18 +218,19 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
 
   std::size_t draw_index(std::size_t count) { return random() % count; }
 
-  /// Returns a dual-homed name, a name with the first address of a machine, or a pool name.
-  LookupResult draw_lookup() {
+  /// Returns a dual-homed name, a name with the first address of a machine, or several machines.
+  LookupResult draw_lookup(const ServerIdentity& server) {
     const std::size_t machine = draw_index(kMachineCount);
-    const std::size_t kind = draw_index(4);
+    const std::size_t kind = server.is_pool_name ? 0 : draw_index(8);
     LookupResult lookup;
     for (std::size_t index = 0; index < (kind == 0 ? 3 + draw_index(3) : 1); ++index) {
       lookup.addresses.push_back(fmt::format("{}.0", (machine + index) % kMachineCount));
     }
-    if (kind == 1) {
+    if (kind > 4) {
       lookup.addresses.push_back(fmt::format("{}.1", machine));
     }
     std::ranges::shuffle(lookup.addresses, random);
+    lookup.is_stable = draw_index(2) == 0;
     return lookup;
   }
 
@@ -164,11 +238,15 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
     configuration.resize(1 + draw_index(9));
     for (ServerIdentity& server : configuration) {
       if (server.name.empty() || draw_index(3) == 0) {
+        const std::size_t name_index = draw_index(20);
         server = {.name = std::to_string(draw_index(100)),
-                  .configured_address = std::to_string(draw_index(20)),
+                  .configured_address = std::to_string(name_index),
                   .source_address = draw_index(5) == 0 ? "second" : "",
                   .group = draw_index(4) == 0 ? std::to_string(draw_index(2)) : "",
-                  .lookup = draw_index(2) == 0 ? draw_lookup() : LookupResult{}};
+                  .is_pool_name = name_index < 5};
+        if (draw_index(2) == 0) {
+          server.lookup = draw_lookup(server);
+        }
       }
     }
     std::ranges::shuffle(configuration, random);
@@ -195,7 +273,7 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
     } else if (kind == 1) {
       restart_with_unresolved_names();
     } else if (kind < 4) {
-      move_state(identities.set_lookup(index, draw_lookup()));
+      move_state(identities.set_lookup(index, draw_lookup(server)));
     } else if (kind < 6) {
       move_state(identities.select_next_address(index));
     } else if (!server.is_duplicate && !server.address.empty()) {
@@ -226,7 +304,6 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
     const VoteTable& votes = identities.get_votes();
     std::map<std::string, std::size_t> domain_votes;
     std::set<std::string> polled_paths;
-    ServerMask polled_servers;
     for (std::size_t index = 0; index < configuration.size(); ++index) {
       const ServerIdentity& server = identities.get_servers()[index];
       const std::string& path = state_paths[index];
@@ -236,7 +313,6 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
       EXPECT_TRUE(path.empty() ||
                   (!server.is_duplicate && std::ranges::count(state_paths, path) == 1 &&
                    server.lookup.has_address(server.path_address)));
-      polled_servers[index] = !server.is_duplicate;
       if (server.is_duplicate) {
         continue;
       }
@@ -250,10 +326,10 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
             << domain;
       }
     }
-    EXPECT_EQ(votes.count_votes(ServerMask().set()), votes.get_vote_count());
+    EXPECT_EQ(votes.count_votes(ServerMask().set()), std::ranges::max(votes.vote_indexes) + 1);
     EXPECT_LE(votes.liar_count, get_tolerated_liar_count(votes.get_vote_count()));
-    EXPECT_EQ(votes.liar_count, tolerated_liars.value_or(
-                                    get_tolerated_liar_count(votes.count_votes(polled_servers))));
+    EXPECT_EQ(votes.liar_count, tolerated_liars.value_or(get_tolerated_liar_count(
+                                    std::ranges::max(find_configured_votes(configuration)) + 1)));
   }
 
   std::mt19937 random{static_cast<unsigned>(GetParam())};

@@ -1,6 +1,7 @@
 // A whole host counts machines and groups, however its servers are listed.
 
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include "host/world/host_fixture.h"
 
@@ -46,10 +47,28 @@ TEST_F(ServerVotesTest, LiarWithThreeNamesHasOneVote) {
   EXPECT_EQ(status.vote_count, 4U);
 }
 
-TEST_F(ServerVotesTest, DuplicatesLeaveAQuorum) {
+TEST_F(ServerVotesTest, DuplicatesDoNotLowerTheLiarCount) {
   list_machines("0120120");
+  start_host();
+  run_for(1min);
+  EXPECT_EQ(get_status().tolerated_liar_count, 3U);
+  EXPECT_FALSE(read_clock().has_time());
+
+  settings.tolerated_liars = 1;
+  host->reconfigure(settings, read_counter());
+  EXPECT_LT(run_until_answer(), 5s);
+}
+
+TEST_F(ServerVotesTest, RenumberedLiarIsPolledTwiceAndHasOneVote) {
+  list_machines("001");
   synchronize_host();
-  EXPECT_EQ(get_status().tolerated_liar_count, 1U);
+  host->set_server_lookup(0, {{"0.1"}}, read_counter());
+  run_for(10s);
+  EXPECT_TRUE(read_clock().has_time());
+  machines[0].server_error = 5ms;
+  run_for(5min);
+  EXPECT_GT(get_status().servers[1].exchange_count, 0U);
+  EXPECT_THAT(get_status().servers[1].reason, testing::HasSubstr("recently led to 0.0"));
 }
 
 TEST_F(ServerVotesTest, GroupCannotAnnounceALeapSecond) {
@@ -169,6 +188,7 @@ TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
     machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 300us;
     machines[index].server_error = index < 2 ? 250us : 0us;
   }
+  settings.tolerated_liars = 2;
   draw_configuration();
   start_host();
   int checked_step_count = 0;

@@ -181,6 +181,23 @@ def test_lookups_do_not_lower_the_liar_count(tmp_path: Path, directives: list[st
             assert host.query_json("status")["tolerated_liar_count"] == 1
 
 
+def test_entries_redirected_to_one_server_have_one_vote(
+    tmp_path: Path, directives: list[str]
+) -> None:
+    with start_nts_servers(directives, directives) as (first, second):
+        # The key server names its own NTP port.
+        tables = [first.format_table().replace(f":{first.port}", f":{port}") for port in (123, 124)]
+        host = Host(tmp_path, [], SETTINGS + "".join(tables) + second.format_table())
+        with host.start_daemon():
+            wait_for_replies(host, count=3)
+            reasons = [source["reason"] for source in get_sources(host)]
+            assert [f"lead to 127.0.0.1:{first.port}" in reason for reason in reasons] == [
+                True,
+                True,
+                False,
+            ]
+
+
 @pytest.mark.parametrize("offset_days", [-3650, -5, 3650])
 def test_system_clock_does_not_decide_validity(
     tmp_path: Path, authority: CertificateAuthority, directives: list[str], offset_days: int

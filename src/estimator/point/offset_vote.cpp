@@ -72,8 +72,7 @@ void follow_local_clock(std::span<PathOffset> paths, const VoteMap& votes,
 
 /// Returns whether no other path with the same vote is more precise.
 bool is_best_of_group(std::span<const PathOffset> paths, const VoteMap& votes, std::size_t index) {
-  for (std::size_t other = 0; other < paths.size() && votes.get_vote_count() < paths.size();
-       ++other) {
+  for (std::size_t other = 0; other < paths.size() && votes.has_shared_vote(); ++other) {
     if (votes.get_vote_index(other) == votes.get_vote_index(index) &&
         std::pair(paths[other].current_us.error, other) <
             std::pair(paths[index].current_us.error, index)) {

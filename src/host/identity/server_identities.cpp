@@ -1,5 +1,7 @@
 #include "host/identity/server_identities.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <functional>
 #include <iterator>
@@ -10,9 +12,7 @@ namespace curlew {
 namespace {
 
 using Servers = std::span<const ServerIdentity>;
-
-/// A machine on two networks has two addresses of one family.
-constexpr std::ptrdiff_t kMaxMachineAddressCount = 2;
+using Addresses = std::vector<std::string>;
 
 /// Returns, for each index, the lowest index of its connected component.
 std::vector<std::size_t> find_components(std::size_t count, const auto& is_related) {
@@ -38,18 +38,24 @@ std::vector<std::size_t> number_components(std::vector<std::size_t> roots) {
   return roots;
 }
 
-bool has_common_element(std::span<const std::string> left, std::span<const std::string> right) {
-  return std::ranges::find_first_of(left, right) != left.end();
+bool contains_address(const Addresses& addresses, const std::string& address) {
+  return std::ranges::find(addresses, address) != addresses.end();
 }
 
-bool has_many_addresses(const ServerIdentity& server) {
-  const std::vector<std::string>& addresses = server.lookup.addresses;
-  const std::ptrdiff_t ipv6_count = std::ranges::count_if(addresses, is_ipv6_address);
-  return std::max(ipv6_count, std::ssize(addresses) - ipv6_count) > kMaxMachineAddressCount;
+/// Returns an empty string if there is none.
+std::string find_common_address(const Addresses& left, const Addresses& right) {
+  const auto match = std::ranges::find_first_of(left, right);
+  return match != left.end() ? *match : "";
 }
 
-bool has_common_address(const ServerIdentity& left, const ServerIdentity& right) {
-  return has_common_element(left.lookup.addresses, right.lookup.addresses);
+/// Appends each nonempty element of `further` that `addresses` lacks.
+Addresses join_addresses(Addresses addresses, const Addresses& further) {
+  for (const std::string& address : further) {
+    if (!address.empty() && !contains_address(addresses, address)) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
 }
 
 bool is_same_configured_vote(const ServerIdentity& left, const ServerIdentity& right) {
@@ -57,54 +63,112 @@ bool is_same_configured_vote(const ServerIdentity& left, const ServerIdentity& r
          (!left.group.empty() && left.group == right.group);
 }
 
-/// A name stands for one machine, unless it has many addresses and shares them with another such
-/// name, or with two otherwise unrelated servers. Each address of a pool name is a machine.
-bool is_pool_name(const ServerIdentity& server, Servers servers) {
-  const auto shares_address = [&server](const ServerIdentity& other) {
-    return other.configured_address != server.configured_address &&
-           has_common_address(other, server);
-  };
-  return has_many_addresses(server) && std::ranges::any_of(servers, [&](const auto& first) {
-           const auto is_other_member = [&](const ServerIdentity& second) {
-             return shares_address(second) && !has_common_address(first, second) &&
-                    !is_same_configured_vote(first, second);
-           };
-           return shares_address(first) &&
-                  (has_many_addresses(first) || std::ranges::any_of(servers, is_other_member));
-         });
+/// The addresses that are known to be the server's machine.
+Addresses get_machine_addresses(const ServerIdentity& server) {
+  return join_addresses(
+      join_addresses({}, server.is_pool_name ? Addresses{server.address} : server.lookup.addresses),
+      {server.lookup.alias.value_or("")});
 }
 
-/// Sets `is_pool_name` and `is_ipv6_pool`. Dual-stack pools use IPv6 only if all pools prefer it.
-void classify_names(std::span<ServerIdentity> servers) {
-  bool prefers_ipv6 = true;
+/// Those that may be, by the latest lookup.
+Addresses get_current_addresses(const ServerIdentity& server) {
+  return join_addresses(get_machine_addresses(server), server.lookup.possible_aliases);
+}
+
+/// Those that may be, by any lookup.
+Addresses get_related_addresses(const ServerIdentity& server) {
+  return join_addresses(get_current_addresses(server),
+                        server.is_pool_name ? Addresses{} : server.former_addresses);
+}
+
+/// Returns an address by which the machines of the two servers may be one, or an empty string.
+std::string find_relating_address(const ServerIdentity& left, const ServerIdentity& right) {
+  const std::string address =
+      find_common_address(get_current_addresses(left), get_related_addresses(right));
+  return !address.empty()
+             ? address
+             : find_common_address(get_related_addresses(left), get_current_addresses(right));
+}
+
+/// Drops a former address when neither its name nor a name that still has it can be out of date.
+void update_former_addresses(std::span<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
-    server.is_pool_name = is_pool_name(server, servers);
-    if (server.is_pool_name) {
-      prefers_ipv6 &= is_ipv6_address(server.source_address.empty() ? server.lookup.addresses[0]
-                                                                    : server.source_address);
+    const LookupResult& lookup = server.lookup;
+    std::erase_if(server.former_addresses, [&](const std::string& address) {
+      const auto is_out_of_date = [&address](const ServerIdentity& other) {
+        return !other.lookup.is_stable && other.lookup.has_address(address);
+      };
+      return lookup.has_address(address) || address == lookup.alias ||
+             contains_address(lookup.possible_aliases, address) ||
+             (lookup.is_stable && std::ranges::none_of(servers, is_out_of_date));
+    });
+    server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
+  }
+}
+
+/// The addresses of the pools that have both families. Nothing tells which two are one machine.
+class DualStackMembers {
+ public:
+  explicit DualStackMembers(Servers servers) {
+    for (const ServerIdentity& server : servers) {
+      const Addresses members = join_addresses(server.lookup.addresses, server.former_addresses);
+      if (server.is_pool_name && std::ranges::any_of(members, is_ipv6_address) &&
+          !std::ranges::all_of(members, is_ipv6_address)) {
+        addresses_ = join_addresses(std::move(addresses_), members);
+      }
     }
   }
+
+  /// Returns whether `addresses` has a member, and all its members are in the given family.
+  [[nodiscard]] bool has_single_family(Addresses addresses, bool is_ipv6) const {
+    std::erase_if(addresses,
+                  [this](const auto& address) { return !contains_address(addresses_, address); });
+    return !addresses.empty() && std::ranges::all_of(addresses, [is_ipv6](const auto& address) {
+      return is_ipv6_address(address) == is_ipv6;
+    });
+  }
+
+  /// Returns whether `address` is a member that `server` may have in the other family.
+  [[nodiscard]] bool may_be_machine_of(const std::string& address,
+                                       const ServerIdentity& server) const {
+    return contains_address(addresses_, address) &&
+           has_single_family(get_related_addresses(server), !is_ipv6_address(address));
+  }
+
+ private:
+  Addresses addresses_;
+};
+
+/// Sets `is_ipv6_pool`. Dual-stack pools use the family in which other servers list their members,
+/// and otherwise IPv6 only if all pools prefer it.
+void select_pool_families(std::span<ServerIdentity> servers) {
+  const DualStackMembers members(servers);
+  const auto is_family_required = [&](bool is_ipv6) {
+    return std::ranges::any_of(servers, [&](const ServerIdentity& server) {
+      return members.has_single_family(
+          server.is_pool_name ? server.lookup.addresses : get_related_addresses(server), is_ipv6);
+    });
+  };
+  const auto permits_ipv6 = [](const ServerIdentity& server) {
+    return !server.is_pool_name || server.lookup.addresses.empty() ||
+           is_ipv6_address(server.source_address.empty() ? server.lookup.addresses.front()
+                                                         : server.source_address);
+  };
+  const bool use_ipv6 = !is_family_required(false) &&
+                        (is_family_required(true) || std::ranges::all_of(servers, permits_ipv6));
   for (ServerIdentity& server : servers) {
-    const std::vector<std::string>& addresses = server.lookup.addresses;
+    const Addresses& addresses = server.lookup.addresses;
+    const bool prefers_ipv6 =
+        server.source_address.empty() ? use_ipv6 : is_ipv6_address(server.source_address);
     server.is_ipv6_pool = prefers_ipv6 ? std::ranges::any_of(addresses, is_ipv6_address)
                                        : std::ranges::all_of(addresses, is_ipv6_address);
   }
 }
 
-std::vector<std::string> get_machine_addresses(const ServerIdentity& server) {
-  std::vector<std::string> addresses =
-      server.is_pool_name ? std::vector{server.address} : server.lookup.addresses;
-  if (const std::string alias = server.lookup.alias.value_or(""); !alias.empty()) {
-    addresses.push_back(alias);
-  }
-  return addresses;
-}
-
 /// Returns whether no other server uses the machine at `address`.
 bool is_address_free(const std::string& address, const ServerIdentity& server, Servers servers) {
   return std::ranges::none_of(servers, [&](const ServerIdentity& other) {
-    return &other != &server &&
-           (other.has_machine_address(address) || other.lookup.alias == address);
+    return &other != &server && contains_address(get_related_addresses(other), address);
   });
 }
 
@@ -144,22 +208,57 @@ void select_addresses(std::span<ServerIdentity> servers) {
   }
 }
 
-/// Sets `is_duplicate` and `vote_index`.
+/// Makes a pool name a duplicate if another server may poll its member in the other family.
+void exclude_ambiguous_members(std::span<ServerIdentity> servers) {
+  const DualStackMembers members(servers);
+  for (ServerIdentity& server : servers) {
+    for (const ServerIdentity& other : servers) {
+      const bool has_priority = !other.is_pool_name || (&other < &server && !other.is_duplicate);
+      if (server.is_pool_name && !server.is_duplicate && has_priority &&
+          members.may_be_machine_of(server.address, other)) {
+        server.is_duplicate = true;
+        server.shared_vote_reason =
+            fmt::format("{} may be the same pool member in the other address family", other.name);
+      }
+    }
+  }
+}
+
+/// Returns which lookup relates the server at `index` to one with another configured vote.
+std::string describe_shared_vote(Servers servers, std::span<const std::size_t> configured_votes,
+                                 std::size_t index) {
+  const ServerIdentity& server = servers[index];
+  for (std::size_t other_index = 0; other_index < servers.size(); ++other_index) {
+    const ServerIdentity& other = servers[other_index];
+    const std::string address = find_relating_address(server, other);
+    if (address.empty() || configured_votes[other_index] == configured_votes[index]) {
+      continue;
+    }
+    const bool is_current = contains_address(get_current_addresses(server), address) &&
+                            contains_address(get_current_addresses(other), address);
+    const bool may_be_pool = !server.is_pool_name && server.lookup.addresses.size() > 2;
+    return fmt::format("shares a vote with {}, because both {} to {}{}", other.name,
+                       is_current ? "lead" : "recently led", address,
+                       may_be_pool ? "; set pool = true if the name has several machines" : "");
+  }
+  return "";
+}
+
+/// Sets `is_duplicate`, `vote_index` and `shared_vote_reason`.
 VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
-  std::vector<std::vector<std::string>> addresses;
+  std::vector<Addresses> addresses;
   std::ranges::transform(servers, std::back_inserter(addresses), get_machine_addresses);
   const std::vector<std::size_t> machines =
       find_components(servers.size(), [&](std::size_t first, std::size_t second) {
-        return has_common_element(addresses[first], addresses[second]);
+        return !find_common_address(addresses[first], addresses[second]).empty();
       });
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
-    return machines[first] == machines[second] ||
-           configured_votes[first] == configured_votes[second];
+    return configured_votes[first] == configured_votes[second] ||
+           !find_relating_address(servers[first], servers[second]).empty();
   };
   std::vector<std::size_t> votes = number_components(find_components(servers.size(), is_same_vote));
-  std::size_t vote_count = std::ranges::max(votes) + 1;
 
   for (std::size_t index = 0; index < servers.size(); ++index) {
     ServerIdentity& server = servers[index];
@@ -170,14 +269,12 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
     server.is_duplicate =
         configured_votes[machines[index]] != configured_votes[index] ||
         (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
-    // A configured liar count needs its votes. That of a duplicate is silent, and so cannot lie.
-    if (server.is_duplicate && get_tolerated_liar_count(vote_count) < tolerated_liars &&
-        std::ranges::count(votes, votes[index]) > 1) {
-      votes[index] = vote_count++;
-    }
     server.vote_index = static_cast<std::uint8_t>(votes[index]);
+    server.shared_vote_reason = describe_shared_vote(servers, configured_votes, index);
   }
-  return {std::move(votes), tolerated_liars.value_or(get_tolerated_liar_count(vote_count))};
+  exclude_ambiguous_members(servers);
+  return {std::move(votes), tolerated_liars.value_or(
+                                get_tolerated_liar_count(std::ranges::max(configured_votes) + 1))};
 }
 
 /// Moves each path of `previous` to the server that uses it, and sets `path_address`.
@@ -205,18 +302,37 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
   return state_indexes;
 }
 
+/// Completes the lookup of `server` from that of an earlier entry with its configured address.
+void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
+                    const AddressOwners& owners) {
+  LookupResult& lookup = server.lookup;
+  const LookupResult& earlier = predecessor.lookup;
+  if (lookup.addresses.empty()) {
+    lookup = earlier;
+  } else if (lookup.addresses == earlier.addresses) {
+    lookup.alias = lookup.alias ? lookup.alias : earlier.alias;
+    if (lookup.possible_aliases.empty() && !lookup.is_stable) {
+      lookup.possible_aliases = earlier.possible_aliases;
+    }
+  }
+  Addresses former;
+  if (!owners.is_reassignment(server.configured_address, earlier, lookup)) {
+    former = join_addresses(earlier.addresses, {earlier.alias.value_or("")});
+    former = join_addresses(std::move(former), earlier.possible_aliases);
+  }
+  former = join_addresses(std::move(former), predecessor.former_addresses);
+  server.former_addresses = join_addresses(std::move(former), server.former_addresses);
+}
+
 /// Gives `server` what was known about its configured address. A new one prefers a learned path.
-void inherit_identity(ServerIdentity& server, Servers previous) {
+void inherit_identity(ServerIdentity& server, Servers previous, const AddressOwners& owners) {
   bool has_predecessor = false;
   for (const ServerIdentity& candidate : previous) {
     const bool is_same_name = candidate.configured_address.empty()
                                   ? candidate.name == server.name
                                   : candidate.configured_address == server.configured_address;
-    if (is_same_name && server.lookup.addresses.empty()) {
-      server.lookup = candidate.lookup;
-    } else if (is_same_name && !server.lookup.alias &&
-               server.lookup.addresses == candidate.lookup.addresses) {
-      server.lookup.alias = candidate.lookup.alias;
+    if (is_same_name) {
+      inherit_lookup(server, candidate, owners);
     }
     if (candidate.source_address == server.source_address && !has_predecessor &&
         (is_same_name || server.lookup.has_address(candidate.path_address))) {
@@ -240,7 +356,7 @@ StateIndexes ServerIdentities::assign_servers(std::vector<ServerIdentity> server
                                               std::optional<std::size_t> tolerated_liars) {
   tolerated_liars_ = tolerated_liars;
   for (ServerIdentity& server : servers) {
-    inherit_identity(server, servers_);
+    inherit_identity(server, servers_, address_owners_);
   }
   return apply_servers(std::move(servers));
 }
@@ -248,7 +364,8 @@ StateIndexes ServerIdentities::assign_servers(std::vector<ServerIdentity> server
 StateIndexes ServerIdentities::set_lookup(std::size_t server_index, LookupResult lookup) {
   std::vector<ServerIdentity> servers = servers_;
   servers[server_index].lookup = std::move(lookup);
-  inherit_identity(servers[server_index], std::span(servers_).subspan(server_index, 1));
+  inherit_identity(servers[server_index], std::span(servers_).subspan(server_index, 1),
+                   address_owners_);
   return apply_servers(std::move(servers));
 }
 
@@ -273,9 +390,13 @@ StateIndexes ServerIdentities::confirm_path(std::size_t server_index) {
 
 StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
-    server.lookup.addresses.resize(std::min(server.lookup.addresses.size(), kMaxAddressCount));
+    for (Addresses* const addresses : {&server.lookup.addresses, &server.lookup.possible_aliases}) {
+      addresses->resize(std::min(addresses->size(), kMaxAddressCount));
+    }
   }
-  classify_names(servers);
+  update_former_addresses(servers);
+  address_owners_.add_lookups(servers);
+  select_pool_families(servers);
   select_addresses(servers);
   VoteTable votes = assign_votes(servers, tolerated_liars_);
   // The learned paths may include as many liars as were tolerated then.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "host/identity/address_owners.h"
 #include "host/identity/server_identity.h"
 #include "host/identity/vote_table.h"
 
@@ -23,16 +24,19 @@ inline constexpr std::size_t kMaxAddressCount = 64;
 /// learned state belongs to it. One function derives all three after every change, so these
 /// invariants hold for any sequence of reloads, restarts and lookups:
 ///
-/// 1. Polled servers that share a group or a machine share a vote.
+/// 1. Polled servers share a vote if they share a group, or if a lookup has related their machines.
+///    Only the operator's `is_pool_name` makes the addresses of one name different machines.
 /// 2. The state at a server index describes one path of that server, and no other index has it.
-/// 3. The default liar count follows from the number of votes, and a configured one is kept.
+/// 3. The liar count follows from the configuration alone, so no lookup lowers it.
 ///
 /// Each change returns where the estimator's state must move before the next exchange.
 class ServerIdentities {
  public:
   /// Continues from earlier results of get_servers() and get_votes().liar_count.
   ServerIdentities(std::vector<ServerIdentity> servers, std::size_t liar_count)
-      : servers_(std::move(servers)), votes_{.liar_count = liar_count} {}
+      : servers_(std::move(servers)), votes_{.liar_count = liar_count} {
+    address_owners_.add_lookups(servers_);
+  }
 
   /// Replaces the list. A server without a lookup result inherits that of its configured address.
   /// `tolerated_liars` is at most what the configured votes permit.
@@ -55,6 +59,7 @@ class ServerIdentities {
   [[nodiscard]] StateIndexes apply_servers(std::vector<ServerIdentity> servers);
 
   std::vector<ServerIdentity> servers_;
+  AddressOwners address_owners_;
   VoteTable votes_;
   std::optional<std::size_t> tolerated_liars_;
 };

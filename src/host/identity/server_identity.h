@@ -21,6 +21,12 @@ struct LookupResult {
   /// Another address of the same machine, which is never polled. Empty if there is none, and unset
   /// while that is unknown.
   std::optional<std::string> alias;
+  /// Further addresses that may be the same machine: those of an ambiguous reverse lookup, and the
+  /// target of an NTS redirect.
+  std::vector<std::string> possible_aliases;
+  /// Whether the resolver has given this result for so long that no cache should hold an older one.
+  /// Calibrations do not store it.
+  bool is_stable = false;
 
   [[nodiscard]] bool has_address(const std::string& address) const {
     return std::ranges::find(addresses, address) != addresses.end();
@@ -39,6 +45,9 @@ struct ServerIdentity {
   std::string source_address;
   std::string group;
   LookupResult lookup;
+  /// The operator's declaration that the addresses of one family in `lookup` are different
+  /// machines. Calibrations do not store it.
+  bool is_pool_name = false;
 
   // ServerIdentities derives the rest.
 
@@ -51,8 +60,12 @@ struct ServerIdentity {
   /// Whether an earlier server is the same machine, although the configuration does not say so.
   /// Such a server is not polled.
   bool is_duplicate = false;
-  /// Whether each of `lookup.addresses` is another machine. Calibrations do not store it.
-  bool is_pool_name = false;
+  /// What earlier lookups had and `lookup.addresses` lacks, the latest first. A renumbered machine
+  /// may still answer there.
+  std::vector<std::string> former_addresses;
+  /// Why the server has no vote of its own, unless the configuration says so. Calibrations do not
+  /// store it.
+  std::string shared_vote_reason;
   /// The one address family that a pool name polls, because nothing relates a member's IPv4 address
   /// to its IPv6 one. Calibrations do not store it.
   bool is_ipv6_pool = false;

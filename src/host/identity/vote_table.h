@@ -20,8 +20,9 @@ struct VoteTable {
   /// How many votes may lie.
   std::size_t liar_count = 0;
 
+  /// Includes the silent votes that `liar_count` requires if lookups have merged too many.
   [[nodiscard]] std::size_t get_vote_count() const {
-    return vote_indexes.empty() ? 0 : std::ranges::max(vote_indexes) + 1;
+    return vote_indexes.empty() ? 0 : std::max(std::ranges::max(vote_indexes), 2 * liar_count) + 1;
   }
 
   /// Returns the number of votes that have a server in `servers`.

@@ -2,6 +2,7 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include "common/text.h"
@@ -19,7 +20,10 @@ Result<std::vector<SocketAddress>> look_up_addresses(const HostAndPort& name, in
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
     if (auto address = SocketAddress::from_native(entry->ai_addr, entry->ai_addrlen)) {
       address->set_port(name.port);
-      addresses.push_back(*address);
+      // A hosts file gives an address once for each line that has it.
+      if (std::ranges::find(addresses, *address) == addresses.end()) {
+        addresses.push_back(*address);
+      }
     }
   }
   freeaddrinfo(entries);

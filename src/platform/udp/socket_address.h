@@ -79,7 +79,7 @@ class SocketAddress {
 [[nodiscard]] Result<SocketAddress> parse_socket_address(std::string_view text,
                                                          std::uint16_t default_port);
 
-/// Returns at least one address, in the system resolver's order of preference. May block.
+/// Returns one or more distinct addresses, in the system resolver's order of preference. May block.
 [[nodiscard]] Result<std::vector<SocketAddress>> resolve_addresses(const HostAndPort& name);
 
 /// Returns the addresses of the name that `address` maps back to, with the port of `address`, or
