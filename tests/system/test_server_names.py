@@ -78,11 +78,14 @@ def test_known_addresses_are_polled_during_a_resolver_outage(tmp_path: Path) -> 
         host = Host(tmp_path, [f"time.invalid:{server.port}"], 'poll_interval = "100ms"')
         with start_daemon(host) as daemon:
             host.wait_for_sync()
+            host.wait_for_rate()
             write_hosts(tmp_path, {})
             host.config_path.write_text("dscp = 46\n" + host.config_path.read_text())
             daemon.send_signal(signal.SIGHUP)
             host.wait_for_status(reload_count=1)
             wait_for_exchanges(host)
+            daemon.terminate()
+            daemon.wait()
         with start_daemon(host) as daemon:
             host.wait_for_status(process_id=daemon.pid)
             wait_for_exchanges(host)
