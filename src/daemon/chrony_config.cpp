@@ -1,8 +1,12 @@
 #include "daemon/chrony_config.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <ctime>
 #include <sstream>
 
+#include "common/system_clock.h"
 #include "common/text.h"
 #include "ntp/timing_loop.h"
 
@@ -32,6 +36,18 @@ bool is_marking_line(std::string_view line, const std::filesystem::path& socket_
          stratum >= kFedStratum - 1;
 }
 
+Duration convert_timespec(const timespec& time) {
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+/// An earlier boot's timestamp says nothing about the order, because the clock may start behind.
+bool is_in_current_boot(UnixTime time) {
+  timespec uptime{};
+  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const UnixTime now = read_system_clock();
+  return time <= now && time >= now - convert_timespec(uptime);
+}
+
 }  // namespace
 
 Result<> check_refclock_line(const std::filesystem::path& config_path,
@@ -46,6 +62,31 @@ Result<> check_refclock_line(const std::filesystem::path& config_path,
     return make_input_error(R"({}: no "refclock SOCK {}" line has "delay 0.002 stratum 11")",
                             config_path.string(), path.string());
   }
+  return {};
+}
+
+Result<> RefclockChecker::check_socket(const std::filesystem::path& config_path,
+                                       const std::filesystem::path& socket_path) {
+  struct stat status {};
+  if (::stat(socket_path.c_str(), &status) != 0) {
+    return {};
+  }
+  // Neither a datagram nor chown changes this time.
+  const UnixTime creation_time{convert_timespec(status.st_mtim)};
+  if (creation_time == socket_creation_time_) {
+    return {};
+  }
+  CURLEW_RETURN_IF_ERROR(check_refclock_line(config_path, socket_path));
+  if (::stat(config_path.c_str(), &status) != 0) {
+    return make_errno_failure("cannot read {}", config_path.string());
+  }
+  // Unlike the modification time, the change time is that of the copy after `cp -p`.
+  if (const UnixTime change_time{convert_timespec(status.st_ctim)};
+      change_time > creation_time && is_in_current_boot(change_time)) {
+    return make_failure("{} changed after chronyd started; restart chronyd to resume the feed",
+                        config_path.string());
+  }
+  socket_creation_time_ = creation_time;
   return {};
 }
 

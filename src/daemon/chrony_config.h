@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "common/result.h"
+#include "common/units.h"
 
 namespace curlew {
 
@@ -10,5 +12,18 @@ namespace curlew {
 /// `socket_path` whose `delay` and `stratum` mark every descendant of that chronyd as fed.
 [[nodiscard]] Result<> check_refclock_line(const std::filesystem::path& config_path,
                                            const std::filesystem::path& socket_path);
+
+/// Checks that the running chronyd has that line. It reads the file and creates the socket only at
+/// its start.
+class RefclockChecker {
+ public:
+  /// Reads the file only for a socket that has not passed before. Succeeds without a socket.
+  [[nodiscard]] Result<> check_socket(const std::filesystem::path& config_path,
+                                      const std::filesystem::path& socket_path);
+
+ private:
+  /// Of the last socket that passed.
+  std::optional<UnixTime> socket_creation_time_;
+};
 
 }  // namespace curlew

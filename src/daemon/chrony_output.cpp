@@ -30,6 +30,12 @@ ChronyOutput::ChronyOutput(const DaemonConfig& config, Log& log)
       clock_(config.runtime_directory) {}
 
 void ChronyOutput::handle_status(const HostStatus& status, CounterTicks /*now*/) {
+  if (const Result<> result =
+          refclock_checker_.check_socket(config_.chrony_config, config_.chrony_socket);
+      !result) {
+    record_result(result);
+    return;
+  }
   const std::optional<SystemOffset> measurement = measure_system_offset(clock_);
   if (!measurement || measurement->reading.status != ClockStatus::kSynchronized) {
     return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "curlew/clock.h"
+#include "daemon/chrony_config.h"
 #include "daemon/output.h"
 
 namespace curlew {
@@ -19,6 +20,7 @@ class ChronyOutput final : public Output {
   const DaemonConfig& config_;
   FileDescriptor socket_;
   Clock clock_;
+  RefclockChecker refclock_checker_;
 };
 
 }  // namespace curlew

@@ -227,9 +227,13 @@ void Daemon::wait_for_events() {
   }
   const CounterTicks now = page_.counter.read_ticks();
   const CounterTicks due = host_->get_next_timer();
-  const Duration timeout = std::min(
+  Duration timeout = std::min(
       scale_.to_counter_time(is_counter_before(now, due) ? due - now : 0).time_since_epoch(),
       pending_config_ ? std::max<Duration>(reload_deadline_ - steady_now, 0s) : kMaxPollTimeout);
+  if (!config_.chrony_socket.empty()) {
+    // Each status update sends one sample.
+    timeout = std::min(timeout, std::max<Duration>(next_status_time_ - steady_now, 0s));
+  }
   const timespec native_timeout{timeout / 1s, (timeout % 1s).count()};
   // epoll would bias the transmit timestamps; see journal/daemon-structure.md.
   if (::ppoll(poll_entries_.data(), poll_entries_.size(), &native_timeout, nullptr) < 0) {

@@ -222,11 +222,10 @@ class ConfigReader {
   }
 
   void read_chrony_config(const TomlValue& value) {
-    std::filesystem::path path = "/etc/chrony/conf.d/curlew.conf";
-    read_path(value, path);
+    read_path(value, config_.chrony_config);
     if (!config_.chrony_socket.empty() && !value.has_error()) {
       // Without the line's options, a timing loop has the packets of a healthy hierarchy.
-      check_result(value, check_refclock_line(path, config_.chrony_socket));
+      check_result(value, check_refclock_line(config_.chrony_config, config_.chrony_socket));
     }
   }
 

@@ -79,6 +79,7 @@ struct DaemonConfig {
   /// An empty path turns the output off.
   std::filesystem::path trace_file;
   std::filesystem::path chrony_socket;
+  std::filesystem::path chrony_config = "/etc/chrony/conf.d/curlew.conf";
   HistoryConfig history;
 
   /// Returns each server's vote. Lookups can show that there are fewer.

@@ -24,6 +24,7 @@ std::string describe_bound_settings(const DaemonConfig& config) {
     if (!server.group.empty() || server.source_address) {
       text += fmt::format(" {} {}", server.get_source_text(), server.group);
     }
+    text += server.is_pool ? " pool" : "";
   }
   return text;
 }

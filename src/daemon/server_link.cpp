@@ -46,6 +46,10 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
   }
   const std::optional<SocketAddress> destination = prepare_request(now);
   if (!destination) {
+    // Without a route, key establishment fails too, and would be retried until the next timeout.
+    if (address_ && !environment_.open_transport(*address_, options_)) {
+      std::ignore = record_unroutable_address();
+    }
     return;
   }
   const Result<ClientTransport*> transport =
@@ -56,12 +60,16 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
     if (!(*transport)->send_request(nts_client_ ? nts_request : request)) {
       socket_error_.record_result(make_errno_failure("cannot send to {}", address_text_));
     }
-  } else if (++unroutable_count_ < address_count_) {
-    // Such as an IPv6 address on an IPv4 host.
-    has_address_failed_ = true;
-  } else {
+  } else if (!record_unroutable_address()) {
     socket_error_.record_result(tl::unexpected(transport.error()));
   }
+}
+
+bool ServerLink::record_unroutable_address() {
+  // Such as an IPv6 address on an IPv4 host.
+  const bool has_next_address = ++unroutable_count_ < address_count_;
+  has_address_failed_ |= has_next_address;
+  return has_next_address;
 }
 
 std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {

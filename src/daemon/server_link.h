@@ -62,6 +62,8 @@ class ServerLink {
   [[nodiscard]] LinkStatus get_status() const;
 
  private:
+  /// Asks for the next address, and returns false if all have been tried since the last timeout.
+  [[nodiscard]] bool record_unroutable_address();
   /// Returns the destination of the next request, or std::nullopt if it must be dropped.
   [[nodiscard]] std::optional<SocketAddress> prepare_request(SteadyTime now);
   [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport(

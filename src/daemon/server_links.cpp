@@ -71,6 +71,12 @@ void ServerLinks::assign_servers(const DaemonConfig& config) {
   for (const ServerConfig& server : config.servers) {
     active_links_.push_back(links_.at(make_link_key(config, server)).get());
   }
+  // All servers have the same trusted certificates.
+  if (const auto server = std::ranges::find_if(
+          config.servers, [](const auto& entry) { return entry.nts.has_value(); });
+      server != config.servers.end()) {
+    environment_.nts_clients->discard_untrusted_sessions(server->nts->trusted_certificates);
+  }
   std::erase_if(links_, [this](const auto& entry) {
     return !entry.second->get_lookup().is_pending() &&
            std::ranges::count(active_links_, entry.second.get()) == 0;

@@ -3,14 +3,15 @@
 #include <algorithm>
 #include <chrono>
 
-#include "estimator/bound/fault_model.h"
-
 namespace curlew {
 namespace {
 
 constexpr Duration kSecond = std::chrono::seconds{1};
 /// An earlier flag is ignored: servers that clear it late would announce the next month's end.
 constexpr Duration kAnnouncementPeriod = std::chrono::days{1};
+/// An earlier denial decides nothing: a server with an IRIG-B reference learns of a leap second 59
+/// s before it, and an outage may hide that announcement.
+constexpr Duration kDenialPeriod = std::chrono::seconds{40};
 /// Longer than the age of any exchange that can still arrive from before the leap second.
 constexpr Duration kCompletionDelay = std::chrono::minutes{10};
 /// From the start of a deleted second until every server has repeated an inserted one.
@@ -27,6 +28,15 @@ bool is_ambiguous(const Exchange& exchange, UnixTime leap_time) {
          exchange.server_receive < leap_time + kSecond;
 }
 
+/// Returns the start of the month if `time` is in its first second.
+std::optional<UnixTime> find_recent_month_start(UnixTime time) {
+  const UnixTime midnight = std::chrono::floor<std::chrono::days>(time);
+  if (time - midnight >= kSecond || find_month_end(midnight - kSecond) != midnight) {
+    return std::nullopt;
+  }
+  return midnight;
+}
+
 }  // namespace
 
 std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int leap_direction) {
@@ -40,7 +50,10 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
   vote.counter = exchange.counter_receive;
   vote.leap_time = is_announcing ? month_end : UnixTime{};
   vote.direction = is_announcing ? leap_direction : 0;
+  // A server may be about to repeat this second, with or without a flag, unless a quorum denied it.
+  const std::optional<UnixTime> month_start = find_recent_month_start(exchange.server_receive);
   if (exchange.counter_send < min_counter_send_ ||
+      (month_start && state_.leap_time <= *month_start) ||
       (is_announcing && is_ambiguous(exchange, month_end)) ||
       (state_.direction != 0 && is_ambiguous(exchange, state_.leap_time))) {
     return std::nullopt;
@@ -99,13 +112,15 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
     return;
   }
   const UnixTime month_end = find_month_end(utc_before_leap);
-  const bool is_last_day = month_end - utc_before_leap <= kAnnouncementPeriod;
-  if ((is_last_day || state_.direction != 0) && count_votes({}, now) >= quorum) {
-    state_ = {.offset = state_.offset,
-              .leap_time = is_last_day ? find_month_end(month_end) : month_end};
-  } else if (state_.direction == 0 &&
-             (state_.leap_time == UnixTime{} || !is_last_day || find_announcement(1, now))) {
-    // A saved denial stands until a server disputes it, because a restart loses the votes.
+  const Duration denial_age = kDenialPeriod - (month_end - utc_before_leap);
+  const bool is_denial_period = denial_age >= Duration::zero();
+  if (is_denial_period && count_votes({}, now, denial_age) >= quorum) {
+    state_ = {.offset = state_.offset, .leap_time = find_month_end(month_end)};
+  } else if (state_.direction != 0 && count_votes({}, now) >= quorum) {
+    state_ = {.offset = state_.offset, .leap_time = month_end};
+  } else if (state_.direction == 0 && (state_.leap_time == UnixTime{} || !is_denial_period)) {
+    // A denial stands through a restart or a reload, which lose the votes: an honest server made
+    // it.
     state_.leap_time = month_end;
   }
 }
@@ -123,13 +138,14 @@ std::optional<UnixTime> LeapTracker::get_leap_start() const {
   return state_.leap_time + state_.offset - (state_.direction < 0 ? kSecond : Duration::zero());
 }
 
-std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now) const {
+std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now,
+                                     Duration max_age) const {
   ServerMask supporters;
   for (std::size_t index = 0; index < votes_.size(); ++index) {
     const Vote& vote = votes_[index];
-    supporters[index] =
-        voting_servers_[index] && std::chrono::abs(now - vote.counter) <= kLiarWindow &&
-        vote.leap_time == candidate.leap_time && vote.direction == candidate.direction;
+    supporters[index] = voting_servers_[index] && std::chrono::abs(now - vote.counter) <= max_age &&
+                        vote.leap_time == candidate.leap_time &&
+                        vote.direction == candidate.direction;
   }
   return vote_table_.count_votes(supporters);
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "estimator/bound/fault_model.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
 #include "host/calibration.h"
@@ -56,7 +57,8 @@ class LeapTracker {
   void apply_votes(const Estimate& estimate, CounterTime now);
   [[nodiscard]] bool has_expired(const Bound& bound) const;
   /// Returns the number of recent votes that agree with `candidate`.
-  [[nodiscard]] std::size_t count_votes(const Vote& candidate, CounterTime now) const;
+  [[nodiscard]] std::size_t count_votes(const Vote& candidate, CounterTime now,
+                                        Duration max_age = kLiarWindow) const;
   /// Returns a recent announcement that has at least `min_vote_count` votes, or nullptr.
   [[nodiscard]] const Vote* find_announcement(std::size_t min_vote_count, CounterTime now) const;
 

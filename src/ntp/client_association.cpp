@@ -20,6 +20,13 @@ Duration decode_precision(int precision_log2) {
                   std::clamp(kMaxRootDistanceLog2 - precision_log2, 0, 63)};
 }
 
+/// Returns whether `fine` can be the value that the header rounds to `coarse`. A saturated value is
+/// no limit.
+bool is_refinement(NtpFineShort fine, NtpShort coarse) {
+  constexpr int kExtraFractionBitCount = 12;
+  return fine != UINT32_MAX && (fine >> kExtraFractionBitCount) + 1 >= coarse;
+}
+
 /// Sets the root distance of `measurement`.
 void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
                         Measurement& measurement) {
@@ -28,9 +35,9 @@ void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
         (delay + Duration{1}) / 2 + dispersion + decode_precision(header.precision_log2);
   };
   if (!fine_root_field.empty()) {
-    // A saturated value is no limit; the header then has the real one.
     if (const auto [delay, dispersion] = decode_fine_root_distance(fine_root_field);
-        std::max(delay, dispersion) != UINT32_MAX) {
+        is_refinement(delay, header.root_delay) &&
+        is_refinement(dispersion, header.root_dispersion)) {
       measurement.has_fine_root_distance = true;
       set_distance(from_ntp_fine_short(delay), from_ntp_fine_short(dispersion));
       return;
@@ -74,9 +81,10 @@ ClientAssociation::ClientAssociation(const AssociationSettings& settings)
 
 NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSource& nonce_source) {
   NtpHeader header{.transmit = generate_nonzero_nonce(nonce_source, 0)};
-  // After an unanswered request the previous exchange is stale, and a basic reply is more useful.
+  // After a lost or outstanding request the previous exchange is stale, and a basic reply is more
+  // useful.
   if (use_interleaved_mode_ && previous_exchange_ &&
-      previous_exchange_->request_count == request_count_) {
+      previous_exchange_->request_index == request_count_) {
     header.origin = previous_exchange_->server_receive;
     header.receive = generate_nonzero_nonce(nonce_source, header.transmit);
   }
@@ -89,7 +97,7 @@ NtpPacket ClientAssociation::make_request(std::uint64_t counter_send, NonceSourc
   NtpPacket packet;
   encode_header(header, packet);
   if (use_fine_root_distance_ && extension_fallback_.select_next_request()) {
-    append_fine_root_distance({}, packet);
+    append_fine_root_distance(kUnknownFineRootDistance, packet);
   }
   if (authenticator_) {
     authenticator_->sign_packet(packet);
@@ -109,6 +117,14 @@ void ClientAssociation::discard_requests() {
   requests_ = {};
   previous_exchange_.reset();
   last_counter_receive_ = 0;
+}
+
+void ClientAssociation::handle_duplicated_request() {
+  duplication_end_index_ = request_count_ + kDuplicationRequestCount;
+  if (std::exchange(has_used_transmit_timestamp_, false)) {
+    has_suspect_measurements_ = true;
+    previous_exchange_.reset();
+  }
 }
 
 ClientAssociation::Request* ClientAssociation::find_request(NtpTimestamp origin) {
@@ -141,8 +157,16 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
     return ReplyStatus::kUnknownOrigin;
   }
   if (std::exchange(request->is_answered, true)) {
+    if (header->receive != request->server_receive) {
+      handle_duplicated_request();
+    }
     return ReplyStatus::kDuplicate;
   }
+  request->server_receive = header->receive;
+  if (has_duplicated_requests()) {
+    counter_send.reset();
+  }
+  has_used_transmit_timestamp_ |= counter_send.has_value();
   if (header->stratum == 0) {
     return classify_kiss_code(header->reference_id);
   }
@@ -157,6 +181,7 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
                  .reference_id = header->reference_id,
                  .reference_age_s = get_reference_age_s(*header),
+                 .has_reference_timestamp = header->reference != 0,
                  .leap = header->leap,
                  .stratum = header->stratum,
                  .request_index = request->index,
@@ -191,7 +216,7 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   const std::optional<PreviousExchange> completed =
       std::exchange(previous_exchange_, PreviousExchange{.measurement = measurement,
                                                          .server_receive = server_receive,
-                                                         .request_count = request_count_,
+                                                         .request_index = request.index,
                                                          .is_reported = !is_interleaved});
   if (!is_interleaved) {
     return ReplyStatus::kMeasured;

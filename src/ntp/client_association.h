@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "ntp/authenticator.h"
 #include "ntp/extension_fallback.h"
@@ -39,6 +40,7 @@ struct Measurement {
   std::uint32_t reference_id = 0;
   /// The seconds since the server's reference timestamp; 0 if it has none.
   std::int32_t reference_age_s = 0;
+  bool has_reference_timestamp = true;
   /// Never kUnsynchronized.
   LeapIndicator leap = LeapIndicator::kNone;
   std::uint8_t stratum = 0;
@@ -66,6 +68,8 @@ class ClientAssociation {
  public:
   /// A reply to any of this many latest requests is accepted, which covers a start-up burst.
   static constexpr std::size_t kRequestWindowSize = 8;
+  /// has_duplicated_requests() holds for this many requests after the last evidence.
+  static constexpr std::uint64_t kDuplicationRequestCount = 1024;
 
   explicit ClientAssociation(const AssociationSettings& settings = {});
 
@@ -76,13 +80,24 @@ class ClientAssociation {
   void skip_interleaved_mode() { previous_exchange_.reset(); }
 
   /// Validates and counts any received bytes. `counter_receive` must not be before their arrival.
-  /// `counter_send`, if set, replaces that of the request that they answer.
+  /// `counter_send`, if set, replaces that of the request that they answer, unless
+  /// has_duplicated_requests().
   [[nodiscard]] ReplyResult process_reply(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send = {});
 
   /// Rejects replies to all earlier requests. Call it when the counter is discontinuous or the
   /// server's address changes.
   void discard_requests();
+
+  /// Returns whether the server has recently received one request twice. If this host made the
+  /// copies, a transmit timestamp may be that of a later copy than the one that was answered first.
+  [[nodiscard]] bool has_duplicated_requests() const {
+    return request_count_ < duplication_end_index_;
+  }
+  /// Returns, once, whether such a timestamp may be in an earlier measurement.
+  [[nodiscard]] bool take_suspect_measurements() {
+    return std::exchange(has_suspect_measurements_, false);
+  }
 
   /// See is_fed_by_curlew().
   void set_fed_reference_id(std::uint32_t reference_id) { fed_reference_id_ = reference_id; }
@@ -100,6 +115,8 @@ class ClientAssociation {
     NtpTimestamp origin = 0;
     std::uint64_t counter_send = 0;
     std::uint64_t index = 0;
+    /// Of the first reply.
+    NtpTimestamp server_receive = 0;
     bool is_answered = false;
   };
 
@@ -107,10 +124,11 @@ class ClientAssociation {
   struct PreviousExchange {
     Measurement measurement;
     NtpTimestamp server_receive = 0;
-    std::uint64_t request_count = 0;
+    std::uint64_t request_index = 0;
     bool is_reported = false;
   };
 
+  void handle_duplicated_request();
   [[nodiscard]] Request* find_request(NtpTimestamp origin);
   [[nodiscard]] ReplyStatus measure_reply(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send,
@@ -126,6 +144,9 @@ class ClientAssociation {
   std::uint32_t fed_reference_id_ = 0;
   std::uint64_t request_count_ = 0;
   std::uint64_t last_counter_receive_ = 0;
+  std::uint64_t duplication_end_index_ = 0;
+  bool has_used_transmit_timestamp_ = false;
+  bool has_suspect_measurements_ = false;
   ReplyCounts reply_counts_{};
   std::array<Request, kRequestWindowSize> requests_{};
   std::optional<PreviousExchange> previous_exchange_;

@@ -1,19 +1,23 @@
 #include "ntp/interleaved_table.h"
 
 #include <algorithm>
-#include <utility>
+#include <span>
 
 namespace curlew {
 
 InterleavedTable::InterleavedTable(std::size_t entry_count, bool is_shared)
-    : buckets_(std::max<std::size_t>(entry_count / kBucketSize, 1)), is_shared_(is_shared) {}
+    : bucket_size_(std::clamp<std::size_t>(entry_count, 1, kMaxBucketSize)),
+      buckets_(std::max<std::size_t>(entry_count / bucket_size_, 1)),
+      is_shared_(is_shared) {}
 
 NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp transmit) {
   for (receive |= kStoredBit;; receive += 2 * kStoredBit) {
     Bucket& bucket = get_bucket(receive);
     const std::unique_lock lock = lock_bucket(bucket);
     if (bucket.find_entry(receive) == nullptr) {
-      bucket.entries[bucket.insertion_count++ % kBucketSize] = {receive, transmit};
+      bucket.size = std::min(bucket.size + 1, bucket_size_);
+      std::shift_right(bucket.entries.begin(), bucket.entries.begin() + bucket.size, 1);
+      bucket.entries.front() = {receive, transmit};
       return receive;
     }
   }
@@ -22,7 +26,7 @@ NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp t
 void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit) {
   Bucket& bucket = get_bucket(receive);
   const std::unique_lock lock = lock_bucket(bucket);
-  if (Entry* const entry = bucket.find_entry(receive); entry != nullptr && entry->transmit != 0) {
+  if (Entry* const entry = bucket.find_entry(receive); entry != nullptr) {
     entry->transmit = transmit;
   }
 }
@@ -31,19 +35,18 @@ std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimesta
   Bucket& bucket = get_bucket(receive);
   const std::unique_lock lock = lock_bucket(bucket);
   Entry* const entry = bucket.find_entry(receive);
-  if (entry == nullptr || entry->transmit == 0) {
+  if (entry == nullptr) {
     return std::nullopt;
   }
-  return std::exchange(entry->transmit, 0);
+  const NtpTimestamp transmit = entry->transmit;
+  std::shift_left(entry, bucket.entries.data() + bucket.size--, 1);
+  return transmit;
 }
 
 InterleavedTable::Entry* InterleavedTable::Bucket::find_entry(NtpTimestamp receive) {
-  // The index of a match is unpredictable, so the loop has no early exit.
-  Entry* match = nullptr;
-  for (Entry& entry : entries) {
-    match = entry.receive == receive ? &entry : match;
-  }
-  return match;
+  const std::span stored = std::span(entries).first(size);
+  const auto match = std::ranges::find(stored, receive, &Entry::receive);
+  return match != stored.end() ? &*match : nullptr;
 }
 
 InterleavedTable::Bucket& InterleavedTable::get_bucket(NtpTimestamp receive) {

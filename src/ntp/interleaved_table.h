@@ -13,7 +13,7 @@ namespace curlew {
 
 /// A server's recent replies for interleaved mode (RFC 9769): transmit timestamps by receive
 /// timestamp. Thread-safe, because a client that changes its source port reaches different threads.
-/// Its size is fixed; a new entry evicts the oldest one of its bucket.
+/// Its size is fixed; a new entry evicts the oldest one of a full bucket.
 class InterleavedTable {
  public:
   /// Set in every stored receive timestamp. A reply that is not stored must clear it, so that its
@@ -33,18 +33,19 @@ class InterleavedTable {
   [[nodiscard]] std::optional<NtpTimestamp> take_transmit_timestamp(NtpTimestamp receive);
 
  private:
-  static constexpr std::size_t kBucketSize = 4;
+  /// In a table that is a quarter full, five replies in a million find no free entry.
+  static constexpr std::size_t kMaxBucketSize = 16;
 
   struct Entry {
     NtpTimestamp receive = 0;
-    /// Zero once taken.
     NtpTimestamp transmit = 0;
   };
 
   struct Bucket {
     std::mutex mutex;
-    std::array<Entry, kBucketSize> entries;
-    std::size_t insertion_count = 0;
+    /// The latest first. A taken entry is removed.
+    std::array<Entry, kMaxBucketSize> entries;
+    std::size_t size = 0;
 
     [[nodiscard]] Entry* find_entry(NtpTimestamp receive);
   };
@@ -54,6 +55,7 @@ class InterleavedTable {
     return is_shared_ ? std::unique_lock(bucket.mutex) : std::unique_lock<std::mutex>();
   }
 
+  std::size_t bucket_size_;
   std::vector<Bucket> buckets_;
   bool is_shared_;
 };

@@ -57,11 +57,14 @@ struct NtpHeader {
   bool operator==(const NtpHeader&) const = default;
 };
 
-/// The values of the extension field 0xF323 that replace the header's. A request has zeros.
+/// The values of the extension field 0xF323 that replace the header's.
 struct FineRootDistance {
   NtpFineShort root_delay = 0;
   NtpFineShort root_dispersion = 0;
 };
+
+/// The values of a request. They are saturated, so a server that echoes the field states no limit.
+inline constexpr FineRootDistance kUnknownFineRootDistance{UINT32_MAX, UINT32_MAX};
 
 /// What follows the header of a received packet.
 struct NtpTrailer {

@@ -10,14 +10,18 @@
 namespace curlew {
 namespace {
 
-/// A session is valid only for the name and the certificates with which it was verified.
-std::string make_session_key(const NtsSettings& settings, const SocketAddress& address) {
-  const ByteView certificates = view_as_bytes(settings.trusted_certificates);
+std::string format_digest(std::string_view trusted_certificates) {
+  const ByteView certificates = view_as_bytes(trusted_certificates);
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(certificates.data(), certificates.size(), digest.data());
-  return fmt::format(
-      "{} {} {} {} {:02x}", settings.server_name, settings.key_port, address.to_string(),
-      settings.source_address.value_or(SocketAddress{}).to_string(), fmt::join(digest, ""));
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+/// A session is valid only for the name and the certificates with which it was verified.
+std::string make_session_key(const NtsSettings& settings, const SocketAddress& address) {
+  return fmt::format("{} {} {} {} {}", settings.server_name, settings.key_port, address.to_string(),
+                     settings.source_address.value_or(SocketAddress{}).to_string(),
+                     format_digest(settings.trusted_certificates));
 }
 
 }  // namespace
@@ -39,7 +43,25 @@ std::shared_ptr<NtsClient> NtsClientPool::get_client(const NtsSettings& settings
   return entry.client;
 }
 
+void NtsClientPool::discard_untrusted_sessions(std::string_view trusted_certificates) {
+  const std::string digest = format_digest(trusted_certificates);
+  std::erase_if(entries_, [&](const auto& item) {
+    if (item.first.ends_with(digest)) {
+      return false;
+    }
+    const std::shared_ptr<NtsClient>& client = item.second.client;
+    discarded_count_ += 1 + (client ? client->get_session_count() : 0);
+    if (client) {
+      discarded_clients_.push_back(client);
+    }
+    return true;
+  });
+}
+
 void NtsClientPool::remove_unused_sessions(SteadyTime now) {
+  std::erase_if(discarded_clients_, [](const auto& client) {
+    return client.use_count() == 1 && client->get_worker().is_idle();
+  });
   for (auto& [key, entry] : entries_) {
     if (entry.client && (entry.client.use_count() > 1 || !entry.client->get_worker().is_idle())) {
       entry.last_use_time = now;
@@ -62,7 +84,7 @@ SessionFile NtsClientPool::collect_sessions() const {
 }
 
 std::uint64_t NtsClientPool::get_session_count() const {
-  std::uint64_t session_count = 0;
+  std::uint64_t session_count = discarded_count_;
   for (const auto& [key, entry] : entries_) {
     session_count += entry.client ? entry.client->get_session_count() : 0;
   }
@@ -70,9 +92,11 @@ std::uint64_t NtsClientPool::get_session_count() const {
 }
 
 bool NtsClientPool::is_idle() const {
-  return std::ranges::all_of(entries_, [](const auto& item) {
-    return !item.second.client || item.second.client->get_worker().is_idle();
-  });
+  return std::ranges::all_of(discarded_clients_,
+                             [](const auto& client) { return client->get_worker().is_idle(); }) &&
+         std::ranges::all_of(entries_, [](const auto& item) {
+           return !item.second.client || item.second.client->get_worker().is_idle();
+         });
 }
 
 }  // namespace curlew

@@ -3,6 +3,8 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "nts/nts_client.h"
 #include "nts/session_file.h"
@@ -25,12 +27,15 @@ class NtsClientPool {
   /// Certificates that expired before `time` are rejected.
   void set_known_past_time(UnixTime time) { known_past_time_ = time; }
 
+  /// Discards the sessions that were verified with other certificates.
+  void discard_untrusted_sessions(std::string_view trusted_certificates);
   void remove_unused_sessions(SteadyTime now);
 
   [[nodiscard]] SessionFile collect_sessions() const;
-  /// Changes whenever a new session has its first valid reply.
+  /// Changes whenever a new session has its first valid reply, or one is discarded.
   [[nodiscard]] std::uint64_t get_session_count() const;
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  /// Returns whether there is nothing to save, and no saved session to overwrite.
+  [[nodiscard]] bool is_empty() const { return entries_.empty() && discarded_count_ == 0; }
   /// Returns false while a key establishment runs, for which the destructor would wait.
   [[nodiscard]] bool is_idle() const;
 
@@ -44,6 +49,9 @@ class NtsClientPool {
 
   UnixTime known_past_time_;
   std::map<std::string, Entry> entries_;
+  /// Kept until their key establishments end, for which their destructors would wait.
+  std::vector<std::shared_ptr<NtsClient>> discarded_clients_;
+  std::uint64_t discarded_count_ = 0;
 };
 
 }  // namespace curlew

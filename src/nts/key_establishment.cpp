@@ -3,6 +3,9 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <future>
+#include <system_error>
+#include <thread>
 
 #include "nts/key_records.h"
 #include "nts/network_order.h"
@@ -40,13 +43,29 @@ Result<> derive_key(const TlsConnection& connection, KeyDirection direction, Nts
   return connection.export_key("EXPORTER-network-time-security", context, key);
 }
 
-Result<SocketAddress> select_ntp_address(const KeyResponse& response, SocketAddress address) {
+/// getaddrinfo has no timeout, so a lookup that misses `deadline` ends on a thread of its own.
+Result<std::vector<SocketAddress>> resolve_until(const HostAndPort& name, SteadyTime deadline) {
+  std::packaged_task task([name] { return resolve_addresses(name); });
+  auto addresses = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error& error) {
+    return make_failure("cannot resolve {}: {}", name.host, error.what());
+  }
+  if (addresses.wait_until(deadline) != std::future_status::ready) {
+    return make_failure("cannot resolve {}: timed out", name.host);
+  }
+  return addresses.get();
+}
+
+Result<SocketAddress> select_ntp_address(const KeyResponse& response, SocketAddress address,
+                                         SteadyTime deadline) {
   address.set_port(response.ntp_port.value_or(address.get_port()));
   if (!response.ntp_host) {
     return address;
   }
   CURLEW_ASSIGN_OR_RETURN(const auto candidates,
-                          resolve_addresses({*response.ntp_host, address.get_port()}));
+                          resolve_until({*response.ntp_host, address.get_port()}, deadline));
   if (std::ranges::count(candidates, address) != 0) {
     return address;
   }
@@ -58,7 +77,8 @@ Result<SocketAddress> select_ntp_address(const KeyResponse& response, SocketAddr
 
 Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
                                          const SocketAddress& ntp_address, Duration timeout) {
-  TlsConnection connection(std::chrono::steady_clock::now() + timeout);
+  const SteadyTime deadline = std::chrono::steady_clock::now() + timeout;
+  TlsConnection connection(deadline);
   CURLEW_RETURN_IF_ERROR(connection.connect_to_server(settings));
   CURLEW_ASSIGN_OR_RETURN(const KeyResponse response, request_cookies(connection));
   NtsSession session{.cookies = response.cookies};
@@ -67,7 +87,7 @@ Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
   CURLEW_RETURN_IF_ERROR(derive_key(connection, KeyDirection::kServerToClient, session.reply_key));
   CURLEW_ASSIGN_OR_RETURN(session.validity, connection.get_validity());
   connection.send_close_notification();
-  CURLEW_ASSIGN_OR_RETURN(session.ntp_address, select_ntp_address(response, ntp_address));
+  CURLEW_ASSIGN_OR_RETURN(session.ntp_address, select_ntp_address(response, ntp_address, deadline));
   return session;
 }
 

@@ -20,7 +20,7 @@ inline constexpr std::size_t kMaxNtsCookieSize = 512;
 /// A key of AEAD_AES_SIV_CMAC_256.
 using NtsKey = std::array<std::uint8_t, 32>;
 
-/// The times at which every certificate of a chain is valid, both ends included.
+/// The times at which the server has a chain whose certificates are all valid, both ends included.
 struct CertificateValidity {
   UnixTime not_before;
   UnixTime not_after;

@@ -96,6 +96,44 @@ Result<UnixTime> convert_certificate_time(const ASN1_TIME* time) {
   return UnixTime(std::chrono::seconds(std::clamp<std::time_t>(::timegm(&fields), 0, UINT32_MAX)));
 }
 
+Result<CertificateValidity> get_chain_validity(const STACK_OF(X509) * chain) {
+  if (sk_X509_num(chain) <= 0) {
+    return make_failure("the server sent no certificate");
+  }
+  CertificateValidity validity{UnixTime::min(), UnixTime::max()};
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    const X509* const certificate = sk_X509_value(chain, index);
+    CURLEW_ASSIGN_OR_RETURN(const UnixTime not_before,
+                            convert_certificate_time(X509_get0_notBefore(certificate)));
+    CURLEW_ASSIGN_OR_RETURN(const UnixTime not_after,
+                            convert_certificate_time(X509_get0_notAfter(certificate)));
+    validity = {std::max(validity.not_before, not_before), std::min(validity.not_after, not_after)};
+  }
+  return validity;
+}
+
+/// Returns the validity of a chain that makes the server's certificate trusted at `time`.
+Result<CertificateValidity> verify_chain_at(SSL* connection, UnixTime time) {
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  if (!context ||
+      X509_STORE_CTX_init(context.get(), SSL_CTX_get_cert_store(SSL_get_SSL_CTX(connection)),
+                          SSL_get0_peer_certificate(connection),
+                          SSL_get_peer_cert_chain(connection)) != 1 ||
+      X509_STORE_CTX_set_default(context.get(), "ssl_server") != 1) {
+    return make_tls_failure();
+  }
+  X509_VERIFY_PARAM* const parameters = X509_STORE_CTX_get0_param(context.get());
+  X509_VERIFY_PARAM_set_auth_level(parameters, SSL_get_security_level(connection));
+  if (X509_VERIFY_PARAM_set1(parameters, SSL_get0_param(connection)) != 1) {
+    return make_tls_failure();
+  }
+  X509_VERIFY_PARAM_set_time(parameters, time.time_since_epoch() / std::chrono::seconds{1});
+  if (X509_verify_cert(context.get()) != 1) {
+    return make_failure("no chain is valid at that time");
+  }
+  return get_chain_validity(X509_STORE_CTX_get0_chain(context.get()));
+}
+
 }  // namespace
 
 Result<> check_certificate_list(std::string_view text) {
@@ -157,18 +195,16 @@ Result<> TlsConnection::export_key(std::string_view label, ByteView context,
 }
 
 Result<CertificateValidity> TlsConnection::get_validity() const {
-  const STACK_OF(X509)* const chain = SSL_get0_verified_chain(connection_.get());
-  if (sk_X509_num(chain) <= 0) {
-    return make_failure("the server sent no certificate");
-  }
-  CertificateValidity validity{UnixTime::min(), UnixTime::max()};
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    const X509* const certificate = sk_X509_value(chain, index);
-    CURLEW_ASSIGN_OR_RETURN(const UnixTime not_before,
-                            convert_certificate_time(X509_get0_notBefore(certificate)));
-    CURLEW_ASSIGN_OR_RETURN(const UnixTime not_after,
-                            convert_certificate_time(X509_get0_notAfter(certificate)));
-    validity = {std::max(validity.not_before, not_before), std::min(validity.not_after, not_after)};
+  CURLEW_ASSIGN_OR_RETURN(CertificateValidity validity,
+                          get_chain_validity(SSL_get0_verified_chain(connection_.get())));
+  // The handshake selects the issuers that expire last. Earlier issues may cover the time before.
+  // OpenSSL excludes the last second of a period, so an adjacent one is found 2 s earlier.
+  while (const auto earlier =
+             verify_chain_at(connection_.get(), validity.not_before - std::chrono::seconds{2})) {
+    if (earlier->not_before >= validity.not_before) {
+      break;
+    }
+    validity = {earlier->not_before, std::max(validity.not_after, earlier->not_after)};
   }
   return validity;
 }

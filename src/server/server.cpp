@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "server/server_worker.h"
@@ -12,8 +13,8 @@ namespace {
 // Queue capacity of one listen address. The kernel charges 0.8 to 4 KiB for a request, depending on
 // the driver, so this holds at least 8,000 simultaneous requests.
 constexpr std::size_t kQueueCapacityBytes = std::size_t{32} << 20;
-// With 40,000 clients, 0.4% of entries are evicted before their use. The table takes 7 MiB.
-constexpr std::size_t kInterleavedEntryCount = std::size_t{1} << 18;
+// Four times the documented 262,144 clients, because buckets fill unevenly. The table takes 19 MiB.
+constexpr std::size_t kInterleavedEntryCount = std::size_t{1} << 20;
 
 }  // namespace
 
@@ -79,13 +80,18 @@ ServerStatistics NtpServer::get_statistics() const {
 Result<> NtpServer::open_sockets(const SocketAddress& address, const NtpServerSettings& settings) {
   const UdpSocketOptions options{.use_kernel_timestamps = true,
                                  .receive_buffer_size = settings.socket_buffer_size,
+                                 .send_buffer_size = settings.socket_buffer_size,
                                  .forbid_fragmentation = true,
                                  .dscp = settings.dscp};
   CURLEW_ASSIGN_OR_RETURN(UdpSocket first_socket, UdpSocket::open_bound_socket(address, options));
   addresses_.push_back(first_socket.get_local_address());
 
-  // net.core.rmem_max limits each socket of an unprivileged process, but not their number.
-  const std::size_t capacity_per_round = workers_.size() * first_socket.get_receive_buffer_size();
+  // net.core.rmem_max and wmem_max limit each socket of an unprivileged process, but not their
+  // number. A reply occupies the send buffer while it waits for the link or for a neighbor's
+  // address.
+  const std::size_t capacity_per_round =
+      workers_.size() *
+      std::min(first_socket.get_receive_buffer_size(), first_socket.get_send_buffer_size());
   const std::size_t round_count =
       (kQueueCapacityBytes + capacity_per_round - 1) / capacity_per_round;
   for (std::size_t index = 1; index < round_count * workers_.size(); ++index) {

@@ -18,9 +18,14 @@ constexpr std::int8_t kPrecisionLog2 = -25;
 
 /// Above stratum 1, the field is the IPv4 address of the source, which clients compare with their
 /// own to detect a loop (RFC 5905, section 7.3). A loopback address matches no remote client.
-std::uint32_t select_reference_id(std::uint8_t stratum, std::string_view source_name) {
-  constexpr std::uint32_t kLocalClockAddress = 0x7f7f'0101;  // 127.127.1.1
-  return stratum == 1 ? make_reference_id(source_name) : kLocalClockAddress;
+std::uint32_t select_reference_id(const SystemReferenceSettings& settings) {
+  // Only the first is the local clock of ntpd and chronyd, which is not traceable to UTC.
+  constexpr std::uint32_t kLocalClockAddress = 0x7f7f'0101;    // 127.127.1.1
+  constexpr std::uint32_t kUnknownClockAddress = 0x7f7f'0001;  // 127.127.0.1
+  if (settings.stratum == 1) {
+    return make_reference_id(settings.is_local_reference ? "LOCL" : "XSYS");
+  }
+  return settings.is_local_reference ? kLocalClockAddress : kUnknownClockAddress;
 }
 
 LeapIndicator to_leap_indicator(int clock_state) {
@@ -69,20 +74,20 @@ ReferenceReading SystemReference::describe_clock() const {
     return {.root_dispersion = settings_.declared_max_error.value_or(0ns),
             .stratum = settings_.stratum,
             .precision_log2 = kPrecisionLog2,
-            .reference_id = select_reference_id(settings_.stratum, "LOCL")};
+            .reference_id = select_reference_id(settings_)};
   }
   const KernelClockStatus status = read_status_();
   const bool is_synchronized = status.leap != LeapIndicator::kUnsynchronized &&
                                (settings_.declared_max_error || status.has_reported_error());
   const bool is_declaration_current = is_synchronized && settings_.declared_max_error &&
                                       status.max_error <= kMaxErrorAfterRecentUpdate;
-  return {.root_dispersion = settings_.declared_max_error.value_or(0ns) +
-                             (is_declaration_current ? 0ns : status.max_error),
-          .leap = is_synchronized ? status.leap : LeapIndicator::kUnsynchronized,
-          .stratum = is_synchronized ? settings_.stratum : std::uint8_t{0},
-          .precision_log2 = kPrecisionLog2,
-          .reference_id = is_synchronized ? select_reference_id(settings_.stratum, "XSYS")
-                                          : make_reference_id("INIT")};
+  return {
+      .root_dispersion = settings_.declared_max_error.value_or(0ns) +
+                         (is_declaration_current ? 0ns : status.max_error),
+      .leap = is_synchronized ? status.leap : LeapIndicator::kUnsynchronized,
+      .stratum = is_synchronized ? settings_.stratum : std::uint8_t{0},
+      .precision_log2 = kPrecisionLog2,
+      .reference_id = is_synchronized ? select_reference_id(settings_) : make_reference_id("INIT")};
 }
 
 }  // namespace curlew

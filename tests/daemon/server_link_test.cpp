@@ -145,6 +145,20 @@ TEST_F(ServerLinkTest, EachAddressWithoutARouteIsTriedOnce) {
   }
 }
 
+TEST_F(ServerLinkTest, NtsAddressWithoutARouteIsSkippedAtOnce) {
+  NtsClientPool nts_clients;
+  environment.nts_clients = &nts_clients;
+  // No key server listens on the loopback port of a UDP socket.
+  config.nts = NtsSettings{.server_name = "time.invalid", .key_port = first_address.get_port()};
+  start_link();
+  for (const bool has_route : {true, false}) {
+    can_open_socket = has_route;
+    send_requests(1);
+    EXPECT_EQ(link->take_address_failure(), !has_route);
+  }
+  link.reset();
+}
+
 TEST_F(ServerLinkTest, SilenceReplacesTheSourcePort) {
   start_link();
   const SocketAddress source = find_source(0);

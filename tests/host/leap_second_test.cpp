@@ -147,5 +147,59 @@ TEST_F(LeapSecondTest, EraRolloverOf2036ChangesNothing) {
   expect_undisturbed_service(0, 0);
 }
 
+TEST_F(LeapSecondTest, StartInASecondThatServersRepeatAfterMidnightGivesNoWrongAnswer) {
+  UnixTime midnight = kMidnight;
+  for (const bool has_flag : {true, false}) {
+    for (const Duration delay : {-900ms, -500ms, 200ms, 600ms}) {
+      midnight = std::chrono::sys_days{
+          std::chrono::year_month_day{std::chrono::floor<std::chrono::days>(midnight)} +
+          std::chrono::months{1}};
+      leap_second = {};
+      reboot_machine(midnight + delay - true_time);
+      leap_second = {.leap_time = midnight, .direction = 1};
+      servers.assign(6, TestServer{[&](ReferenceReading& reading) {
+                       if (const UnixTime time = true_time + servers[0].forward_delay;
+                           time >= midnight && time < midnight + 1s) {
+                         reading.receive = reading.transmit = time;
+                         reading.leap =
+                             has_flag ? LeapIndicator::kInsertSecond : LeapIndicator::kNone;
+                       }
+                     }});
+      start_host();
+      run_for(20s);
+      EXPECT_TRUE(read_clock().has_time());
+      EXPECT_EQ(get_status().contradiction_count, 0U);
+    }
+  }
+}
+
+TEST_F(LeapSecondTest, HoldoverEndsAtAMonthEndWhoseAnnouncementAnOutageHides) {
+  start_before_midnight(0);
+  run_for(2min);
+  stop_servers(6);
+  leap_second.direction = 1;
+  run_for(58s);
+  EXPECT_TRUE(read_clock().has_time());
+  run_for(5s);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_F(LeapSecondTest, FalseAnnouncersDoNotOverrideADenialAfterARestart) {
+  servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
+  start_before_midnight(0);
+  run_for(3min - 700ms);
+  ASSERT_TRUE(host->request_save(read_counter()));
+  run_for(1ms);
+  // The announcers reply first.
+  for (TestServer& server : std::span(servers).subspan(2)) {
+    server.is_reachable = false;
+  }
+  kill_host();
+  start_host();
+  run_for(2s);
+  servers.assign(6, {});
+  expect_undisturbed_service(0, 0);
+}
+
 }  // namespace
 }  // namespace curlew

@@ -65,6 +65,10 @@ TEST_F(ServerVotesTest, RenumberedLiarIsPolledTwiceAndHasOneVote) {
   host->set_server_lookup(0, {{"0.1"}}, read_counter());
   run_for(10s);
   EXPECT_TRUE(read_clock().has_time());
+  run_for(1min);
+  kill_host();
+  settings.servers[0].lookup = {{"0.1"}};
+  start_host();
   machines[0].server_error = 5ms;
   run_for(5min);
   EXPECT_GT(get_status().servers[1].exchange_count, 0U);

@@ -39,8 +39,10 @@ class FineRootDistanceTest : public ExchangeFixture {
 TEST_F(FineRootDistanceTest, HasTheWireFormatOfChrony) {
   Bytes expected{0xF3, 0x23, 0, 28, 0xF5, 0xBE, 0xDD, 0x9A};
   expected.resize(kFineRootFieldSize);
+  Bytes expected_request = expected;
+  std::fill_n(expected_request.begin() + 8, 8, 0xFF);
   const NtpPacket request = make_request();
-  EXPECT_TRUE(std::ranges::equal(request.get_bytes().subspan(kNtpHeaderSize), expected));
+  EXPECT_TRUE(std::ranges::equal(request.get_bytes().subspan(kNtpHeaderSize), expected_request));
 
   // 1 us is 268.4 units of 2^-28 s.
   expected[14] = 269 / 256;
@@ -127,6 +129,24 @@ TEST_F(FineRootDistanceTest, AnOutageCostsAtMostOneFineMeasurement) {
     EXPECT_EQ(run_exchange().status, ReplyStatus::kMeasured);
     EXPECT_TRUE(run_exchange().measurement.has_fine_root_distance) << lost_count;
   }
+}
+
+TEST_F(FineRootDistanceTest, EchoedFieldSelectsTheHeaderValue) {
+  reading.has_fine_root_distance = false;
+  for (const Duration dispersion : {0us, 15us, 610us}) {
+    client = ClientAssociation();
+    reading.root_dispersion = dispersion;
+    NtpPacket buffer = make_request();
+    std::ranges::copy(answer_request(buffer).get_bytes(), buffer.storage.begin());
+    const Measurement measurement = deliver_reply(buffer).measurement;
+    EXPECT_FALSE(measurement.has_fine_root_distance);
+    EXPECT_GE(measurement.root_distance, dispersion);
+  }
+}
+
+TEST_F(FineRootDistanceTest, FieldThatContradictsTheHeaderIsIgnored) {
+  reading.root_dispersion = 610us;
+  EXPECT_GE(deliver_field({}).measurement.root_distance, 610us);
 }
 
 }  // namespace

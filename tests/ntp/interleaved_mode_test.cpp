@@ -1,5 +1,8 @@
+#include <algorithm>
 #include <random>
 #include <set>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "ntp/exchange_fixture.h"
@@ -127,6 +130,41 @@ TEST(InterleavedTableTest, ReturnsEachTimestampOnceAndEvictsTheOldest) {
   EXPECT_EQ(table.take_transmit_timestamp(21), 22U);
   table.update_transmit_timestamp(21, 23);
   EXPECT_EQ(table.take_transmit_timestamp(21), std::nullopt);
+}
+
+TEST_F(InterleavedModeTest, MeasuresEveryReplyWhileRequestsOverlap) {
+  enter_interleaved_mode();
+  NtpPacket outstanding_reply = answer_and_timestamp(make_request());
+  for (int index = 0; index < 20; ++index) {
+    const NtpPacket next_reply = answer_and_timestamp(make_request());
+    EXPECT_EQ(deliver_reply(std::exchange(outstanding_reply, next_reply)).status, kMeasured);
+  }
+}
+
+TEST(InterleavedTableTest, QuarterFullTableKeepsSlowClientsBesideFastOnes) {
+  constexpr std::size_t kClientCount = 2'048;
+  InterleavedTable table(4 * kClientCount);
+  std::mt19937_64 generator(1);
+  NtpTimestamp now = NtpTimestamp{1} << 60;
+  const auto insert_reply = [&] {
+    now += 100 + generator() % 100'000;
+    return table.insert_reply(now, now + 2);
+  };
+  // Clients that have left fill the table.
+  for (std::size_t index = 0; index < 8 * kClientCount; ++index) {
+    std::ignore = insert_reply();
+  }
+  std::vector<NtpTimestamp> origins(kClientCount);
+  std::ranges::generate(origins, insert_reply);
+  for (int round = 0; round < 16; ++round) {
+    for (NtpTimestamp& origin : std::span(origins).first(kClientCount / 2)) {
+      ASSERT_TRUE(table.take_transmit_timestamp(origin));
+      origin = insert_reply();
+    }
+  }
+  for (const NtpTimestamp origin : origins) {
+    ASSERT_TRUE(table.take_transmit_timestamp(origin));
+  }
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ntp/local_reference.h"
+
 namespace curlew {
 namespace {
 
@@ -63,6 +65,17 @@ TEST(SystemReferenceTest, ReferenceIdIsTextAtStratumOneAndAnAddressAboveIt) {
   EXPECT_EQ(read_once({.stratum = 1}, {kNone, 3us}).reference_id, make_reference_id("XSYS"));
   EXPECT_EQ(read_once({.stratum = 2}, {kNone, 3us}).reference_id >> 24, 127U);
   EXPECT_EQ(read_once({.is_local_reference = true}, {}).reference_id >> 24, 127U);
+}
+
+TEST(SystemReferenceTest, OnlyALocalReferenceIsUntraceable) {
+  for (const std::uint8_t stratum : std::array<std::uint8_t, 3>{1, 2, 15}) {
+    for (const bool is_local : {false, true}) {
+      SystemReferenceSettings settings{.stratum = stratum};
+      settings.is_local_reference = is_local;
+      EXPECT_EQ(is_local_reference(stratum, read_once(settings, {kNone, 3us}).reference_id),
+                is_local);
+    }
+  }
 }
 
 }  // namespace

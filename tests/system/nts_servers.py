@@ -39,6 +39,12 @@ class CertificateAuthority:
         constraints = x509.BasicConstraints(ca=True, path_length=None)
         path.write_bytes(self._sign(self._name, self._key, constraints, validity_days))
 
+    def reissue_root(self, validity_days: tuple[int, int]) -> None:
+        """Appends another root certificate with the same subject and key."""
+        constraints = x509.BasicConstraints(ca=True, path_length=None)
+        with self.path.open("ab") as file:
+            file.write(self._sign(self._name, self._key, constraints, validity_days))
+
     def issue_certificate(
         self,
         path: Path,

@@ -1,7 +1,9 @@
 """curlew-server as an operator and an unmodified chronyd see it."""
 
+import os
 import signal
 import socket
+import subprocess
 import urllib.request
 from pathlib import Path
 
@@ -10,7 +12,7 @@ from chrony import AES_KEY_IDS, KEY_FILE_TEXT, Chronyd, start_chronyd
 from curlew_daemon import Host
 from curlew_server import start_curlew_server
 from ntp_packet import CLIENT_FLAGS, Packet
-from programs import run_program, wait_until
+from programs import run_program, start_program, wait_until
 
 CLIENT_REQUEST = Packet(CLIENT_FLAGS, transmit=12345678).encode()
 
@@ -157,3 +159,20 @@ def test_bad_input_exits_with_code_2(
     result = run_program("curlew-server", "--listen", "127.0.0.1:0", *arguments, cwd=tmp_path)
     assert result.returncode == 2
     assert expected_message in result.stderr
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGUSR1, signal.SIGTERM])
+def test_signal_during_the_first_key_load(tmp_path: Path, signal_number: int) -> None:
+    key_path = tmp_path / "keys"
+    os.mkfifo(key_path)
+    arguments = ("--local", "--listen", "127.0.0.1:0", "--key-file", key_path)
+    with start_program("curlew-server", *arguments, stdout=subprocess.PIPE) as process:
+        # The open returns once the server has opened the other end.
+        with key_path.open("wb", buffering=0) as key_file:
+            process.send_signal(signal_number)
+            if signal_number == signal.SIGTERM:
+                assert process.wait(60) == 0
+                return
+            key_file.write(KEY_FILE_TEXT.encode())
+        assert process.stdout is not None
+        assert process.stdout.readline().startswith("listening on")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import select
 import shutil
 import signal
@@ -15,6 +16,7 @@ from typing import Any
 
 import pytest
 from curlew_daemon import Host
+from namespaces import requires_mount_namespace, wrap_in_mounts
 from nts_servers import CertificateAuthority, NtsServer, start_nts_servers
 from programs import build_command, find_free_port, run_program, start_program, wait_until
 
@@ -117,6 +119,52 @@ def test_restart_and_reload_need_no_key_establishment(
         with host.start_daemon():
             wait_for_cause(host, "invalid certificate")
             assert get_reply_counts(host, "measured") == [0]
+
+
+def test_root_that_is_reissued_for_a_later_period_silences_no_server(
+    tmp_path: Path, authority: CertificateAuthority, directives: list[str]
+) -> None:
+    authority.reissue_root((1, 200))
+    authority.reissue_root((2, 3650))
+    with start_nts_servers(directives) as servers:
+        host = configure_host(tmp_path, servers)
+        with host.start_daemon():
+            wait_for_replies(host, count=3)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_keys_do_not_return_with_earlier_trusted_certificates(
+    tmp_path: Path, authority: CertificateAuthority, directives: list[str], is_restarted: bool
+) -> None:
+    text = authority.path.read_text()
+    with start_nts_servers(directives) as (server,), contextlib.ExitStack() as stack:
+        host = configure_host(tmp_path, [server])
+        daemon = stack.enter_context(host.start_daemon())
+        for reload_count, comment in enumerate(["changed\n", ""], 1):
+            wait_for_replies(host, count=3)
+            authority.path.write_text(comment + text)
+            if is_restarted:
+                daemon.terminate()
+                daemon.wait()
+                daemon = stack.enter_context(host.start_daemon())
+                host.wait_for_status(process_id=daemon.pid)
+            else:
+                daemon.send_signal(signal.SIGHUP)
+                host.wait_for_status(reload_count=reload_count)
+        wait_for_replies(host, count=3)
+        assert server.get_handshake_count() == 3
+
+
+@requires_mount_namespace
+def test_stalled_lookup_of_a_redirect_times_out(tmp_path: Path, directives: list[str]) -> None:
+    os.mkfifo(tmp_path / "hosts")
+    (tmp_path / "nsswitch.conf").write_text("hosts: files\n")
+    mounts = {tmp_path / name: Path("/etc") / name for name in ("hosts", "nsswitch.conf")}
+    with start_nts_servers([*directives, "ntsntpserver time.invalid"]) as servers:
+        host = configure_host(tmp_path, servers)
+        command = build_command("curlewd", "--config", host.config_path)
+        with start_program(*wrap_in_mounts(mounts, command)):
+            wait_for_cause(host, "cannot resolve time.invalid: timed out")
 
 
 def test_each_faulty_server_is_silent_with_its_cause(

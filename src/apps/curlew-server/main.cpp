@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
+#include <tuple>
 #include <utility>
 
 #include "apps/curlew-server/server_metrics.h"
@@ -185,6 +187,11 @@ void define_program(Command& program) {
 }  // namespace curlew
 
 int main(int argc, char** argv) {
+  // Until the server runs, a reload waits and a stop does not, because reading the keys can stall.
+  std::ignore = curlew::block_signals({SIGUSR1, SIGHUP});
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    std::signal(signal_number, [](int) { std::_Exit(curlew::kExitSuccess); });
+  }
   return curlew::run_program("curlew-server", "Serves the system clock over NTPv4.", argc, argv,
                              curlew::define_program);
 }

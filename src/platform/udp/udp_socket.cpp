@@ -59,6 +59,10 @@ int UdpSocket::get_receive_buffer_size() const {
   return static_cast<int>(read_memory_statistic(get_descriptor(), SK_MEMINFO_RCVBUF));
 }
 
+int UdpSocket::get_send_buffer_size() const {
+  return static_cast<int>(read_memory_statistic(get_descriptor(), SK_MEMINFO_SNDBUF));
+}
+
 std::uint32_t UdpSocket::get_drop_count() const {
   return read_memory_statistic(get_descriptor(), SK_MEMINFO_DROPS);
 }
@@ -100,6 +104,10 @@ Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& opt
   if (options.receive_buffer_size > 0 &&
       !result.set_option(SOL_SOCKET, SO_RCVBUFFORCE, options.receive_buffer_size)) {
     result.set_option(SOL_SOCKET, SO_RCVBUF, options.receive_buffer_size);
+  }
+  if (options.send_buffer_size > 0 &&
+      !result.set_option(SOL_SOCKET, SO_SNDBUFFORCE, options.send_buffer_size)) {
+    result.set_option(SOL_SOCKET, SO_SNDBUF, options.send_buffer_size);
   }
   return result;
 }

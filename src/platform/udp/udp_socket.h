@@ -19,6 +19,8 @@ struct UdpSocketOptions {
   bool use_hardware_timestamps = false;
   /// Zero keeps the system default. Without CAP_NET_ADMIN, net.core.rmem_max is the limit.
   int receive_buffer_size = 0;
+  /// The same, with net.core.wmem_max.
+  int send_buffer_size = 0;
   /// Saves the kernel the choice of an IPv4 identification for each datagram.
   bool forbid_fragmentation = false;
   /// The differentiated services code point (RFC 2474) of sent datagrams; at most kMaxDscp.
@@ -47,6 +49,7 @@ class UdpSocket {
 
   /// Returns the kernel's limit on the memory of queued datagrams, in bytes.
   [[nodiscard]] int get_receive_buffer_size() const;
+  [[nodiscard]] int get_send_buffer_size() const;
 
   /// Returns how many datagrams the kernel dropped, usually for lack of buffer space.
   [[nodiscard]] std::uint32_t get_drop_count() const;

@@ -1,0 +1,56 @@
+// The host sends each request twice, and only the later copy has a transmit timestamp.
+
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+class RequestCopyTest : public HostFixture {
+ protected:
+  struct PendingReply {
+    std::size_t server_index = 0;
+    CounterTicks counter_send = 0;
+    CounterTicks counter_receive = 0;
+    NtpPacket packet;
+  };
+
+  void send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) override {
+    const Duration queue_delay = has_copy ? 180us : 0us;
+    for (const Duration departure : {Duration{}, queue_delay}) {
+      const UnixTime server_time = true_time + departure + 100us;
+      PendingReply reply{server_index, read_counter() + queue_delay.count(),
+                         read_counter() + (departure + 201us).count()};
+      ASSERT_TRUE(is_answered(responder.answer_request(
+          packet, {.receive = server_time, .transmit = server_time}, reply.packet)));
+      pending_replies.push_back(reply);
+    }
+  }
+
+  void handle_probe(const Reading& /*reading*/) override {
+    while (!pending_replies.empty() && pending_replies.front().counter_receive < read_counter()) {
+      const PendingReply reply = pending_replies.front();
+      pending_replies.pop_front();
+      host->handle_packet(reply.server_index, reply.packet.get_bytes(), reply.counter_receive,
+                          read_counter(), reply.counter_send);
+    }
+  }
+
+  bool has_copy = false;
+  ServerResponder responder;
+  std::deque<PendingReply> pending_replies;
+};
+
+TEST_F(RequestCopyTest, BoundFromLateTimestampsIsWithdrawn) {
+  synchronize_host();
+  has_copy = true;
+  // The first exchange with each server precedes its duplicate.
+  expected_error.reset();
+  run_for(3s);
+  expected_error = 0s;
+  unanswered_probe_count = 0;
+  run_for(2min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+}  // namespace
+}  // namespace curlew
