@@ -1,5 +1,9 @@
 #include "bench/live/server_task.h"
 
+#include <sys/wait.h>
+
+#include <algorithm>
+
 #include "bench/process/child_process.h"
 #include "bench/process/scratch_directory.h"
 #include "bench/sim/event_timeline.h"
@@ -11,11 +15,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kListenTimeout = 60s;
+constexpr Duration kProcessCheckInterval = 1s;
 
 class ServerTask final : public ScheduledTask {
  public:
   ServerTask(RunContext& context, ServerEndpoint& endpoint, std::filesystem::path directory)
-      : scenario_(context.plan.scenario),
+      : context_(context),
+        scenario_(context.plan.scenario),
         endpoint_(endpoint),
         directory_(std::move(directory)),
         outages_(scenario_,
@@ -26,9 +32,38 @@ class ServerTask final : public ScheduledTask {
                  }),
         next_time_(context.plan.clock.read_time()) {}
 
-  [[nodiscard]] sim::ScenarioTime get_next_time() const override { return next_time_; }
+  [[nodiscard]] sim::ScenarioTime get_next_time() const override {
+    return std::min(next_time_, check_time_);
+  }
 
   Result<> run_step() override {
+    const bool is_change_due = next_time_ <= check_time_;
+    check_time_ = get_next_time() + kProcessCheckInterval;
+    check_process();
+    return is_change_due ? apply_outages() : Result<>{};
+  }
+
+  void stop_task() override { check_process(); }
+
+ private:
+  /// A server that has exited or was paused does not send the scenario's replies.
+  void check_process() {
+    if (const Result<> result = process_.check_running(); !result) {
+      context_.record_failure(result.error());
+    }
+    const std::optional<pid_t> process_id = process_.get_process_id();
+    siginfo_t change{};
+    if (process_id &&
+        waitid(P_PID, static_cast<id_t>(*process_id), &change, WSTOPPED | WCONTINUED | WNOHANG) ==
+            0 &&
+        change.si_pid != 0) {
+      context_.record_failure(make_failure("the process of server {} was paused",
+                                           scenario_.servers[endpoint_.server_index].name)
+                                  .value());
+    }
+  }
+
+  Result<> apply_outages() {
     const sim::ScenarioTime time = std::max(next_time_, 0ns);
     outages_.seek_time(time);
     next_time_ = outages_.get_next_change_time();
@@ -40,7 +75,6 @@ class ServerTask final : public ScheduledTask {
     return process_.get_process_id() ? Result<>{} : start_server();
   }
 
- private:
   Result<> start_server() {
     const std::filesystem::path scenario_path = directory_ / "scenario.toml";
     CURLEW_RETURN_IF_ERROR(recreate_directory(directory_));
@@ -58,11 +92,13 @@ class ServerTask final : public ScheduledTask {
     return {};
   }
 
+  RunContext& context_;
   const sim::Scenario& scenario_;
   ServerEndpoint& endpoint_;
   std::filesystem::path directory_;
   sim::EventTimeline outages_;
   sim::ScenarioTime next_time_;
+  sim::ScenarioTime check_time_ = sim::kNever;
   ChildProcess process_;
 };
 

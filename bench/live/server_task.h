@@ -40,7 +40,8 @@ class ServerEndpoint {
 };
 
 /// Returns a task that runs the server process of `endpoint` and kills it for each outage that
-/// affects all hosts. Its files go into `directory`. The references must outlive the task.
+/// affects all hosts, and reports any other exit. Its files go into `directory`. The references
+/// must outlive the task.
 [[nodiscard]] std::unique_ptr<ScheduledTask> make_server_task(
     RunContext& context, ServerEndpoint& endpoint, const std::filesystem::path& directory);
 

@@ -32,6 +32,12 @@ void run_tasks(const std::stop_token& stop_token, RunContext& context, const Tas
     const auto [due_time, index] = steps.top();
     const sim::ScenarioTime now = context.plan.clock.read_time();
     if (stop_token.stop_requested() && (due_time >= end_time || !drain_span.contains_time(now))) {
+      if (due_time < end_time && now >= end_time) {
+        context.update_tally([](Tally& tally) {
+          tally.record_invalid_reason(
+              "the bench could not keep up: a part of the scenario had not run at its end");
+        });
+      }
       return;
     }
     if (due_time > now) {

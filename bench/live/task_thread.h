@@ -27,7 +27,7 @@ class ScheduledTask {
 using TaskList = std::vector<std::unique_ptr<ScheduledTask>>;
 
 /// Starts a thread that runs the steps of `tasks` in time order. A stop request destroys the
-/// tasks; after the scenario's end, their overdue steps run first.
+/// tasks; after the scenario's end, their overdue steps run first, or the run is invalid.
 [[nodiscard]] std::jthread start_task_thread(RunContext& context, TaskList tasks);
 
 }  // namespace curlew

@@ -1,0 +1,68 @@
+"""The verdict of a live run whose bench, servers or store fail."""
+
+import contextlib
+import os
+import signal
+import sqlite3
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from live_bench import (
+    HOST_COUNT,
+    SERVER_COUNT,
+    read_score,
+    start_live_bench,
+    wait_for_children,
+    write_scenario,
+)
+from programs import wait_until
+from recorded_runs import read_sqlite_batches, record_run
+
+
+def wait_for_scored_period(bench: subprocess.Popen[str], directory: Path) -> None:
+    """The first batch after the header follows the warmup by 5 s."""
+    wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
+    wait_until(lambda: len(read_sqlite_batches(directory / "curlew-results.db")) > 1, "a batch")
+
+
+# The pause ends after the overdue steps are abandoned, or leaves fewer than 100 of them late.
+@pytest.mark.parametrize("pause_seconds", [16, 8])
+def test_paused_bench_is_invalid(tmp_path: Path, pause_seconds: int) -> None:
+    with start_live_bench(write_scenario(tmp_path, 14)) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        bench.send_signal(signal.SIGSTOP)
+        time.sleep(pause_seconds)
+        bench.send_signal(signal.SIGCONT)
+        score = read_score(bench, expected_exit_code=1)
+    assert score["verdict"] == "invalid"
+    assert any("could not keep up" in reason for reason in score["invalid_reasons"])
+    assert any("packets" not in reason for reason in score["invalid_reasons"])
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "expected_reason"),
+    [(signal.SIGKILL, "terminated by signal 9"), (signal.SIGSTOP, "was paused")],
+)
+def test_failed_server_makes_the_run_invalid(
+    tmp_path: Path, signal_number: int, expected_reason: str
+) -> None:
+    with start_live_bench(write_scenario(tmp_path, 14)) as bench:
+        wait_for_scored_period(bench, tmp_path)
+        os.kill(wait_for_children(bench, "curlew-bench-server", SERVER_COUNT)[0], signal_number)
+        score = read_score(bench, expected_exit_code=1)
+    assert score["verdict"] == "invalid"
+    assert score["metrics"]["process_failure_count"] == 1
+    assert any(expected_reason in reason for reason in score["invalid_reasons"])
+
+
+def test_store_that_is_locked_at_the_start_does_not_stall_the_run(tmp_path: Path) -> None:
+    record_run(tmp_path, "earlier")
+    database = sqlite3.connect(tmp_path / "curlew-results.db", isolation_level=None)
+    database.execute("BEGIN IMMEDIATE")
+    with start_live_bench(write_scenario(tmp_path, 14)) as bench:
+        with contextlib.closing(database):
+            wait_for_children(bench, "curlew-bench-daemon", HOST_COUNT)
+        score = read_score(bench, expected_exit_code=0)
+    assert score["probe_count"] == 14 * HOST_COUNT
