@@ -18,8 +18,8 @@ mkdir -p "$output_directory"
 results=$output_directory/results.db
 
 exit_code=0
-build/bin/curlew-bench live scenarios/demo.toml --hosts "$host_count" --results "$results" \
-  --outbox-dir "$output_directory" || exit_code=$?
+build/bin/curlew-bench live scenarios/demo.toml --hosts "$host_count" --results "$results" ||
+  exit_code=$?
 # Exit code 1 means that a promise broke, which the report shows.
 ((exit_code > 1)) ||
   build/bin/curlew-bench report --results "$results" --output "$output_directory/report.html"

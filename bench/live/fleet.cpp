@@ -29,7 +29,9 @@ Result<std::unique_ptr<Fleet>> Fleet::create_fleet(RunPlan plan,
   }
   CURLEW_ASSIGN_OR_RETURN(auto disk, ScratchDirectory::create_directory(temporary_directory));
   CURLEW_ASSIGN_OR_RETURN(auto memory, ScratchDirectory::create_directory("/dev/shm"));
-  CURLEW_ASSIGN_OR_RETURN(auto recorder, open_run_recorder(recorder_options, plan.description));
+  RecorderOptions options = recorder_options;
+  options.open_timeout = kShortOpenTimeout;  // The run's clock has started.
+  CURLEW_ASSIGN_OR_RETURN(auto recorder, open_run_recorder(options, plan.description));
   return std::unique_ptr<Fleet>(
       new Fleet(std::move(plan), std::move(recorder), std::move(disk), std::move(memory)));
 }

@@ -43,6 +43,16 @@ Result<> BatchSender::wait_until_acknowledged(Duration timeout) {
   state_changed_.wait_for(lock, timeout, [this] {
     return queue_.empty() || (last_error_ && last_error_->kind == ErrorKind::kBadInput);
   });
+  return get_outcome();
+}
+
+Result<> BatchSender::wait_for_attempt(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  state_changed_.wait_for(lock, timeout, [this] { return queue_.empty() || last_error_; });
+  return get_outcome();
+}
+
+Result<> BatchSender::get_outcome() const {
   if (queue_.empty()) {
     return {};
   }
@@ -52,10 +62,7 @@ Result<> BatchSender::wait_until_acknowledged(Duration timeout) {
   return make_failure("{}: a commit is still in progress", location_.get_name());
 }
 
-std::deque<Batch> BatchSender::stop_sending() {
-  thread_ = {};
-  return std::exchange(queue_, {});
-}
+void BatchSender::stop_sending() { thread_ = {}; }
 
 void BatchSender::send_batches(const std::stop_token& stop_token) {
   std::optional<ResultStore> store;
@@ -79,6 +86,7 @@ void BatchSender::send_batches(const std::stop_token& stop_token) {
     lock.lock();
     if (outcome) {
       queue_.pop_front();
+      ++acknowledged_count_;
       last_error_.reset();
     } else {
       last_error_ = outcome.error();

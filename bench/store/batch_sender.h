@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -27,10 +28,17 @@ class BatchSender {
   /// expires, or at once if it is an input error.
   [[nodiscard]] Result<> wait_until_acknowledged(Duration timeout);
 
-  /// Ends the thread, and returns the batches that are not acknowledged.
-  std::deque<Batch> stop_sending();
+  /// Like wait_until_acknowledged(), but returns any error at once.
+  [[nodiscard]] Result<> wait_for_attempt(Duration timeout);
+
+  /// Ends the thread.
+  void stop_sending();
+
+  [[nodiscard]] std::uint32_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
+  /// The caller holds `mutex_`.
+  Result<> get_outcome() const;
   void send_batches(const std::stop_token& stop_token);
   void log_new_failure(const Error& error) const;
   Result<> send_batch(const Batch& batch, std::optional<ResultStore>& store,
@@ -42,6 +50,7 @@ class BatchSender {
   std::condition_variable_any state_changed_;
   std::deque<Batch> queue_;
   std::optional<Error> last_error_;
+  std::atomic<std::uint32_t> acknowledged_count_ = 0;
   std::jthread thread_;  // Last, so that it ends before the other members.
 };
 

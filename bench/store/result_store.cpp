@@ -80,7 +80,8 @@ Result<> ResultStore::prepare_schema(StoreAccess access) {
       return {};
     }
   } else if (access == StoreAccess::kRead) {
-    return make_input_error("{}: no run is recorded", name_);
+    has_tables_ = false;
+    return {};
   } else {
     for (const char* statement : kCreateTables) {
       CURLEW_RETURN_IF_ERROR(execute_statement(statement));
@@ -121,6 +122,9 @@ Result<Batch> ResultStore::read_batch(const BatchKey& key) {
 }
 
 Result<std::vector<std::string>> ResultStore::list_run_ids() {
+  if (!has_tables_) {
+    return {};
+  }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
                           execute_statement("SELECT DISTINCT run_id FROM curlew_batches"));
   std::vector<std::string> run_ids;
@@ -132,6 +136,9 @@ Result<std::vector<std::string>> ResultStore::list_run_ids() {
 }
 
 Result<std::vector<BatchKey>> ResultStore::list_batch_keys(const std::string& run_id) {
+  if (!has_tables_) {
+    return {};
+  }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
                           execute_statement("SELECT shard, sequence FROM curlew_batches"
                                             " WHERE run_id = $1 ORDER BY shard, sequence",

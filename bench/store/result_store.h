@@ -15,7 +15,7 @@ namespace curlew {
 /// messages start with the location's name; after an error, open the store again.
 class ResultStore {
  public:
-  /// StoreAccess::kWrite creates the tables if they are absent.
+  /// StoreAccess::kWrite creates the tables if they are absent. A reader then finds no run.
   [[nodiscard]] static Result<ResultStore> open_store(const StoreLocation& location,
                                                       StoreAccess access,
                                                       const std::stop_token& stop_token = {});
@@ -46,6 +46,7 @@ class ResultStore {
 
   std::string name_;
   std::unique_ptr<SqlConnection> connection_;
+  bool has_tables_ = true;
 };
 
 }  // namespace curlew

@@ -1,6 +1,7 @@
 #include "bench/store/run_recorder.h"
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cctype>
@@ -18,9 +19,6 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxRunIdLength = 100;
-
-/// Long enough for a reachable server to refuse a login, and short enough not to delay a run.
-constexpr Duration kRemoteOpenTimeout = std::chrono::seconds{2};
 
 /// An fsync can take seconds on a loaded disk.
 constexpr Duration kLocalCommitTimeout = std::chrono::seconds{30};
@@ -41,40 +39,60 @@ Result<> check_run_id(const std::string& run_id) {
   return {};
 }
 
-/// The outbox is a SQLite store of its own. It receives every batch for a remote store. A SQLite
-/// store is on a local disk already, so there the outbox gets only what is left at the end.
+bool is_input_error(const Result<>& outcome) {
+  return !outcome && outcome.error().kind == ErrorKind::kBadInput;
+}
+
+std::filesystem::path select_outbox_directory(const RecorderOptions& options,
+                                              const StoreLocation& location) {
+  if (options.retained_outbox_directory) {
+    return *options.retained_outbox_directory;
+  }
+  if (location.is_remote() || access(options.outbox_directory.c_str(), W_OK) == 0) {
+    return options.outbox_directory;
+  }
+  return std::filesystem::path(location.get_name()).parent_path();
+}
+
+/// The outbox is a SQLite store of its own. It receives each batch at once, so no way of ending the
+/// process has to write it.
 class ShardRecorder final : public RunRecorder {
  public:
   ShardRecorder(const StoreLocation& location, BatchKey first_key, std::size_t shard_count,
-                std::filesystem::path outbox_path)
+                std::filesystem::path outbox_path, bool is_outbox_retained)
       : location_(location),
         next_key_(std::move(first_key)),
         shard_count_(shard_count),
         outbox_path_(std::move(outbox_path)),
-        store_sender_(location, log_acknowledgement) {}
+        is_outbox_retained_(is_outbox_retained),
+        store_sender_(location, log_acknowledgement),
+        outbox_sender_(std::in_place, StoreLocation(outbox_path_), [this](const Batch& batch) {
+          if (is_outbox_retained_) {
+            store_sender_.enqueue_batch(batch);
+          }
+        }) {}
 
   ~ShardRecorder() override {
-    if (!is_recording_) {
-      return;
-    }
-    if (stop_recording(kInterruptionTimeout) == 0) {
-      remove_outbox();
-    } else {
-      keep_outbox();
+    if (is_recording_) {
+      close_outbox(stop_recording(kInterruptionTimeout) > 0);
     }
   }
 
-  Result<> start_recording(const RunDescription& run) {
+  Result<> start_recording(const RunDescription& run, Duration timeout) {
+    const auto deadline = SteadyClock::now() + timeout;
     const Batch header = make_next_batch(encode_shard_header({read_system_clock(), run}));
-    if (location_.is_remote()) {
-      // This fails if an earlier run left an outbox under the same name, which is then kept.
-      open_outbox().enqueue_batch(header);
-      CURLEW_RETURN_IF_ERROR(outbox_sender_->wait_until_acknowledged(kLocalCommitTimeout));
+    outbox_sender_->enqueue_batch(header);
+    // This fails if an earlier run left an outbox under the same name, which is then kept.
+    if (Result<> outcome = outbox_sender_->wait_for_attempt(timeout); is_input_error(outcome)) {
+      return outcome;
     }
-    store_sender_.enqueue_batch(header);
-    Result<> outcome = store_sender_.wait_until_acknowledged(
-        location_.is_remote() ? kRemoteOpenTimeout : kLocalCommitTimeout);
-    if (!outcome && outcome.error().kind == ErrorKind::kBadInput) {
+    if (!is_outbox_retained_) {
+      store_sender_.enqueue_batch(header);
+    }
+    const Duration remaining_time = deadline - SteadyClock::now();
+    Result<> outcome = store_sender_.wait_for_attempt(
+        location_.is_remote() ? std::min(remaining_time, kShortOpenTimeout) : remaining_time);
+    if (is_input_error(outcome)) {
       remove_outbox();
       return outcome;
     }
@@ -102,11 +120,7 @@ class ShardRecorder final : public RunRecorder {
     while (!run && wait_before_retry(deadline)) {
       run = read_back_run(delivery);
     }
-    if (run && unacknowledged_count == 0 && run->score.storage.lost_batches.empty()) {
-      remove_outbox();
-    } else if (outbox_sender_) {
-      keep_outbox();
-    }
+    close_outbox(!run || unacknowledged_count > 0 || !run->score.storage.lost_batches.empty());
     if (!run) {
       return make_failure("run {} cannot be scored: {}", get_run_id(), run.error().message);
     }
@@ -132,33 +146,36 @@ class ShardRecorder final : public RunRecorder {
   void enqueue_payload(Bytes payload, bool is_last) {
     const std::scoped_lock lock(mutex_);
     Batch batch = make_next_batch(std::move(payload), is_last);
-    if (outbox_sender_) {
-      outbox_sender_->enqueue_batch(batch);
+    if (!is_outbox_retained_) {
+      store_sender_.enqueue_batch(batch);
     }
-    store_sender_.enqueue_batch(std::move(batch));
+    outbox_sender_->enqueue_batch(std::move(batch));
   }
 
   /// Returns the number of batches that the store has not acknowledged after `timeout`.
   std::uint32_t stop_recording(Duration timeout) {
     is_recording_ = false;
-    const Result<> outcome = store_sender_.wait_until_acknowledged(timeout);
-    std::deque<Batch> batches = store_sender_.stop_sending();
-    if (!batches.empty()) {
-      print_log_line(fmt::format("{} not acknowledged: {}",
-                                 format_count(std::ssize(batches), "batch", "es"),
-                                 outcome.error().message));
+    const auto deadline = SteadyClock::now() + timeout;
+    const Result<> outbox_outcome =
+        is_outbox_retained_ ? outbox_sender_->wait_until_acknowledged(timeout) : Result<>{};
+    const Result<> store_outcome =
+        store_sender_.wait_until_acknowledged(deadline - SteadyClock::now());
+    store_sender_.stop_sending();
+    const std::uint32_t count = next_key_.sequence - store_sender_.get_acknowledged_count();
+    if (count > 0) {
+      print_log_line(fmt::format("{} not acknowledged: {}", format_count(count, "batch", "es"),
+                                 (store_outcome ? outbox_outcome : store_outcome).error().message));
     }
-    if (!location_.is_remote()) {
-      for (Batch& batch : batches) {
-        open_outbox().enqueue_batch(std::move(batch));
-      }
-    }
-    return static_cast<std::uint32_t>(batches.size());
+    return count;
   }
 
-  BatchSender& open_outbox() {
-    return outbox_sender_ ? *outbox_sender_
-                          : outbox_sender_.emplace(StoreLocation(outbox_path_), nullptr);
+  void close_outbox(bool is_delivery_needed) {
+    if (is_delivery_needed) {
+      keep_outbox();
+    } else if (!is_outbox_retained_) {
+      remove_outbox();
+    }
+    outbox_sender_.reset();
   }
 
   /// Waits until the outbox is durable, and logs how to deliver it.
@@ -169,12 +186,12 @@ class ShardRecorder final : public RunRecorder {
     }
     print_log_line(fmt::format("kept the outbox {}; send it with `curlew-bench results deliver`",
                                outbox_path_.string()));
-    outbox_sender_.reset();
   }
 
   void remove_outbox() {
-    if (outbox_sender_) {
-      outbox_sender_.reset();
+    outbox_sender_->stop_sending();
+    // A file that has not accepted the header may be another run's.
+    if (outbox_sender_->get_acknowledged_count() > 0) {
       std::error_code ignored_error;
       std::filesystem::remove(outbox_path_, ignored_error);
     }
@@ -195,6 +212,7 @@ class ShardRecorder final : public RunRecorder {
   BatchKey next_key_;
   std::size_t shard_count_;
   std::filesystem::path outbox_path_;
+  bool is_outbox_retained_;
   SteadyClock::time_point start_time_ = SteadyClock::now();
   std::mutex mutex_;
   BatchSender store_sender_;
@@ -217,9 +235,10 @@ Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& op
   }
   auto recorder = std::make_unique<ShardRecorder>(
       location, BatchKey{.run_id = run_id, .shard_index = options.shard_index}, shard_count,
-      options.outbox_directory /
-          fmt::format("curlew-outbox-{}-{}.db", run_id, options.shard_index));
-  CURLEW_RETURN_IF_ERROR(recorder->start_recording(run));
+      select_outbox_directory(options, location) /
+          fmt::format("curlew-outbox-{}-{}.db", run_id, options.shard_index),
+      options.retained_outbox_directory.has_value());
+  CURLEW_RETURN_IF_ERROR(recorder->start_recording(run, options.open_timeout));
   return recorder;
 }
 

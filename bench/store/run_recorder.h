@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,9 @@ inline constexpr std::string_view kDefaultResultsLocation = "curlew-results.db";
 /// Several times the duration of a PostgreSQL failover.
 inline constexpr Duration kDefaultFinishTimeout = std::chrono::minutes{2};
 
+/// Long enough for a reachable server to refuse a login, and short enough not to delay a live run.
+inline constexpr Duration kShortOpenTimeout = std::chrono::seconds{2};
+
 struct RecorderOptions {
   /// The path of a SQLite file, or a postgresql:// URL.
   std::string results_location{kDefaultResultsLocation};
@@ -25,6 +29,11 @@ struct RecorderOptions {
   std::uint32_t shard_index = 0;
   /// Holds batches until the store acknowledges them. It must outlast a crash of the bench.
   std::filesystem::path outbox_directory = ".";
+  /// Replaces `outbox_directory`. An outbox here is a second copy: it gets each batch before the
+  /// store does, and is never deleted.
+  std::optional<std::filesystem::path> retained_outbox_directory;
+  /// Limits the wait for the outbox or the store to refuse the run. An fsync can take seconds.
+  Duration open_timeout = std::chrono::seconds{30};
 };
 
 /// Records one shard of a run as a sequence of batches. Destroying it before finish_run() delivers
@@ -45,7 +54,7 @@ class RunRecorder {
 };
 
 /// Fails on a malformed location, an unusable SQLite file or a run id and shard that are already
-/// recorded. An unreachable PostgreSQL server is no error: batches wait in the outbox.
+/// recorded. An unreachable or locked store is no error: batches wait in the outbox.
 [[nodiscard]] Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& options,
                                                                      const RunDescription& run);
 

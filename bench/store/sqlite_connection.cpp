@@ -6,6 +6,8 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <optional>
+
 namespace curlew {
 namespace {
 
@@ -35,6 +37,32 @@ void bind_parameter(SQLite::Statement& query, int index, const SqlParameter& par
   }
 }
 
+/// Returns the URI under which SQLite reads `path` without creating a file beside it.
+std::optional<std::string> format_read_only_uri(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path real_path = std::filesystem::canonical(path, error);
+  const auto has_file = [&](const char* suffix) {
+    return access((real_path.string() + suffix).c_str(), F_OK) == 0;
+  };
+  // A reader that cannot write the database could not remove the files that it creates.
+  const bool is_writable =
+      access(real_path.c_str(), W_OK) == 0 && access(real_path.parent_path().c_str(), W_OK) == 0;
+  if (error || is_writable || (has_file("-wal") && has_file("-shm"))) {
+    return std::nullopt;
+  }
+  std::string uri = "file:";
+  for (const unsigned char character : real_path.string()) {
+    uri += fmt::format("%{:02X}", character);
+  }
+  // A writer would have both files. "immutable" would ignore the commits in a log.
+  return uri + (has_file("-wal") ? "?vfs=unix-none" : "?immutable=1");
+}
+
+std::filesystem::file_time_type read_modification_time(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  return std::filesystem::last_write_time(path, ignored_error);
+}
+
 class SqliteConnection final : public SqlConnection {
  public:
   // The "./" prefix makes ":memory:" and "file:..." ordinary file names. A reader also asks for
@@ -52,8 +80,30 @@ class SqliteConnection final : public SqlConnection {
     }
   }
 
+  /// The exclusive mode keeps the log's index in memory.
+  SqliteConnection(const std::filesystem::path& path, const std::string& read_only_uri)
+      : unlocked_path_(path),
+        modification_time_(read_modification_time(path)),
+        database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
+    database_.exec("PRAGMA locking_mode = EXCLUSIVE");
+  }
+
   Result<std::vector<SqlRow>> execute_statement(
       const char* statement, std::initializer_list<SqlParameter> parameters) override {
+    Result<std::vector<SqlRow>> rows = run_query(statement, parameters);
+    if (unlocked_path_ && read_modification_time(*unlocked_path_) != modification_time_) {
+      return make_failure("another process wrote the file while it was read; try again");
+    }
+    return rows;
+  }
+
+  const char* get_table_lookup_statement() const override {
+    return "SELECT 1 FROM sqlite_schema WHERE name = $1";
+  }
+
+ private:
+  Result<std::vector<SqlRow>> run_query(const char* statement,
+                                        std::initializer_list<SqlParameter> parameters) {
     try {
       SQLite::Statement query(database_, statement);
       for (int index = 0; const SqlParameter& parameter : parameters) {
@@ -73,11 +123,9 @@ class SqliteConnection final : public SqlConnection {
     }
   }
 
-  const char* get_table_lookup_statement() const override {
-    return "SELECT 1 FROM sqlite_schema WHERE name = $1";
-  }
-
- private:
+  /// Set if the connection takes no lock, so that a writer can change the file during a query.
+  std::optional<std::filesystem::path> unlocked_path_;
+  std::filesystem::file_time_type modification_time_;
   SQLite::Database database_;
 };
 
@@ -97,6 +145,9 @@ Result<std::unique_ptr<SqlConnection>> connect_to_sqlite(const std::filesystem::
     }
   }
   try {
+    if (const auto uri = access == StoreAccess::kRead ? format_read_only_uri(path) : std::nullopt) {
+      return std::make_unique<SqliteConnection>(path, *uri);
+    }
     return std::make_unique<SqliteConnection>(path, access);
   } catch (const SQLite::Exception& exception) {
     return convert_exception(exception);

@@ -10,6 +10,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <span>
 #include <type_traits>
 
 #include "common/duration_text.h"
@@ -84,6 +85,29 @@ Result<int> parse_and_run(CLI::App& app, const ProgramState& state, int argc,
   } catch (const std::exception& error) {
     return make_failure("{}", error.what());
   }
+}
+
+/// An error can quote an argument, and a misplaced argument can be a URL with a password.
+std::string hide_passwords(std::string message, int argc, const char* const* argv) {
+  constexpr std::string_view kPlaceholder = "***";
+  for (const std::string_view argument : std::span(argv, static_cast<std::size_t>(argc))) {
+    const std::size_t scheme_end = argument.find("://");
+    const bool has_password =
+        argument.find("password=") != std::string_view::npos ||
+        (scheme_end != std::string_view::npos &&
+         argument.substr(0, argument.rfind('@') + 1).find(':', scheme_end + 1) !=
+             std::string_view::npos);
+    if (!has_password) {
+      continue;
+    }
+    const std::string_view secret = argument.substr(
+        scheme_end == std::string_view::npos ? argument.find("password=") : scheme_end + 3);
+    for (std::size_t index = message.find(secret); index != std::string::npos;
+         index = message.find(secret, index + kPlaceholder.size())) {
+      message.replace(index, secret.size(), kPlaceholder);
+    }
+  }
+  return message;
 }
 
 }  // namespace
@@ -207,7 +231,7 @@ int run_program(const std::string& name, const std::string& description, int arg
   if (exit_code) {
     return *exit_code;
   }
-  std::cerr << name << ": " << exit_code.error().message << '\n';
+  std::cerr << name << ": " << hide_passwords(exit_code.error().message, argc, argv) << '\n';
   return exit_code.error().kind == ErrorKind::kBadInput ? kExitBadInput : kExitFailure;
 }
 

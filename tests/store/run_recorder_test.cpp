@@ -158,7 +158,8 @@ TEST_F(RunRecorderTest, BatchesForALockedStoreGoToTheOutboxAndAreDeliveredOnce) 
 
   const StoreLocation outbox(directory.get_path() / "curlew-outbox-run-0.db");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_EQ(deliver_outbox(outbox, location, kDefaultFinishTimeout).value(), kTallyCount + 1);
+    EXPECT_EQ(deliver_outbox(outbox, location, kDefaultFinishTimeout).value().batch_count,
+              kTallyCount + 2);
     expect_complete_score(read_score());
   }
 }

@@ -2,6 +2,7 @@
 
 #include "bench/apps/curlew-bench/commands.h"
 #include "bench/apps/curlew-bench/run_selection.h"
+#include "bench/console/progress_display.h"
 #include "bench/report/csv_export.h"
 #include "bench/score/score_format.h"
 #include "bench/store/outbox_delivery.h"
@@ -66,15 +67,29 @@ Result<int> deliver_outboxes(const ResultsOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const StoreLocation target,
                           StoreLocation::parse_location(options.results_location));
   std::int64_t total_count = 0;
+  std::int64_t error_count = 0;
   for (const std::filesystem::path& path : options.outbox_paths) {
-    CURLEW_ASSIGN_OR_RETURN(const std::int64_t batch_count,
+    if (path.native().find("://") != std::string::npos) {
+      return make_input_error("deliver reads SQLite files, got the URL {}", path.native());
+    }
+  }
+  for (const std::filesystem::path& path : options.outbox_paths) {
+    CURLEW_ASSIGN_OR_RETURN(const DeliveryReport report,
                             deliver_outbox(StoreLocation(path), target, options.delivery_timeout));
-    total_count += batch_count;
+    total_count += report.batch_count;
+    error_count += std::ssize(report.errors);
+    for (const Error& error : report.errors) {
+      print_log_line("not delivered: " + error.message);
+    }
   }
   if (options.use_json) {
     fmt::print("{{\"batch_count\": {}}}\n", total_count);
   } else {
     fmt::print("{} acknowledged {}\n", target.get_name(), format_count(total_count, "batch", "es"));
+  }
+  if (error_count > 0) {
+    return make_input_error("the delivery is incomplete: see the {} above",
+                            format_count(error_count, "error"));
   }
   return kExitSuccess;
 }

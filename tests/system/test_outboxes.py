@@ -1,0 +1,183 @@
+"""Outboxes, `results deliver`, and the backup and restore of a SQLite store."""
+
+import contextlib
+import os
+import shutil
+import signal
+import sqlite3
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from namespaces import requires_mount_namespace, wrap_in_mounts
+from programs import SOURCE_DIRECTORY, build_command, run_program, start_program, wait_until
+from recorded_runs import (
+    BatchRow,
+    parse_acknowledgements,
+    read_sqlite_batches,
+    record_run,
+    run_bench,
+    start_recording,
+)
+
+SIMULATE = ("simulate", SOURCE_DIRECTORY / "scenarios" / "cold-start.toml", "--hosts", 3)
+
+
+@contextlib.contextmanager
+def execute_sql(path: Path, statement: str) -> Iterator[None]:
+    """A transaction that `statement` begins stays open until the context exits."""
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None, timeout=60)) as database:
+        database.execute(statement)
+        yield
+
+
+def has_last_batch(path: Path) -> bool:
+    with (
+        contextlib.closing(sqlite3.connect(path, timeout=60)) as database,
+        contextlib.suppress(sqlite3.OperationalError),  # The table may not exist yet.
+    ):
+        return any(database.execute("SELECT 1 FROM curlew_batches WHERE is_last = 1"))
+    return False
+
+
+def record_store(directory: Path, run_id: str, name: str) -> set[BatchRow]:
+    record_run(directory, run_id, "--results", name)
+    return read_sqlite_batches(directory / name)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_run_that_ends_in_its_wait_for_a_locked_store_is_delivered(
+    tmp_path: Path, signal_number: int
+) -> None:
+    record_run(tmp_path, "earlier")
+    with (
+        execute_sql(tmp_path / "curlew-results.db", "BEGIN IMMEDIATE"),
+        start_program("curlew-bench", *SIMULATE, cwd=tmp_path) as bench,
+    ):
+        wait_until(
+            lambda: any(map(has_last_batch, tmp_path.glob("curlew-outbox-*.db"))), "the outbox"
+        )
+        bench.send_signal(signal_number)
+        assert bench.wait(timeout=60) == -signal_number
+    run_bench(tmp_path, "results", "deliver", *tmp_path.glob("curlew-outbox-*.db"))
+    assert "cold-start" in run_bench(tmp_path, "results", "show")
+
+
+def test_empty_outbox_is_no_error(tmp_path: Path) -> None:
+    batches = record_store(tmp_path, "run", "later.db")
+    (tmp_path / "empty.db").touch()
+    run_bench(tmp_path, "results", "deliver", "empty.db", "later.db")
+    assert read_sqlite_batches(tmp_path / "curlew-results.db") == batches
+
+
+def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Path) -> None:
+    expected_batches = record_store(tmp_path, "reused", "curlew-results.db")
+    record_store(tmp_path, "reused", "source.db")
+    with execute_sql(
+        tmp_path / "curlew-results.db", "DELETE FROM curlew_batches WHERE sequence > 9"
+    ):
+        expected_batches = {row for row in expected_batches if int(row[2]) <= 9}
+    source_batches = record_store(tmp_path, "second", "source.db")
+    with execute_sql(
+        tmp_path / "source.db", "UPDATE curlew_batches SET payload = x'00' WHERE sequence = 3"
+    ):
+        expected_batches |= {row for row in source_batches if row[0] == "second" and row[2] != "3"}
+    expected_batches |= record_store(tmp_path, "third", "last.db")
+
+    names = ("absent.db", "second.log", "source.db", "last.db")
+    errors = run_bench(tmp_path, "results", "deliver", *names, exit_code=2)
+    assert read_sqlite_batches(tmp_path / "curlew-results.db") == expected_batches
+    for text in (
+        "absent.db: cannot read",
+        "second.log: file is not a database",
+        "run reused already has a different batch 0",
+        "batch 3 of shard 0 of run second is damaged",
+    ):
+        assert text in errors
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize("suffixes", [[], ["-wal"], ["-wal", "-shm"]])
+def test_read_only_backup_is_delivered(tmp_path: Path, suffixes: list[str]) -> None:
+    backup_directory = tmp_path / "back?up #1 %20"
+    backup_directory.mkdir()
+    with start_recording(tmp_path, "run") as recording:
+        recording.submit_batches(5)
+        recording.wait_for_acknowledgements()
+        if suffixes:
+            recording.kill_bench()
+        else:
+            recording.finish_run()
+    for suffix in ("", *suffixes):
+        shutil.copy(tmp_path / f"curlew-results.db{suffix}", backup_directory)
+    arguments = ("deliver", backup_directory / "curlew-results.db", "--results", "restored.db")
+    command = build_command("curlew-bench", "results", *arguments)
+    result = run_program(
+        *wrap_in_mounts({backup_directory: backup_directory}, command), cwd=tmp_path
+    )
+    assert result.returncode == 0, result.stderr
+    assert read_sqlite_batches(tmp_path / "restored.db") == recording.get_acknowledgements()
+
+
+@requires_mount_namespace
+def test_read_only_working_directory_needs_no_outbox_option(tmp_path: Path) -> None:
+    directory = tmp_path / "read-only"
+    directory.mkdir()
+    command = build_command("curlew-bench", *SIMULATE, "--results", tmp_path / "results.db")
+    command = ["env", f"--chdir={directory}", *command]
+    result = run_program(*wrap_in_mounts({directory: directory}, command))
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_reader_without_write_permission_leaves_no_file(tmp_path: Path) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        store_path = Path(name) / "results.db"
+        store_path.parent.chmod(0o1777)
+        record_run(tmp_path, "run", "--results", store_path)
+        store_path.chmod(0o644)
+        # The capability gives access to the build directory, and permits no write.
+        capability = ("--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search")
+        command = build_command("curlew-bench", "results", "show", "--results", store_path)
+        result = run_program("/usr/bin/setpriv", "--reuid=nobody", *capability, *command)
+        assert result.returncode == 0, result.stderr
+        assert list(store_path.parent.iterdir()) == [store_path]
+
+
+@pytest.mark.parametrize(
+    "url", ["postgresql://user:private-word@host/runs", "postgres://host?password=private-word"]
+)
+def test_misplaced_url_does_not_reveal_its_password(tmp_path: Path, url: str) -> None:
+    record_run(tmp_path, "run")
+    for arguments in (
+        ["results", "deliver", url],
+        ["--results", url, "results"],
+        ["results", f"--result={url}"],
+        ["results", "show", url],
+        ["report", url],
+    ):
+        assert "private-word" not in run_bench(tmp_path, *arguments, exit_code=2)
+
+
+def test_backup_and_retained_outboxes_restore_a_lost_store(tmp_path: Path) -> None:
+    """Follows "Backup and restore" of bench/docs/results.md."""
+    batches = record_store(tmp_path, "backed-up", "curlew-results.db")
+    run_bench(tmp_path, "results", "deliver", "curlew-results.db", "--results", "backup.db")
+    result = run_program("curlew-bench", *SIMULATE, "--outbox-dir", tmp_path, cwd=tmp_path)
+    result.check_returncode()
+    batches |= parse_acknowledgements(result.stderr)
+
+    (tmp_path / "curlew-results.db").unlink()
+    run_bench(tmp_path, "results", "deliver", "backup.db", *tmp_path.glob("curlew-outbox-*.db"))
+    assert read_sqlite_batches(tmp_path / "curlew-results.db") == batches
+
+
+def test_store_gets_no_batch_before_a_retained_outbox(tmp_path: Path) -> None:
+    with start_recording(tmp_path, "run", "--outbox-dir", tmp_path) as recording:
+        recording.wait_for_acknowledgements()
+        with execute_sql(tmp_path / "curlew-outbox-run-0.db", "BEGIN IMMEDIATE"):
+            recording.submit_batches(3)
+            recording.wait_for_log_text("retrying in the background")
+            assert len(recording.get_acknowledgements()) == 1
+        assert recording.finish_run()["verdict"] == "passed"
