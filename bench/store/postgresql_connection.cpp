@@ -71,8 +71,8 @@ std::vector<SqlRow> read_rows(const PGresult& result) {
 
 class PostgresqlConnection final : public SqlConnection {
  public:
-  PostgresqlConnection(ConnectionHandle connection, std::stop_token stop_token)
-      : connection_(std::move(connection)), stop_token_(std::move(stop_token)) {
+  PostgresqlConnection(ConnectionHandle connection, StoreAccess access, std::stop_token stop_token)
+      : connection_(std::move(connection)), access_(access), stop_token_(std::move(stop_token)) {
     PQsetnonblocking(connection_.get(), 1);
     PQsetNoticeProcessor(
         connection_.get(),
@@ -82,6 +82,24 @@ class PostgresqlConnection final : public SqlConnection {
 
   Result<std::vector<SqlRow>> execute_statement(
       const char* statement, std::initializer_list<SqlParameter> parameters) override {
+    CURLEW_ASSIGN_OR_RETURN(std::vector<SqlRow> rows, run_statement(statement, parameters));
+    if (access_ == StoreAccess::kWrite) {
+      // A session cannot override this setting, and a reload changes it for open sessions too.
+      CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> setting, run_statement("SHOW fsync", {}));
+      if (setting.empty() || setting.front() != SqlRow{"on"}) {
+        return make_input_error("the server has fsync = off, so its commits are not durable");
+      }
+    }
+    return rows;
+  }
+
+  const char* get_table_lookup_statement() const override {
+    return "SELECT 1 WHERE to_regclass($1) IS NOT NULL";
+  }
+
+ private:
+  Result<std::vector<SqlRow>> run_statement(const char* statement,
+                                            std::initializer_list<SqlParameter> parameters) {
     CURLEW_RETURN_IF_ERROR(send_statement(statement, parameters));
     // The rows arrive before the commit. Only the null result, which follows it, ends the
     // statement.
@@ -108,11 +126,6 @@ class PostgresqlConnection final : public SqlConnection {
     return rows;
   }
 
-  const char* get_table_lookup_statement() const override {
-    return "SELECT 1 WHERE to_regclass($1) IS NOT NULL";
-  }
-
- private:
   tl::unexpected<Error> make_connection_failure() const {
     return make_failure("{}", join_lines(PQerrorMessage(connection_.get())));
   }
@@ -165,6 +178,7 @@ class PostgresqlConnection final : public SqlConnection {
 
   std::string warning_;
   ConnectionHandle connection_;
+  StoreAccess access_;
   std::stop_token stop_token_;
 };
 
@@ -183,16 +197,9 @@ Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(const std::string& 
     return tl::unexpected(Error{is_refused ? ErrorKind::kBadInput : ErrorKind::kFailure,
                                 join_lines(PQerrorMessage(handle.get()))});
   }
-  auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), stop_token);
+  auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), access, stop_token);
   CURLEW_RETURN_IF_ERROR(connection->execute_statement(kSessionSettings, {}));
-  if (access == StoreAccess::kWrite) {
-    // Unlike synchronous_commit, a session cannot override this setting.
-    CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                            connection->execute_statement("SHOW fsync", {}));
-    if (rows.empty() || rows.front() != SqlRow{"on"}) {
-      return make_input_error("the server has fsync = off, so its commits are not durable");
-    }
-  } else {
+  if (access == StoreAccess::kRead) {
     CURLEW_RETURN_IF_ERROR(connection->execute_statement(kReadBarrier, {}));
   }
   return connection;

@@ -1,0 +1,7 @@
+# A running bench gets acknowledgements after PostgreSQL's fsync is turned off
+
+Found by the model tester of the operator's tools, with `fsync = off` and a reload during a run. The setting was read
+only when the bench connected, and a reload changes it for open sessions too.
+
+A writer now reads it after each statement, which costs one round trip for each batch.
+`test_open_connection_gets_no_acknowledgement_without_fsync` in `test_postgres_store.py` shows it.
