@@ -1,5 +1,8 @@
 # Fencing Patroni
 
+Rewinds, the election guard and the transfer of candidacy were later replaced by
+[generations](bug-store-stale-quorum.md) and [a copy for each term](bug-store-rewind.md).
+
 ## Problem
 
 The [independent check](independent-check.md) paused the primary's node until a failover, and resumed
@@ -91,7 +94,7 @@ replaced forever. The interrupted rewind was not reproduced again.
 
 ## Remaining stalls
 
-Neither loses a commit, and both end when the paused process resumes or its node restarts.
+Neither loses a commit, and both end when the paused process resumes or its node restarts. The second was [fixed later](bug-store-hung-patroni.md).
 
 - A new primary pauses before it has a standby. No other node is a candidate.
 - Only a primary's Patroni pauses. Its PostgreSQL confirms nothing after the failover, but libpq keeps

@@ -14,8 +14,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from .credentials import create_credentials, derive_password
-from .election_guard import read_cluster_key
-from .etcd_member import RETRY_INTERVAL_SECONDS, EtcdMember, has_etcd_data
+from .data_directory import has_data
+from .etcd_member import RETRY_INTERVAL_SECONDS, EtcdMember
+from .founding import BOOTSTRAP_FILE_NAME
 from .node import (
     CLUSTER_NAME,
     ETCD_PEER,
@@ -25,11 +26,8 @@ from .node import (
     ClusterError,
     Node,
 )
-from .patroni_member import (
-    can_fail_over,
-    start_patroni,
-    write_configuration,
-)
+from .patroni_member import write_configuration
+from .supervisor import Supervisor
 
 CLUSTER_SIZE = 3
 DEFAULT_NODES = "127.0.0.1:15432,127.0.0.1:15436,127.0.0.1:15440"
@@ -89,7 +87,7 @@ def parse_arguments() -> argparse.Namespace:
         help="the node to run",
     )
     parser.add_argument(
-        "--bootstrap", action="store_true", help="with --node-index: this is a new cluster"
+        "--bootstrap", action="store_true", help="the node has no data, and has lost none"
     )
     parser.add_argument("--timeout", type=float, default=120, help="seconds that url waits")
     arguments = parser.parse_args()
@@ -128,26 +126,19 @@ def create_client(arguments: argparse.Namespace) -> Node:
     return client
 
 
-def wait_for_first_exit(processes: list[subprocess.Popen[bytes]]) -> None:
-    while all(process.poll() is None for process in processes):
-        time.sleep(RETRY_INTERVAL_SECONDS)
-
-
 def run_node(arguments: argparse.Namespace) -> NoReturn:
     node = list_nodes(arguments)[arguments.node_index]
     secret = read_secret(arguments.secret_file)
-    node.check_ports_are_free()
+    node.check_ports_are_free(*range(ETCD_PEER + 1))
     node.create_directory()
-    etcd = EtcdMember(node, create_credentials(node, secret))
-    with etcd.join_cluster(arguments.bootstrap) as etcd_process, start_patroni(etcd) as patroni:
-        node.log_message(f"running, with logs in {node.directory}")
-        wait_for_first_exit([etcd_process, patroni])
-    raise ClusterError(f"etcd or Patroni exited; see the logs in {node.directory}")
+    if arguments.bootstrap:
+        node.write_private_file(BOOTSTRAP_FILE_NAME, b"")
+    Supervisor(EtcdMember(node, create_credentials(node, secret))).run_node()
 
 
 def run_all_nodes(arguments: argparse.Namespace) -> NoReturn:
     command = ["setpriv", "--pdeathsig=TERM", *sys.orig_argv]
-    if not any(has_etcd_data(node) for node in list_nodes(arguments)):
+    if not any(has_data(node.data_directory) for node in list_nodes(arguments)):
         command.append("--bootstrap")
         if not arguments.secret_file.exists():
             generate_secret(arguments.secret_file)
@@ -188,7 +179,9 @@ def print_url(arguments: argparse.Namespace) -> None:
             f"{url}&target_session_attrs=primary&connect_timeout=3",
             *("--no-password", "--tuples-only", "--command=SHOW synchronous_standby_names"),
         )
-        if result.stdout.strip() in arguments.nodes and can_fail_over(etcd):
+        standby = result.stdout.strip()
+        roles = etcd.read_roles(list(arguments.nodes.values())) if standby else None
+        if roles and roles.standby == standby:
             print(url)
             return
         if time.monotonic() > deadline:
@@ -202,7 +195,7 @@ def print_status(arguments: argparse.Namespace) -> None:
     client = create_client(arguments)
     credentials = create_credentials(client, secret)
     # patronictl would retry without end.
-    if read_cluster_key(EtcdMember(client, credentials), "leader") is None:
+    if EtcdMember(client, credentials).read_roles(list(arguments.nodes.values())) is None:
         raise ClusterError("etcd has no quorum, or the secret is wrong")
     configuration_path = write_configuration(client, credentials)
     result = client.run_tool("usr/bin/patronictl", "-c", configuration_path, "list")

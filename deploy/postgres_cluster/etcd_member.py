@@ -1,27 +1,29 @@
-"""Runs a node's etcd member, and replaces it when its disk is empty or out of date."""
+"""Runs a node's etcd member, which has a new identity and an empty log at each start."""
 
 import base64
 import contextlib
 import json
 import shutil
 import subprocess
-import time
-from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
 from .credentials import Credentials
-from .node import ETCD_CLIENT, ETCD_PEER, Address, ClusterError, Node
+from .node import CLUSTER_NAME, ETCD_CLIENT, ETCD_PEER, Address, Node
 
 RETRY_INTERVAL_SECONDS = 0.5
+# `etcdctl txn` ignores --command-timeout, and waits for a quorum without end.
+PROCESS_TIMEOUT_SECONDS = 5
+KEY_PREFIX = f"/service/{CLUSTER_NAME}/"
 
 
 @dataclass(frozen=True)
-class Entry:
-    """An absent key has an empty value and revision 0."""
+class Roles:
+    """The holder of the leader key, and the two nodes in the sync key."""
 
-    value: str
-    revision: int
+    leader: str | None
+    primary: str | None
+    standby: str | None
 
 
 @dataclass
@@ -31,86 +33,65 @@ class EtcdMember:
 
     def send_request(self, addresses: list[Address], *arguments: str, input_text: str = "") -> Any:
         """Returns etcdctl's JSON output, or None if the request failed."""
-        result = self.node.run_tool(
-            "usr/bin/etcdctl",
-            "--endpoints=" + ",".join(address.format_url(ETCD_CLIENT) for address in addresses),
-            f"--cacert={self.credentials.authority_path}",
-            f"--cert={self.credentials.certificate_path}",
-            f"--key={self.credentials.certificate_path}",
-            *("--command-timeout=2s", "--write-out=json", *arguments),
-            input_text=input_text,
-        )
+        try:
+            result = self.node.run_tool(
+                "usr/bin/etcdctl",
+                "--endpoints=" + ",".join(address.format_url(ETCD_CLIENT) for address in addresses),
+                f"--cacert={self.credentials.authority_path}",
+                f"--cert={self.credentials.certificate_path}",
+                f"--key={self.credentials.certificate_path}",
+                *("--command-timeout=2s", "--write-out=json", *arguments),
+                input_text=input_text,
+                timeout=PROCESS_TIMEOUT_SECONDS,
+            )
+        except subprocess.TimeoutExpired:
+            return None
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def send_peer_request(self, *arguments: str) -> Any:
-        peers = [address for address in self.node.cluster.values() if address != self.node.address]
-        return self.send_request(peers, *arguments)
+        return self.send_request(list(self.node.get_peers().values()), *arguments)
 
-    def read_entry(self, addresses: list[Address], key: str) -> Entry | None:
+    def read_roles(self, addresses: list[Address]) -> Roles | None:
         """Returns None unless the answering member is in a quorum."""
-        reply = self.send_request(addresses, "get", key)
+        reply = self.send_request(addresses, "get", "--prefix", KEY_PREFIX)
         if reply is None:
             return None
-        entry = reply.get("kvs", [{"mod_revision": 0}])[0]
-        return Entry(base64.b64decode(entry.get("value", "")).decode(), entry["mod_revision"])
+        values = {
+            base64.b64decode(entry["key"]).decode(): base64.b64decode(
+                entry.get("value", "")
+            ).decode()
+            for entry in reply.get("kvs", [])
+        }
+        sync_state = json.loads(values.get(f"{KEY_PREFIX}sync", "{}"))
+        leader = values.get(f"{KEY_PREFIX}leader")
+        return Roles(leader, sync_state.get("leader"), sync_state.get("sync_standby"))
 
-    def read_key(self, addresses: list[Address], key: str) -> str | None:
-        entry = self.read_entry(addresses, key)
-        return entry.value if entry else None
-
-    @contextlib.contextmanager
-    def join_cluster(self, may_bootstrap: bool) -> Iterator[subprocess.Popen[bytes]]:
-        """Yields the etcd process once it has caught up with a quorum."""
-        # A second start would take its etcd's failure for lost data, and evict the running member.
-        self.node.check_ports_are_free(ETCD_CLIENT, ETCD_PEER)
-        if has_etcd_data(self.node) or (may_bootstrap and not self.has_joined_before()):
-            with self.start_process("new") as process:
-                if self.wait_for_quorum(process):
-                    yield process
-                    return
-        # etcd exits when its log is shorter than the leader has recorded. A member that has lost
-        # log entries and votes may only return under a new identity.
-        self.node.log_message("etcd has no usable data; waiting to rejoin through the other nodes")
-        while not self.replace_member():
-            time.sleep(RETRY_INTERVAL_SECONDS)
-        shutil.rmtree(self.node.directory / "etcd", ignore_errors=True)
-        with self.start_process("existing") as process:
-            if not self.wait_for_quorum(process):
-                raise ClusterError(f"etcd exited; see {self.node.directory / 'etcd.log'}")
-            yield process
-
-    def find_own_member(self, member_list: Any) -> Any:
-        peer_url = self.node.address.format_url(ETCD_PEER)
-        members = member_list["members"] if member_list else []
-        return next((member for member in members if peer_url in member["peerURLs"]), None)
-
-    def has_joined_before(self) -> bool:
-        """A founding member that never ran is listed with a name and without client URLs."""
-        member_list = self.send_peer_request("member", "list")
-        member = self.find_own_member(member_list) or {}
-        return member_list is not None and ("clientURLs" in member or "name" not in member)
+    def create_sync_key(self) -> bool:
+        """Makes this node the only candidate of a new cluster. A delayed request has no effect."""
+        sync_text = json.dumps({"leader": self.node.name, "sync_standby": None})
+        # Blank lines end the comparisons, the requests on success and the requests on failure.
+        transaction = (
+            f'create("{KEY_PREFIX}sync") = "0"\n\n'
+            f"put {KEY_PREFIX}sync {json.dumps(sync_text)}\n\n\n"
+        )
+        return self.send_request([self.node.address], "txn", input_text=transaction) is not None
 
     def replace_member(self) -> bool:
-        """Takes one step, and returns whether the cluster now expects this node as a new member."""
-        # Without a quorum among the other nodes, a change of members could not be completed.
-        if self.send_peer_request("endpoint", "health") is None:
-            return False
-        member = self.find_own_member(self.send_peer_request("member", "list"))
-        if member is None:
-            peer_url = self.node.address.format_url(ETCD_PEER)
-            self.send_peer_request("member", "add", self.node.name, f"--peer-urls={peer_url}")
-        elif "name" in member:
-            self.send_peer_request("member", "remove", f"{member['ID']:x}")
-        return member is not None and "name" not in member
-
-    def wait_for_quorum(self, process: subprocess.Popen[bytes]) -> bool:
-        while process.poll() is None and self.read_key([self.node.address], "/") is None:
-            time.sleep(RETRY_INTERVAL_SECONDS)
-        return process.poll() is None
+        """Returns whether the cluster now expects this node under an identity that never ran."""
+        peer_url = self.node.address.format_url(ETCD_PEER)
+        for member in (self.send_peer_request("member", "list") or {}).get("members", []):
+            if peer_url in member["peerURLs"]:
+                self.send_peer_request("member", "remove", f"{member['ID']:x}")
+        # etcd refuses a URL that a member still has.
+        reply = self.send_peer_request("member", "add", self.node.name, f"--peer-urls={peer_url}")
+        return reply is not None
 
     def start_process(
-        self, cluster_state: str
+        self, founding_token: str | None
     ) -> contextlib.AbstractContextManager[subprocess.Popen[bytes]]:
+        """Without `founding_token`, the member joins the cluster of `replace_member`."""
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self.node.directory / "etcd")
         address = self.node.address
         options: dict[str, object] = {
             "name": self.node.name,
@@ -122,7 +103,9 @@ class EtcdMember:
             "initial-cluster": ",".join(
                 f"{name}={peer.format_url(ETCD_PEER)}" for name, peer in self.node.cluster.items()
             ),
-            "initial-cluster-state": cluster_state,
+            "initial-cluster-state": "new" if founding_token else "existing",
+            # The identities of a new cluster and of its members derive from the token.
+            "initial-cluster-token": founding_token or CLUSTER_NAME,
             # A member that returns from a partition then forces no election.
             "pre-vote": "true",
             # The certificate authenticates a peer, whose source address may not be its own name's.
@@ -136,7 +119,3 @@ class EtcdMember:
         return self.node.start_service(
             "etcd", "usr/bin/etcd", *(f"--{name}={value}" for name, value in options.items())
         )
-
-
-def has_etcd_data(node: Node) -> bool:
-    return (node.directory / "etcd" / "member" / "wal").exists()

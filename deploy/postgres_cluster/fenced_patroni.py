@@ -4,13 +4,15 @@ Only such a node can create the leader key, and only the leader can change the s
 both conditions in the transaction that writes, so a process may pause at any point.
 journal/patroni-fencing.md lists the cases in which Patroni itself breaks these rules.
 
-This file runs as a program of its own, and cannot import from its package.
+This module runs as a program of its own.
 """
 
+import json
 import logging
-import shutil
+import os
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -18,8 +20,10 @@ import patroni.dcs
 import patroni.ha
 from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
-from patroni.postgresql.rewind import Rewind
 from patroni.version import __version__ as patroni_version
+
+from .data_directory import parse_lsn, read_term
+from .standby_repair import StandbyRepair
 
 # The subclasses override private methods, which another version might never call.
 SUPPORTED_PATRONI_VERSION = "3.0.2"
@@ -31,9 +35,6 @@ NO_STANDBY = "no_standby"
 POLL_COUNT = 20
 POLL_INTERVAL_SECONDS = 0.05
 
-# A standby retries its connection every 5 s.
-STREAMING_TIMEOUT_SECONDS = 20
-
 logger = logging.getLogger(__name__)
 
 
@@ -43,6 +44,8 @@ def build_comparison(key: str, target: str, **expected: object) -> dict[str, obj
 
 class FencedEtcd(etcd3.Etcd3):
     """Reads from a quorum, and writes the leader key and the sync key only by compare-and-set."""
+
+    read_own_position: Callable[[], list[int]]
 
     def _cluster_loader(self, path: str) -> Any:
         # The base class reads a cache, which can name a former leader as the source of a rewind.
@@ -79,15 +82,21 @@ class FencedEtcd(etcd3.Etcd3):
         self.refresh_lease()
 
     def attempt_to_acquire_leader(self) -> bool:
-        sync_state = self.get_cluster().sync
-        # No commit is acknowledged before the sync key exists.
-        if sync_state.index and not sync_state.matches(self._name):
-            logger.warning("Not acquiring the leader key: the sync key does not name this node")
+        reply = self.retry(
+            self._client.call_rpc, "/kv/range", etcd3.build_range_request(self.sync_path)
+        )
+        (entry,) = reply["kvs"]  # The founding of the generation creates the key.
+        sync_state = json.loads(etcd3.base64_decode(entry["value"]))
+        # The leader may have recorded this node from a session that predates an older disk.
+        is_standby = sync_state["sync_standby"] == self._name
+        is_caught_up = is_standby and self.read_own_position() >= sync_state["position"]
+        if sync_state["leader"] != self._name and not is_caught_up:
+            logger.warning("Not acquiring the leader key: the sync key is %s", sync_state)
             return False
         self.force_lease_refresh()
         comparisons = [
             build_comparison(self.leader_path, "CREATE", create_revision=0),
-            build_comparison(self.sync_path, "MOD", mod_revision=sync_state.index or 0),
+            build_comparison(self.sync_path, "MOD", mod_revision=entry["mod_revision"]),
         ]
         return self.compare_and_set(comparisons, self.leader_path, self._name, lease=self._lease)
 
@@ -161,71 +170,71 @@ class CommitGate:
         )
 
 
-class StandbyRepair:
-    """Replaces the data of a standby that cannot stream from a reachable primary.
-
-    The primary may lack the log segments or timeline histories that the standby needs, and Patroni
-    would retry forever.
-    """
-
-    def __init__(self, postgresql: Any, dcs: FencedEtcd) -> None:
-        self.postgresql = postgresql
-        self.dcs = dcs
-        self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
-        self.leader_revision: str | None = None
-        self.stall_start_time = time.monotonic()
-
-    def is_streaming(self) -> bool:
-        statement = "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'"
-        return not self.postgresql.is_starting() and any(self.postgresql.query(statement))
-
-    def is_copy_due(self, leader: Any) -> bool:
-        """Call it in each cycle in which the node follows `leader`."""
-        now = time.monotonic()
-        if leader.index != self.leader_revision or self.is_streaming():
-            self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
-            self.leader_revision, self.stall_start_time = leader.index, now
-        if now - self.stall_start_time < self.timeout_seconds:
-            return False
-        self.stall_start_time = now
-        login = leader.conn_kwargs(self.postgresql.config.superuser) | {"dbname": "postgres"}
-        return bool(Rewind.check_leader_is_not_in_recovery(login))
-
-    def copy_data(self, leader: Any, target: Path) -> bool:
-        login = leader.conn_kwargs(self.postgresql.config.replication)
-        command = [
-            self.postgresql.pgcommand("pg_basebackup"),
-            *("--checkpoint=fast", f"--pgdata={target}"),
-            f"--dbname={self.postgresql.config.format_dsn(login, include_dbname=True)}",
-        ]
-        environment = self.postgresql.config.write_pgpass(login)
-        return bool(self.postgresql.cancellable.call(command, env=environment) == 0)
-
-    def replace_data(self, leader: Any) -> None:
-        """Keeps the old data until the copy is complete and has every acknowledged commit."""
-        data_directory = Path(self.postgresql.data_dir)
-        copy_directory = data_directory.with_suffix(".copy")
-        shutil.rmtree(copy_directory, ignore_errors=True)
-        # A stopped standby confirms nothing that the copy would lack.
-        if self.postgresql.stop("immediate") and self.copy_data(leader, copy_directory):
-            current_leader = self.dcs.get_cluster().leader
-            if current_leader and current_leader.index == leader.index:
-                self.postgresql.move_data_directory()
-                copy_directory.rename(data_directory)
-                self.postgresql.config.restore_configuration_files()
-                # The copy may need longer than the timeout to replay its log.
-                self.timeout_seconds *= 2
-                self.postgresql.follow(leader)
-        self.stall_start_time = time.monotonic()
-
-
 class FencedHa(patroni.ha.Ha):
     """Lets a standby confirm commits only while the sync key makes it eligible for promotion."""
 
     def __init__(self, daemon: Any) -> None:
         super().__init__(daemon)
         self.commit_gate = self.state_handler.sync_handler = CommitGate(self.state_handler)
+        self.data_directory = Path(self.state_handler.data_dir)
         self.standby_repair = StandbyRepair(self.state_handler, self.dcs)
+        self.dcs.read_own_position = lambda: self.build_position(
+            self.state_handler.last_operation()
+        )
+        build_parameters = self.state_handler.config.build_recovery_params
+
+        def build_pinned_parameters(member: Any) -> Any:
+            parameters = build_parameters(member)
+            parameters["recovery_target_timeline"] = str(read_term(self.data_directory)[1])
+            return parameters
+
+        # A standby never leaves its term, so its log cannot diverge from the term's primary.
+        self.state_handler.config.build_recovery_params = build_pinned_parameters
+
+    def build_position(self, lsn: int) -> list[int]:
+        return [*read_term(self.data_directory), lsn]
+
+    def format_term(self) -> str:
+        return ".".join(map(str, read_term(self.data_directory)))
+
+    def has_same_term(self, member: Any) -> bool:
+        return bool(member.tags.get("term") == self.format_term())
+
+    def get_effective_tags(self) -> Any:
+        return super().get_effective_tags() | {"term": self.format_term()}
+
+    def _get_node_to_follow(self, cluster: Any) -> Any:
+        leader = super()._get_node_to_follow(cluster)
+        return leader if leader and self.has_same_term(cluster.leader.member) else None
+
+    def _handle_crash_recovery(self) -> None:
+        """Recovery in single-user mode would append records to a log that may be an old copy."""
+
+    def bootstrap(self) -> str:
+        return "waiting for a primary to copy the data from"
+
+    def handle_starting_instance(self) -> Any:
+        """Patroni calls this in each cycle without a background task, before it uses the data."""
+        leader = self.cluster.leader
+        if leader and not self.has_lock(False) and (cause := self.find_cause_to_copy(leader)):
+            message = f"copying the data of {leader.name}, because {cause}"
+            self._async_executor.try_run_async(
+                message, self.standby_repair.replace_data, args=(leader,)
+            )
+            return message
+        return super().handle_starting_instance()
+
+    def find_cause_to_copy(self, leader: Any) -> str | None:
+        is_stalled = self.standby_repair.update_stall_timer(leader)
+        if self.has_same_term(leader.member) and not is_stalled:
+            return None
+        if not self.standby_repair.is_usable_source(leader):
+            return None
+        return "this node cannot stream from it" if is_stalled else "it has another term"
+
+    def handle_long_action_in_progress(self) -> Any:
+        self.standby_repair.cancel_obsolete_copy(self.cluster.leader)
+        return super().handle_long_action_in_progress()
 
     def list_standby_candidates(self) -> list[str]:
         streaming_names = self.commit_gate.list_streaming_standbys()
@@ -234,33 +243,17 @@ class FencedHa(patroni.ha.Ha):
             for member in self.cluster.members
             if member.name in streaming_names
             and member.is_running
+            and self.has_same_term(member)
             and not member.tags.get("nosync")
         ]
 
-    def record_standby(self, name: str | None) -> bool:
-        names, revision = [name] if name else None, self.cluster.sync.index
-        return bool(self.dcs.write_sync_state(self.state_handler.name, names, revision))
-
-    def post_recover(self) -> Any:
-        """Replaces data that does not start, such as a rewind to a since deposed primary."""
-        failure = super().post_recover()
-        sync_state = self.cluster.sync
-        # Two other nodes then have every acknowledged commit.
-        if failure and sync_state.sync_standby and not sync_state.matches(self.state_handler.name):
-            self.state_handler.move_data_directory()
-        return failure
-
-    def follow(self, demote_reason: str, follow_reason: str, refresh: bool = True) -> Any:
-        message = super().follow(demote_reason, follow_reason, refresh)
-        leader = self.cluster.leader
-        is_following = message == follow_reason and not self._async_executor.busy
-        if is_following and leader and leader.conn_url and self.standby_repair.is_copy_due(leader):
-            message = f"copying the data of {leader.name}, because this node cannot stream from it"
-            self._rewind.reset_state()
-            self._async_executor.try_run_async(
-                message, self.standby_repair.replace_data, args=(leader,)
-            )
-        return message
+    def record_standby(self, name: str | None, lsn: str) -> bool:
+        sync_state = {
+            "leader": self.state_handler.name,
+            "sync_standby": name,
+            "position": self.build_position(parse_lsn(lsn)),
+        }
+        return bool(self.dcs.set_sync_state_value(json.dumps(sync_state), self.cluster.sync.index))
 
     def process_sync_replication(self) -> None:
         if not self.state_handler.is_leader():  # The promotion is still in progress.
@@ -273,13 +266,13 @@ class FencedHa(patroni.ha.Ha):
         if acknowledged_lsn is None:
             return
         if not candidates:
-            # The election guard does not restart a node while the sync key names it.
+            # A node that restarts does not join while the sync key names it.
             if recorded_standby:
-                self.record_standby(None)
+                self.record_standby(None, acknowledged_lsn)
             return
         standby = self.commit_gate.find_standby_with_lsn(candidates, acknowledged_lsn)
         # An unchanged value is written too: the new revision invalidates any delayed request.
-        if standby and self.record_standby(standby):
+        if standby and self.record_standby(standby, acknowledged_lsn):
             self.commit_gate.set_standby(standby)
             logger.info("%s is the synchronous standby from LSN %s", standby, acknowledged_lsn)
 
@@ -291,7 +284,8 @@ def create_dcs(configuration: Any) -> FencedEtcd:
 
 def main() -> None:
     if patroni_version != SUPPORTED_PATRONI_VERSION:
-        sys.exit(f"expected Patroni {SUPPORTED_PATRONI_VERSION}, found {patroni_version}")
+        logger.error("expected Patroni %s, found %s", SUPPORTED_PATRONI_VERSION, patroni_version)
+        sys.exit(os.EX_CONFIG)
     patroni.dcs.get_dcs = create_dcs
     patroni.ha.Ha = FencedHa
     run_patroni()

@@ -4,9 +4,11 @@ import contextlib
 import ipaddress
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -64,8 +66,19 @@ class Node:
     directory: Path
     tools_directory: Path = TOOLS_DIRECTORY
 
+    @property
+    def data_directory(self) -> Path:
+        return self.directory / "postgresql"
+
+    def get_peers(self) -> dict[str, Address]:
+        return {name: address for name, address in self.cluster.items() if name != self.name}
+
     def log_message(self, message: str) -> None:
         sys.stderr.write(f"{self.name}: {message}\n")
+
+    def append_to_log(self, service_name: str, message: str) -> None:
+        with (self.directory / f"{service_name}.log").open("a") as log:
+            print(time.strftime("%Y-%m-%d %H:%M:%S"), message, file=log)
 
     def check_ports_are_free(self, *services: int) -> None:
         address = self.address.get_listen_address()
@@ -82,14 +95,19 @@ class Node:
             shutil.rmtree(self.tools_directory, ignore_errors=True)
             shutil.copytree(TOOLS_DIRECTORY / "usr", self.tools_directory / "usr", symlinks=True)
 
-    def write_private_file(self, name: str, contents: bytes) -> Path:
+    def write_private_file(self, name: str | Path, contents: bytes) -> Path:
+        """Replaces the file atomically and durably."""
         path = self.directory / name
-        temporary_path = self.directory / f"{name}.{os.urandom(8).hex()}"
+        temporary_path = self.directory / f"{path.name}.{os.urandom(8).hex()}"
         with temporary_path.open("xb") as file:
             os.fchmod(file.fileno(), 0o600)
+            assign_owner(temporary_path)
             file.write(contents)
-        assign_owner(temporary_path)
-        return temporary_path.replace(path)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+        synchronize_directory(path.parent)
+        return path
 
     def build_command(self, program: str, *arguments: object) -> list[str]:
         """`program` is an absolute path, or a path relative to `tools_directory`."""
@@ -103,11 +121,11 @@ class Node:
         ]
 
     def run_tool(
-        self, program: str, *arguments: object, input_text: str = ""
+        self, program: str, *arguments: object, input_text: str = "", timeout: float | None = None
     ) -> subprocess.CompletedProcess[str]:
         command = self.build_command(program, *arguments)
         return subprocess.run(
-            command, input=input_text, capture_output=True, text=True, check=False
+            command, input=input_text, capture_output=True, text=True, check=False, timeout=timeout
         )
 
     @contextlib.contextmanager
@@ -128,6 +146,20 @@ class Node:
                 process.wait(STOP_TIMEOUT_SECONDS)
             process.kill()
             process.wait()
+
+    def kill_service(self, process: subprocess.Popen[bytes]) -> None:
+        """Also kills the children in the service's session."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def synchronize_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def build_privilege_command() -> list[str]:

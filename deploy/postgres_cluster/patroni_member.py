@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import shlex
 import subprocess
 import sys
 import time
@@ -11,11 +10,22 @@ from pathlib import Path
 from typing import Any
 
 from .credentials import Credentials, derive_password
-from .election_guard import read_cluster_key, start_position_publisher, wait_until_safe_to_start
-from .etcd_member import EtcdMember
-from .node import CLUSTER_NAME, ETCD_CLIENT, PATRONI, POSTGRESQL, POSTGRESQL_PROGRAMS, Node
+from .data_directory import commit_replacement, prepare_replacement
+from .node import (
+    CLUSTER_NAME,
+    ETCD_CLIENT,
+    PATRONI,
+    POSTGRESQL,
+    POSTGRESQL_PROGRAMS,
+    ClusterError,
+    Node,
+    assign_owner,
+)
 
-FENCED_PATRONI = Path(__file__).with_name("fenced_patroni.py")
+PACKAGE_DIRECTORY = Path(__file__).parent
+
+# A postmaster that Patroni started just before it was killed opens its port within this time.
+POSTMASTER_START_SECONDS = 1
 
 CLUSTER_SETTINGS = {
     # Patroni requires ttl >= loop_wait + 2 * retry_timeout. A failover takes about ttl seconds.
@@ -28,7 +38,8 @@ CLUSTER_SETTINGS = {
     "synchronous_mode_strict": True,
     # The sync key decides. A limit would only exclude a standby that lacks unacknowledged records.
     "maximum_lag_on_failover": sys.maxsize,
-    "postgresql": {"use_pg_rewind": True, "parameters": {"wal_keep_size": "1GB"}},
+    # Each shard of a run holds a connection.
+    "postgresql": {"parameters": {"wal_keep_size": "1GB", "max_connections": 1000}},
 }
 
 
@@ -39,25 +50,38 @@ def build_endpoints(node: Node, service: int) -> dict[str, str]:
     }
 
 
-def build_bootstrap_section(node: Node, credentials: Credentials) -> dict[str, Any]:
-    password = derive_password(credentials.secret, CLUSTER_NAME)
-    statements = (
-        f"CREATE ROLE {CLUSTER_NAME} LOGIN PASSWORD '{password}';"
-        f"CREATE DATABASE {CLUSTER_NAME} OWNER {CLUSTER_NAME};"
+def create_database(node: Node, credentials: Credentials) -> None:
+    """Unlike Patroni's bootstrap, this leaves no partial data directory if it is interrupted."""
+    roles = {"postgres": "ALTER ROLE {}", "replicator": "CREATE ROLE {} REPLICATION"}
+    statements = [
+        f"{template.format(role)} LOGIN PASSWORD '{derive_password(credentials.secret, role)}'"
+        for role, template in (roles | {CLUSTER_NAME: "CREATE ROLE {}"}).items()
+    ]
+    statements.append(f"CREATE DATABASE {CLUSTER_NAME} OWNER {CLUSTER_NAME}")
+    directory = prepare_replacement(node.data_directory)
+
+    def run_program(name: str, *arguments: object, input_text: str = "") -> None:
+        result = node.run_tool(f"{POSTGRESQL_PROGRAMS}/{name}", *arguments, input_text=input_text)
+        if result.returncode != 0:
+            raise ClusterError(f"{name} failed: {result.stderr.strip()}")
+
+    run_program(
+        "initdb",
+        *("--data-checksums", "--encoding=UTF8", "--username=postgres", "--auth=reject", directory),
     )
-    script_path = node.write_private_file("bootstrap.sql", statements.encode())
-    psql_path = node.tools_directory / POSTGRESQL_PROGRAMS / "psql"
-    return {
-        "dcs": CLUSTER_SETTINGS,
-        "initdb": ["data-checksums", {"encoding": "UTF8"}],
-        "post_bootstrap": shlex.join([str(psql_path), "-vON_ERROR_STOP=1", f"-f{script_path}"]),
-    }
+    run_program(
+        "postgres",
+        *("--single", "-D", directory, "-cexit_on_error=on", "-clog_min_error_statement=panic"),
+        "postgres",
+        input_text="\n".join(statements) + "\n",
+    )
+    commit_replacement(node.data_directory)
 
 
 def build_postgresql_section(node: Node, credentials: Credentials) -> dict[str, Any]:
     return {
         **build_endpoints(node, POSTGRESQL),
-        "data_dir": node.directory / "postgresql",
+        "data_dir": node.data_directory,
         "bin_dir": node.tools_directory / POSTGRESQL_PROGRAMS,
         "authentication": {
             purpose: {
@@ -81,10 +105,12 @@ def build_postgresql_section(node: Node, credentials: Credentials) -> dict[str, 
             "dynamic_shared_memory_type": "mmap",
             # After a change of standby, waiting commits are released by its next status message.
             "wal_receiver_status_interval": "1s",
+            # A new standby's first connection precedes its replication slot.
+            "wal_retrieve_retry_interval": "1s",
             "jit": "off",  # LLVM is not among the unpacked packages.
         },
-        "basebackup": {"checkpoint": "fast"},
-        "remove_data_directory_on_rewind_failure": True,
+        # pg_rewind overwrites what may be one of two copies of a commit.
+        "use_pg_rewind": False,
     }
 
 
@@ -107,7 +133,7 @@ def write_configuration(node: Node, credentials: Credentials) -> Path:
             "keyfile": certificate,
             "verify_client": "required",
         },
-        "bootstrap": build_bootstrap_section(node, credentials),
+        "bootstrap": {"dcs": CLUSTER_SETTINGS},
         "postgresql": build_postgresql_section(node, credentials),
         # A watchdog resets the whole machine. A former primary has no standby, and cannot commit.
         "watchdog": {"mode": "off"},
@@ -118,8 +144,8 @@ def write_configuration(node: Node, credentials: Credentials) -> Path:
     )
 
 
-def can_fail_over(etcd: EtcdMember) -> bool:
-    return bool(json.loads(read_cluster_key(etcd, "sync") or "{}").get("sync_standby"))
+def is_primary_data(node: Node) -> bool:
+    return not (node.data_directory / "standby.signal").exists()
 
 
 def stop_postgresql(node: Node) -> None:
@@ -131,21 +157,20 @@ def stop_postgresql(node: Node) -> None:
 
 
 @contextlib.contextmanager
-def start_patroni(etcd: EtcdMember) -> Iterator[subprocess.Popen[bytes]]:
-    node = etcd.node
-    node.check_ports_are_free(POSTGRESQL, PATRONI)
-    # This marks a copy from the primary that never started. Patroni would run crash recovery on
-    # it as on a former primary, and its log would diverge.
-    if (node.directory / "postgresql" / "backup_label").exists():
-        (node.directory / "postgresql").rename(node.directory / f"unused-copy-{time.time_ns()}")
-    configuration_path = write_configuration(node, etcd.credentials)
+def start_patroni(node: Node, credentials: Credentials) -> Iterator[subprocess.Popen[bytes]]:
+    configuration_path = write_configuration(node, credentials)
+    # Patroni would give a new generation these cached settings in place of CLUSTER_SETTINGS.
+    (node.data_directory / "patroni.dynamic.json").unlink(missing_ok=True)
     # The node's user may have no access to the source tree.
-    program_path = node.write_private_file(FENCED_PATRONI.name, FENCED_PATRONI.read_bytes())
-    command = (sys.executable, "-P", program_path, configuration_path)
-    with start_position_publisher(etcd):
-        wait_until_safe_to_start(etcd)
-        try:
-            with node.start_service("patroni", *command) as process:
-                yield process
-        finally:
-            stop_postgresql(node)
+    package_copy = node.directory / PACKAGE_DIRECTORY.name
+    package_copy.mkdir(exist_ok=True)
+    assign_owner(package_copy)
+    for path in PACKAGE_DIRECTORY.glob("*.py"):
+        node.write_private_file(package_copy / path.name, path.read_bytes())
+    command = (sys.executable, "-Bm", f"{package_copy.name}.fenced_patroni", configuration_path)
+    try:
+        with node.start_service("patroni", *command) as process:
+            yield process
+    finally:
+        time.sleep(POSTMASTER_START_SECONDS)
+        stop_postgresql(node)

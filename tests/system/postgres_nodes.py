@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
+from recorded_runs import SELECT_BATCHES, BatchRow
 
 SCRIPT = SOURCE_DIRECTORY / "deploy" / "postgres-cluster.sh"
 PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
@@ -90,12 +92,14 @@ class Cluster:
         addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports)
         self.options = ["--directory", directory, "--nodes", addresses]
         self.processes: dict[int, subprocess.Popen[str]] = {}
+        self.node_stacks: dict[int, contextlib.ExitStack] = {}
 
     def get_node_directory(self, index: int) -> Path:
         return self.directory / f"store{index}"
 
     def start_node(self, index: int, *arguments: str) -> None:
-        self.processes[index] = self.stack.enter_context(
+        self.node_stacks[index] = self.stack.enter_context(contextlib.ExitStack())
+        self.processes[index] = self.node_stacks[index].enter_context(
             start_program(SCRIPT, "start", *self.options, "--node-index", index, *arguments)
         )
 
@@ -113,12 +117,24 @@ class Cluster:
         process_ids = self.pause_node(index)
         remove_shared_memory(process_ids)
         send_signal(process_ids, signal.SIGKILL)
-        self.processes.pop(index).wait()
+        del self.processes[index]
+        self.node_stacks.pop(index).close()
 
     def copy_node_directory(self, index: int, target: Path) -> None:
         process_ids = self.pause_node(index)
         subprocess.run(["cp", "--archive", self.get_node_directory(index), target], check=True)
         send_signal(process_ids, signal.SIGCONT)
+
+    def replace_disk(self, index: int, old_disk: Path | None = None) -> None:
+        """Gives a killed node a copy of `old_disk`, or an empty disk."""
+        shutil.rmtree(self.get_node_directory(index), ignore_errors=True)
+        if old_disk:
+            subprocess.run(
+                ["cp", "--archive", old_disk, self.get_node_directory(index)], check=True
+            )
+
+    def is_copying(self, index: int) -> bool:
+        return (self.get_node_directory(index) / "postgresql.copy").exists()
 
     def find_receiver_ids(self, standby_indexes: list[int]) -> set[int]:
         statement = "SELECT pid FROM pg_stat_wal_receiver"
@@ -200,6 +216,16 @@ class Cluster:
         return int(rows[0][0].removeprefix("store"))
 
 
+def wait_for_batches_on_every_node(cluster: Cluster, batches: set[BatchRow]) -> None:
+    wait_until(
+        lambda: all(
+            batches <= set(cluster.query_node(index, SELECT_BATCHES)) for index in NODE_INDEXES
+        ),
+        "the batches on every node",
+        timeout=300,
+    )
+
+
 @contextlib.contextmanager
 def start_cluster() -> Iterator[Cluster]:
     run_program(SCRIPT, "--help").check_returncode()  # Unpacks the packages once.
@@ -213,6 +239,10 @@ def start_cluster() -> Iterator[Cluster]:
             for index in NODE_INDEXES:
                 cluster.start_node(index, "--bootstrap")
             yield cluster
+        except Exception:
+            for path in sorted(cluster.directory.glob("store?/*.log")):
+                print(f"The end of {path}:", path.read_text(errors="replace")[-8000:], sep="\n")
+            raise
         finally:
             for index in list(cluster.processes):
                 cluster.kill_node(index)

@@ -11,12 +11,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from postgres_nodes import NODE_INDEXES, Cluster, list_other_indexes, start_cluster
+from postgres_nodes import (
+    Cluster,
+    list_other_indexes,
+    start_cluster,
+    wait_for_batches_on_every_node,
+)
 from programs import pause_processes, run_program, wait_until
 from recorded_runs import (
     PROBES_PER_BATCH,
-    SELECT_BATCHES,
-    BatchRow,
     read_sqlite_batches,
     record_run,
     run_bench,
@@ -30,22 +33,46 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-def wait_for_batches_on_every_node(cluster: Cluster, batches: set[BatchRow]) -> None:
-    wait_until(
-        lambda: all(
-            batches <= set(cluster.query_node(index, SELECT_BATCHES)) for index in NODE_INDEXES
-        ),
-        "the batches on every node",
-        timeout=300,
-    )
-
-
 def test_score_equals_that_from_sqlite(cluster: Cluster, tmp_path: Path) -> None:
     url = cluster.wait_for_url()
     expected_score = record_run(tmp_path, "copied")
     run_bench(tmp_path, "results", "deliver", "curlew-results.db", "--results", url)
     output = run_bench(tmp_path, "results", "show", "copied", "--json", "--results", url)
     assert json.loads(output) == expected_score
+
+
+def test_more_than_100_shards_hold_connections(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    with contextlib.ExitStack() as stack:
+        for index in range(110):
+            recording = start_recording(tmp_path, f"shard{index}", "--results", url)
+            stack.enter_context(recording).wait_for_acknowledgements()
+
+
+def test_open_connection_gets_no_acknowledgement_without_fsync(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url = cluster.wait_for_url()
+    primary = cluster.find_primary()
+
+    def set_fsync(value: str) -> None:
+        cluster.query_node(primary, f"ALTER SYSTEM SET fsync = {value}")
+        cluster.query_node(primary, "SELECT pg_reload_conf()")
+        wait_until(lambda: cluster.query_node(primary, "SHOW fsync") == [(value,)], "the reload")
+
+    with start_recording(tmp_path, "unsynced", "--results", url) as recording:
+        recording.wait_for_acknowledgements()
+        try:
+            set_fsync("off")
+            recording.submit_batches(1)
+            statement = "SELECT 1 FROM curlew_batches WHERE run_id = 'unsynced' AND sequence = 1"
+            wait_until(lambda: cluster.query_node(primary, statement), "the row")
+            delivery = ("results", "deliver", "curlew-outbox-unsynced-0.db", "--results", url)
+            assert "fsync = off" in run_bench(tmp_path, *delivery, exit_code=2)
+            assert len(recording.get_acknowledgements()) == 1
+        finally:
+            set_fsync("on")
+        assert recording.finish_run()["verdict"] == "passed"
 
 
 def test_every_port_requires_credentials(cluster: Cluster, tmp_path: Path) -> None:
@@ -150,6 +177,21 @@ def test_resumed_primary_loses_nothing(cluster: Cluster, tmp_path: Path, leader_
     wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
 
 
+def test_commits_resume_while_the_patroni_of_a_deposed_primary_hangs(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url = cluster.wait_for_url()
+    primary = cluster.find_primary()
+    url = url.replace("curlew@", f"curlew@127.0.0.1:{cluster.ports[primary]},")
+    with pause_processes(cluster.find_patroni_ids([primary])):
+        cluster.expire_leader_lease(primary, primary)
+        wait_until(lambda: any(map(cluster.is_primary, list_other_indexes(primary))), "a failover")
+        with start_recording(tmp_path, "hung", "--results", url) as recording:
+            recording.submit_batches(20)
+            recording.wait_for_acknowledgements()
+    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
+
+
 def test_only_a_promotable_standby_confirms_commits(cluster: Cluster, tmp_path: Path) -> None:
     url = cluster.wait_for_url()
     primary = cluster.find_primary()
@@ -185,6 +227,7 @@ def test_standby_that_cannot_start_is_copied_again(cluster: Cluster) -> None:
     cluster.wait_for_url()
     standby = cluster.find_standby("async")
     data_directory = cluster.get_node_directory(standby) / "postgresql"
+    shutil.rmtree(data_directory.with_suffix(".failed"), ignore_errors=True)
     (data_directory / "backup_label").write_text("invalid\n")
     os.kill(int((data_directory / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
     wait_until(data_directory.with_suffix(".failed").exists, "the renamed data directory")

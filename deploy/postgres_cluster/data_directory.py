@@ -1,0 +1,94 @@
+"""Reads how recent a PostgreSQL data directory is, and replaces one atomically.
+
+A term is a generation and a timeline. It has one primary, which starts with every acknowledged
+commit, and each data directory of the term is a prefix of that primary's log. Of two directories,
+the one with the greater position therefore has every acknowledged commit that the other has.
+"""
+
+import os
+import re
+import shutil
+from pathlib import Path
+
+from .node import POSTGRESQL_PROGRAMS, ClusterError, Node, synchronize_directory
+
+GENERATION_FILE_NAME = "curlew-generation"
+SEGMENT_PATTERN = "[0-9A-F]" * 24
+TIMELINE_DIGIT_COUNT = 8
+
+
+def read_generation(directory: Path) -> int:
+    try:
+        return int((directory / GENERATION_FILE_NAME).read_text())
+    except FileNotFoundError:
+        return 0
+
+
+def write_generation(node: Node, directory: Path, generation: int) -> None:
+    node.write_private_file(directory / GENERATION_FILE_NAME, f"{generation}\n".encode())
+
+
+def has_data(data_directory: Path) -> bool:
+    return (data_directory / "global" / "pg_control").exists()
+
+
+def read_term(data_directory: Path) -> list[int]:
+    """Returns the generation and the timeline, or [] without data."""
+    if not has_data(data_directory):
+        return []
+    log_directory = data_directory / "pg_wal"
+    prefixes = {path.name[:TIMELINE_DIGIT_COUNT] for path in log_directory.glob(SEGMENT_PATTERN)}
+    # A promotion creates a segment and then the history file. A standby can have a history file
+    # of a timeline that it does not follow.
+    timelines = [int(text, 16) for text in prefixes if (log_directory / f"{text}.history").exists()]
+    return [read_generation(data_directory), max(timelines, default=1)]
+
+
+def read_log_position(node: Node) -> list[int]:
+    """Returns the term and the LSN of the last record, or [] without one."""
+    term = read_term(node.data_directory)
+    if not term:
+        return []
+    paths = sorted((node.data_directory / "pg_wal").glob(SEGMENT_PATTERN))
+    paths = [path for path in paths if int(path.name[:TIMELINE_DIGIT_COUNT], 16) == term[1]]
+    # A segment that was recycled for future use has no valid record, and the last record may end
+    # in the segment after its own.
+    for index in reversed(range(len(paths))):
+        result = node.run_tool(f"{POSTGRESQL_PROGRAMS}/pg_waldump", *paths[index : index + 2])
+        if result.returncode not in (0, 1):
+            raise ClusterError(f"pg_waldump ended with status {result.returncode}: {result.stderr}")
+        if matches := re.findall(r", lsn: ([0-9A-F]+/[0-9A-F]+), prev ", result.stdout):
+            return [*term, parse_lsn(matches[-1])]
+    return []
+
+
+def parse_lsn(text: str) -> int:
+    high_digits, low_digits = text.split("/")
+    return int(high_digits, 16) << 32 | int(low_digits, 16)
+
+
+def prepare_replacement(data_directory: Path) -> Path:
+    """Returns the path at which to create the next data directory."""
+    resume_replacement(data_directory)
+    for suffix in (".copy", ".failed"):
+        shutil.rmtree(data_directory.with_suffix(suffix), ignore_errors=True)
+    return data_directory.with_suffix(".copy")
+
+
+def commit_replacement(data_directory: Path) -> None:
+    """The directory of `prepare_replacement` must be complete and durable."""
+    rename_durably(data_directory.with_suffix(".copy"), data_directory.with_suffix(".new"))
+    resume_replacement(data_directory)
+
+
+def resume_replacement(data_directory: Path) -> None:
+    """Completes a `commit_replacement` that was interrupted, if any."""
+    if data_directory.with_suffix(".new").exists():
+        if data_directory.exists():
+            rename_durably(data_directory, data_directory.with_suffix(".failed"))
+        rename_durably(data_directory.with_suffix(".new"), data_directory)
+
+
+def rename_durably(source: Path, target: Path) -> None:
+    os.rename(source, target)
+    synchronize_directory(target.parent)

@@ -1,0 +1,140 @@
+"""Lets three stopped nodes agree, without etcd, on a new generation and on its first primary.
+
+A node cannot tell that its own disk is old, and any two nodes may be an old disk and one that was
+down. Only all three together are certain to include a log with every acknowledged commit.
+"""
+
+import contextlib
+import dataclasses
+import hashlib
+import http.client
+import http.server
+import json
+import secrets
+import ssl
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass
+from http import HTTPStatus
+
+from .credentials import Credentials
+from .data_directory import read_generation, read_log_position
+from .node import PATRONI, Node
+
+# A node serves its offer on Patroni's port. A running Patroni answers this path with an empty body.
+OFFER_PATH = "/liveness"
+REQUEST_TIMEOUT_SECONDS = 2
+SHUTDOWN_POLL_SECONDS = 0.05
+
+# The node was started with --bootstrap and has had no data since, so its disk is not a lost one.
+BOOTSTRAP_FILE_NAME = "bootstrap"
+
+
+@dataclass
+class Offer:
+    """Describes a node's disk while its PostgreSQL is stopped."""
+
+    nonce: str
+    position: list[int]
+    generation: int
+    is_disk_lost: bool
+    # The token of the etcd cluster that the node has entered. It enters one at most with a nonce.
+    token: str = ""
+
+
+@dataclass(frozen=True)
+class Founding:
+    token: str
+    generation: int
+    primary_name: str
+
+
+def create_offer(node: Node) -> Offer:
+    position = read_log_position(node)
+    if position:
+        (node.directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
+    return Offer(
+        nonce=secrets.token_hex(),
+        position=position,
+        generation=max(map(read_generation, (node.directory, node.data_directory))),
+        is_disk_lost=not position and not (node.directory / BOOTSTRAP_FILE_NAME).exists(),
+    )
+
+
+def plan_founding(offers: dict[str, Offer]) -> Founding | str:
+    """Returns the same plan on each node, or what to wait for. `offers` has all three nodes."""
+    names = sorted(offers)
+    lost_names = [name for name in names if offers[name].is_disk_lost]
+    if len(lost_names) > 1:
+        return (
+            f"the disks of {' and '.join(lost_names)}, which have no data; to go on without them,"
+            " or to create a cluster, start these nodes with --bootstrap"
+        )
+    token = hashlib.sha256("".join(offers[name].nonce for name in names).encode()).hexdigest()
+    if any(offer.token not in ("", token) for offer in offers.values()):
+        return "another node's attempt to enter the cluster to end"
+    return Founding(
+        token=token,
+        generation=1 + max(offer.generation for offer in offers.values()),
+        primary_name=max(names, key=lambda name: offers[name].position),
+    )
+
+
+def create_tls_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SSLContext:
+    context = ssl.create_default_context(purpose, cafile=credentials.authority_path)
+    context.load_cert_chain(credentials.certificate_path)
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def fetch_peer_offers(node: Node, credentials: Credentials) -> dict[str, Offer | None]:
+    """Omits a peer that does not answer, and has None for one that runs Patroni."""
+    context = create_tls_context(credentials, ssl.Purpose.SERVER_AUTH)
+    offers: dict[str, Offer | None] = {}
+    for name, address in node.get_peers().items():
+        connection = http.client.HTTPSConnection(
+            address.format_endpoint(PATRONI), timeout=REQUEST_TIMEOUT_SECONDS, context=context
+        )
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, ValueError, http.client.HTTPException),
+        ):
+            connection.request("GET", OFFER_PATH)
+            body = connection.getresponse().read()
+            offers[name] = Offer(**json.loads(body)) if body else None
+    return offers
+
+
+@contextlib.contextmanager
+def serve_offer(node: Node, credentials: Credentials, offer: Offer) -> Iterator[None]:
+    class OfferHandler(http.server.BaseHTTPRequestHandler):
+        timeout = REQUEST_TIMEOUT_SECONDS
+
+        def handle(self) -> None:
+            with contextlib.suppress(OSError):  # Includes a client without a certificate.
+                super().handle()
+
+        def do_GET(self) -> None:  # noqa: N802
+            body = json.dumps(dataclasses.asdict(offer)).encode()
+            # Patroni's health checks must not find a usable node.
+            self.send_response(HTTPStatus.SERVICE_UNAVAILABLE)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_arguments: object) -> None:
+            pass
+
+    address = node.address.get_listen_address()
+    context = create_tls_context(credentials, ssl.Purpose.CLIENT_AUTH)
+    with http.server.ThreadingHTTPServer(
+        (address.host, address.port + PATRONI), OfferHandler
+    ) as server:
+        server.socket = context.wrap_socket(
+            server.socket, server_side=True, do_handshake_on_connect=False
+        )
+        threading.Thread(target=server.serve_forever, args=(SHUTDOWN_POLL_SECONDS,)).start()
+        try:
+            yield
+        finally:
+            server.shutdown()

@@ -1,0 +1,88 @@
+"""Replaces a standby's data with a copy of the primary's. It runs inside Patroni."""
+
+import time
+from pathlib import Path
+from typing import Any
+
+from patroni.postgresql.rewind import Rewind
+
+from .data_directory import commit_replacement, prepare_replacement
+
+STREAMING_TIMEOUT_SECONDS = 20
+
+
+class StandbyRepair:
+    """The only way in which a node enters a term, or recovers from data that cannot stream."""
+
+    def __init__(self, postgresql: Any, dcs: Any) -> None:
+        self.postgresql = postgresql
+        self.dcs = dcs
+        self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
+        self.leader_revision: str | None = None
+        self.stall_start_time = time.monotonic()
+        self.is_copying = False
+
+    def is_streaming(self) -> bool:
+        if self.postgresql.state != "running" or not self.postgresql.is_running():
+            return False
+        statement = "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'"
+        return any(self.postgresql.query(statement))
+
+    def update_stall_timer(self, leader: Any) -> bool:
+        """Returns whether the timeout has expired. Call it in each cycle under another leader."""
+        now = time.monotonic()
+        if leader.index != self.leader_revision or self.is_streaming():
+            self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
+            self.leader_revision, self.stall_start_time = leader.index, now
+        return now - self.stall_start_time >= self.timeout_seconds
+
+    def is_usable_source(self, leader: Any) -> bool:
+        if not leader.conn_url or leader.data.get("role") not in ("master", "primary"):
+            return False
+        login = leader.conn_kwargs(self.postgresql.config.superuser) | {"dbname": "postgres"}
+        return bool(Rewind.check_leader_is_not_in_recovery(login))
+
+    def is_same_leader(self, leader: Any) -> bool:
+        return bool(leader and leader.index == self.leader_revision)
+
+    def cancel_obsolete_copy(self, leader: Any) -> None:
+        """A copy from a paused or unreachable primary would otherwise never end."""
+        if self.is_copying and not self.is_same_leader(leader):
+            self.postgresql.cancellable.cancel(kill=True)
+
+    def copy_data(self, leader: Any, target: Path) -> bool:
+        login = leader.conn_kwargs(self.postgresql.config.replication)
+        command = [
+            self.postgresql.pgcommand("pg_basebackup"),
+            *("--checkpoint=fast", f"--pgdata={target}"),
+            f"--dbname={self.postgresql.config.format_dsn(login, include_dbname=True)}",
+        ]
+        environment = self.postgresql.config.write_pgpass(login)
+        self.is_copying = True
+        try:
+            return bool(self.postgresql.cancellable.call(command, env=environment) == 0)
+        finally:
+            self.is_copying = False
+
+    def replace_data(self, leader: Any) -> bool | None:
+        """Keeps the old data until the copy is complete and has every acknowledged commit.
+
+        A result other than None starts Patroni's next cycle at once.
+        """
+        data_directory = Path(self.postgresql.data_dir)
+        if self.postgresql.role != "uninitialized":
+            self.postgresql.set_role("replica")  # Patroni would otherwise start a demotion.
+        # A stopped standby confirms nothing that the copy would lack.
+        if not (
+            self.postgresql.stop("immediate")
+            and self.copy_data(leader, prepare_replacement(data_directory))
+            and self.is_same_leader(self.dcs.get_cluster().leader)
+        ):
+            return None
+        commit_replacement(data_directory)
+        self.postgresql._sysid = None  # Patroni caches the identifier of the old data.
+        self.postgresql.configure_server_parameters()
+        # The copy may need longer than the timeout to replay its log.
+        self.timeout_seconds *= 2
+        self.stall_start_time = time.monotonic()
+        return True

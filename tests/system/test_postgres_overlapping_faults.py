@@ -1,0 +1,167 @@
+"""Random overlapping faults of the replicated store, under load.
+
+CURLEW_STORE_FAULT_SEED and CURLEW_STORE_FAULT_COUNT select another or a longer sequence.
+"""
+
+import contextlib
+import os
+import random
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from postgres_nodes import (
+    NODE_INDEXES,
+    Cluster,
+    list_other_indexes,
+    start_cluster,
+    wait_for_batches_on_every_node,
+)
+from programs import send_signal, wait_until
+from recorded_runs import SELECT_BATCHES, Recording, start_recording
+
+SEED = int(os.environ.get("CURLEW_STORE_FAULT_SEED", "1"))
+FAULT_COUNT = int(os.environ.get("CURLEW_STORE_FAULT_COUNT", "20"))
+BATCH_INTERVAL_SECONDS = 0.1
+RECOVERY_TIMEOUT_SECONDS = 300
+# A fault that waits for a step of the recovery is injected after this time at the latest.
+TRIGGER_TIMEOUT_SECONDS = 25
+
+
+@contextlib.contextmanager
+def generate_load(recording: Recording) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def submit_until_stopped() -> None:
+        while not stop_event.wait(BATCH_INTERVAL_SECONDS):
+            recording.submit_batches(1)
+
+    thread = threading.Thread(target=submit_until_stopped)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+@dataclass
+class FaultInjector:
+    cluster: Cluster
+    recording: Recording
+    generator: random.Random
+    fault_count: int = 0
+    old_disks: dict[int, list[Path]] = field(default_factory=dict)
+    paused_ids: dict[int, set[int]] = field(default_factory=dict)
+
+    def record_fault(self, description: str) -> None:
+        self.fault_count += 1
+        print(f"{time.strftime('%H:%M:%S')} fault {self.fault_count}: {description}", flush=True)
+
+    def save_disk(self, index: int) -> None:
+        path = self.cluster.directory / f"old-{index}-{self.fault_count}"
+        self.cluster.copy_node_directory(index, path)
+        self.old_disks.setdefault(index, []).append(path)
+
+    def kill_node(self, index: int) -> None:
+        self.record_fault(f"kill node {index}")
+        self.paused_ids.pop(index, None)
+        self.cluster.kill_node(index)
+
+    def stop_node(self, index: int) -> None:
+        if self.generator.random() < 0.3:
+            self.record_fault(f"pause node {index}")
+            self.paused_ids[index] = self.cluster.pause_node(index)
+        else:
+            self.kill_node(index)
+
+    def resume_node(self, index: int) -> None:
+        if index in self.paused_ids:
+            send_signal(self.paused_ids.pop(index), signal.SIGCONT)
+        elif index not in self.cluster.processes:
+            self.cluster.start_node(index)
+
+    def damage_disk(self, index: int) -> None:
+        old_disk = self.generator.choice([None, *self.old_disks[index]])
+        self.record_fault(f"node {index} gets the disk {old_disk.name if old_disk else 'empty'}")
+        if index in self.cluster.processes:
+            self.paused_ids.pop(index, None)
+            self.cluster.kill_node(index)
+        self.cluster.replace_disk(index, old_disk)
+
+    def wait_for_commits(self) -> None:
+        # One acknowledgement may have been in flight.
+        expected_count = len(self.recording.get_acknowledgements()) + 5
+        wait_until(
+            lambda: len(self.recording.get_acknowledgements()) >= expected_count,
+            "commits to resume",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
+
+    def wait_for_recovery_step(self) -> None:
+        """Returns during a copy or soon after one, or at a random time after the restart."""
+        is_copy_awaited, delay_fraction = self.generator.random() < 0.6, self.generator.random()
+        if is_copy_awaited:
+            with contextlib.suppress(TimeoutError):
+                wait_until(
+                    lambda: any(map(self.cluster.is_copying, NODE_INDEXES)),
+                    "a copy",
+                    TRIGGER_TIMEOUT_SECONDS,
+                )
+        time.sleep(delay_fraction**2 * (3 if is_copy_awaited else 12))
+
+    def check_recovery(self) -> None:
+        batches = self.recording.get_acknowledgements()
+        self.wait_for_commits()
+        rows = wait_until(
+            lambda: [
+                row
+                for index in filter(self.cluster.is_primary, NODE_INDEXES)
+                for row in self.cluster.query_node(index, SELECT_BATCHES)
+            ],
+            "the rows of the primary",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
+        assert not batches - set(rows)
+        wait_for_batches_on_every_node(self.cluster, self.recording.get_acknowledgements())
+        self.cluster.wait_for_url()
+
+    def run_episode(self) -> None:
+        """One node misses commits, the others fail, one disk is damaged, and kills follow."""
+        generator = self.generator
+        first_index, damaged_index = generator.choices(NODE_INDEXES, k=2)
+        self.save_disk(damaged_index)
+        self.stop_node(first_index)
+        self.wait_for_commits()
+        for index in generator.sample(list_other_indexes(first_index), generator.randint(1, 2)):
+            self.stop_node(index)
+        kill_count = generator.randint(0, 2)
+        damage_step = generator.randint(0, kill_count)
+        for step in range(kill_count + 1):
+            if step > 0:
+                self.wait_for_recovery_step()
+                for index in generator.sample(NODE_INDEXES, generator.randint(1, 2)):
+                    self.kill_node(index)
+            if step == damage_step:
+                self.damage_disk(damaged_index)
+            for index in generator.sample(NODE_INDEXES, len(NODE_INDEXES)):
+                time.sleep(generator.choice([0, 0, 1, 8]))
+                self.resume_node(index)
+        self.check_recovery()
+
+
+def test_overlapping_faults_lose_no_batch(tmp_path: Path) -> None:
+    with (
+        start_cluster() as cluster,
+        start_recording(tmp_path, "faults", "--results", cluster.wait_for_url()) as recording,
+    ):
+        injector = FaultInjector(cluster, recording, random.Random(SEED))
+        with generate_load(recording):
+            injector.check_recovery()
+            while injector.fault_count < FAULT_COUNT:
+                injector.run_episode()
+        assert recording.finish_run()["promises"]["results"] == "held"
+        print(f"{injector.fault_count} faults, {recording.submitted_count} batches, none lost")

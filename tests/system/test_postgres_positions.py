@@ -1,0 +1,54 @@
+"""The replicated store's choice of a primary, and its replacement of a data directory."""
+
+import os
+from pathlib import Path
+
+import pytest
+from postgres_cluster import data_directory
+from postgres_cluster.founding import Founding, Offer, plan_founding
+
+
+def make_offers(*positions: list[int]) -> dict[str, Offer]:
+    return {
+        f"store{index}": Offer(str(index), position, position[0] if position else 0, not position)
+        for index, position in enumerate(positions)
+    }
+
+
+def test_later_generation_wins_over_a_longer_log_on_a_sibling_timeline() -> None:
+    offers = make_offers([3, 7, 900], [4, 6, 500], [4, 6, 400])
+    offers["store2"].generation = 5  # A founding that elected no leader reserved it.
+    founding = plan_founding(offers)
+    assert isinstance(founding, Founding)
+    assert (founding.primary_name, founding.generation) == ("store1", 6)
+
+
+def test_two_lost_disks_found_nothing() -> None:
+    assert isinstance(plan_founding(make_offers([], [1, 2, 3], [1, 2, 3])), Founding)
+    assert "store0 and store2" in str(plan_founding(make_offers([], [1, 2, 3], [])))
+
+
+def test_nonce_enters_one_cluster() -> None:
+    offers = make_offers(*[[1, 2, 3]] * 3)
+    founding = plan_founding(offers)
+    assert isinstance(founding, Founding)
+    offers["store0"].token = founding.token
+    assert plan_founding(offers) == founding
+    offers["store1"].nonce = "restarted"
+    assert not isinstance(plan_founding(offers), Founding)
+
+
+@pytest.mark.parametrize(("rename_count", "expected_text"), [(0, "old"), (1, "new"), (2, "new")])
+def test_interrupted_replacement_leaves_whole_data(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, rename_count: int, expected_text: str
+) -> None:
+    path = tmp_path / "postgresql"
+    for directory, text in ((path, "old"), (data_directory.prepare_replacement(path), "new")):
+        directory.mkdir()
+        (directory / "contents").write_text(text)
+    remaining_renames = iter([os.rename] * rename_count)
+    with monkeypatch.context() as patch, pytest.raises(StopIteration):
+        patch.setattr(os, "rename", lambda *paths: next(remaining_renames)(*paths))
+        data_directory.commit_replacement(path)
+    data_directory.resume_replacement(path)
+    assert (path / "contents").read_text() == expected_text

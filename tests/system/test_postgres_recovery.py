@@ -1,0 +1,138 @@
+"""One disk of the replicated store is old or empty while another node lacks commits."""
+
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from postgres_nodes import (
+    NODE_INDEXES,
+    PSQL,
+    Cluster,
+    start_cluster,
+    wait_for_batches_on_every_node,
+)
+from programs import run_program, send_signal, wait_until
+from recorded_runs import SELECT_BATCHES, BatchRow, run_bench, start_recording
+
+# The leader's lease, and several rounds of Patroni's election.
+ELECTION_SECONDS = 40
+
+
+@pytest.fixture
+def cluster() -> Iterator[Cluster]:
+    with start_cluster() as running_cluster:
+        yield running_cluster
+
+
+def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -> set[BatchRow]:
+    with start_recording(directory, run_id, "--results", url, *arguments) as recording:
+        recording.submit_batches(20)
+        recording.wait_for_acknowledgements()
+        return recording.get_acknowledgements()
+
+
+def check_batches_survive(cluster: Cluster, batches: set[BatchRow]) -> None:
+    cluster.wait_for_url()
+    assert batches <= set(cluster.query_node(cluster.find_primary(), SELECT_BATCHES))
+    wait_for_batches_on_every_node(cluster, batches)
+
+
+def test_old_disk_and_paused_standby_elect_no_primary(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    primary, standby, third = cluster.find_primary(), *map(cluster.find_standby, ("sync", "async"))
+    cluster.copy_node_directory(primary, cluster.directory / "old")
+    # The standby never restarts, so it has no sign that it was replaced.
+    paused_ids = cluster.pause_node(standby)
+    batches = record_batches(tmp_path, "missed", url)
+    cluster.kill_node(primary)
+    cluster.kill_node(third)
+    cluster.replace_disk(primary, cluster.directory / "old")
+    cluster.start_node(primary)
+    send_signal(paused_ids, signal.SIGCONT)
+    time.sleep(ELECTION_SECONDS)
+    assert not any(map(cluster.is_primary, NODE_INDEXES))
+    assert (
+        f"waiting for store{third}"
+        in (cluster.get_node_directory(primary) / "patroni.log").read_text()
+    )
+    cluster.start_node(third)
+    check_batches_survive(cluster, batches)
+
+
+def test_former_primary_keeps_its_data_while_it_rejoins(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    primary, standby, third = cluster.find_primary(), *map(cluster.find_standby, ("sync", "async"))
+    data_directory = cluster.get_node_directory(primary) / "postgresql"
+    # The third node votes in etcd, and receives no commit.
+    send_signal(
+        cluster.find_patroni_ids([third]) | cluster.find_receiver_ids([third]), signal.SIGSTOP
+    )
+    batches = record_batches(tmp_path, "missed", url)
+    cluster.kill_node(primary)
+    cluster.expire_leader_lease(primary, standby)
+    cluster.start_node(primary)
+    wait_until(
+        lambda: cluster.is_copying(primary) or (data_directory / "backup_label").exists(),
+        "the former primary to take data from the new one",
+        timeout=300,
+    )
+    for index in (primary, standby, third):
+        cluster.kill_node(index)
+    cluster.replace_disk(standby)
+    for index in NODE_INDEXES:
+        cluster.start_node(index)
+    check_batches_survive(cluster, batches)
+
+
+def test_interrupted_first_start_is_resumed(cluster: Cluster, tmp_path: Path) -> None:
+    wait_until(
+        lambda: any(cluster.directory.glob("store*/postgresql*/PG_VERSION")), "initdb", timeout=300
+    )
+    for index in NODE_INDEXES:
+        cluster.pause_node(index)
+    for index in NODE_INDEXES:
+        cluster.kill_node(index)
+    for index in NODE_INDEXES:
+        cluster.start_node(index)
+    check_batches_survive(cluster, record_batches(tmp_path, "first", cluster.wait_for_url()))
+
+
+def test_node_returns_after_its_patroni_exits(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    standby = cluster.find_standby("async")
+    log_path = cluster.get_node_directory(standby) / "patroni.log"
+    send_signal(cluster.find_patroni_ids([standby]), signal.SIGKILL)
+    log_size = log_path.stat().st_size
+    wait_until(
+        lambda: b"following a leader" in log_path.read_bytes()[log_size:], "a new Patroni", 300
+    )
+    check_batches_survive(cluster, record_batches(tmp_path, "later", url))
+
+
+def test_backup_restores_a_cluster_that_lost_its_disks(cluster: Cluster, tmp_path: Path) -> None:
+    """Follows "Backup and restore" of bench/docs/results.md."""
+    url = cluster.wait_for_url()
+    primary_url, dump_path = f"{url}&target_session_attrs=primary", tmp_path / "results.dump"
+    batches = record_batches(tmp_path, "dumped", url)
+    run_program(PSQL.with_name("pg_dump"), "-Fc", "-f", dump_path, primary_url).check_returncode()
+    batches |= record_batches(tmp_path, "later", url, "--outbox-dir", tmp_path)
+    for index in NODE_INDEXES:
+        cluster.kill_node(index)
+        cluster.replace_disk(index)
+    for index in NODE_INDEXES:
+        cluster.start_node(index)
+    log_path = cluster.get_node_directory(0) / "patroni.log"
+    wait_until(lambda: log_path.exists() and "--bootstrap" in log_path.read_text(), "the refusal")
+    for index in NODE_INDEXES:
+        cluster.kill_node(index)
+        cluster.start_node(index, "--bootstrap")
+
+    assert cluster.wait_for_url() == url
+    restore_options = ("--no-owner", "--single-transaction", "-d", primary_url, dump_path)
+    run_program(PSQL.with_name("pg_restore"), *restore_options).check_returncode()
+    run_bench(
+        tmp_path, "results", "deliver", *tmp_path.glob("curlew-outbox-*.db"), "--results", url
+    )
+    check_batches_survive(cluster, batches)
