@@ -119,7 +119,10 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
     if (answer.rate_bound_ppb) {
       proofs.rate_bound_ppt.add_value(convert_to_ppt(std::abs(*answer.rate_bound_ppb)));
       host.rate_bound_count.add_value(1);
-      host.rate_uncovered_count.add_value(!(rate_error_ppb <= *answer.rate_bound_ppb));
+      if (!(rate_error_ppb <= *answer.rate_bound_ppb)) [[unlikely]] {
+        host.rate_uncovered_count.add_value(1);
+        data.host_violations.get_cell(host_index_).bound.add_time(probe.scenario_time);
+      }
     }
     const auto add_answer = [&](auto& histograms) {
       histograms.error_ns.add_value(std::abs(error_ns));

@@ -25,6 +25,10 @@ bool breaks_bound(const BoundChecks& checks) {
          checks.oversized_count.value > 0;
 }
 
+bool breaks_rate_bound(const HostCell& host) {
+  return exceeds_miss_limit(host.rate_uncovered_count, host.rate_bound_count);
+}
+
 PromiseVerdict make_broken_verdict(std::string_view name, const std::vector<std::string>& causes) {
   return {name, PromiseStatus::kBroken, fmt::to_string(fmt::join(causes, "; "))};
 }
@@ -68,10 +72,22 @@ PromiseVerdict evaluate_bound_checks(std::string_view name, const TallyData& dat
 
 PromiseVerdict evaluate_bound(const TallyData& data) {
   PromiseVerdict probes = evaluate_bound_checks("bound", data, &HostCell::probes, "answer");
-  PromiseVerdict stamps = evaluate_bound_checks("bound", data, &HostCell::stamps, "stamp");
-  const bool only_stamps_failed =
-      stamps.status == PromiseStatus::kBroken && probes.status != PromiseStatus::kBroken;
-  return only_stamps_failed ? stamps : probes;
+  if (probes.status == PromiseStatus::kBroken) {
+    return probes;
+  }
+  if (PromiseVerdict stamps = evaluate_bound_checks("bound", data, &HostCell::stamps, "stamp");
+      stamps.status == PromiseStatus::kBroken) {
+    return stamps;
+  }
+  for (std::size_t host_index = 0; host_index < data.layout.host_count; ++host_index) {
+    if (const HostCell& host = data.hosts.read_cell(host_index); breaks_rate_bound(host)) {
+      return {probes.name, PromiseStatus::kBroken,
+              fmt::format("{} of {} on host {} exclude the true rate",
+                          format_count(host.rate_uncovered_count.value),
+                          format_count(host.rate_bound_count.value, "rate bound"), host_index)};
+    }
+  }
+  return probes;
 }
 
 PromiseVerdict evaluate_liars(const TallyData& data) {
@@ -180,7 +196,7 @@ std::vector<BrokenPromise> list_broken_promises(const TallyData& data, std::size
   const HostCell& host = data.hosts.read_cell(host_index);
   const HostViolations& violations = data.host_violations.read_cell(host_index);
   std::vector<BrokenPromise> promises;
-  if (breaks_bound(host.probes) || breaks_bound(host.stamps)) {
+  if (breaks_bound(host.probes) || breaks_bound(host.stamps) || breaks_rate_bound(host)) {
     promises.push_back({"bound", violations.bound});
   }
   if (breaks_bound(host.liar_probes) ||

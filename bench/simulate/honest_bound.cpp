@@ -20,8 +20,8 @@ constexpr Duration kMaxSampleAge = 8s;
 constexpr Duration kExclusionTime = 4min;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
-/// A declared host serves a carried end at a fixed distance of up to 100 us.
-constexpr Duration kMaxTightCarriedWidth = 200us;
+/// A declared host serves a carried end at a fixed distance of up to 50 us.
+constexpr Duration kMaxTightCarriedWidth = 100us;
 constexpr Duration kRoundingTolerance = 1us;
 /// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;

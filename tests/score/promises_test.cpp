@@ -48,6 +48,23 @@ TEST_F(PromisesTest, TooNarrowBoundOnOneHostFailsDespiteFleetCoverage) {
   expect_only_broken_promise("bound");
 }
 
+TEST_F(PromisesTest, WrongRateBoundsOnOneHostBreakTheBoundPromise) {
+  const auto record_wrong_rate = [&](Duration time) {
+    Probe probe = make_probe(time);
+    probe.answer->rate.ppb += *probe.answer->rate_bound_ppb + 1;
+    record_probe(probe);
+  };
+  record_exact_probes(3000, 1);
+  record_exact_probes(999);
+  record_wrong_rate(1000s);
+  EXPECT_EQ(get_promise_status("bound"), "held");
+
+  record_wrong_rate(1001s);
+  expect_only_broken_promise("bound");
+  EXPECT_EQ(get_score().promises[0].evidence,
+            "2 of 1,001 rate bounds on host 0 exclude the true rate; from 16m40s to 16m41s");
+}
+
 TEST_F(PromisesTest, RunWithoutAnswersIsInconclusive) {
   EXPECT_EQ(get_score().verdict, RunVerdict::kInconclusive);
   record_probe(make_unanswered_probe(0s));
@@ -166,6 +183,7 @@ TEST_F(PromisesTest, LoadedRateThatTheFirstAnswerIgnoresFails) {
   record_reboot(kSaved);
   Probe probe = make_probe(11s);
   probe.answer->rate = {};
+  probe.answer->rate_bound_ppb = 500'000;
   record_probe(probe);
   expect_only_broken_promise("calibration");
 }
@@ -174,6 +192,7 @@ TEST_F(PromisesTest, RateAfterACrashIsJudgedByTheNewDaemonsFirstAnswer) {
   const auto record_answer = [&](Duration time, double rate_error_ppb) {
     Probe probe = make_probe(time);
     probe.answer->rate.ppb += rate_error_ppb;
+    probe.answer->rate_bound_ppb = rate_error_ppb;
     record_probe(probe);
   };
   hosts[0].record_crash();
