@@ -6,18 +6,16 @@
 #include <mutex>
 #include <numeric>
 
-#include "bench/score/score_limits.h"
 #include "bench/sim/scenario_file.h"
 #include "bench/simulate/worker_pool.h"
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_generator.h"
 #include "bench/swarm/scenario_shrinker.h"
+#include "common/number_text.h"
 #include "platform/output_file.h"
 
 namespace curlew {
 namespace {
-
-constexpr double kMinCoverage = 1 - 1.0 / score_limits::kAnswersPerPermittedMiss;
 
 struct Outcome {
   Score score;
@@ -32,10 +30,14 @@ Outcome run_scenario(const sim::Scenario& scenario, ScenarioFamily family,
   std::vector<std::string> causes;
   for (const std::string_view name : outcome.violations) {
     const auto promise = std::ranges::find(outcome.score.promises, name, &PromiseVerdict::name);
-    causes.push_back(promise != outcome.score.promises.end()
-                         ? fmt::format("{}: {}", name, promise->evidence)
-                         : fmt::format("{}: worst host rate coverage {:.5f}", name,
-                                       *outcome.score.worst_host_rate_coverage));
+    if (promise != outcome.score.promises.end()) {
+      causes.push_back(fmt::format("{}: {}", name, promise->evidence));
+    } else {
+      const std::optional<double> coverage = name == "rate" ? outcome.score.worst_host_rate_coverage
+                                                            : outcome.score.worst_host_coverage;
+      causes.push_back(fmt::format("{}: the worst host's bounds held in {} of its answers", name,
+                                   format_share(coverage.value_or(1))));
+    }
   }
   if (family == ScenarioFamily::kRecovery) {
     if (const std::optional cause = check_recovery(scenario, options)) {
@@ -163,7 +165,10 @@ std::vector<std::string_view> list_violations(const Score& score) {
       violations.push_back(promise.name);
     }
   }
-  if (score.worst_host_rate_coverage.value_or(1) < kMinCoverage) {
+  if (score.worst_host_coverage.value_or(1) < 1) {
+    violations.emplace_back("coverage");
+  }
+  if (score.worst_host_rate_coverage.value_or(1) < 1) {
     violations.emplace_back("rate");
   }
   return violations;

@@ -51,7 +51,8 @@ struct SwarmReport {
   double mean_within_target = 0;
 };
 
-/// Returns the names of the broken promises, and "rate" if a host's rate coverage is below 99.9%.
+/// Returns the names of the broken promises, then "coverage" if any answer excludes true time, and
+/// "rate" if any excludes the true rate.
 [[nodiscard]] std::vector<std::string_view> list_violations(const Score& score);
 
 /// Runs random scenarios, and writes each one with a violation to a file. Fails if it cannot.

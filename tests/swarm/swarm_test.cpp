@@ -70,6 +70,14 @@ TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {
               testing::Contains(failure.violations.at(0)));
 }
 
+TEST(SwarmTest, OneWrongAnswerIsAViolation) {
+  Score score;
+  score.worst_host_coverage = score.worst_host_rate_coverage = 1;
+  EXPECT_THAT(list_violations(score), IsEmpty());
+  score.worst_host_coverage = score.worst_host_rate_coverage = 0.999'999;
+  EXPECT_THAT(list_violations(score), testing::ElementsAre("coverage", "rate"));
+}
+
 TEST(SwarmTest, FailsIfScenarioCannotBeWritten) {
   const TemporaryDirectory directory;
   EXPECT_FALSE(run_swarm(make_failing_options(directory.write_file("file", ""))));
