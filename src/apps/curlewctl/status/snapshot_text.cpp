@@ -104,8 +104,13 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   const DaemonStatus& status = snapshot.report.status;
   const HostStatus& host = status.host;
   if (const std::optional<BoundDiagnosis>& diagnosis = snapshot.diagnosis) {
+    const bool is_stopped_by_detour =
+        host.limit == ServiceLimit::kBoundTooWide && diagnosis->cause == BoundCause::kLongerRoute;
     rows.push_back(
-        {"Limit", fmt::format("{}: {}", get_name(diagnosis->cause), diagnosis->description)});
+        {"Limit", fmt::format("{}: {}{}", get_name(diagnosis->cause), diagnosis->description,
+                              is_stopped_by_detour
+                                  ? "; only route_floors = true can keep answers through a detour"
+                                  : "")});
     rows.push_back({"For 50 us", diagnosis->remedy});
   } else if (snapshot.is_daemon_running()) {
     rows.push_back(
