@@ -45,7 +45,6 @@ def parse_arguments() -> argparse.Namespace:
     families.add_argument(
         "--metro", action="store_true", help="draw maintenance, shared load and fan control"
     )
-    # Off by default, because the product is known to fail it; see journal/independent-search.md.
     families.add_argument(
         "--excess-lie", action="store_true", help="check the recovery from too many liars"
     )

@@ -20,21 +20,16 @@ constexpr BoundTarget kDeclaredTarget{50, 50};
 constexpr BoundTarget kAnswerTarget{1000, 850};
 /// The next update usually comes within this time.
 constexpr double kUpdateIntervalS = 1.2;
-/// A limit can understate its unproved movement, which must therefore stay below this share of the
-/// served distance.
-constexpr double kMaxMovementShare = 0.75;
 
 std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& estimate,
-                                 const point::OffsetLimits& errors_us,
-                                 const std::array<double, 2>& movements_us,
-                                 double slope_error_ppm) {
+                                 const point::CarriedLimits& carried) {
   Bound bound = estimate.bound;
   const double causal_margin_ppm = 1e-3 * std::max(estimate.rate.ppb - bound.min_rate.ppb,
                                                    bound.max_rate.ppb - estimate.rate.ppb);
   // A larger error of the rate would have carried true time across the whole served interval.
   const double margin_ppm =
       std::max(std::sqrt(4e-3 * target.max_error_us * bound.rate_change_limit_ppb_per_s),
-               2 * slope_error_ppm);
+               2 * carried.slope_error_ppm);
   const double max_error_us =
       target.max_error_us - kUpdateIntervalS * std::min(margin_ppm, causal_margin_ppm);
   for (const std::size_t end : point::kDirections) {
@@ -43,14 +38,14 @@ std::optional<Bound> meet_target(const BoundTarget& target, const Estimate& esti
         std::min(max_error_us, 0.95 * target.max_error_us)) {
       continue;
     }
-    if (!(errors_us[end] <= max_error_us &&
-          movements_us[end] <= kMaxMovementShare * target.served_error_us)) {
+    const double error_us = carried.limits_us[end];
+    if (!(error_us <= max_error_us)) {
       return std::nullopt;
     }
     const Duration error =
         std::min(abs(limit - estimate.time),
-                 round_to_duration(1e3 * std::max(errors_us[end],
-                                                  std::min(max_error_us, target.served_error_us))));
+                 round_to_duration(
+                     1e3 * std::max(error_us, std::min(max_error_us, target.served_error_us))));
     limit = end == point::kForward ? estimate.time + error : estimate.time - error;
     bound.route_compensated = true;
   }
@@ -70,14 +65,11 @@ Bound select_served_bound(const Estimate& estimate, const point::CarriedLimits& 
   const bool is_clamped =
       estimate.time == estimate.bound.earliest || estimate.time == estimate.bound.latest;
   if (is_declared && !is_clamped) {
-    if (const auto bound = meet_target(kDeclaredTarget, estimate, carried.strict_limits_us,
-                                       carried.strict_movements_us, carried.slope_error_ppm)) {
+    if (const auto bound = meet_target(kDeclaredTarget, estimate, carried)) {
       return *bound;
     }
   }
-  return meet_target(kAnswerTarget, estimate, carried.limits_us, carried.movements_us,
-                     carried.slope_error_ppm)
-      .value_or(estimate.bound);
+  return meet_target(kAnswerTarget, estimate, carried).value_or(estimate.bound);
 }
 
 }  // namespace curlew

@@ -32,6 +32,9 @@ class BoundDriver : public ScriptedNetwork {
   /// Returns the larger distance from true time to an end of the last bound, if there is one.
   [[nodiscard]] Duration get_max_error() const { return max_error_; }
 
+  /// Returns whether the last bound, if there was one, held true time.
+  [[nodiscard]] bool is_covered() const { return is_covered_; }
+
   [[nodiscard]] EstimatorDiagnostics get_diagnostics() const {
     return estimator->get_diagnostics(counter);
   }
@@ -47,6 +50,7 @@ class BoundDriver : public ScriptedNetwork {
   void check_coverage() const;
 
   Duration max_error_ = Duration::max();
+  bool is_covered_ = true;
 };
 
 }  // namespace curlew

@@ -141,9 +141,34 @@ TEST_F(CarriedIntervalTest, MeasuresDetourAtSlowPolling) {
   start_detour();
 }
 
-TEST_F(CarriedIntervalTest, GradualQueueThatTheClockIgnoresKeepsTheAnswer) {
-  EXPECT_EQ(run_for(10min, [&] { add_delay_to_all_paths(3us, 0us); }), 0);
-  EXPECT_EQ(run_for(60s), 0);
+// The same timestamps arise if the oscillator slows by 3 ppm and a queue of the replies follows it.
+TEST_F(CarriedIntervalTest, GradualQueueKeepsTheAnswerAsLongAsAProof) {
+  EXPECT_EQ(run_for(4min, [&] { add_delay_to_all_paths(3us, 0us); }), 0);
+  run_for(6min, [&] { add_delay_to_all_paths(3us, 0us); });
+  EXPECT_EQ(run_for(60s), 60);
+}
+
+TEST(CarriedIntervalDriftTest, QueueThatFollowsTheOscillatorHidesNoDrift) {
+  for (const Duration queue_mean : {1us, 5us, 30us, 200us}) {
+    for (const double max_change_ppb : {3'000, 12'000, 25'000}) {
+      SCOPED_TRACE(testing::Message() << queue_mean.count() << " ns, " << max_change_ppb << " ppb");
+      BoundDriver driver;
+      driver.run_for(5min);
+      driver.add_delay_to_all_paths(3ms, 0ms);
+      driver.run_for(2min);
+      double change_ppb = 0;
+      driver.run_for(15min, [&] {
+        const double step_ppb = std::min(90.0, max_change_ppb - change_ppb);
+        change_ppb += step_ppb;
+        driver.rate.ppb -= step_ppb;
+        for (ScriptedPath& path : driver.paths) {
+          const double wait_ns = std::exponential_distribution{}(driver.random);
+          path.forward_delay = 3150us + round_to_duration(wait_ns * to_nanoseconds(queue_mean));
+          path.reverse_delay += round_to_duration(change_ppb);
+        }
+      });
+    }
+  }
 }
 
 TEST_F(CarriedIntervalTest, StepThatDrainsGraduallyKeepsTheAnswer) {
@@ -152,10 +177,7 @@ TEST_F(CarriedIntervalTest, StepThatDrainsGraduallyKeepsTheAnswer) {
   EXPECT_FALSE(bound->route_compensated);
 }
 
-// These ramps break the path assumption, which the causal bound does not need.
-TEST_F(CarriedIntervalTest, CausalBoundAloneCoversOppositeRamps) {
-  settings.use_route_floors = false;
-  ASSERT_TRUE(restart_from(save_state()));
+TEST_F(CarriedIntervalTest, OppositeRampsThatChangeRoundTripAreNotDrift) {
   run_for(10min, [&] { add_delay_to_all_paths(2us, 0us); });
   run_for(2min, [&] { add_delay_to_all_paths(-10us, 7us); });
   EXPECT_EQ(run_for(60s), 60);

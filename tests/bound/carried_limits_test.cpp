@@ -42,7 +42,7 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
     for (const std::size_t end : point::kDirections) {
       const double error_us =
           point::kDirectionSigns[end] * to_microseconds(true_time - estimate.time);
-      EXPECT_LE(error_us, limits.strict_limits_us[end]) << "second " << elapsed.count();
+      EXPECT_LE(error_us, limits.limits_us[end]) << "second " << elapsed.count();
     }
   }
 
@@ -71,6 +71,22 @@ TEST_F(CarriedLimitsTest, SteadyDetourAndRestartCostMicroseconds) {
   EXPECT_LT(limits.limits_us[point::kForward], limit_us + 10);
 }
 
+TEST_F(CarriedLimitsTest, TwoHoursOfADetourCostMicroseconds) {
+  run_for(2h);
+  EXPECT_LT(limits.limits_us[point::kForward], 50);
+}
+
+TEST_F(CarriedLimitsTest, FlapsOfOppositeDirectionCostLittle) {
+  run_for(2min);
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    add_delay_to_all_paths(0ms, 2ms);
+    run_for(2min);
+    add_delay_to_all_paths(0ms, -2ms);
+    run_for(2min);
+  }
+  EXPECT_LT(limits.limits_us[point::kForward], 150);
+}
+
 TEST_F(CarriedLimitsTest, HoldTrueTimeWhileTheRateChangesAtTheEnvelopesLimit) {
   for (const double change_ppb : {99.0, -99.0, -99.0, 99.0}) {
     run_for(100s, [&] { rate.ppb += change_ppb; });
@@ -85,7 +101,7 @@ TEST_F(CarriedLimitsTest, HoldTrueTimeWhicheverRampTheClockFollows) {
     run_for(100s, [&] { add_delay_to_all_paths(-700ns, 0us); });
     run_for(30s);
   }
-  EXPECT_TRUE(std::isfinite(limits.strict_limits_us[point::kForward]));
+  EXPECT_TRUE(std::isfinite(limits.limits_us[point::kForward]));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -44,7 +45,7 @@ TEST(FewLiarsTest, TwoWrongPathsAreOutvotedAtEveryLiarCount) {
         driver.paths[index].reverse_delay += 200ns;
       }
     });
-    EXPECT_LT(driver.get_max_error(), liar_count == 2 ? 851us : 1ms);
+    EXPECT_LT(driver.get_max_error(), 851us);
   }
 }
 
@@ -123,16 +124,57 @@ TEST_F(CarriedTargetTest, SmallStepsBetweenDirectionsAddUp) {
   }
 }
 
-// Such small opposite changes are outside the path assumption. The margin of an undeclared host
-// covers them, and that of a 50 us bound does not.
+/// Returns whether every bound holds true time while 125 us move to the replies in small steps.
+bool run_small_steps_during_gaps(BoundDriver& driver) {
+  bool is_covered = true;
+  driver.checks_coverage = false;
+  for (int cycle = 0; cycle < 25; ++cycle) {
+    driver.advance_time(5s);
+    driver.add_delay_to_all_paths(-5us, 5us);
+    for (int second = 0; second < 20; ++second) {
+      EXPECT_EQ(driver.run_for(1s), 0);
+      is_covered &= driver.is_covered();
+    }
+  }
+  return is_covered;
+}
+
+TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsAddsUp) {
+  start_detour();
+  EXPECT_KNOWN_FAILURE(run_small_steps_during_gaps(*this),
+                       "journal/bug-opposite-ramps-move-carried-end.md");
+}
+
 TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsStaysInsideTheUndeclaredMargin) {
   set_on_all_paths(&ScriptedPath::min_delays, {});
   start_detour();
-  for (int cycle = 0; cycle < 25; ++cycle) {
-    advance_time(5s);
-    add_delay_to_all_paths(-5us, 5us);
-    EXPECT_EQ(run_for(20s), 0);
-  }
+  EXPECT_TRUE(run_small_steps_during_gaps(*this));
+}
+
+// A server without the fine root distance advertises at least 15.26 us.
+TEST(CarriedServerErrorTest, ErrorThatTheProofIncludesCountsOnce) {
+  BoundDriver driver;
+  driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 145us, .reverse = 145us});
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(3ms, 0ms);
+  int wide_count = 0;
+  driver.run_for(5min, [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; });
+  EXPECT_LE(wide_count, 3);
+}
+
+TEST(CarriedServerErrorTest, ServersMayCrossTheirWholeRootDistance) {
+  BoundDriver driver;
+  driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 150us, .reverse = 150us});
+  driver.set_on_all_paths(&ScriptedPath::server_error, 15us);
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(3ms, 0ms);
+  EXPECT_EQ(driver.run_for(10min,
+                           [&] {
+                             for (ScriptedPath& path : driver.paths) {
+                               path.server_error -= 50ns;
+                             }
+                           }),
+            0);
 }
 
 TEST_F(CarriedTargetTest, OppositeStepsDuringAGapAreNotDrift) {

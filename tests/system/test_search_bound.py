@@ -53,7 +53,7 @@ def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
 
 
 @with_both_settings
-@pytest.mark.parametrize("family_options", [[], ["--fabric"], ["--metro"]])
+@pytest.mark.parametrize("family_options", [[], ["--fabric"], ["--metro"], ["--excess-lie"]])
 def test_random_traces_have_no_violation(family_options: list[str], settings: list[str]) -> None:
     result = run_search(*settings, "search", *family_options, "--count", 30, "--jobs", 2)
     assert result.returncode == 0, result.stdout + result.stderr
@@ -69,6 +69,20 @@ def test_random_traces_have_no_violation(family_options: list[str], settings: li
 def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     result = run_search(*settings, "check", path)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-excess-lie-outlasts-liar-window.md"
+)
+@pytest.mark.parametrize(
+    ("name", "settings"),
+    [("excess-lie-tilts-rate", []), ("excess-lie-moves-carried-end", ["--route-floors"])],
+)
+def test_lie_of_too_many_servers_ends_with_the_liar_window(name: str, settings: list[str]) -> None:
+    result = run_search(*settings, "check", SOURCE_DIRECTORY / f"scenarios/open-bugs/{name}.json")
+    if result.returncode not in (0, 1):
+        raise RuntimeError(result.stderr)
+    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario, draw_metro_scenario])

@@ -9,8 +9,8 @@ namespace {
 
 /// The local clock can lag behind a change of the oscillator's rate by about this time.
 constexpr double kClockLagS = 5;
-/// Unproved movement counts this much larger in the strict limits.
-constexpr double kStrictMarginShare = 0.35;
+/// Unproved movement counts this much larger in the limits, which can understate it.
+constexpr double kMovementMarginShare = 1.0 / 3;
 
 }  // namespace
 
@@ -36,7 +36,8 @@ void CarriedInterval::add_proof(double time_s, const OffsetLimits& limits_us) {
   }
 }
 
-void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double time_s,
+void CarriedInterval::add_blocks(std::span<const PathHistory> histories,
+                                 std::span<const MinDelays> min_delays, double time_s,
                                  double advance_us, UncertainValue slope_ppm,
                                  double max_slope_error_ppm) {
   add_proof(time_s, {kInfinity, kInfinity});
@@ -48,17 +49,17 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double 
     if (!paths_[index].has_started()) {
       paths_[index] = {slope_ppm.value, slope_error_ppm_ + constant_error_ppm_};
     }
-    slope_errors[index] = paths_[index].add_block(histories[index].get_open_block(), step);
+    slope_errors[index] =
+        paths_[index].add_block(histories[index].get_open_block(), min_delays[index], step);
   }
   slope_error_ppm_ =
       votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].grown_ppm; });
   constant_error_ppm_ =
       votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].constant_ppm; });
   // The clock may have been corrected by nothing, or by twice as much, at the time of a proof.
-  for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
-    vote_on_limit(
-        histories, index,
-        proofs_us_[index % 2] + 2 * select_max(0.0, -kDirectionSigns[index % 2] * advance_us));
+  for (const std::size_t end : kDirections) {
+    vote_on_limit(histories, end,
+                  proofs_us_[end] + 2 * select_max(0.0, -kDirectionSigns[end] * advance_us));
   }
   proofs_us_ = {kInfinity, kInfinity};
   // Limits that exclude each other have broken the assumption, and only new proofs replace them.
@@ -68,19 +69,19 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories, double 
   }
 }
 
-void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std::size_t index,
+void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std::size_t end,
                                     double proof_us) {
-  Limit& limit = limits_[index];
+  Limit& limit = limits_[end];
   limit.voted_us = select_min(proof_us, votes_.find_honest_limit([&](std::size_t server_index) {
-    return paths_[server_index].get_limit_us(index);
+    return paths_[server_index].get_limit_us(end);
   }));
   const double shown_us = votes_.find_honest_limit([&](std::size_t server_index) {
     return histories[server_index].get_open_block().is_empty()
                ? kInfinity
-               : paths_[server_index].get_shown_limit_us(index);
+               : paths_[server_index].get_shown_limit_us(end);
   });
   for (CarriedPath& path : paths_) {
-    path.follow_vote(index, limit.voted_us,
+    path.follow_vote(end, limit.voted_us,
                      shown_us == kInfinity ? -kInfinity : select_min(shown_us, limit.voted_us));
   }
   limit.proved_us = proof_us <= select_min(shown_us, limit.voted_us) ? proof_us : limit.proved_us;
@@ -93,17 +94,10 @@ CarriedLimits CarriedInterval::get_limits(double time_s) const {
   const double drift_us = square(grown_ppm) / (2 * max_curvature_ppm_per_s_) +
                           constant_error_ppm_ * (age_s + kClockLagS);
   CarriedLimits limits{.slope_error_ppm = grown_ppm + constant_error_ppm_};
-  for (std::size_t index = 0; index < kCarriedLimitCount; ++index) {
-    const double limit_us = limits_[index].voted_us + drift_us;
-    const double movement_us = select_max(0.0, limit_us - limits_[index].proved_us);
-    const std::size_t end = index % 2;
-    if (index < 2) {
-      limits.limits_us[end] = limit_us;
-      limits.movements_us[end] = movement_us;
-    } else {
-      limits.strict_limits_us[end] = limit_us + kStrictMarginShare * movement_us;
-      limits.strict_movements_us[end] = movement_us;
-    }
+  for (const std::size_t end : kDirections) {
+    const double limit_us = limits_[end].voted_us + drift_us;
+    limits.limits_us[end] =
+        limit_us + kMovementMarginShare * select_max(0.0, limit_us - limits_[end].proved_us);
   }
   return limits;
 }

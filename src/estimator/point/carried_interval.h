@@ -11,11 +11,6 @@ namespace curlew::point {
 /// Limits on true time that rest on the path assumption.
 struct CarriedLimits {
   OffsetLimits limits_us{kInfinity, kInfinity};
-  /// Wider limits, for a bound with little margin; see CarriedPath.
-  OffsetLimits strict_limits_us{kInfinity, kInfinity};
-  /// The parts of those limits that are not proved.
-  std::array<double, 2> movements_us{};
-  std::array<double, 2> strict_movements_us{};
   double slope_error_ppm = kInfinity;
 };
 
@@ -32,8 +27,9 @@ class CarriedInterval {
 
   /// Reads the open blocks, which end at `time_s` and include the clock's `advance_us`. The causal
   /// bound limits the error of `slope_ppm` to `max_slope_error_ppm`.
-  void add_blocks(std::span<const PathHistory> histories, double time_s, double advance_us,
-                  UncertainValue slope_ppm, double max_slope_error_ppm);
+  void add_blocks(std::span<const PathHistory> histories, std::span<const MinDelays> min_delays,
+                  double time_s, double advance_us, UncertainValue slope_ppm,
+                  double max_slope_error_ppm);
 
   /// Returns the limits at `time_s`, relative to the local clock.
   [[nodiscard]] CarriedLimits get_limits(double time_s) const;
@@ -49,10 +45,8 @@ class CarriedInterval {
   void widen_limits(const OffsetLimits& margins_us) {
     for (const std::size_t end : kDirections) {
       proofs_us_[end] += margins_us[end];
-    }
-    for (std::size_t index = 0; index < limits_.size(); ++index) {
-      limits_[index].voted_us += margins_us[index % 2];
-      limits_[index].proved_us += margins_us[index % 2];
+      limits_[end].voted_us += margins_us[end];
+      limits_[end].proved_us += margins_us[end];
     }
     for (CarriedPath& path : paths_) {
       path.widen_limits(margins_us);
@@ -62,10 +56,15 @@ class CarriedInterval {
   /// A path that is replaced with a new one starts from the voted limits.
   [[nodiscard]] std::vector<CarriedPath>& get_paths() { return paths_; }
 
-  friend void visit_fields(MaybeConst<CarriedInterval> auto& interval, auto& visitor) {
+  template <typename Visitor>
+  friend void visit_fields(MaybeConst<CarriedInterval> auto& interval, Visitor& visitor) {
     visitor(interval.paths_, interval.time_s_, interval.proof_time_s_, interval.slope_error_ppm_,
             interval.constant_error_ppm_);
     visitor(interval.proofs_us_[kForward], interval.proofs_us_[kReverse]);
+    if constexpr (kDecodesVersion3<Visitor>) {
+      double discarded = 0;
+      visitor(discarded, discarded, discarded, discarded);
+    }
     for (auto& limit : interval.limits_) {
       visitor(limit.voted_us, limit.proved_us);
     }
@@ -78,7 +77,7 @@ class CarriedInterval {
     double proved_us = kInfinity;
   };
 
-  void vote_on_limit(std::span<const PathHistory> histories, std::size_t index, double proof_us);
+  void vote_on_limit(std::span<const PathHistory> histories, std::size_t end, double proof_us);
 
   VoteMap votes_;
   double max_curvature_ppm_per_s_;
@@ -90,7 +89,7 @@ class CarriedInterval {
   double constant_error_ppm_;
   /// The tightest causal limits of the open block, at `proof_time_s_`.
   OffsetLimits proofs_us_{kInfinity, kInfinity};
-  std::array<Limit, kCarriedLimitCount> limits_;
+  std::array<Limit, 2> limits_;
 };
 
 }  // namespace curlew::point

@@ -11,8 +11,7 @@ constexpr double kSlopeConfirmationS = 100;
 /// An error of the slope halves once it would have moved the delays by this many times what they
 /// can hide.
 constexpr double kConfirmationFactor = 4;
-/// A queue that comes and goes is at most this multiple of the noise, and this long. A delay that
-/// returns takes back no more, because a larger return may be a drain that hides an earlier rise.
+/// A queue that comes and goes is at most this multiple of the noise, and this long.
 constexpr double kQueuePerNoise = 10;
 constexpr double kMaxQueueUs = 300;
 /// Noise and queues make a delay rise from one exchange to the next as often as they make it fall.
@@ -22,7 +21,7 @@ constexpr double kRiseExchangeCount = 30;
 /// A block's lowest delays are at most this old, unless replies were missing.
 constexpr double kUsualBlockS = 7;
 /// The step detector can take a steep ramp for steps that are smaller than this.
-constexpr double kMinStrictStepUs = 100;
+constexpr double kMinRouteStepUs = 100;
 /// A change of the oscillator can offset part of a ramp that the clock follows, so a change of the
 /// slope toward one end counts this much toward the other.
 constexpr double kOppositeSlopeShare = 0.3;
@@ -33,6 +32,8 @@ constexpr double kMinStepIntervalS = 50;
 constexpr double kMaxTrackedErrorPpm = 6;
 /// A larger correction of the clock may have followed opposite steps of the real delays.
 constexpr double kMaxTrackedAdvanceUs = 12;
+/// A direction's slope is a mean, which lags behind a ramp that steepens, so it counts this much.
+constexpr double kRampSlopeFactor = 2;
 /// One block may be queued, so this share of the movement that a queue can hide outlasts it.
 constexpr double kRetainedShare = 0.8;
 
@@ -49,6 +50,20 @@ double get_unresolved_slope_ppm(const DelayMovement& movement, double elapsed_s)
       std::abs(movement.change_us + movement.residual_us) * gap_s / square(gap_s + kUsualBlockS);
   return 2 * select_max(std::abs(movement.slope_ppm), gap_slope_ppm) +
          (movement.noise_us + std::abs(movement.residual_us)) / kSlopeConfirmationS;
+}
+
+/// Returns the slope at which true time moves toward `end` if a queue hides that in the steadier
+/// direction. A movement that is too recent for the mean slope has been as fast as the oscillator
+/// permits. Beyond `max_movement_us` it is a step.
+double get_ramp_slope_ppm(std::size_t end, const std::array<DelayMovement, 2>& movements,
+                          double max_movement_us, const ClockStep& step) {
+  const DelayMovement& own = movements[end];
+  const DelayMovement& opposite = movements[1 - end];
+  const double recent_us = clamp_number(
+      select_max(own.residual_us - own.noise_us, -opposite.residual_us - opposite.noise_us), 0,
+      max_movement_us);
+  return std::max({own.slope_ppm, -opposite.slope_ppm,
+                   std::sqrt(2 * step.max_curvature_ppm_per_s * recent_us)});
 }
 
 /// Returns the movement toward `end` that the delays cannot check.
@@ -85,17 +100,23 @@ bool CarriedPath::is_drifting_toward(std::size_t end) const {
   return select_min(sides_[end].rise_share, -sides_[1 - end].rise_share) > kMinRiseShare;
 }
 
-SlopeErrors CarriedPath::add_block(const RecentBlock& block, const ClockStep& step) {
+SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delays,
+                                   const ClockStep& step) {
   std::array<DelayMovement, 2> movements;
   // The steadier direction limits the error of the clock's slope.
   double unresolved_ppm = kInfinity;
   double age_s = 0;
   double server_correction_us = 0;
   double server_slope_ppm = 0;
+  sides_[kForward].server_limit_us = sides_[kReverse].server_limit_us = kInfinity;
   if (!block.is_empty()) {
     for (const std::size_t direction : kDirections) {
       const DelayStatistics& delays = block.directions[direction];
       movements[direction] = measure_movement(direction, block, step);
+      // A rise to the level that the filter has counted would show no movement.
+      sides_[direction].server_limit_us =
+          delays.min_us + select_max(0.0, -movements[direction].residual_us) -
+          to_microseconds(direction == kForward ? min_delays.forward : min_delays.reverse);
       if (delays.step_interval_s >= kMinStepIntervalS) {
         unresolved_ppm = select_min(unresolved_ppm,
                                     get_unresolved_slope_ppm(movements[direction], step.elapsed_s));
@@ -134,15 +155,18 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, const ClockStep& st
                                 step.elapsed_s > kMinStepIntervalS;
   double confirmed_share = unresolved_ppm == kInfinity || may_have_stepped ? 0 : 1;
   double max_error_ppm = 0;
+  double max_ramp_ppm = 0;
   for (const std::size_t end : kDirections) {
     const double error_ppm = slope_changes_ppm[end] +
                              kOppositeSlopeShare * slope_changes_ppm[1 - end] + slope_error_ppm_ +
                              2 * step.slope_ppm.error;
     max_error_ppm = select_max(max_error_ppm, error_ppm);
-    const double total_ppm = error_ppm + first_error_ppm_;
-    const Drift drift{total_ppm * step.elapsed_s, total_ppm * age_s, server_correction_us,
+    const Drift drift{error_ppm + first_error_ppm_, age_s, server_correction_us,
                       get_unchecked_drift_us(end, error_ppm, step)};
-    confirmed_share = select_min(confirmed_share, move_end(end, movements, drift));
+    confirmed_share = select_min(confirmed_share, move_end(end, movements, drift, step));
+    max_ramp_ppm =
+        select_max(max_ramp_ppm, get_ramp_slope_ppm(end, movements, sides_[end].hidden_us, step) -
+                                     drift.slope_error_ppm);
   }
   // One direction that stays steady for minutes resolves the error too, however noisy the other is.
   const double resolved_share =
@@ -154,72 +178,62 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, const ClockStep& st
                             (1 - confirmed_share) * slope_changes_ppm[end];
   }
   first_error_ppm_ *= 1 - confirmed_share;
-  return {max_error_ppm, first_error_ppm_ + server_slope_ppm};
+  return {max_error_ppm, first_error_ppm_ + server_slope_ppm + max_ramp_ppm};
 }
 
 double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,
-                             const Drift& drift) {
+                             const Drift& drift, const ClockStep& step) {
   // True time moves toward this end if its own direction grows and the opposite one shrinks.
   const DelayMovement& own = movements[end];
   const DelayMovement& opposite = movements[1 - end];
-  const std::array changes_us{own.change_us, -opposite.change_us};
-  const std::size_t larger = changes_us[0] >= changes_us[1] ? 0 : 1;
   const double change_us =
-      is_drifting_toward(end) ? kInfinity : select_max(0.0, changes_us[larger]);
-  PathLimit& limit = limits_[end];
+      is_drifting_toward(end) ? kInfinity : std::max({own.change_us, -opposite.change_us, 0.0});
+  Side& side = sides_[end];
   const double max_queue_us = get_max_queue_us(select_max(own.noise_us, opposite.noise_us));
   const double max_hidden_us = select_max(
       std::max({own.noise_us + own.residual_us, opposite.noise_us - opposite.residual_us, 0.0}) +
-          drift.unseen_us,
-      select_min(kRetainedShare * limit.hidden_us, max_queue_us) - change_us);
+          drift.slope_error_ppm * drift.age_s,
+      select_min(kRetainedShare * side.unconfirmed_us, max_queue_us) - change_us);
 
-  const double possible_us = limit.hidden_us + drift.max_us;
-  const double shown_us = select_min(change_us, possible_us);
-  limit.shown_us +=
-      drift.unchecked_us + select_min(change_us, possible_us + drift.server_correction_us);
-  limit.hidden_us = select_min(possible_us - shown_us, max_hidden_us);
-  limit.server_error_us = select_max(limit.server_error_us, server_error_us_);
-  std::array<double, 2>& revocable_us = sides_[end].revocable_us;
-  revocable_us[larger] = select_min(revocable_us[larger] + shown_us, max_queue_us);
-  for (const std::size_t index : kDirections) {
-    const double revoked_us =
-        clamp_number(-changes_us[index], 0,
-                     select_min(revocable_us[index], limits_[1 - end].hidden_us + drift.max_us));
-    limit.shown_us -= revoked_us;
-    revocable_us[index] -= revoked_us;
-  }
+  // A queue can follow the oscillator in the steadier direction. A ramp of the other is then drift,
+  // and what that direction's noise can hide grows as fast as the oscillator's rate may change.
+  const double ramp_ppm =
+      kRampSlopeFactor *
+      select_max(0.0, select_max(own.slope_ppm, -opposite.slope_ppm) - drift.slope_error_ppm);
+  const double possible_us = side.hidden_us + (drift.slope_error_ppm + ramp_ppm) * step.elapsed_s;
+  const double curvature_ppm_per_s = step.max_curvature_ppm_per_s;
+  const double growth_us = step.elapsed_s * (std::sqrt(2 * curvature_ppm_per_s * side.hidden_us) +
+                                             curvature_ppm_per_s * step.elapsed_s / 2);
+  const double shown_us = change_us < kMinRouteStepUs
+                              ? change_us
+                              : select_min(change_us, possible_us + drift.server_correction_us);
+  side.shown_us += drift.unchecked_us + shown_us;
+  side.hidden_us = max_hidden_us == kInfinity
+                       ? possible_us
+                       : clamp_number(possible_us + growth_us - shown_us, 0,
+                                      max_hidden_us + ramp_ppm * drift.age_s);
+  side.server_error_us = select_max(side.server_error_us, server_error_us_);
 
-  PathLimit& strict = limits_[end + 2];
-  const double strict_possible_us = strict.hidden_us + drift.max_us;
-  strict.shown_us += drift.unchecked_us +
-                     (change_us < kMinStrictStepUs
-                          ? change_us
-                          : select_min(change_us, strict_possible_us + drift.server_correction_us));
-  const double residual_us = select_max(own.residual_us, -opposite.residual_us);
-  strict.hidden_us =
-      max_hidden_us == kInfinity
-          ? strict_possible_us
-          : select_max(limit.hidden_us,
-                       select_min(residual_us, strict_possible_us + kMinStrictStepUs / 4));
-  strict.server_error_us = select_max(strict.server_error_us, server_error_us_);
-
-  const double excluded_us = possible_us - shown_us - limit.hidden_us;
+  const double unexplained_us = side.unconfirmed_us + drift.slope_error_ppm * step.elapsed_s;
+  const double remainder_us = unexplained_us - select_min(change_us, unexplained_us);
+  side.unconfirmed_us = select_min(remainder_us, max_hidden_us);
+  const double excluded_us = remainder_us - side.unconfirmed_us;
   const double resolution_us =
       max_hidden_us + select_max(std::abs(own.change_us), std::abs(opposite.change_us));
   return excluded_us > 0 ? excluded_us / (excluded_us + kConfirmationFactor * resolution_us) : 0;
 }
 
-void CarriedPath::follow_vote(std::size_t index, double valid_us, double majority_us) {
-  PathLimit& limit = limits_[index];
-  limit.shown_us = select_max(limit.shown_us, majority_us - get_max_queue_us(noise_us_));
-  if (valid_us + server_error_us_ < limit.shown_us + limit.server_error_us) {
-    if (index < sides_.size()) {
-      for (double& revocable_us : sides_[index].revocable_us) {
-        revocable_us = clamp_number(revocable_us - (limit.shown_us - valid_us), 0, revocable_us);
-      }
-    }
-    limit.shown_us = valid_us;
-    limit.server_error_us = server_error_us_;
+void CarriedPath::follow_vote(std::size_t end, double valid_us, double majority_us) {
+  Side& side = sides_[end];
+  side.shown_us = select_max(side.shown_us, majority_us - get_max_queue_us(noise_us_));
+  // The delays measure the movement of the server's clock, so a proof that lies outside this path's
+  // own limit on that clock already allows for so much of the server's error.
+  const double included_us = clamp_number(valid_us - side.server_limit_us, 0, server_error_us_);
+  if (valid_us + server_error_us_ - included_us <
+      side.shown_us + side.server_error_us - side.included_error_us) {
+    side.shown_us = valid_us;
+    side.server_error_us = server_error_us_;
+    side.included_error_us = included_us;
   }
 }
 

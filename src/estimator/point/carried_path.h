@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "estimator/exchange.h"
 #include "estimator/point/change_filter.h"
 #include "estimator/point/path_history.h"
 
@@ -26,70 +27,69 @@ struct ClockStep {
 struct SlopeErrors {
   /// It has built up as the oscillator changed, and may go on growing.
   double grown_ppm = 0;
-  /// Of the first slope, and of a server whose error grows.
+  /// Of the first slope, of a server whose error grows, and of a ramp in one direction.
   double constant_ppm = 0;
 };
 
-/// One limit by one path.
-struct PathLimit {
-  /// The proved limit, plus the movement that lasting changes of the delays have shown since.
-  double shown_us = kInfinity;
-  /// Movement that the delays have not yet ruled out.
-  double hidden_us = 0;
-  /// The largest since `shown_us` was proved.
-  double server_error_us = 0;
-};
-
-/// The limits with these indexes are the two ends of the ordinary interval, and then of the strict
-/// one.
-inline constexpr std::size_t kCarriedLimitCount = 4;
+/// Whether `Visitor` decodes a version 3 calibration, which has fields that are now discarded.
+template <typename Visitor>
+inline constexpr bool kDecodesVersion3 = false;
 
 /// One path's limits on true time, relative to the local clock.
 ///
 /// If true time moves against the local clock, the path's two apparent delays move in opposite
 /// directions. Unless the real delays do so too, true time has moved no further than the one that
-/// moved more. The strict limits count every such movement except large steps. The ordinary ones
-/// count no more than the clock's slope can be wrong, and take back what a returning delay showed.
-/// Both also count part of the movement of a clock that has no steady direction to follow.
+/// moved more. The limits count every such movement except large steps, and also part of the
+/// movement of a clock that has no steady direction to follow.
 class CarriedPath {
  public:
   CarriedPath() = default;
   CarriedPath(double slope_ppm, double slope_error_ppm);
 
   /// Moves the limits outward by what `block`, which may be empty, permits.
-  SlopeErrors add_block(const RecentBlock& block, const ClockStep& step);
+  SlopeErrors add_block(const RecentBlock& block, MinDelays min_delays, const ClockStep& step);
 
-  /// Narrows a limit to `valid_us`. Widens it if it is further inside `majority_us` than noise
-  /// explains, as a lie can leave it.
-  void follow_vote(std::size_t index, double valid_us, double majority_us);
+  /// Narrows the limit of `end` to `valid_us`. Widens it if it is further inside `majority_us` than
+  /// noise explains, as a lie can leave it. It must follow add_block().
+  void follow_vote(std::size_t end, double valid_us, double majority_us);
 
   void widen_limits(const OffsetLimits& margins_us) {
-    for (std::size_t index = 0; index < limits_.size(); ++index) {
-      limits_[index].shown_us += margins_us[index % 2];
+    for (const std::size_t end : kDirections) {
+      sides_[end].shown_us += margins_us[end];
     }
   }
 
-  [[nodiscard]] double get_shown_limit_us(std::size_t index) const {
-    return limits_[index].shown_us;
-  }
+  [[nodiscard]] double get_shown_limit_us(std::size_t end) const { return sides_[end].shown_us; }
 
   /// Returns the limit that also allows for what noise and the server's error can hide.
-  [[nodiscard]] double get_limit_us(std::size_t index) const {
-    const PathLimit& limit = limits_[index];
-    return limit.shown_us + limit.hidden_us + limit.server_error_us + noise_us_;
+  [[nodiscard]] double get_limit_us(std::size_t end) const {
+    const Side& side = sides_[end];
+    return side.shown_us + side.hidden_us + side.server_error_us - side.included_error_us +
+           noise_us_;
   }
 
   [[nodiscard]] bool has_started() const { return has_started_; }
 
-  friend void visit_fields(MaybeConst<CarriedPath> auto& path, auto& visitor) {
+  template <typename Visitor>
+  friend void visit_fields(MaybeConst<CarriedPath> auto& path, Visitor& visitor) {
     visitor(path.has_started_, path.slope_error_ppm_, path.first_error_ppm_, path.noise_us_,
             path.server_error_us_);
-    for (auto& side : path.sides_) {
-      visitor(side.minima, side.rise_share, side.slope_ppm, side.revocable_us[0],
-              side.revocable_us[1]);
+    if constexpr (kDecodesVersion3<Visitor>) {
+      double discarded = 0;
+      for (auto& side : path.sides_) {
+        visitor(side.minima, side.rise_share, side.slope_ppm, discarded, discarded);
+      }
+      for (auto& side : path.sides_) {
+        visitor(discarded, side.unconfirmed_us, discarded);
+      }
+    } else {
+      for (auto& side : path.sides_) {
+        visitor(side.minima, side.rise_share, side.slope_ppm, side.unconfirmed_us,
+                side.included_error_us);
+      }
     }
-    for (auto& limit : path.limits_) {
-      visitor(limit.shown_us, limit.hidden_us, limit.server_error_us);
+    for (auto& side : path.sides_) {
+      visitor(side.shown_us, side.hidden_us, side.server_error_us);
     }
   }
 
@@ -102,15 +102,25 @@ class CarriedPath {
     /// The clock's extreme slope toward this end, since the delays last confirmed its slope. The
     /// change since then may have followed a queue instead of the oscillator.
     double slope_ppm = 0;
-    /// The part of the ordinary limit that a return of this direction, or of the other, takes back.
-    std::array<double, 2> revocable_us{};
+    /// The movement that the error of the clock's slope permits, and the delays have not ruled out.
+    double unconfirmed_us = 0;
+    /// The proved limit, plus the movement that lasting changes of the delays have shown since.
+    double shown_us = kInfinity;
+    /// Movement that the delays have not ruled out, even if the steadier direction misleads.
+    double hidden_us = 0;
+    /// The largest since `shown_us` was proved, and the part that this proof already included.
+    double server_error_us = 0;
+    double included_error_us = 0;
+    /// The limit on the server's clock by the latest block alone. It is not saved.
+    double server_limit_us = kInfinity;
   };
 
   /// How far true time can have moved toward one end in a block.
   struct Drift {
-    /// By the error of the clock's slope: in the whole block, and after its lowest delays.
-    double max_us;
-    double unseen_us;
+    /// The error of the clock's slope by the steadier direction.
+    double slope_error_ppm;
+    /// The time since the block's lowest delays.
+    double age_s;
     /// By the server's return to its reference, if the clock had followed its error.
     double server_correction_us;
     /// Whatever the delays show.
@@ -122,11 +132,10 @@ class CarriedPath {
   [[nodiscard]] bool is_drifting_toward(std::size_t end) const;
   /// Returns the share of the slope's error that the delays rule out.
   double move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,
-                  const Drift& drift);
+                  const Drift& drift, const ClockStep& step);
 
   bool has_started_ = false;
   std::array<Side, 2> sides_;
-  std::array<PathLimit, kCarriedLimitCount> limits_;
   /// How far the oscillator may be from the clock's slope because neither direction was steady.
   double slope_error_ppm_ = 0;
   /// The error of the first slope, as far as the delays have not yet ruled it out.

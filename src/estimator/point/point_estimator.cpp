@@ -95,7 +95,7 @@ void PointEstimator::close_block() {
   for (PathHistory& history : histories_) {
     history.shift_delays(advance_us);
   }
-  carried_.add_blocks(histories_, block_end_s_, advance_us, slope_ppm,
+  carried_.add_blocks(histories_, min_delays_, block_end_s_, advance_us, slope_ppm,
                       std::max(slope_ppm.value - min_slope_ppm_, max_slope_ppm_ - slope_ppm.value));
 
   for (std::size_t index = 0; index < histories_.size(); ++index) {
@@ -182,7 +182,6 @@ Estimate PointEstimator::track_estimate(const Bound& bound) {
   const double offset_us = clamp_number(offset_us_, range_.min_us, range_.max_us);
   for (const std::size_t end : kDirections) {
     carried_limits_.limits_us[end] -= kDirectionSigns[end] * offset_us;
-    carried_limits_.strict_limits_us[end] -= kDirectionSigns[end] * offset_us;
   }
   // A local clock whose rate is far outside the bound has lost its levels.
   if (!(std::abs(rate_.ppb - clamp_number(rate_.ppb, bound.min_rate.ppb, bound.max_rate.ppb)) <

@@ -52,7 +52,12 @@ struct SavedExchangeFormat : FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = 128;
 };
 
+struct Version3EstimateFormat : SavedEstimateFormat {};
+
 }  // namespace
+
+template <>
+inline constexpr bool kDecodesVersion3<FieldDecoder<Version3EstimateFormat>> = true;
 
 void PointEstimator::save_state(ByteWriter& writer) const {
   FieldEncoder<SavedEstimateFormat> encoder(writer);
@@ -130,7 +135,12 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
             drift_variance_us2_, run_start_s_, baseline_, paths, offsets, histories);
     if (context.format_version >= 3) {
       carried_.get_paths().clear();
-      decoder(carried_, fitted_slope_ppm, slope_variance_ppm2);
+      if (context.format_version == 3) {
+        FieldDecoder<Version3EstimateFormat>{reader}(carried_);
+      } else {
+        decoder(carried_);
+      }
+      decoder(fitted_slope_ppm, slope_variance_ppm2);
     }
     supported_limits_us_ = {offset_us_, -offset_us_};
     if (context.format_version >= 4) {
