@@ -61,6 +61,5 @@ timestamps, fits no path. It is now taken as zero for this check.
 
 ## What remains
 
-- Behind a detour, a correction of at most f servers keeps the bound, so a third liar's effect can outlast its removal. The
-  3-minute liar window covers that.
+- A correction of at most f servers now widens the bound instead; see [that entry](bug-correction-keeps-or-drops-bound.md).
 - A new bound starts with rate limits of 500 ppm. At a half-width of 520 us, that cost 0.18 s of answers.

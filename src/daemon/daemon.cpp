@@ -345,8 +345,11 @@ Result<> Daemon::restore_runtime_files() {
   CURLEW_RETURN_IF_ERROR(context_.runtime_lock.acquire_lock());
   const int page_descriptor = page_.file.get();
   CURLEW_RETURN_IF_ERROR(page_.claim_file(page_writer_));
-  if (page_.file.get() != page_descriptor) {
+  const bool is_page_restored = page_.file.get() != page_descriptor;
+  if (is_page_restored) {
     log_.write_line(LogLevel::kWarn, "{} was deleted; restored it", page_.path.string());
+  }
+  if (is_page_restored || !page_settings_.has_file() || !distrust_file_.has_file()) {
     page_settings_.write_file();
     distrust_file_.write_file();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <system_error>
 
 #include "common/byte_stream.h"
 
@@ -16,6 +17,11 @@ class DistrustFile {
   [[nodiscard]] const Bytes& get_record() const { return record_; }
 
   void set_record(ByteView record);
+
+  [[nodiscard]] bool has_file() const {
+    std::error_code error;
+    return std::filesystem::exists(path_, error);
+  }
 
   /// Also restores a deleted file. A failure leaves the previous record.
   void write_file() const;

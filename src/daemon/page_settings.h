@@ -1,7 +1,9 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string>
+#include <system_error>
 
 #include "daemon/daemon_config.h"
 #include "host/counter_identity.h"
@@ -25,6 +27,11 @@ class PageSettingsFile {
 
   /// Completes an empty record. `counter` is the start of the new segment.
   void record_publication(CounterTicks counter);
+
+  [[nodiscard]] bool has_file() const {
+    std::error_code error;
+    return std::filesystem::exists(path_, error);
+  }
 
   /// Also restores a deleted file. A failure leaves an empty record, or the previous one.
   void write_file() const;

@@ -10,7 +10,7 @@ namespace curlew {
 /// Largest number of servers that one host can poll.
 inline constexpr std::size_t kMaxServerCount = 16;
 
-inline constexpr Duration kMaxExchangeRootDistance = std::chrono::seconds{16};
+inline constexpr Duration kRootDistanceLimit = std::chrono::seconds{16};
 
 /// The operator's declaration that no packet crosses a path faster. Each value is in [0, 1 s].
 struct MinDelays {
@@ -22,7 +22,7 @@ struct MinDelays {
 
 /// One request and its reply. Server times are on a continuous scale: the caller removes leap
 /// seconds. The caller guarantees that all four timestamps are in [0, kTimestampLimit), that
-/// counter_send <= counter_receive, and that root_distance is in [0, 16 s]. Within these ranges a
+/// counter_send <= counter_receive, and that root_distance is in [0, 16 s). Within these ranges a
 /// lying server chooses its three fields freely.
 struct Exchange {
   std::size_t server_index = 0;
@@ -44,7 +44,7 @@ struct Exchange {
     return (get_bits(counter_send) | get_bits(server_receive) | get_bits(server_transmit) |
             get_bits(counter_receive)) < std::uint64_t{kTimestampLimit.count()} &&
            counter_send <= counter_receive && root_distance >= Duration::zero() &&
-           root_distance <= kMaxExchangeRootDistance;
+           root_distance < kRootDistanceLimit;
   }
 
   /// Returns the time on the network, on the counter's scale. A liar can make it negative.

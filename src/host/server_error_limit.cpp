@@ -46,7 +46,7 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
     const double seconds = to_seconds(abs(measurement.server_receive - referenced_reply->time));
     return std::min(std::max(distance, referenced_reply->error +
                                            round_to_duration(seconds * kDispersionRate.ppb)),
-                    kMaxExchangeRootDistance);
+                    kRootDistanceLimit - Duration{1});
   }
   Series& series = series_[measurement.has_fine_root_distance ? 1 : 0];
   if (distance != series.last_distance.value_or(distance)) {
@@ -66,7 +66,7 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   Duration error = distance;
   if (healthy_distance_ && has_reference) {
     error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), overdue_growth));
-  } else if (!healthy_distance_ && !evidence_.has_varied &&
+  } else if (!healthy_distance_ && !evidence_.has_varied && measurement.has_reference_timestamp &&
              now - *first_counter_ >= kMinConstantDuration) {
     error = std::min(distance, max_error + overdue_growth);
   }

@@ -139,6 +139,52 @@ TEST(ReloadInvariantTest, ChangesOfOneServerResetNoOther) {
   }
 }
 
+/// The first two machines lie inside their round trips, and every path has the same detour at
+/// times.
+TEST(ReloadInvariantTest, AnswersHoldTrueTimeThroughAnySequenceOfChanges) {
+  for (std::uint64_t seed = 0; seed < kInvariantSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomWorld world(seed);
+    std::vector<ServerSettings>& entries = world.settings.servers;
+    world.set_server_errors(2, world.draw_duration(-300us, 300us));
+    world.start_host();
+    Duration detour{};
+    for (int step = 0; step < 60; ++step) {
+      world.run_for(world.draw_duration(1ms, step % 2 == 0 ? 40s : 1s));
+      const std::size_t index = world.draw_index(entries.size());
+      switch (world.draw_index(6)) {
+        case 0:
+          entries[index].name += "+";
+          break;
+        case 1:
+          std::swap(entries[index], entries[0]);
+          std::swap(world.servers[index], world.servers[0]);
+          break;
+        case 2:
+          entries[index].min_delays = {world.draw_duration(0us, 30us), 0us};
+          break;
+        case 3:
+          world.settings.envelope.max_baseline_deviation.ppb += world.draw_index(2) == 0 ? 1 : -1;
+          break;
+        case 4:
+          world.servers[index].is_reachable = world.draw_index(3) != 0;
+          break;
+        default:
+          for (TestServer& server : world.servers) {
+            server.forward_delay += 3ms - 2 * detour;
+          }
+          detour = 3ms - detour;
+      }
+      if (world.draw_index(2) == 0) {
+        world.host->reconfigure(world.settings, world.read_counter());
+      } else {
+        world.kill_host();
+        world.start_host();
+      }
+    }
+  }
+}
+
 /// Each fault makes the host distrust something, without which its answers would be wrong.
 class DistrustWorld : public RandomWorld {
  public:

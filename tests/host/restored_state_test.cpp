@@ -117,6 +117,11 @@ TEST_F(RestoredStateTest, RenamedServerKeepsItsDenial) {
   EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kKissCode);
 }
 
+TEST(ReplayRangeTest, DropsARootDistanceOf16Seconds) {
+  EXPECT_TRUE(Exchange{.root_distance = 16s - 1ns}.is_in_range());
+  EXPECT_FALSE(Exchange{.root_distance = 16s}.is_in_range());
+}
+
 TEST(ReplayRestartTest, KeepsDisprovedDeclarations) {
   const UnixTime start{1'800'000'000s};
   Trace trace{.vote_indexes = {0},

@@ -56,6 +56,51 @@ TEST_P(ServerCorrectionTest, RemovalOfASilentServerInADetourKeepsTheAnswers) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+TEST_P(ServerCorrectionTest, LowerLiarCountInADetourKeepsTheAnswers) {
+  synchronize_host();
+  start_detour();
+  run_for(3min);
+  settings.servers.resize(4);
+  apply_settings();
+  run_for(1min);
+  settings.tolerated_liars = 0;
+  apply_settings();
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_P(ServerCorrectionTest, EndedLiesDoNotCountUnderALowerLiarCount) {
+  for (const Duration error : {-400us, -100us, 100us, 400us}) {
+    for (const Duration detour : {0ms, 3ms}) {
+      reboot_machine(1min);
+      disk.restore_image({});
+      settings.servers = {{"a"}, {"b"}, {"c"}, {"d"}, {"e"}, {"f"}};
+      set_one_way_delay(abs(error) + 50us);
+      for (TestServer& server : std::span(servers).first(2)) {
+        server.forward_delay = server.reverse_delay = 10us;
+      }
+      set_server_errors(2, error);
+      synchronize_host();
+      set_server_errors(2, 0us);
+      for (TestServer& server : servers) {
+        server.forward_delay += detour;
+      }
+      settings.servers.resize(4);
+      apply_settings();
+      run_for(5min);
+    }
+  }
+}
+
+TEST_P(ServerCorrectionTest, DistantHostKeepsItsAnswers) {
+  set_one_way_delay(800us);
+  synchronize_host();
+  replace_server(5);
+  apply_settings();
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
 TEST_P(ServerCorrectionTest, ImpreciseServersCauseNoGap) {
   servers[0].root_distance = servers[1].root_distance = 5ms;
   synchronize_host();

@@ -111,7 +111,12 @@ TEST_F(ServerErrorLimitTest, OrphanWithAReferenceAtAnUnknownTimeHasNoUsefulError
   reply.server_receive = UnixTime{1'800'000'000s};
   reply.reference_id = 0x7f7f'0101;
   reply.stratum = 10;
-  EXPECT_EQ(limit_error(0us), 16s);
+  EXPECT_GT(limit_error(0us), 15s);
+}
+
+TEST_F(ServerErrorLimitTest, ConstantDistanceWithoutAReferenceTimestampIsNotHealthy) {
+  reply.has_reference_timestamp = false;
+  EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us, 400us}), Each(400us));
 }
 
 TEST_F(ServerErrorLimitTest, HoldoverWithConstantDistanceAndAdvancingReferenceTimestamp) {

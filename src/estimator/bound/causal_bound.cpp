@@ -31,8 +31,14 @@ CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot&
 
 void CausalBound::reconfigure(const EstimatorSettings& settings,
                               const StateIndexes& state_indexes) {
-  votes_ = VoteMap(settings);
   sources_ = select_states(sources_, state_indexes, settings.server_count);
+  // The bound has outvoted as many liars as were tolerated then, but their limits remain.
+  if (settings.get_liar_count() < votes_.get_liar_count()) {
+    for (std::size_t index = 0; index < sources_.size(); ++index) {
+      reset_source(index);
+    }
+  }
+  votes_ = VoteMap(settings);
   verdicts_ = select_states(verdicts_, state_indexes, settings.server_count);
   // The next vote decides.
   is_agreeing_ = {};

@@ -399,9 +399,7 @@ StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers
   select_pool_families(servers);
   select_addresses(servers);
   VoteTable votes = assign_votes(servers, tolerated_liars_);
-  // The learned paths may include as many liars as were tolerated then.
-  const Servers previous = votes.liar_count >= votes_.liar_count ? Servers(servers_) : Servers();
-  StateIndexes state_indexes = assign_paths(servers, previous);
+  StateIndexes state_indexes = assign_paths(servers, servers_);
   servers_ = std::move(servers);
   votes_ = std::move(votes);
   return state_indexes;

@@ -1,0 +1,19 @@
+# A server in holdover with a constant root distance keeps its `max_error`
+
+**Found by:** a model developer, by reading the code.
+
+**Symptom:** An appliance that loses its antenna and keeps its header is used with `max_error`, although its error
+grows.
+
+**Cause:** A root distance that was constant for 2.1 s counted as healthy, even without a reference timestamp.
+
+**Fix:** That now needs a reference timestamp. The rest is open, and no host can fix it: a healthy appliance and one in
+holdover whose reference timestamp advances send the same headers. Take a world in which more than f such servers drift
+together at 1 ppm, and one in which they are right and the host's oscillator is 1 ppm slower. Every packet and counter
+value is the same in both. Refusing `max_error` for all constant root distances would remove its purpose.
+
+**Cost:** A server that sends a zero reference timestamp and a constant root distance above 30 us counts with that
+distance.
+
+**Test:** `ServerErrorLimitTest.ConstantDistanceWithoutAReferenceTimestampIsNotHealthy`.
+`HoldoverWithConstantDistanceAndAdvancingReferenceTimestamp` is the expected failure.
