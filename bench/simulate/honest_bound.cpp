@@ -18,6 +18,8 @@ constexpr Duration kPublicationDelay = 1500ms;
 constexpr Duration kMaxSampleAge = 8s;
 /// A host may exclude a server for this long after its last lie.
 constexpr Duration kExclusionTime = 4min;
+/// The same after a shift: the 3 minutes of the fault model, and the next publication.
+constexpr Duration kShiftExclusionTime = 3min + kPublicationDelay;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
 /// A declared host serves a carried end at a fixed distance of up to 50 us.
@@ -55,17 +57,20 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
   }
 }
 
-// A host drops these exchanges whether or not any server lies.
-void HonestBound::discard_retracted_samples(Server& server, const Exchange& exchange) const {
+// After a shift, a host does not narrow its bound with this server whether or not any server lies.
+void HonestBound::discard_retracted_samples(Server& server, const Exchange& exchange,
+                                            sim::ScenarioTime time) const {
   const Duration width = exchange.get_round_trip() + 2 * exchange.root_distance;
   server.min_width = std::min(server.min_width, width);
   if (width - server.min_width > kMaxShift) {
     return;
   }
-  for (std::optional<Sample>* sample : {&server.published, &server.pending}) {
-    if (*sample && has_shifted((*sample)->exchange, exchange, rate_)) {
-      sample->reset();
-    }
+  const auto is_retracted = [&](const std::optional<Sample>& sample) {
+    return sample && has_shifted(sample->exchange, exchange, rate_);
+  };
+  if (is_retracted(server.published) || is_retracted(server.pending)) {
+    server.published = server.pending = std::nullopt;
+    server.shift_time = time;
   }
 }
 
@@ -75,7 +80,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
     return;
   }
   Server& server = servers_[*vote_index];
-  discard_retracted_samples(server, exchange);
+  discard_retracted_samples(server, exchange, time);
   if (!rate_bound_ppb_ ||
       (server.pending && time - server.pending->delivery_time < kPublicationDelay)) {
     return;
@@ -113,7 +118,8 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
   std::size_t count = 0;
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     const std::optional<Sample>& sample = servers_[index].published;
-    if (!sample || counter - sample->exchange.counter_send > kMaxSampleAge ||
+    if (!sample || servers_[index].shift_time > probe.scenario_time - kShiftExclusionTime ||
+        counter - sample->exchange.counter_send > kMaxSampleAge ||
         liars_.find_last_lie_end(index, probe.scenario_time) >
             probe.scenario_time - kExclusionTime) {
       continue;

@@ -47,9 +47,11 @@ class HonestBound {
     std::optional<Sample> pending;
     std::size_t sample_count = 0;
     Duration min_width = Duration::max();
+    std::optional<sim::ScenarioTime> shift_time;
   };
 
-  void discard_retracted_samples(Server& server, const Exchange& exchange) const;
+  void discard_retracted_samples(Server& server, const Exchange& exchange,
+                                 sim::ScenarioTime time) const;
   void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
 
   /// Earlier exchanges are not needed.

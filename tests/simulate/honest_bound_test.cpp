@@ -13,12 +13,13 @@ using namespace std::chrono_literals;
 /// from 1 s on. The counter is exact.
 std::optional<Duration> compute_width(std::size_t server_count,
                                       sim::ScenarioTime compensation_end = 0s,
-                                      sim::ScenarioTime shift_start = 1h) {
+                                      sim::ScenarioTime shift_start = 1h,
+                                      sim::ScenarioTime end_time = 40s) {
   const sim::Scenario scenario =
       make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
   HonestBound bound(scenario, 0);
   std::optional<Duration> width;
-  for (sim::ScenarioTime time = 1s; time < 40s; time += 1s) {
+  for (sim::ScenarioTime time = 1s; time < end_time; time += 1s) {
     width = bound.compute_width(
         {.scenario_time = time,
          .liar_count = 2,
@@ -79,9 +80,10 @@ TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
   EXPECT_EQ(compute_width(6, 35s), compute_width(6));
 }
 
-TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAtTheLowestRoundTrip) {
+TEST(HonestBoundTest, OmitsAServerForThreeMinutesAfterAShiftAtTheLowestRoundTrip) {
   EXPECT_FALSE(compute_width(6, 0s, 38s));
-  EXPECT_EQ(compute_width(6, 0s, 35s), compute_width(6));
+  EXPECT_FALSE(compute_width(6, 0s, 38s, 220s));
+  EXPECT_EQ(compute_width(6, 0s, 35s, 220s), compute_width(6));
 }
 
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }

@@ -1,8 +1,7 @@
 #include "estimator/bound/causal_bound.h"
 
 #include <algorithm>
-
-#include "estimator/bound/interval_vote.h"
+#include <functional>
 
 namespace curlew {
 namespace {
@@ -69,17 +68,23 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
          !votes_.has_quorum([&](std::size_t index) { return sources_[index].is_marked(now); });
 }
 
-std::array<TimeInterval, kMaxServerCount> CausalBound::intersect_groups() const {
+IntervalVote<UnixTime> CausalBound::collect_votes(const auto& get_interval) const {
   std::array<TimeInterval, kMaxServerCount> groups;
   std::fill_n(groups.begin(), votes_.get_vote_count(), kUnboundedTime);
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     if (const auto interval =
-            sources_[index].get_interval(get_counter(), integrator_.get_integral())) {
+            std::invoke(get_interval, sources_[index], get_counter(), integrator_.get_integral())) {
       TimeInterval& group = groups[votes_.get_vote_index(index)];
       group = group.intersect_with(*interval);
     }
   }
-  return groups;
+  IntervalVote<UnixTime> vote(votes_.get_liar_count());
+  for (const TimeInterval& group : std::span(groups).first(votes_.get_vote_count())) {
+    if (group != kUnboundedTime && !group.is_empty()) {
+      vote.add_interval(group);
+    }
+  }
+  return vote;
 }
 
 bool CausalBound::update_limits(CounterTime now) {
@@ -87,21 +92,15 @@ bool CausalBound::update_limits(CounterTime now) {
       time_ ? time_->advance_by(integrator_.get_increment(now)) : kUnboundedTime;
   integrator_.advance_to(now);
 
-  IntervalVote<UnixTime> vote(votes_.get_liar_count());
-  const std::array<TimeInterval, kMaxServerCount> groups = intersect_groups();
-  for (const TimeInterval& group : std::span(groups).first(votes_.get_vote_count())) {
-    if (group != kUnboundedTime && !group.is_empty()) {
-      vote.add_interval(group);
-    }
-  }
+  const IntervalVote<UnixTime> vote = collect_votes(&CausalSource::get_interval);
   const bool is_prior_in_doubt = votes_.has_quorum([&](std::size_t index) {
     return sources_[index].has_retracted(now);
   }) && vote.count_max_agreement() >= votes_.get_vote_count() - votes_.get_liar_count();
   if (is_prior_in_doubt) {
     std::ranges::for_each(sources_, &CausalSource::clear_retraction);
   }
-  const std::optional<TimeInterval> hull =
-      vote.find_hull(is_prior_in_doubt ? kUnboundedTime : prior);
+  const TimeInterval& trusted_prior = is_prior_in_doubt ? kUnboundedTime : prior;
+  const std::optional<TimeInterval> hull = vote.find_hull(trusted_prior);
   if (!hull) {
     return false;
   }
@@ -110,8 +109,15 @@ bool CausalBound::update_limits(CounterTime now) {
     return true;
   }
   time_ = hull;
-  const DriftInterval drift = history_.measure_drift(*hull, integrator_.get_drift(), integrator_);
-  history_.add_bound(now, *hull);
+  DriftInterval drift = history_.measure_drift(*hull, integrator_.get_drift(), integrator_);
+  // The current limits show a contradiction soonest, but shifted ones may be lies that take turns.
+  const auto has_shifted = [now](const CausalSource& source) { return source.has_shifted(now); };
+  if (!drift.is_empty() && std::ranges::any_of(sources_, has_shifted)) [[unlikely]] {
+    time_ = hull->extend_to(
+        collect_votes(&CausalSource::get_widest_interval).find_hull(trusted_prior).value_or(*hull));
+    drift = history_.measure_drift(*time_, integrator_.get_drift(), integrator_);
+  }
+  history_.add_bound(now, *time_);
   return integrator_.narrow_drift(drift);
 }
 
@@ -121,7 +127,7 @@ bool CausalBound::can_narrow_bound(const Interval<Duration>& margins) const {
   }
   const auto get_limits = [this](std::size_t index) {
     return sources_[index]
-        .get_interval(get_counter(), integrator_.get_integral())
+        .get_widest_interval(get_counter(), integrator_.get_integral())
         .value_or(kUnboundedTime);
   };
   return votes_.has_quorum([&](std::size_t index) {

@@ -7,6 +7,7 @@
 
 #include "estimator/bound/bound_history.h"
 #include "estimator/bound/causal_source.h"
+#include "estimator/bound/interval_vote.h"
 #include "estimator/bound/saved_state.h"
 #include "estimator/vote_map.h"
 
@@ -80,8 +81,9 @@ class CausalBound {
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
 
  private:
-  /// A group whose servers have no time in common has lied, and is silent.
-  [[nodiscard]] std::array<TimeInterval, kMaxServerCount> intersect_groups() const;
+  /// `get_interval` is a member of CausalSource. A group whose servers have no time in common has
+  /// lied, and is silent.
+  [[nodiscard]] IntervalVote<UnixTime> collect_votes(const auto& get_interval) const;
   void update_verdicts(const TimeInterval& bound);
   [[nodiscard]] std::size_t get_acquisition_quorum() const;
 

@@ -63,6 +63,11 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     retraction_expiry_ = counter + kRetractionWindow;
   }
   const bool is_replaced = !is_consistent || is_retracted;
+  if (stored && (!is_consistent || (is_retracted && is_path_steady()))) {
+    replaced_limits_ =
+        has_shifted(now) ? replaced_limits_.extend_to(normalized_limits_) : normalized_limits_;
+    replaced_expiry_ = counter + kLiarWindow;
+  }
   if (is_replaced || normalized.low >= normalized_limits_.low ||
       expiry - low_expiry_ > kLimitReplacementAge) {
     normalized_limits_.low = normalized.low;

@@ -40,6 +40,21 @@ class CausalSource {
     return normalized_limits_.advance_by(integral);
   }
 
+  /// As get_interval(), but also admits the limits that the server has taken back in the last
+  /// kLiarWindow. Either side of such a shift may be the lie. A lie that starts with one therefore
+  /// votes only once the limits of every lie that ended before it have expired.
+  [[nodiscard]] std::optional<TimeInterval> get_widest_interval(
+      CounterTime counter, const Interval<Duration>& integral) const {
+    const std::optional<TimeInterval> interval = get_interval(counter, integral);
+    if (!interval || !has_shifted(counter)) [[likely]] {
+      return interval;
+    }
+    return interval->extend_to(replaced_limits_.advance_by(integral));
+  }
+
+  /// Whether the server has taken back a limit in the kLiarWindow before `counter`.
+  [[nodiscard]] bool has_shifted(CounterTime counter) const { return counter < replaced_expiry_; }
+
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
   [[nodiscard]] CounterTime get_mark_expiry() const { return mark_expiry_; }
@@ -68,7 +83,15 @@ class CausalSource {
     return fast_exchanges_[0] && fast_exchanges_.count() >= kMinFastExchangeCount;
   }
 
+  /// On any other path, a shift is more often a queue that has moved than a lie.
+  [[nodiscard]] bool is_path_steady() const {
+    return 4 * fast_exchanges_.count() >= 3 * fast_exchanges_.size();
+  }
+
   TimeInterval normalized_limits_;
+  /// The hull of the normalized limits that shifts have replaced.
+  TimeInterval replaced_limits_;
+  CounterTime replaced_expiry_;
   LimitOrigin low_origin_;
   LimitOrigin high_origin_;
   CounterTime low_expiry_;

@@ -29,6 +29,10 @@ struct Interval {
     return {select_min(low, value), select_max(high, value)};
   }
 
+  [[nodiscard]] constexpr Interval extend_to(const Interval& other) const {
+    return {select_min(low, other.low), select_max(high, other.high)};
+  }
+
   template <typename Margin>
   [[nodiscard]] constexpr Interval widen_by(Margin margin) const {
     return {low - margin, high + margin};

@@ -1,0 +1,27 @@
+# Pairs of liars that took turns outvoted true time (partly open)
+
+- **Found by** the model tester of the cluster record.
+- **Showed as** proved answers up to 171 us outside their bound, with two pairs of servers 360 us ahead in turns of under a second.
+- **Cause.** The vote counts limits of different ages, so three lies that never coincided could still be counted together.
+- **Fix.** A server whose timestamps shift on a steady path, or contradict each other, votes with the hull of its limits from both sides of the shift, for 3 minutes. A lie that starts that way counts only when the limits of every earlier lie have expired. The current limits still decide on contradictions.
+- **Cost.** An honest route that swaps its asymmetry at the same round trip narrows no bound for 3 minutes. A liar that returns needs 3 minutes to regain one side of its vote: on `storm` with 24 hosts, the share of bounds within 50 us falls from 12.3% to 11.1%. A second vote runs while any server has shifted.
+- **Test.** `LiesThatStartWithAStepNeverOutvoteTrueTime` in `tests/bound/alternating_liar_test.cpp`; 41 of its 60 seeds fail without the fix.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Only the hull votes | It hid an oscillator outside its limits, which shifts every server: no contradiction, and the audit passed the wrong answers. |
+| The hull for every retraction | On paths that are seldom free of queues, the lowest round trip includes waiting, and ordinary exchanges look like shifts. 14 of 2,000 swarm scenarios were wider than their honest bound. |
+| The hull only once more than f servers have shifted (not built) | Two liars could then widen a bound by shifting beside one honest server, which breaks promise 2. |
+| A vote within each round of simultaneous polls (not built) | It gives up the minimum of each server's delays, and a lie can still end between two replies. |
+
+The scorer's honest bound is that of a host whose liars are silent, so it now also omits a shifted server for 3 minutes. Its test of
+shifts changed with it.
+
+## Open
+
+A lie whose start the host cannot see still counts beside older ones: one that builds slowly, that hides in a noisy path, or that
+precedes the start of the daemon or a contradiction. No rule removes all of them. In one world, each of six servers is 360 us ahead only
+for the microseconds in which it answers this host, so one lies at a time. In the other, all are honest and true time is 360 us later.
+Every packet is the same. `LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime` is the expected failure.
