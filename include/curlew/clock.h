@@ -20,7 +20,7 @@ enum class PageState {
   kAttached,
   kMissing,     ///< The daemon has not created the page.
   kUnreadable,  ///< The file exists but cannot be opened or mapped.
-  kInvalid,     ///< The file has the wrong size, magic or version.
+  kInvalid,     ///< The file has the wrong size, magic or version, or is a copy of a live page.
   kOtherBoot,   ///< The page describes the counter of another boot.
 };
 

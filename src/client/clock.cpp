@@ -147,10 +147,15 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
       return PageState::kUnreadable;
     }
     // A writer locks a page only after it has replaced the contents of an earlier boot.
-    const bool is_live =
-        mapping.has_local_writer && counter_key != 0 && kind != CounterKind::kExternal;
+    const bool is_live = mapping.writer_lock == WriterLock::kHeld && counter_key != 0 &&
+                         kind != CounterKind::kExternal;
     if (counter_key != counter->get_key() && !is_live) {
       return PageState::kOtherBoot;
+    }
+    // A copy of a running daemon's page names that writer, but is not ordered with its answers.
+    if (mapping.writer_lock == WriterLock::kAbsent && SharedMemory::load(page->writer_state) != 0 &&
+        !has_writer_exited(*page)) {
+      return is_usable(current) ? PageState::kAttached : PageState::kInvalid;
     }
     std::unique_ptr<Attachment> successor(new Attachment{std::move(mapping), std::move(*counter),
                                                          counter_key, kind == CounterKind::kTsc});

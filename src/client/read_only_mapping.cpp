@@ -15,16 +15,19 @@
 namespace curlew {
 namespace {
 
-bool has_local_write_lock(int descriptor) {
+WriterLock find_writer_lock(int descriptor) {
   // These file systems also report the locks of other machines.
   constexpr auto kSharedTypes = std::to_array<std::uint32_t>(
       {AFS_FS_MAGIC, CEPH_SUPER_MAGIC, CIFS_SUPER_MAGIC, FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC,
        OCFS2_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC});
   struct statfs file_system {};
-  struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
-  return ::fstatfs(descriptor, &file_system) == 0 &&
-         std::ranges::count(kSharedTypes, static_cast<std::uint32_t>(file_system.f_type)) == 0 &&
-         ::fcntl(descriptor, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK;
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fstatfs(descriptor, &file_system) != 0 ||
+      std::ranges::count(kSharedTypes, static_cast<std::uint32_t>(file_system.f_type)) != 0 ||
+      ::fcntl(descriptor, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_RDLCK) {
+    return WriterLock::kUnknown;
+  }
+  return lock.l_type == F_WRLCK ? WriterLock::kHeld : WriterLock::kAbsent;
 }
 
 }  // namespace
@@ -49,7 +52,7 @@ ReadOnlyMapping map_read_only(const std::filesystem::path& path) {
   void* const address =
       has_bytes ? ::mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor, 0) : MAP_FAILED;
   const int error_number = has_bytes ? errno : 0;
-  const bool has_local_writer = has_local_write_lock(descriptor);
+  const WriterLock writer_lock = find_writer_lock(descriptor);
   ::close(descriptor);
   if (address == MAP_FAILED) {
     return {.error_number = error_number};
@@ -57,7 +60,7 @@ ReadOnlyMapping map_read_only(const std::filesystem::path& path) {
   return {.address = {address, [byte_count](void* start) { ::munmap(start, byte_count); }},
           .byte_count = byte_count,
           .file = {status.st_dev, status.st_ino},
-          .has_local_writer = has_local_writer};
+          .writer_lock = writer_lock};
 }
 
 }  // namespace curlew

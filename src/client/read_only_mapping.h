@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 
@@ -18,13 +19,17 @@ struct FileIdentity {
 /// Returns whether `path` names `file`. Needs no descriptor.
 [[nodiscard]] bool is_file_at_path(FileIdentity file, const std::filesystem::path& path) noexcept;
 
+/// Whether a process on this kernel holds a write lock on a file. A shared file system cannot tell,
+/// and a read lock may be keeping a writer from its lock.
+enum class WriterLock : std::uint8_t { kUnknown, kHeld, kAbsent };
+
 /// A shared read-only mapping of a whole regular file. Copies share the mapping.
 struct ReadOnlyMapping {
   std::shared_ptr<const void> address;  ///< Null on failure and for an empty file.
   std::size_t byte_count = 0;
   FileIdentity file;
-  /// A process on this kernel held a write lock on the file when it was mapped.
-  bool has_local_writer = false;
+  /// At the time of the mapping.
+  WriterLock writer_lock = WriterLock::kUnknown;
   int error_number = 0;
 };
 

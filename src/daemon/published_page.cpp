@@ -121,11 +121,12 @@ Result<> PublishedPage::claim_file(PageWriter& writer) {
     needs_new_file = false;
     ownership.reset();
   }
+  // Readers take a page that names a writer and has no lock for a copy.
+  lock_page_file(file);
   if (!ownership) {
     register_writer(get_page());
     ownership.reset(&get_page());
   }
-  lock_page_file(file);
   return {};
 }
 
