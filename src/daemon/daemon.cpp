@@ -168,7 +168,9 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
 void Daemon::restart_host(const LoadedCalibrations& calibrations) {
   log_.write_line(LogLevel::kWarn,
                   "the calibration load ended after its timeout; resuming from it");
-  for (Alarm alarm : host_->get_status(read_event_counter()).active_alarms) {
+  const HostStatus host_status = host_->get_status(read_event_counter());
+  earlier_contradiction_count_ += host_status.contradiction_count;
+  for (Alarm alarm : host_status.active_alarms) {
     alarm.is_active = false;
     handle_alarm(alarm);
   }
@@ -359,6 +361,7 @@ Result<> Daemon::restore_runtime_files() {
 
 void Daemon::collect_status(CounterTicks now) {
   HostStatus host_status = host_->get_status(now);
+  host_status.contradiction_count += earlier_contradiction_count_;
   log_status_changes(status_.host, host_status, log_);
   status_.host = std::move(host_status);
   status_.tolerance = config_.tolerance;

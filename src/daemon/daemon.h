@@ -108,6 +108,10 @@ class Daemon final : private HostActions {
   std::optional<DaemonConfig> pending_config_;
   SteadyTime reload_deadline_;
   DaemonStatus status_;
+  /// Of earlier hosts. An alert on the count's increase would miss one just before a restart.
+  std::uint64_t earlier_contradiction_count_ = read_daemon_status(config_.runtime_directory)
+                                                   .value_or(DaemonReport{})
+                                                   .status.host.contradiction_count;
   StatusWriter status_writer_;
   /// The epoch requests an update at the end of the current event.
   SteadyTime next_status_time_;

@@ -62,6 +62,14 @@ TEST_F(BoundDiagnosisTest, NamesARouteThatIsLongerThanDeclared) {
   EXPECT_EQ(compute_route_excess(remote, paths), 301'500ns);
 }
 
+TEST_F(BoundDiagnosisTest, NamesADetourOfEveryDeclaredPathThatPrecededTheStart) {
+  for (PathDescription& path : paths) {
+    *path.min_round_trip += 640us;
+  }
+  EXPECT_EQ(diagnose().cause, BoundCause::kLongerRoute);
+  EXPECT_GT(compute_route_excess(remote, paths), 600us);
+}
+
 TEST_F(BoundDiagnosisTest, NamesADetourOfEveryUndeclaredPath) {
   remote.min_delays = {};
   for (PathDescription& path : paths) {

@@ -18,8 +18,10 @@ CONSUMER_PROJECT = """
 cmake_minimum_required(VERSION 3.25)
 project(Consumer LANGUAGES {language})
 find_package(Curlew 0.1 REQUIRED)
-add_executable(read_time "{source}")
-target_link_libraries(read_time Curlew::curlew)
+add_executable({name} "{source}")
+set_target_properties({name} PROPERTIES OUTPUT_NAME read_time)
+target_link_libraries({name} Curlew::curlew)
+{subdirectory}
 """
 
 
@@ -35,14 +37,18 @@ def build_examples(prefix: Path, directory: Path, environment: dict[str, str]) -
     examples = prefix / "share/doc/curlew/examples"
     commands: list[list[Any]] = []
     flags = shlex.split(run_tool("pkg-config", "--cflags", "--libs", "curlew", env=environment))
-    for language, compiler, source in [
-        ("C", ["cc"], examples / "read_time.c"),
-        ("CXX", ["c++", "-std=c++20"], examples / "read_time.cpp"),
+    for name, compiler, source, subdirectory in [
+        ("C", ["cc"], examples / "read_time.c", ""),
+        ("CXX", ["c++", "-std=c++20"], examples / "read_time.cpp", ""),
+        ("C_with_CXX", ["cc"], examples / "read_time.c", "add_subdirectory(../CXX cxx)"),
     ]:
-        project = directory / language
+        project = directory / name
+        language = name.split("_")[0]
         project.mkdir()
         (project / "CMakeLists.txt").write_text(
-            CONSUMER_PROJECT.format(language=language, source=source)
+            CONSUMER_PROJECT.format(
+                name=name, language=language, source=source, subdirectory=subdirectory
+            )
         )
         run_tool("cmake", "-S", project, "-B", project, "-GNinja", f"-DCMAKE_PREFIX_PATH={prefix}")
         run_tool("cmake", "--build", project)

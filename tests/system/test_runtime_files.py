@@ -2,11 +2,13 @@
 
 import csv
 import os
+import re
 import resource
 import shutil
 import signal
 import struct
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,7 +17,16 @@ import curlew
 import pytest
 from checked_readers import start_checked_readers
 from curlew_daemon import Host, start_local_servers
-from programs import build_command, run_program, start_program, wait_until
+from namespaces import requires_mount_namespace
+from programs import (
+    PROGRAM_DIRECTORY,
+    SOURCE_DIRECTORY,
+    build_command,
+    run_program,
+    start_program,
+    wait_until,
+)
+from scripted_server import get_addresses, start_scripted_servers
 
 
 @pytest.fixture
@@ -161,3 +172,52 @@ def test_daemon_fails_if_it_cannot_recreate_the_directory(host: Host) -> None:
         assert "cannot restore the deleted runtime files" in daemon.communicate(timeout=60)[1]
         assert daemon.returncode == 1
         assert clock.now() is None
+
+
+def test_copy_of_a_running_daemons_page_gives_no_answers(host: Host, tmp_path: Path) -> None:
+    with host.start_daemon():
+        host.wait_for_rate()
+        shutil.copytree(host.runtime_directory, tmp_path / "copy")
+        assert curlew.Clock(tmp_path / "copy").now() is None
+
+
+@requires_mount_namespace
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-no-holdover-after-chroot.md"
+)
+def test_reader_that_changes_its_root_keeps_holdover(host: Host) -> None:
+    with host.start_daemon():
+        host.wait_for_rate()
+    script = (
+        "import curlew, os, sys, time; clock = curlew.Clock(sys.argv[1]); "
+        "os.chroot(sys.argv[1]); time.sleep(0.01); sys.exit(clock.now() is None)"
+    )
+    environment = os.environ | {"PYTHONPATH": str(SOURCE_DIRECTORY / "python")}
+    result = run_program(sys.executable, "-c", script, host.runtime_directory, env=environment)
+    if result.stderr:
+        raise RuntimeError(result.stderr)
+    assert result.returncode == 0
+
+
+def test_contradiction_count_survives_a_kill(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        with host.start_daemon():
+            host.wait_for_sync()
+            for server in servers:
+                server.offset_ns = 10**9
+            host.wait_for_status(contradiction_count=1, state="serving")
+        with host.start_daemon() as daemon:
+            assert host.wait_for_status(process_id=daemon.pid)["contradiction_count"] == 1
+
+
+def test_reload_commands_of_the_unit_report_a_bad_file_in_the_status(host: Host) -> None:
+    unit = (SOURCE_DIRECTORY / "packaging/systemd/curlewd.service.in").read_text()
+    commands = re.findall("^ExecReload=(.*)", unit, re.M)
+    script = "\n".join(commands).replace("/etc/curlew/curlewd.toml", str(host.config_path))
+    with host.start_daemon() as daemon:
+        host.wait_for_sync()
+        host.config_path.write_text("unknown_key = 1")
+        environment = {"MAINPID": str(daemon.pid), "PATH": f"{PROGRAM_DIRECTORY}:/bin"}
+        assert run_program("/bin/sh", "-ec", script, env=environment).returncode == 2
+        wait_until(lambda: host.query_json("status")["reload_error"], "the reload error")

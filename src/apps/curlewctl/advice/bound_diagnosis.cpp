@@ -63,8 +63,9 @@ CauseSizes split_half_width(const PathDescription& path, std::span<const PathDes
   Duration variable_part = path.half_width.value_or(Duration::zero()) - delay - server_error;
 
   sizes[kLongerRoute] = take_part(delay, path.route_increase / 2);
-  const Duration common_delay = take_part(delay, find_common_delay(paths));
-  sizes[common_delay <= kMaxHostLatency ? kHostLatency : kDistance] = common_delay;
+  if (const Duration common_delay = find_common_delay(paths); common_delay <= kMaxHostLatency) {
+    sizes[kHostLatency] = take_part(delay, common_delay);
+  }
   if (path.is_declared()) {
     // A survey leaves the errors of two servers undeclared, and its slack.
     sizes[kServerError] += take_part(delay, 2 * server_error);
