@@ -10,8 +10,8 @@ using std::chrono::steady_clock;
 
 constexpr const char* kSessionFileName = "nts-sessions";
 constexpr Duration kSessionLoadTimeout = std::chrono::seconds{5};
-// chronyd accepts a cookie for two weeks, and other servers for at least a day.
-constexpr Duration kSessionSaveInterval = std::chrono::hours{1};
+// After a crash, a certificate can be refused this long before it expires.
+constexpr Duration kSessionSaveInterval = std::chrono::minutes{5};
 constexpr Duration kSessionSaveRetryInterval = std::chrono::seconds{10};
 
 }  // namespace
@@ -55,21 +55,24 @@ void NtsSessionOutput::handle_status(const HostStatus& status, CounterTicks /*no
     is_save_due = !std::exchange(has_known_time_, true) || is_save_due;
   }
   if (is_save_due) {
-    start_save();
+    // The saved time must cover the times that the host reaches before the next save.
+    start_save(has_known_time_ ? kSessionSaveInterval + kSessionSaveRetryInterval : Duration{});
   }
 }
 
 bool NtsSessionOutput::finish_writing(SteadyTime deadline) {
-  start_save();
+  start_save(Duration{});
   return storage_.get_worker().wait_until_idle(deadline);
 }
 
-void NtsSessionOutput::start_save() {
+void NtsSessionOutput::start_save(Duration time_margin) {
   saved_session_count_ = pool_.get_session_count();
   last_save_time_ = steady_clock::now();
   if (!pool_.is_empty()) {
+    SessionFile sessions = pool_.collect_sessions();
+    sessions.known_past_time += time_margin;
     start_write(storage_.get_worker(), completions_,
-                storage_.guard_write([path = path_, file = pool_.collect_sessions()] {
+                storage_.guard_write([path = path_, file = std::move(sessions)] {
                   return save_session_file(path, file);
                 }));
   }

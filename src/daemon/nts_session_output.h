@@ -21,7 +21,8 @@ class NtsSessionOutput final : public Output {
   bool finish_writing(SteadyTime deadline) override;
 
  private:
-  void start_save();
+  /// `time_margin` is added to the last synchronized time.
+  void start_save(Duration time_margin);
 
   std::filesystem::path path_;
   NtsClientPool& pool_;

@@ -187,7 +187,7 @@ TEST_F(LeapSecondTest, HoldoverEndsAtAMonthEndWhoseAnnouncementAnOutageHides) {
 TEST_F(LeapSecondTest, FalseAnnouncersDoNotOverrideADenialAfterARestart) {
   servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
   start_before_midnight(0);
-  run_for(3min - 700ms);
+  run_for(3min - 1900ms);
   ASSERT_TRUE(host->request_save(read_counter()));
   run_for(1ms);
   // The announcers reply first.
@@ -196,7 +196,7 @@ TEST_F(LeapSecondTest, FalseAnnouncersDoNotOverrideADenialAfterARestart) {
   }
   kill_host();
   start_host();
-  run_for(2s);
+  run_for(1500ms);
   servers.assign(6, {});
   expect_undisturbed_service(0, 0);
 }

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <random>
 
+#include "support/known_failure.h"
+
 namespace curlew {
 namespace {
 
@@ -145,6 +147,18 @@ TEST(ApplyHardwareTimestampsTest, RejectsBothIfOneIsImpossible) {
   EXPECT_EQ(apply_hardware_timestamps(software, {{9'100, 9'200}}, std::nullopt), software);
   EXPECT_EQ(apply_hardware_timestamps(software, std::nullopt, {{800, 900}}), software);
   EXPECT_EQ(apply_hardware_timestamps(software, {{7'000, 7'100}}, {{2'000, 2'100}}), software);
+}
+
+TEST_F(NicClockMapTest, StepThatIsUndoneWithinAnExchange) {
+  const ClockReading before = read_clock();
+  step_ns -= 100'000;
+  const Event arrival = advance_time(500'000);
+  step_ns += 100'000;
+  advance_time(50'000);
+  read_clock();
+  const std::optional<CounterRange> range = map.locate_timestamp(arrival.nic_time_ns, before);
+  EXPECT_KNOWN_FAILURE(!range || range->latest >= arrival.counter,
+                       "journal/bug-undone-nic-step.md");
 }
 
 }  // namespace

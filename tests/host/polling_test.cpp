@@ -26,6 +26,15 @@ class PollingTest : public HostFixture {
   }
 };
 
+TEST_F(PollingTest, KissCodesLeaveTheFixedRateOfOtherServersUnchanged) {
+  settings.min_poll_interval = settings.poll_interval;
+  host->reconfigure(settings, read_counter());
+  send_kiss_codes(0, "RATE");
+  send_kiss_codes(1, "DENY");
+  run_for(5min);
+  EXPECT_NEAR(servers[2].request_count, 300, 1);
+}
+
 TEST_F(PollingTest, KissCodesSlowOnlyTheirSenders) {
   send_kiss_codes(0, "RATE");
   send_kiss_codes(1, "DENY");

@@ -5,6 +5,7 @@
 #include "bench/score/score_format.h"
 #include "bench/sim/host_counter.h"
 #include "host/calibration_store.h"
+#include "support/known_failure.h"
 #include "support/test_scenario.h"
 
 namespace curlew {
@@ -134,6 +135,24 @@ TEST(SimulationTest, FasterPollsDoNotOverloadFastServersWithManyClients) {
     EXPECT_GT(score.fleet.bound_within_target, fixed_score.fleet.bound_within_target.value() - 0.02)
         << host_count;
   }
+}
+
+TEST(SimulationTest, FasterPollsOfAHundredThousandHostsOnTheFastestServers) {
+  sim::Scenario fleet = sim::declare_min_delays(
+      make_test_scenario(
+          "{at = '4m', kind = 'congestion', utilization = 0.95, queue_mean = '500us'}",
+          "duration = '8m'\nwarmup = '1m'"),
+      0.94);
+  fleet.sites[0].background_host_count = 100'000;
+  for (sim::Server& server : fleet.servers) {
+    server.service_time = 5us;
+  }
+  const Score score = score_simulation(fleet);
+  EXPECT_EQ(score.fleet.coverage, 1);
+  fleet.min_poll_interval = fleet.poll_interval;
+  const double fixed_swell = score_simulation(fleet).server_queue_swell.value();
+  EXPECT_KNOWN_FAILURE(score.server_queue_swell.value() < 10 * fixed_swell,
+                       "journal/bug-fast-server-overload.md");
 }
 
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {

@@ -32,14 +32,14 @@ def _make_alternative_name(text: str) -> x509.GeneralName:
 class CertificateAuthority:
     """Validity periods are the first and the last day, relative to today."""
 
-    def __init__(self, path: Path, validity_days: tuple[int, int] = (-100, 100)) -> None:
+    def __init__(self, path: Path, validity_days: tuple[float, float] = (-100, 100)) -> None:
         self.path = path
         self._key = ec.generate_private_key(ec.SECP256R1())
         self._name = _make_name(path.stem)
         constraints = x509.BasicConstraints(ca=True, path_length=None)
         path.write_bytes(self._sign(self._name, self._key, constraints, validity_days))
 
-    def reissue_root(self, validity_days: tuple[int, int]) -> None:
+    def reissue_root(self, validity_days: tuple[float, float]) -> None:
         """Appends another root certificate with the same subject and key."""
         constraints = x509.BasicConstraints(ca=True, path_length=None)
         with self.path.open("ab") as file:
@@ -49,7 +49,7 @@ class CertificateAuthority:
         self,
         path: Path,
         names: tuple[str, ...] = LOOPBACK_NAMES,
-        validity_days: tuple[int, int] = (-1, 30),
+        validity_days: tuple[float, float] = (-1, 30),
     ) -> list[str]:
         """Writes a certificate and its key, and returns the directives that serve them."""
         key = ec.generate_private_key(ec.SECP256R1())
@@ -67,7 +67,7 @@ class CertificateAuthority:
         subject: x509.Name,
         key: ec.EllipticCurvePrivateKey,
         extension: x509.ExtensionType,
-        validity_days: tuple[int, int],
+        validity_days: tuple[float, float],
     ) -> bytes:
         now = datetime.datetime.now(datetime.UTC)
         start, end = (now + datetime.timedelta(days) for days in validity_days)

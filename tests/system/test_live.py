@@ -103,12 +103,21 @@ def test_host_settings_and_conditions_give_the_score_of_simulate(tmp_path: Path)
     assert score["requests_per_path_second"] == pytest.approx(2, rel=0.2)
 
 
+@pytest.mark.parametrize(
+    ("server_settings", "warmup_s", "max_bound_us"),
+    [
+        # Each feature removes at least 300 us.
+        ('transmit_latency = "300us"', 300, 100),
+        # Without any one of the features, the bound would be at least 50 us plus the queues.
+        ('transmit_latency = "60us", fine_root_distance = true', 4200, 60),
+    ],
+)
 def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
-    tmp_path: Path,
+    tmp_path: Path, server_settings: str, warmup_s: int, max_bound_us: int
 ) -> None:
     servers = ", ".join(
         f'{{name = "{group}-{network}", site = "a", group = "{group}", network = "{network}", '
-        'transmit_latency = "60us", fine_root_distance = true}'
+        f"{server_settings}}}"
         for group in "xyz"
         for network in ("red", "blue")
     )
@@ -116,8 +125,8 @@ def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
     scenario.write_text(
         f"""
         name = "deployment"
-        duration = "70m10s"
-        warmup = "70m"
+        duration = "{warmup_s + 10}s"
+        warmup = "{warmup_s}s"
         dscp = 46
         priority_dscp = 46
         hardware_timestamps = true
@@ -135,10 +144,11 @@ def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
         score = read_score(bench, expected_exit_code=0)
     result = run_program("curlew-bench", "simulate", scenario, "--json", cwd=tmp_path)
 
-    # Without any one of the features, the bound would be at least 50 us plus the queues.
-    assert score["bound_us"]["p50"] < 60
+    assert score["bound_us"]["p50"] < max_bound_us
     expected_bound_us = json.loads(result.stdout)["bound_us"]["p50"]
-    assert score["bound_us"]["p50"] == pytest.approx(expected_bound_us, rel=0.3)
+    # A live daemon restarts just before the probes, which costs more with a young rate baseline.
+    if warmup_s > 3600:
+        assert score["bound_us"]["p50"] == pytest.approx(expected_bound_us, rel=0.3)
 
 
 def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ import signal
 import socket
 import stat
 import threading
+import time
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -165,6 +166,33 @@ def test_stalled_lookup_of_a_redirect_times_out(tmp_path: Path, directives: list
         command = build_command("curlewd", "--config", host.config_path)
         with start_program(*wrap_in_mounts(mounts, command)):
             wait_for_cause(host, "cannot resolve time.invalid: timed out")
+
+
+def test_certificate_that_expired_before_a_crash_stays_rejected(
+    tmp_path: Path, authority: CertificateAuthority
+) -> None:
+    directives = authority.issue_certificate(tmp_path / "server.pem")
+    lifetime_s = 8
+    stolen = authority.issue_certificate(
+        tmp_path / "stolen.pem", validity_days=(-1, lifetime_s / 86400)
+    )
+    expiry_s = time.time() + lifetime_s
+    with start_nts_servers(directives) as servers:
+        host = configure_host(tmp_path, servers)
+        with host.start_daemon():
+            host.wait_for_sync()
+            wait_until(lambda: time.time() > expiry_s, "the expiry")
+            wait_for_replies(host)
+    # Only the session file survives.
+    shutil.rmtree(host.runtime_directory)
+    for path in host.state_directory.glob("calibration*"):
+        path.unlink()
+    with start_nts_servers(stolen) as servers:
+        host = configure_host(tmp_path, servers)
+        with host.start_daemon():
+            wait_for_cause(host, "certificate expired at")
+            # Key establishment fails, so no request gets the chance of an earlier time.
+            assert servers[0].get_count("NTP packets received") == 0
 
 
 def test_each_faulty_server_is_silent_with_its_cause(
