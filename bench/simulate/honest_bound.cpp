@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <span>
+#include <utility>
 
 #include "estimator/estimator.h"
 
@@ -31,13 +32,14 @@ constexpr double kWidthTolerance = 1.1;
 constexpr Duration kMaxShift = 20us;
 
 /// Returns whether `later` has a longer delay than `earlier` in one direction.
-bool has_shifted(const Exchange& earlier, const Exchange& later, Rate rate) {
+bool has_shifted(const Exchange& earlier, const Exchange& later, Rate rate, Rate rate_error = {}) {
   const Duration interval = later.counter_send - earlier.counter_send;
   const Duration excess = round_to_duration(to_seconds(interval) * rate.ppb);
   const Duration forward_rise = later.server_receive - earlier.server_receive - interval + excess;
   const Duration reverse_rise = later.counter_receive - earlier.counter_receive - excess -
                                 (later.server_transmit - earlier.server_transmit);
-  return std::max(forward_rise, reverse_rise) > kMaxShift;
+  return std::max(forward_rise, reverse_rise) >
+         kMaxShift + round_to_duration(to_seconds(interval) * rate_error.ppb);
 }
 
 }  // namespace
@@ -68,7 +70,10 @@ void HonestBound::discard_retracted_samples(Server& server, const Exchange& exch
   const auto is_retracted = [&](const std::optional<Sample>& sample) {
     return sample && has_shifted(sample->exchange, exchange, rate_);
   };
-  if (is_retracted(server.published) || is_retracted(server.pending)) {
+  // A host without an answer has no samples, and may have no rate.
+  const std::optional<Exchange> previous = std::exchange(server.last_unqueued_exchange, exchange);
+  if (is_retracted(server.published) || is_retracted(server.pending) ||
+      (previous && has_shifted(*previous, exchange, {}, OscillatorEnvelope{}.max_nominal_error))) {
     server.published = server.pending = std::nullopt;
     server.shift_time = time;
   }

@@ -47,6 +47,7 @@ class HonestBound {
     std::optional<Sample> pending;
     std::size_t sample_count = 0;
     Duration min_width = Duration::max();
+    std::optional<Exchange> last_unqueued_exchange;
     std::optional<sim::ScenarioTime> shift_time;
   };
 
