@@ -13,7 +13,7 @@ struct Parameters {
   /// A deviation of this many times the noise is a real change.
   double outlier_factor = 4.9;
   /// The standard error of a quantity of which only a limit is known, as a share of that limit.
-  double error_share = 0.38;
+  double error_share = 0.34;
 
   // The oscillator. Curvature walks are in ppm/s per sqrt(s).
 
@@ -72,7 +72,7 @@ struct Parameters {
   double age_error_factor = 1.9;
   /// A direction that has always had far more jitter than the other can hide a queue of this many
   /// times the excess.
-  double hidden_queue_factor = 10;
+  double hidden_queue_factor = 8.3;
   /// The share of the one-way delay by which routes are typically asymmetric.
   double asymmetry_share = 0.06;
   /// Prior density of a liar's offset: low enough for four distant servers to outvote two near
