@@ -123,7 +123,7 @@ Tried and not kept:
 
 On new seeds, 20,000 swarm scenarios then broke no promise, although two answers of seed 9963, scenario 9642, were up to 17 us outside with
 the estimate 0.9 ms off. An independent family, `--metro`, found nothing in 10,000 random seeds,
-but hill-climbing towards the carried ends found three traces in 60 climbs. One still fails (`start-in-two-way-drain.json` in this directory), by 53 us for 7 s: after a cold start in a two-way
+but hill-climbing towards the carried ends found three traces in 60 climbs. One still fails (`scenarios/regressions/search/start-in-two-way-drain.json`, since fixed), by 53 us for 7 s: after a cold start in a two-way
 drain, the proof is tight and 520 us from the estimate, so the limit on movement leaves no margin. A limit of 70% in place of 75% did not
 remove it, and cost DS 0.5 points. A margin of 20% of the movement in the ordinary limit removes it, and costs DS 0.8 points. I tried that after the
 release's checks, so it is not in 0.4.0. It is the next change to make, although it leaves scenario 9642 as it is.

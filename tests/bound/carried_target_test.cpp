@@ -162,6 +162,14 @@ TEST(CarriedServerErrorTest, ErrorThatTheProofIncludesCountsOnce) {
   EXPECT_LE(wide_count, 3);
 }
 
+TEST(CarriedServerErrorTest, LargeConstantRootDistanceKeepsTheAnswer) {
+  BoundDriver driver;
+  driver.set_on_all_paths(&ScriptedPath::root_distance, 400us);
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(3ms, 0ms);
+  EXPECT_EQ(driver.run_for(10min), 0);
+}
+
 TEST(CarriedServerErrorTest, ServersMayCrossTheirWholeRootDistance) {
   BoundDriver driver;
   driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 150us, .reverse = 150us});

@@ -6,6 +6,7 @@
 
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"
+#include "support/known_failure.h"
 #include "support/temporary_directory.h"
 #include "support/test_scenario.h"
 
@@ -58,6 +59,14 @@ TEST(RecoveryCheckTest, ReportsHostThatStaysDifferentFromItsFaultFreeRun) {
   };
   EXPECT_THAT(check_recovery(scenario, {.configure_host = break_rebooted_host}),
               testing::Optional(testing::HasSubstr("host 3 ")));
+}
+
+TEST(RecoveryCheckTest, HostRecoversAfterAHoldoverOfAllServers) {
+  const sim::Scenario scenario =
+      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
+                         "/scenarios/open-bugs/slow-recovery-after-holdover.toml")
+          .value();
+  EXPECT_KNOWN_FAILURE(!check_recovery(scenario), "journal/bug-estimate-recovers-slowly.md");
 }
 
 TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {

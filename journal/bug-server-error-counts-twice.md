@@ -1,0 +1,10 @@
+# A carried end counted the server's error twice
+
+- **Found by** the model tester of a cluster's record, and with a large root distance by the model tester of the core.
+- **Showed as** a declared host with plain NTP servers keeping its 50 us bound for only 1 to 7 s of a detour. With a constant root distance of
+  400 us, a detour ended the answers.
+- **Cause.** Each path added its server's error to a proof that already included it, and the sum counted as movement, with its margin.
+- **Fix.** A path's delays measure the movement of its server's clock. The part of the proof that lies beyond the path's own limit on that
+  clock therefore already covers the server's error, and is subtracted from the allowance. A limit never becomes tighter than its proof.
+- **Cost.** One more number for each end of a saved path.
+- **Test.** The three `CarriedServerErrorTest` cases in `tests/bound/carried_target_test.cpp`.
