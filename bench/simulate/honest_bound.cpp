@@ -106,7 +106,10 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
 }
 
 void HonestBound::discard_exchanges() {
-  std::ranges::fill(servers_, Server{});
+  for (Server& server : servers_) {
+    server = {.last_unqueued_exchange = server.last_unqueued_exchange,
+              .shift_time = server.shift_time};
+  }
   rate_bound_ppb_.reset();
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 
 #include "common/duration_text.h"
 
@@ -59,9 +58,14 @@ void Timekeeper::discard_bound() {
 }
 
 /// The page is newer than any file. It shows a contradiction or a suspend that followed the save,
-/// by a segment without an answer or by another time. A new page starts with such a segment.
+/// by a segment without an answer or by another time. A new page starts with such a segment. The
+/// segments that wait for an announced leap second do not count.
 bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
-  const Segment* interruption = publisher_.find_newest_segment(std::not_fn(answers_at_start));
+  const Segment* interruption = publisher_.find_newest_segment([this](const Segment& segment) {
+    const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
+    return !answers_at_start(segment) &&
+           !(leap_start && std::chrono::abs(get_start_time(segment) - *leap_start) <= kWaitMargin);
+  });
   if (interruption != nullptr &&
       scale_.to_counter_time(interruption->start_counter) > saved_counter) {
     return true;

@@ -34,6 +34,21 @@ TEST_F(LeapSecondTest, InsertedSecondIsUnsynchronizedForThatSecondOnly) {
   expect_undisturbed_service(49, 51);
 }
 
+TEST_F(LeapSecondTest, CrashJustAfterAnInsertedSecondKeepsACarriedBound) {
+  settings.use_route_floors = true;
+  start_before_midnight(1);
+  for (TestServer& server : servers) {
+    server.forward_delay += 3ms;
+  }
+  run_for(3min - 1s);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(3s);
+  kill_host();
+  start_host();
+  run_for(1min);
+  EXPECT_LE(unanswered_probe_count, 51);
+}
+
 TEST_F(LeapSecondTest, DeletedSecondCostsMilliseconds) {
   start_before_midnight(-1);
   expect_undisturbed_service(0, 1);
