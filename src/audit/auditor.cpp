@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -73,7 +74,11 @@ Auditor::Auditor(const AuditSettings& settings)
       server_tracker_(dater_, requested_period_, report_) {}
 
 void Auditor::add_block(const HistoryBlock& block) {
-  const BlockTransition transition = dater_.start_block(block);
+  lookahead_.add_block(block, std::bind_front(&Auditor::grade_block, this));
+}
+
+void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estimate) {
+  const BlockTransition transition = dater_.start_block(block, later_estimate);
   if (transition == BlockTransition::kRepetition) {
     return;
   }
@@ -86,17 +91,23 @@ void Auditor::add_block(const HistoryBlock& block) {
         system_clock_grader_.add_span(span);
       },
       [this](const AlarmRecord& record) { add_alarm(record); });
-  contradiction_finder_.add_block(block);
+  contradiction_finder_.add_block(block, later_estimate);
   if (transition != BlockTransition::kContinuation) {
     add_transition(block, transition, block_period);
     last_sample_counter_.reset();
   }
   add_pauses(block);
+  add_stalled_commits(block);
   last_block_end_ = block_period.end;
 
   AuditedHost& host = report_.host;
   host.machine_id = block.counter_identity.machine_id;
   host.host_name = block.host_name;
+  if (const Period part = requested_period_.intersect_with(
+          traceability_tracker_.add_block(block, transition, block_period).value_or(Period{}));
+      !part.is_empty()) {
+    host.untraceable_period = host.untraceable_period.value_or(part).extend_over(part);
+  }
   const Period period = requested_period_.intersect_with(block_period);
   if (period.is_empty()) {
     return;
@@ -113,6 +124,7 @@ void Auditor::add_block(const HistoryBlock& block) {
 }
 
 Result<AuditReport> Auditor::finish_report() {
+  lookahead_.release_blocks(std::bind_front(&Auditor::grade_block, this));
   CURLEW_ASSIGN_OR_RETURN(const Period period,
                           select_period(settings_, span_grader_.get_recorded_period()));
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
@@ -193,6 +205,18 @@ void Auditor::add_pauses(const HistoryBlock& block) {
     if (const Period period{dater_.estimate_time(last_counter), dater_.estimate_time(counter)};
         period.get_duration() > kMaxClockSampleInterval) {
       add_interruption(FailureCause::kDaemonPause, period);
+    }
+  }
+}
+
+void Auditor::add_stalled_commits(const HistoryBlock& block) {
+  for (const CounterRange& range : block.stalled_commits) {
+    if (const Period part = requested_period_.intersect_with(
+            {dater_.estimate_time(range.earliest), dater_.estimate_time(range.latest)});
+        !part.is_empty()) {
+      timeline_.add_period({.period = part,
+                            .grade = Grade::kUnsynchronized,
+                            .causes = to_causes(FailureCause::kDaemonPause)});
     }
   }
 }

@@ -7,9 +7,11 @@
 
 #include "audit/audit_report.h"
 #include "audit/contradiction_finder.h"
+#include "audit/estimate_lookahead.h"
 #include "audit/server_tracker.h"
 #include "audit/span_grader.h"
 #include "audit/system_clock_grader.h"
+#include "audit/traceability_tracker.h"
 #include "common/result.h"
 
 namespace curlew {
@@ -42,6 +44,8 @@ class Auditor {
   [[nodiscard]] Result<AuditReport> finish_report();
 
  private:
+  void grade_block(const HistoryBlock& block, const Segment& later_estimate);
+  void add_stalled_commits(const HistoryBlock& block);
   void add_alarm(const AlarmRecord& record);
   void add_transition(const HistoryBlock& block, BlockTransition transition, const Period& period);
   void add_pauses(const HistoryBlock& block);
@@ -53,12 +57,14 @@ class Auditor {
   AuditSettings settings_;
   Period requested_period_;
   AuditReport report_;
+  EstimateLookahead lookahead_;
   SpanDater dater_;
   StatusExplainer status_explainer_;
   Timeline timeline_;
   SpanGrader span_grader_;
   SystemClockGrader system_clock_grader_;
   ServerTracker server_tracker_;
+  TraceabilityTracker traceability_tracker_;
   ContradictionFinder contradiction_finder_;
   UnixTime last_block_end_;
   /// Of the daemon that wrote the last block.

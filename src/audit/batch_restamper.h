@@ -15,6 +15,8 @@ namespace curlew {
 struct RestampValue {
   std::int64_t value = 0;
   std::uint32_t resolution_ns = 1;
+  /// For a packet, the result of CaptureProgress::add_packet().
+  std::int64_t preceding_ns = 0;
 };
 
 /// Converts values in any order, in parallel and in bounded memory, however much history lies

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "client/segment_builder.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kDetectionDelay = std::chrono::seconds{30};
 /// Four times the change of rate in a cooling fault. A faster change of time is a step.
 constexpr double kMaxOscillatorError = 100e-6;
+/// That error is allowed for as long as a host usually takes to notice it and to answer again.
+constexpr double kMaxOscillatorFaultNs = 3e9;
 constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
 
 bool are_disjoint(const Reading& left, const Reading& right) {
@@ -39,13 +42,17 @@ bool may_hold_leap_second(const Period& period) {
 
 }  // namespace
 
-void ContradictionFinder::add_block(const HistoryBlock& block) {
-  const BlockTransition transition = dater_.start_block(block);
+void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
+  const BlockTransition transition = dater_.start_block(block, later_estimate);
   if (transition == BlockTransition::kRepetition) {
     return;
   }
   if (transition >= BlockTransition::kCounterRestart) {
-    last_answering_segment_ = {};
+    last_answering_segment_ = last_fresh_segment_ = {};
+    boot_counter_ = transition == BlockTransition::kReboot && !block.spans.empty()
+                        ? std::optional{block.spans.front().begin_counter}
+                        : std::nullopt;
+    was_behind_served_time_ = false;
     last_fresh_time_.reset();
     max_fresh_ticks_ = 0;
   }
@@ -54,12 +61,19 @@ void ContradictionFinder::add_block(const HistoryBlock& block) {
       [this](const AlarmRecord& record) {
         if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
           mark_contradiction(FailureCause::kFaultModel);
+          has_contradiction_alarm_ = true;
+        } else if (record.alarm.kind == AlarmKind::kBehindServedTime) {
+          was_behind_served_time_ = true;
         } else if (record.alarm.is_active &&
                    record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
           mark_contradiction(FailureCause::kCounterDiscontinuity);
         }
       });
-  for (const Period& period : declaration_tracker_.add_block(block, block_period)) {
+  // A run without an estimate gave no answer, and the system clock must not extend a use.
+  const Period use_period = dater_.has_estimate() || !last_answer_period_
+                                ? block_period
+                                : Period{last_answer_period_->end, last_answer_period_->end};
+  for (const Period& period : declaration_tracker_.add_block(block, transition, use_period)) {
     periods_by_cause_[FailureCause::kFalseDeclarations].add_period(period);
   }
 }
@@ -89,8 +103,16 @@ void ContradictionFinder::visit_periods(
       mark_contradiction(FailureCause::kFaultModel);
     }
     check_time_step(segment);
+    if (boot_counter_) [[unlikely]] {
+      check_step_across_reboot(segment);
+    }
     last_answering_segment_ = segment;
+    has_contradiction_alarm_ = false;
+    last_answer_period_ = {dater_.estimate_time(segment.start_counter),
+                           dater_.estimate_time(span.end_counter)};
+    first_answer_time_ = first_answer_time_.value_or(last_answer_period_->begin);
     if (segment.fresh_ticks != 0 || !last_fresh_time_) {
+      last_fresh_segment_ = segment;
       last_fresh_time_ = dater_.estimate_time(segment.start_counter);
       max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
     }
@@ -113,22 +135,30 @@ void ContradictionFinder::mark_contradiction(FailureCause cause) {
 /// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
 /// shows since when they were ahead, unless it undoes the previous step.
 void ContradictionFinder::check_time_step(const Segment& segment) {
-  const Segment& previous = last_answering_segment_;
+  // The width of a holdover bound does not excuse a change that the host found to exceed it.
+  const Segment& previous =
+      has_contradiction_alarm_ ? last_fresh_segment_ : last_answering_segment_;
   if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
     return;
   }
-  const double elapsed_ns = static_cast<double>(segment.start_counter - previous.start_counter) *
-                            get_ns_per_tick(previous);
+  const auto elapsed_ticks = static_cast<double>(segment.start_counter - previous.start_counter);
+  const double elapsed_ns = elapsed_ticks * get_ns_per_tick(previous);
+  // The alarm shows that no change of rate within the oscillator's envelope is the explanation.
+  const double rate_change =
+      has_contradiction_alarm_ ? 0 : previous.rate_bound_ppb_per_tick * elapsed_ticks * 1e-9 / 2;
+  const double rate_error = previous.rate_bound_ppb * 1e-9;
+  const double max_drift_ns = elapsed_ns * std::max(kMaxOscillatorError, rate_error);
+  const double drift_ns = std::min(max_drift_ns, kMaxOscillatorError * kMaxOscillatorFaultNs +
+                                                     elapsed_ns * (rate_error + rate_change));
   TimeStep step{
       .size_ns = subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
       .uncertainty_ns = subtract_times(previous.latest_ns, previous.earliest_ns) +
-                        subtract_times(segment.latest_ns, segment.earliest_ns) +
-                        elapsed_ns * std::max(kMaxOscillatorError, previous.rate_bound_ppb * 1e-9)};
+                        subtract_times(segment.latest_ns, segment.earliest_ns) + drift_ns};
   if (!(std::abs(step.size_ns) > step.uncertainty_ns)) [[likely]] {
     return;
   }
   step.next_time = add_to_time(segment.target_time_ns, 0);
-  if (std::abs(std::abs(step.size_ns) - 1e9) <= step.uncertainty_ns &&
+  if (std::abs(std::abs(step.size_ns) - 1e9) <= step.uncertainty_ns - drift_ns + max_drift_ns &&
       may_hold_leap_second({add_to_time(previous.target_time_ns, 0), step.next_time})) {
     return;
   }
@@ -142,6 +172,24 @@ void ContradictionFinder::check_time_step(const Segment& segment) {
   }
   step.doubt_end = std::max(get_stepped_period().end, step.size_ns < 0 ? last_span_end_ : kMinTime);
   steps_.push_back(step);
+}
+
+/// The downtime is unknown, so a step shows only if the boot began before the last one ended.
+void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
+  constexpr double kMaxRateError = 1e-3;
+  constexpr double kLeapSecondAndBoundsNs = 1e9 + 2 * kMaxBoundNs;
+  const CounterTicks boot_counter = *std::exchange(boot_counter_, std::nullopt);
+  const double elapsed_ns =
+      static_cast<double>(segment.start_counter - std::min(boot_counter, segment.start_counter)) *
+      get_ns_per_tick(segment);
+  const UnixTime latest_boot_time = add_to_time(
+      segment.target_time_ns, kLeapSecondAndBoundsNs - elapsed_ns * (1 - kMaxRateError));
+  // A restored backup can put earlier boots after the first files of a later one.
+  if (last_answer_period_ && latest_boot_time < last_answer_period_->begin &&
+      (was_behind_served_time_ || latest_boot_time >= first_answer_time_)) {
+    // No later step undoes one of unknown size.
+    steps_.push_back({.doubt_end = std::max(get_stepped_period().end, last_answer_period_->end)});
+  }
 }
 
 Period ContradictionFinder::get_stepped_period() const {

@@ -14,8 +14,8 @@ namespace curlew {
 /// Finds the served times that later evidence in one machine's history puts in doubt.
 class ContradictionFinder {
  public:
-  /// Blocks are added in the order of the history.
-  void add_block(const HistoryBlock& block);
+  /// Blocks are added in the order of the history, as EstimateLookahead passes them.
+  void add_block(const HistoryBlock& block, const Segment& later_estimate);
 
   [[nodiscard]] bool is_contradicted(UnixTime served_time) const;
 
@@ -43,6 +43,7 @@ class ContradictionFinder {
   void add_span(const ServedSpan& span);
   void mark_contradiction(FailureCause cause);
   void check_time_step(const Segment& segment);
+  void check_step_across_reboot(const Segment& segment);
   [[nodiscard]] Period get_stepped_period() const;
 
   SpanDater dater_;
@@ -51,9 +52,20 @@ class ContradictionFinder {
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps_;
   UnixTime last_span_end_;
+  std::optional<UnixTime> first_answer_time_;
+  /// The start of the last answering segment in any boot, and the end of its span.
+  std::optional<Period> last_answer_period_;
+
+  // The current boot.
+  /// Its first recorded counter value, until it has answered.
+  std::optional<CounterTicks> boot_counter_;
+  bool was_behind_served_time_ = false;
 
   // The current run of the counter.
   Segment last_answering_segment_;
+  Segment last_fresh_segment_;
+  /// Whether the host has reported a contradiction since `last_answering_segment_`.
+  bool has_contradiction_alarm_ = false;
   /// The start of the last segment with a fresh quorum, or else of the first that answered.
   std::optional<UnixTime> last_fresh_time_;
   /// The longest that an exchange has counted as fresh.

@@ -1,6 +1,7 @@
 #include "audit/declaration_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "estimator/bound/fault_model.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 /// A new declaration is recorded, and the answers of a withdrawn one end, within this time.
 constexpr Duration kTransitionDuration = std::chrono::seconds{2};
+/// The first round trips of a start may include queueing and address resolution.
+constexpr Duration kRoundTripSettlingDuration = std::chrono::seconds{20};
 
 bool is_same_path(const ServerRecord& left, const ServerRecord& right) {
   return left.name == right.name || (!left.address.empty() && left.address == right.address);
@@ -24,61 +27,120 @@ Duration get_declared_round_trip(const ServerRecord& server) {
 
 }  // namespace
 
-std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block, const Period& period) {
+std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
+                                                  BlockTransition transition,
+                                                  const Period& period) {
   std::vector<Period> overlaps;
+  if (transition != BlockTransition::kContinuation) {
+    for (const std::size_t use_index : std::exchange(trusted_use_indexes_, {})) {
+      if (std::ranges::count(interrupted_uses_, use_index, &InterruptedUse::use_index) == 0) {
+        interrupted_uses_.push_back({use_index});
+      }
+    }
+  }
   if (!block.declarations) {
     return overlaps;
   }
   ++block_count_;
+  trusted_use_indexes_.clear();
   const std::vector<ServerRecord> previous_servers = std::exchange(disproved_servers_, {});
   for (const ServerRecord& server : block.servers) {
     if (server.declarations.min_delays == MinDelays{}) {
       continue;
     }
-    const bool was_disproved = std::ranges::any_of(
-        previous_servers,
-        [&server](const ServerRecord& previous) { return is_same_declaration(previous, server); });
+    const auto is_same = [&server](const ServerRecord& previous) {
+      return is_same_declaration(previous, server);
+    };
+    // A disproof starts a block, and is written with the block before it. In the first block of a
+    // history it is therefore older than every answer.
+    const bool was_disproved = std::ranges::any_of(previous_servers, is_same) ||
+                               (block_count_ == 1 && server.is_declaration_disproved);
     if (was_disproved || server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
     }
-    if (!was_disproved) {
-      record_use(server, period, block.declarations->tolerated_liar_count);
-      if (server.is_declaration_disproved) {
-        add_disproof(server, overlaps);
-      }
+    if (was_disproved) {
+      continue;
+    }
+    const std::size_t use_index =
+        record_use(server, period, block.declarations->tolerated_liar_count);
+    if (server.is_declaration_disproved) {
+      add_disproof(use_index, server.route_change_time, overlaps);
+    } else {
+      trusted_use_indexes_.push_back(use_index);
     }
   }
+  std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
+    return check_interrupted_use(interrupted, block, period, overlaps);
+  });
   return overlaps;
 }
 
-void DeclarationTracker::record_use(const ServerRecord& server, const Period& period,
-                                    std::uint32_t liar_count) {
-  const auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const Use& candidate) {
+std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Period& period,
+                                           std::uint32_t liar_count) {
+  auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const Use& candidate) {
     return candidate.last_block_number + 1 == block_count_ && candidate.liar_count == liar_count &&
            is_same_declaration(candidate.server, server);
   });
-  if (use == uses_.rend()) {
-    uses_.push_back(
-        {server, {period.begin - kTransitionDuration, period.end}, liar_count, block_count_});
-    return;
+  const bool is_new = use == uses_.rend();
+  if (is_new) {
+    uses_.push_back({server, {period.begin - kTransitionDuration, period.end}, liar_count});
+    use = uses_.rbegin();
   }
-  if (use->server.address != server.address || use->server.name != server.name) {
+  if (is_new || use->server.address != server.address || use->server.name != server.name ||
+      use->server.group != server.group) {
     use->server = server;
+    if (!server.address.empty()) {
+      use->addresses.insert(server.address);
+    }
   }
   use->period = use->period.extend_over(period);
   use->last_block_number = block_count_;
+  return uses_.rend() - use - 1;
 }
 
-void DeclarationTracker::add_disproof(const ServerRecord& server, std::vector<Period>& overlaps) {
+bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
+                                               const HistoryBlock& block, const Period& period,
+                                               std::vector<Period>& overlaps) {
+  const Use& use = uses_[interrupted.use_index];
+  const Duration declared_round_trip = get_declared_round_trip(use.server);
+  const auto server = std::ranges::find_if(block.servers, [&use](const ServerRecord& candidate) {
+    return use.addresses.contains(candidate.address) ||
+           (candidate.address.empty() && candidate.name == use.server.name);
+  });
+  // The host itself checks a declaration that is still configured.
+  if (server == block.servers.end() || use.last_block_number == block_count_ ||
+      (interrupted.deadline && period.begin > *interrupted.deadline)) {
+    return true;
+  }
+  if (!server->min_round_trip) {
+    return false;
+  }
+  interrupted.deadline = interrupted.deadline.value_or(period.end + kRoundTripSettlingDuration);
+  // The margin covers the error of the counter's frequency.
+  if (*server->min_round_trip >= declared_round_trip - declared_round_trip / 1000) {
+    return false;
+  }
+  add_disproof(interrupted.use_index, std::nullopt, overlaps);
+  return true;
+}
+
+void DeclarationTracker::add_disproof(std::size_t use_index,
+                                      std::optional<UnixTime> route_change_time,
+                                      std::vector<Period>& overlaps) {
+  const ServerRecord& server = uses_[use_index].server;
+  const std::set<std::string>& addresses = uses_[use_index].addresses;
   PeriodSet& liar_periods = liar_periods_[{server.group, server.group.empty() ? server.name : ""}];
   for (Use& use : uses_) {
-    if (!is_same_path(use.server, server) ||
-        get_declared_round_trip(use.server) < get_declared_round_trip(server)) {
+    // A name that an operator has given to another address has another path.
+    const bool has_same_path =
+        addresses.empty() || use.addresses.empty()
+            ? use.server.name == server.name
+            : std::ranges::find_first_of(addresses, use.addresses) != addresses.end();
+    if (!has_same_path || get_declared_round_trip(use.server) < get_declared_round_trip(server)) {
       continue;
     }
     // The change of route also answers any later disproof of this use.
-    use.period.begin =
-        std::max(use.period.begin, server.route_change_time.value_or(use.period.begin));
+    use.period.begin = std::max(use.period.begin, route_change_time.value_or(use.period.begin));
     if (use.period.begin <= use.period.end) {
       liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});
       find_overlaps({use.period.begin, use.period.end + kTransitionDuration}, use.liar_count,

@@ -2,23 +2,29 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "audit/history_block.h"
 #include "audit/period_set.h"
+#include "audit/span_dater.h"
 
 namespace curlew {
 
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
 ///
 /// A disproof applies to every declaration of its path that was at least as large. It reaches back
-/// to the change of route that caused it, or without one to the first use.
+/// to the change of route that caused it, or without one to the first use. A disproof may be in
+/// records that were never written, so the first round trips after an interruption also count
+/// against the declarations from before it.
 class DeclarationTracker {
  public:
   /// Returns the periods that the disproofs in `block` put in doubt. `period` is that of the block.
-  [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, const Period& period);
+  [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, BlockTransition transition,
+                                              const Period& period);
 
  private:
   /// Consecutive blocks with one declaration.
@@ -27,16 +33,33 @@ class DeclarationTracker {
     Period period;
     std::uint32_t liar_count = 0;
     std::uint64_t last_block_number = 0;
+    /// Every known address that the server had meanwhile.
+    std::set<std::string> addresses;
   };
 
-  void record_use(const ServerRecord& server, const Period& period, std::uint32_t liar_count);
-  void add_disproof(const ServerRecord& server, std::vector<Period>& overlaps);
+  /// A use that was in effect when the records were interrupted.
+  struct InterruptedUse {
+    std::size_t use_index = 0;
+    /// Set at the first round trip after the interruption.
+    std::optional<UnixTime> deadline;
+  };
+
+  /// Returns the index in `uses_`.
+  std::size_t record_use(const ServerRecord& server, const Period& period,
+                         std::uint32_t liar_count);
+  /// Returns whether `interrupted` needs no further check.
+  bool check_interrupted_use(InterruptedUse& interrupted, const HistoryBlock& block,
+                             const Period& period, std::vector<Period>& overlaps);
+  void add_disproof(std::size_t use_index, std::optional<UnixTime> route_change_time,
+                    std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
 
   std::uint64_t block_count_ = 0;
   std::vector<Use> uses_;
+  std::vector<InterruptedUse> interrupted_uses_;
   /// Those of the last block.
+  std::vector<std::size_t> trusted_use_indexes_;
   std::vector<ServerRecord> disproved_servers_;
   /// When each group, or each server without one, counts as a liar.
   std::map<std::pair<std::string, std::string>, PeriodSet> liar_periods_;

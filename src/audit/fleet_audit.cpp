@@ -6,10 +6,12 @@
 #include <map>
 #include <set>
 
+#include "audit/history_files.h"
+
 namespace curlew {
 namespace {
 
-/// Each thread maps one history file of up to 16 MiB.
+/// Each thread reads one history file of up to 16 MiB.
 constexpr int kMaxThreadCount = 16;
 constexpr std::size_t kMaxDefectCount = 10;
 /// Daemons write every 10 s, so the histories of healthy hosts end up to this far apart.
@@ -61,7 +63,8 @@ Period get_period_after_start(const AuditedHost& host) {
 }
 
 /// Returns the period from the first to the last record of any host, less the seconds in which only
-/// some hosts had started, or had written their last block.
+/// some hosts had started, or had written their last block, and less the time that the size limit
+/// has deleted from any history.
 std::optional<Period> find_common_period(std::span<const std::filesystem::path> state_directories,
                                          const AuditSettings& settings) {
   std::vector<std::optional<Period>> periods(state_directories.size());
@@ -73,6 +76,13 @@ std::optional<Period> find_common_period(std::span<const std::filesystem::path> 
       periods[index] = get_period_after_start(report->host);
     }
   });
+  UnixTime retained_begin = UnixTime::min();
+  for (std::size_t index = 0; index < periods.size(); ++index) {
+    if (periods[index] && periods[index]->begin < settings.end.value_or(UnixTime::max()) &&
+        has_expired_files(state_directories[index] / kHistoryDirectoryName)) {
+      retained_begin = std::max(retained_begin, periods[index]->begin);
+    }
+  }
   std::erase_if(periods, [](const std::optional<Period>& period) { return !period; });
   if (periods.empty()) {
     return std::nullopt;
@@ -81,7 +91,7 @@ std::optional<Period> find_common_period(std::span<const std::filesystem::path> 
   for (const std::optional<Period>& period : periods) {
     hull = hull.extend_over(*period);
   }
-  Period common = hull;
+  Period common{std::max(hull.begin, retained_begin), hull.end};
   for (const std::optional<Period>& period : periods) {
     if (period->begin - hull.begin <= kMaxEdgeDifference) {
       common.begin = std::max(common.begin, period->begin);

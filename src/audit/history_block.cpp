@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 3;
+constexpr std::uint32_t kVersion = 4;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -125,6 +125,32 @@ void read_version_3_fields(ByteReader& reader, std::uint32_t version, HistoryBlo
   }
 }
 
+void write_version_4_fields(ByteWriter& writer, const HistoryBlock& block) {
+  for (const ServerRecord& server : block.servers) {
+    FieldEncoder{writer}(server.min_round_trip);
+  }
+  write_list(writer, block.stalled_commits, [&](const CounterRange& range) {
+    FieldEncoder{writer}(range.earliest, range.latest);
+  });
+}
+
+/// `block` may hold the fields of an earlier block.
+void read_version_4_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
+  block.stalled_commits.clear();
+  for (ServerRecord& server : block.servers) {
+    server.min_round_trip.reset();
+    if (version >= 4) {
+      FieldDecoder{reader}(server.min_round_trip);
+    }
+  }
+  if (version >= 4) {
+    read_list(reader, block.stalled_commits, [&](CounterRange& range) {
+      FieldDecoder{reader}(range.earliest, range.latest);
+      reader.require_valid(range.earliest <= range.latest);
+    });
+  }
+}
+
 Bytes encode_payload(const HistoryBlock& block) {
   Bytes payload;
   ByteWriter writer(payload);
@@ -155,6 +181,7 @@ Bytes encode_payload(const HistoryBlock& block) {
   });
   write_version_2_fields(writer, block);
   visit_version_3_fields(block, FieldEncoder{writer});
+  write_version_4_fields(writer, block);
   return payload;
 }
 
@@ -208,6 +235,7 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
   if (version >= 2) {
     read_version_2_fields(payload_reader, block);
     read_version_3_fields(payload_reader, version, block);
+    read_version_4_fields(payload_reader, version, block);
   }
   if (payload_reader.has_failed() || payload_reader.get_remaining_size() != 0) {
     return make_input_error("block with an invalid field");

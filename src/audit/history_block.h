@@ -91,6 +91,8 @@ struct ServerRecord {
   std::string group;
   /// If a change of route disproved the declaration, a time before that change.
   std::optional<UnixTime> route_change_time;
+  /// Of the current route; from version 4.
+  std::optional<Duration> min_round_trip;
 
   bool operator==(const ServerRecord&) const = default;
 };
@@ -117,6 +119,8 @@ struct HistoryBlock {
   std::vector<ClockSample> clock_samples;
   /// The operator's limit on slews of the system clock between `clock_samples`; from version 3.
   std::optional<std::uint32_t> max_slew_ppm;
+  /// Where an unfinished commit kept the spans' answers from readers; from version 4.
+  std::vector<CounterRange> stalled_commits;
 
   bool operator==(const HistoryBlock&) const = default;
 };

@@ -128,15 +128,27 @@ bool HistoryWriter::reserve_retry_space() {
   return true;
 }
 
-Result<> HistoryWriter::write_blocks() {
-  std::error_code error;
-  // A file that an operator has moved or truncated may be in an archive under its name.
-  const bool is_intact =
-      file_size_ == 0 || (std::filesystem::file_size(file_path_, error) >= file_size_ && !error);
-  if (!is_intact) {
-    min_file_number_ = file_number_ + 1;
+std::optional<std::uint64_t> HistoryWriter::find_external_change() const {
+  if (file_path_.empty()) {
+    return std::nullopt;
   }
-  if (file_path_.empty() || !is_intact || !has_space_after(file_size_)) {
+  const auto files = list_history_files(directory_).value_or(std::vector<HistoryFile>());
+  const auto file = std::ranges::find(files, file_number_, &HistoryFile::number);
+  const std::uint64_t size = file == files.end() ? 0 : file->size;
+  const std::uint64_t newest_number =
+      std::max(file_number_, files.empty() ? 0 : files.back().number);
+  return size < file_size_ || size > attempted_file_size_ || newest_number > file_number_
+             ? std::optional{newest_number}
+             : std::nullopt;
+}
+
+Result<> HistoryWriter::write_blocks() {
+  // An operator may have archived the file under its name, or be restoring a backup.
+  const std::optional<std::uint64_t> changed_number = find_external_change();
+  if (changed_number) {
+    min_file_number_ = *changed_number + 1;
+  }
+  if (file_path_.empty() || changed_number || !has_space_after(file_size_)) {
     CURLEW_RETURN_IF_ERROR(select_file());
   }
   const Result<FileDescriptor> file =
@@ -157,8 +169,9 @@ Result<> HistoryWriter::write_blocks() {
   std::size_t written_size = 0;
   auto append = unwritten_appends_.begin();
   do {
-    CURLEW_RETURN_IF_ERROR(write_all(*file, append->blocks, file_path_));
     written_size += append->blocks.size();
+    attempted_file_size_ = std::max(attempted_file_size_, file_size_ + written_size);
+    CURLEW_RETURN_IF_ERROR(write_all(*file, append->blocks, file_path_));
   } while (++append != unwritten_appends_.end() &&
            file_size_ + written_size + append->blocks.size() <= get_max_file_size());
   CURLEW_RETURN_IF_ERROR(sync_descriptor(*file, file_path_));
@@ -200,7 +213,7 @@ Result<> HistoryWriter::select_file() {
   }
   file_number_ = files.back().number;
   file_path_ = files.back().path;
-  file_size_ = files.back().size;
+  file_size_ = attempted_file_size_ = files.back().size;
   is_path_durable_ = false;
   return {};
 }
@@ -218,11 +231,15 @@ Result<std::vector<std::string>> read_history(const std::filesystem::path& direc
 
 Result<std::vector<std::string>> read_located_history(
     const std::filesystem::path& directory,
-    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block) {
+    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block,
+    const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_history_files(directory));
   std::vector<std::string> defects;
   bool has_block = false;
   for (const HistoryFile& file : files) {
+    if (stop_token.stop_requested()) {
+      return make_failure("{}: reading was cancelled", directory.string());
+    }
     const Result<Bytes> contents = read_file_range(file.path, 0, file.size);
     if (!contents) {
       defects.push_back(contents.error().message);
@@ -280,6 +297,12 @@ void read_history_ends(const std::filesystem::path& directory, const BlockHandle
       decode_range(file.size - kEndSize, kEndSize);
     }
   }
+}
+
+bool has_expired_files(const std::filesystem::path& directory) {
+  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  // The limit keeps about kMinFileCount files or more. Fewer remain after a loss or an archiving.
+  return files.size() >= kMinFileCount / 2 && files.front().number > 1;
 }
 
 std::string find_newest_machine_id(const std::filesystem::path& directory) {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +45,9 @@ class HistoryWriter {
   [[nodiscard]] bool reserve_retry_space();
   /// Writes and removes the oldest elements of `unwritten_appends_` that fit one file.
   [[nodiscard]] Result<> write_blocks();
+  /// Returns the number of the newest file if another process has moved or changed the selected
+  /// file, or added a later one.
+  [[nodiscard]] std::optional<std::uint64_t> find_external_change() const;
   [[nodiscard]] Result<> select_file();
   [[nodiscard]] bool has_space_after(std::uint64_t file_size) const;
   [[nodiscard]] std::uint64_t get_max_file_size() const;
@@ -53,6 +58,7 @@ class HistoryWriter {
   std::filesystem::path file_path_;
   /// Excludes the bytes of failed attempts.
   std::uint64_t file_size_ = 0;
+  std::uint64_t attempted_file_size_ = 0;  ///< Includes them.
   bool is_path_durable_ = false;
   std::uint64_t file_number_ = 0;
   std::uint64_t min_file_number_ = 0;  ///< No file with a lower number is continued.
@@ -73,10 +79,11 @@ struct HistoryExtent {
   std::size_t end_offset = 0;
 };
 
-/// As read_history(), and also passes the location of each block.
+/// As read_history(), and also passes the location of each block. Fails after a stop request.
 [[nodiscard]] Result<std::vector<std::string>> read_located_history(
     const std::filesystem::path& directory,
-    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block);
+    const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block,
+    const std::stop_token& stop_token = {});
 
 /// Calls `handle_block` for each intact block in `extent`. Fails if the file no longer has it.
 [[nodiscard]] Result<> read_history_extent(const std::filesystem::path& directory,
@@ -85,6 +92,9 @@ struct HistoryExtent {
 
 /// Calls `handle_block` for the intact blocks of the first and the last few minutes in `directory`.
 void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block);
+
+/// Returns whether the size limit has deleted the start of the history in `directory`.
+[[nodiscard]] bool has_expired_files(const std::filesystem::path& directory);
 
 /// Returns the machine ID in the newest intact block, or an empty string. Blocks of another machine
 /// precede it if the state directory came from a disk image or a backup.

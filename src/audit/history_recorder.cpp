@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "ntp/local_reference.h"
+
 namespace curlew {
 namespace {
 
 /// The most history that a power loss can take; the same as for the calibration.
-constexpr std::uint64_t kFlushIntervalSeconds = 10;
+constexpr Duration kFlushInterval = std::chrono::seconds{10};
 
 /// The writer prepares the next segment in the ring's oldest slot.
 std::uint64_t get_oldest_sequence(const ClockPage& page) {
@@ -83,10 +85,11 @@ void HistoryRecorder::record_alarm(const Alarm& alarm, CounterTicks now) {
   block_.alarms.push_back({now, alarm});
 }
 
-bool HistoryRecorder::is_flush_due(CounterTicks now) const {
-  return now - last_flush_counter_ >= kFlushIntervalSeconds * page_.ticks_per_second ||
-         !block_.alarms.empty() || !closed_blocks_.empty() ||
-         block_.spans.size() >= kSegmentRingSize / 2;
+bool HistoryRecorder::is_flush_due(CounterTicks now, Duration max_call_interval) const {
+  const auto interval_ticks = static_cast<CounterTicks>(
+      to_seconds(kFlushInterval - max_call_interval) * static_cast<double>(page_.ticks_per_second));
+  return now - last_flush_counter_ >= interval_ticks || !block_.alarms.empty() ||
+         !closed_blocks_.empty() || is_ring_half_unwritten();
 }
 
 Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {
@@ -115,7 +118,8 @@ void HistoryRecorder::record_servers(const HostStatus& status,
          .stratum = server.stratum,
          .reference_id = server.reference_id,
          .group = settings_.servers[index].group,
-         .route_change_time = server.route_change_time});
+         .route_change_time = server.route_change_time,
+         .min_round_trip = server.diagnostics.min_round_trip});
   }
   const OscillatorEnvelope& envelope = settings_.envelope;
   const HostDeclarations declarations{static_cast<std::uint32_t>(status.tolerated_liar_count),
@@ -127,6 +131,16 @@ void HistoryRecorder::record_servers(const HostStatus& status,
        !std::ranges::equal(block_.servers, servers, is_same_configuration))) {
     close_block();
     block_.statuses.clear();
+    block_.servers.clear();
+  }
+  current_servers_ = servers;
+  // A block for each change of reference would let one server multiply the history's size.
+  for (std::size_t index = 0; index < std::min(block_.servers.size(), servers.size()); ++index) {
+    if (const ServerRecord& earlier = block_.servers[index];
+        is_local_reference(earlier.stratum, earlier.reference_id)) {
+      servers[index].stratum = earlier.stratum;
+      servers[index].reference_id = earlier.reference_id;
+    }
   }
   block_.declarations = declarations;
   block_.servers = std::move(servers);
@@ -155,6 +169,8 @@ void HistoryRecorder::close_block() {
   block_.spans.clear();
   block_.alarms.clear();
   block_.clock_samples.clear();
+  block_.stalled_commits.clear();
+  block_.servers = current_servers_;
   if (!block_.statuses.empty()) {
     block_.statuses.erase(block_.statuses.begin(), block_.statuses.end() - 1);
     block_.statuses.back().counter = block_.end_counter;

@@ -30,10 +30,16 @@ class HistoryRecorder {
   /// Applies to the clock samples that follow.
   void record_max_slew(std::optional<std::uint32_t> max_slew_ppm);
   void record_alarm(const Alarm& alarm, CounterTicks now);
+  /// `range` is as from PageWriter::take_stalled_commit().
+  void record_stalled_commit(const CounterRange& range) { block_.stalled_commits.push_back(range); }
 
-  /// Returns whether take_blocks() should be called: every 10 s, after an alarm, and before the
-  /// ring could overwrite a segment that has not been taken.
-  [[nodiscard]] bool is_flush_due(CounterTicks now) const;
+  /// Returns whether take_blocks() should be called: at least every 10 s, if the next call comes
+  /// within `max_call_interval`, after an alarm, and whenever is_ring_half_unwritten().
+  [[nodiscard]] bool is_flush_due(CounterTicks now, Duration max_call_interval = {}) const;
+  /// Once the ring has overwritten a segment that was not taken, a crash loses it.
+  [[nodiscard]] bool is_ring_half_unwritten() const {
+    return block_.spans.size() >= kSegmentRingSize / 2;
+  }
 
   /// Returns everything up to `now` that was not taken before, for HistoryWriter::append_blocks().
   [[nodiscard]] Bytes take_blocks(CounterTicks now, UnixTime system_time);
@@ -47,6 +53,8 @@ class HistoryRecorder {
   const ClockPage& page_;
   const HostSettings& settings_;
   HistoryBlock block_;
+  /// As of the last status. `block_` also keeps a local reference that has since been replaced.
+  std::vector<ServerRecord> current_servers_;
   /// The part of the segment `open_sequence_` that is in no block yet. It has no end counter.
   ServedSpan open_span_;
   std::uint64_t open_sequence_ = 0;

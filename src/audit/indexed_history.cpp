@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
+#include "audit/estimate_lookahead.h"
 #include "common/text.h"
 #include "common/time_text.h"
 
@@ -40,6 +42,23 @@ struct BootList {
   }
 };
 
+/// The contradictions in the blocks of one machine.
+struct MachineContradictions {
+  EstimateLookahead lookahead;
+  ContradictionFinder finder;
+
+  void add_block(const HistoryBlock& block) { lookahead.add_block(block, make_handler()); }
+
+  ContradictionFinder take_finder() {
+    lookahead.release_blocks(make_handler());
+    return std::move(finder);
+  }
+
+  EstimateLookahead::Handler make_handler() {
+    return std::bind_front(&ContradictionFinder::add_block, &finder);
+  }
+};
+
 }  // namespace
 
 IndexedHistory::IndexedHistory(HistorySelection selection)
@@ -55,7 +74,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
   IndexedHistory history(std::move(selection));
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
-  std::map<std::string, ContradictionFinder> finders_by_machine_id;
+  std::map<std::string, MachineContradictions> finders_by_machine_id;
   CounterRangeFinder counter_range_finder;
   SystemTimeRangeFinder time_range_finder;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
@@ -66,12 +85,16 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
     }
     history.machine_id_ = block.counter_identity.machine_id;
     history.host_name_ = block.host_name;
+    if (!has_counters) {
+      history.clock_steps_.add_block(block);
+    }
     if (!block.spans.empty() || !block.clock_samples.empty()) {
       history.add_to_extents(location, has_counters ? counter_range_finder.add_block(block)
                                                     : time_range_finder.add_block(block));
     }
   };
-  CURLEW_ASSIGN_OR_RETURN(history.defects_, read_located_history(history.directory_, add_block));
+  CURLEW_ASSIGN_OR_RETURN(history.defects_, read_located_history(history.directory_, add_block,
+                                                                 history.selection_.stop_token));
   if (const std::optional<std::string>& boot_id = history.selection_.boot_id;
       boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
               : has_counters && boots.normalized_ids.size() > 1) {
@@ -79,7 +102,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
         "--boot-id must name the boot in which the input was recorded. The history has:{}",
         boots.text);
   }
-  history.finder_ = std::move(finders_by_machine_id[history.machine_id_]);
+  history.finder_ = finders_by_machine_id[history.machine_id_].take_finder();
   return history;
 }
 

@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
+#include "audit/clock_step_index.h"
 #include "audit/contradiction_finder.h"
 #include "audit/history_files.h"
 #include "audit/restamper.h"
@@ -24,6 +26,8 @@ struct HistorySelection {
   std::optional<std::uint32_t> max_slew_ppm;
   /// The least history that is read for a value. Each extent takes 40 bytes of memory.
   std::size_t extent_size = std::size_t{1} << 20;
+  /// Cancels create_index().
+  std::stop_token stop_token;
 };
 
 /// A history that was read once, for its contradictions and for the values that each of its extents
@@ -45,6 +49,8 @@ class IndexedHistory {
   [[nodiscard]] const std::vector<Extent>& get_extents() const { return extents_; }
   /// Has the contradictions of all boots of the machine.
   [[nodiscard]] const ContradictionFinder& get_contradiction_finder() const { return finder_; }
+  /// Is empty for counter values.
+  [[nodiscard]] const ClockStepIndex& get_clock_steps() const { return clock_steps_; }
   /// Of the last selected block.
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
   [[nodiscard]] const std::vector<std::string>& get_defects() const { return defects_; }
@@ -62,6 +68,7 @@ class IndexedHistory {
   std::string machine_id_;
   std::vector<Extent> extents_;
   ContradictionFinder finder_;
+  ClockStepIndex clock_steps_;
   std::string host_name_;
   std::vector<std::string> defects_;
 };

@@ -1,28 +1,15 @@
 #include "audit/server_tracker.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "audit/status_explainer.h"
-#include "ntp/local_reference.h"
 
 namespace curlew {
 namespace {
 
 /// A server that changes its reference ID with each reply must not fill the report.
 constexpr std::size_t kMaxReferenceCount = 8;
-
-/// As many such servers as may lie are outvoted like any other liars.
-bool follows_local_clocks(const HistoryBlock& block) {
-  std::set<std::pair<std::string_view, std::string_view>> votes;
-  for (const ServerRecord& server : block.servers) {
-    if (is_local_reference(server.stratum, server.reference_id)) {
-      votes.emplace(server.group, server.group.empty() ? server.name : std::string_view());
-    }
-  }
-  return block.declarations && votes.size() > block.declarations->tolerated_liar_count;
-}
 
 }  // namespace
 
@@ -38,10 +25,6 @@ void ServerTracker::add_block(const HistoryBlock& block, const Period& period) {
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
     server_indexes_[index] = add_server(block.servers[index], period, server_indexes_[index]);
     add_rejections(block, index, server_indexes_[index]);
-  }
-  if (follows_local_clocks(block)) {
-    std::optional<Period>& untraceable_period = report_.host.untraceable_period;
-    untraceable_period = untraceable_period.value_or(period).extend_over(period);
   }
 }
 

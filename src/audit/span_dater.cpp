@@ -2,8 +2,8 @@
 
 namespace curlew {
 
-/// Before a run's first estimate, uses the block's first estimate, or else the system clock.
-BlockTransition SpanDater::start_block(const HistoryBlock& block) {
+/// Before a run's first estimate, uses that estimate, or the system clock if the run has none.
+BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment& later_estimate) {
   const BlockTransition transition = find_transition(block);
   if (transition == BlockTransition::kRepetition) {
     return transition;
@@ -14,6 +14,7 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block) {
     covered_counter_ = 0;
     has_estimated_reference_ = false;
   }
+  adopt_reference(later_estimate);
   for (auto span = block.spans.begin(); !has_estimated_reference_ && span != block.spans.end();
        ++span) {
     adopt_reference(span->segment);

@@ -49,7 +49,12 @@ enum class BlockTransition : std::uint8_t {
 /// Walks the blocks of one machine in their stored order, and maps their counter values to UTC.
 class SpanDater {
  public:
-  [[nodiscard]] BlockTransition start_block(const HistoryBlock& block);
+  /// `later_estimate` is from EstimateLookahead.
+  [[nodiscard]] BlockTransition start_block(const HistoryBlock& block,
+                                            const Segment& later_estimate);
+
+  /// Returns false while the dates come from the system clock.
+  [[nodiscard]] bool has_estimate() const { return has_estimated_reference_; }
 
   /// Call after start_block(). Visits the alarms, and the parts of the spans that no earlier block
   /// covers, in order. Returns the period of those parts.

@@ -51,8 +51,10 @@ void SystemClockGrader::add_sample(const Segment& segment, CounterTicks counter,
     const Period period{last_sample_->time, time};
     if (const Period part = period.intersect_with(requested_period_);
         !part.is_empty() && period.get_duration() <= kMaxClockSampleInterval) {
-      timeline_.add_period({part, std::max(last_sample_->grade, grade),
-                            std::max(last_sample_->max_error, max_error)});
+      timeline_.add_period({.period = part,
+                            .grade = std::max(last_sample_->grade, grade),
+                            .max_bound = std::max(last_sample_->max_error, max_error),
+                            .is_dated_by_system_clock = !dater_.has_estimate()});
     }
   }
   last_sample_ = {time, grade, max_error};

@@ -10,6 +10,10 @@ namespace {
 class EntryCombiner {
  public:
   void add_entry(const GradedPeriod& entry) {
+    if (entry.is_dated_by_system_clock) {
+      fallback_entry_ = entry;
+      return;
+    }
     combined_.max_bound = std::max(combined_.max_bound, entry.max_bound);
     combined_.limits |= entry.limits;
     (entry.grade == Grade::kContradicted ? contradiction_causes_ : combined_.causes) |=
@@ -21,6 +25,13 @@ class EntryCombiner {
   }
 
   [[nodiscard]] GradedPeriod make_part(const Period& period) const {
+    if (!has_record_ && fallback_entry_) {
+      return {period,
+              fallback_entry_->grade,
+              {},
+              fallback_entry_->limits,
+              combined_.causes | fallback_entry_->causes};
+    }
     GradedPeriod part = combined_;
     part.period = period;
     part.grade = has_record_ ? part.grade : Grade::kGap;
@@ -36,6 +47,7 @@ class EntryCombiner {
   GradedPeriod combined_{.grade = Grade::kProved};
   FailureCauses contradiction_causes_;
   bool has_record_ = false;
+  std::optional<GradedPeriod> fallback_entry_;
 };
 
 }  // namespace

@@ -49,6 +49,8 @@ struct GradedPeriod {
   /// The limits that the host reported meanwhile, indexed by ServiceLimit.
   std::bitset<kServiceLimitCount> limits;
   FailureCauses causes;
+  /// Such an entry may be misplaced, so Timeline uses it only where no other has a record.
+  bool is_dated_by_system_clock = false;
 
   /// Adds a later period of the same grade.
   void append_period(const GradedPeriod& next) {
@@ -67,7 +69,8 @@ class Timeline {
   /// other entries' answers, and does not fill a gap. One with Grade::kGap only adds its causes.
   void add_period(const GradedPeriod& entry) {
     if (!entries_.empty() && entry.period.begin == entries_.back().period.end &&
-        entry.grade == entries_.back().grade && entry.limits == entries_.back().limits) {
+        entry.grade == entries_.back().grade && entry.limits == entries_.back().limits &&
+        entry.is_dated_by_system_clock == entries_.back().is_dated_by_system_clock) {
       entries_.back().append_period(entry);
     } else {
       add_entry(entry);

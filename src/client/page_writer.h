@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <utility>
 
+#include "client/clock_sample.h"
 #include "client/counter_description.h"
 #include "client/publication.h"
 #include "client/segment_builder.h"
@@ -35,8 +37,10 @@ class BasicPageWriter {
       reset_page(now);
     } else if (page.head % 2 == 1) {
       // The previous writer died while committing. Repeating its last segment withdraws the end.
+      const std::uint64_t end_counter = page.get_segment(get_sequence() + 1).start_counter;
       prepare_successor(get_newest_segment());
       commit_successor();
+      record_stall(end_counter);
     }
     Memory::store(page.ticks_per_second, counter.ticks_per_second);
   }
@@ -63,6 +67,12 @@ class BasicPageWriter {
     return replace_segment(false, [](const SegmentStart& start) {
       return build_unsynchronized_segment({.counter = start.counter});
     });
+  }
+
+  /// Returns, once, the counter values at which the last stalled or abandoned commit left readers
+  /// without an answer.
+  [[nodiscard]] std::optional<CounterRange> take_stalled_commit() {
+    return std::exchange(stalled_commit_, std::nullopt);
   }
 
   /// Increases by one with each segment.
@@ -103,12 +113,14 @@ class BasicPageWriter {
     const Segment& previous = get_newest_segment();
     // Readers do not notice a stall of the commit that is shorter than the lead.
     std::uint64_t start = now + get_millisecond_ticks();
-    if (!allows_lead || start - previous.start_counter >= previous.span_ticks) {
+    const bool has_lead = allows_lead && start - previous.start_counter < previous.span_ticks;
+    if (!has_lead) {
       start = is_counter_before(now, previous.start_counter) ? previous.start_counter : now;
     }
     prepare_successor(build(find_successor_start(previous, start)));
     Memory::store(page_->publish_counter, now);
 
+    const std::uint64_t open_counter = read_ticks_();
     // From here on, readers give no answer at or after `start`. Any read that missed this store
     // took its counter value before `closed_counter`.
     Memory::store_and_fence(page_->head, page_->head + 1);
@@ -117,7 +129,18 @@ class BasicPageWriter {
       prepare_successor(build(find_successor_start(previous, closed_counter)));
     }
     commit_successor();
+    // Readers had answers until `open_counter`, even if that is after `start`.
+    if (has_lead) {
+      record_stall(is_counter_before(start, open_counter) ? open_counter : start);
+    }
     return get_newest_segment();
+  }
+
+  /// Call after a commit that left readers without an answer from `begin_counter`.
+  void record_stall(std::uint64_t begin_counter) {
+    if (const std::uint64_t now = read_ticks_(); is_counter_before(begin_counter, now)) {
+      stalled_commit_ = {begin_counter, now};
+    }
   }
 
   /// Starts a new ring, for a counter that is unrelated to that of the existing segments.
@@ -159,6 +182,7 @@ class BasicPageWriter {
   CounterDescription counter_;
   double nominal_ns_per_tick_;
   ReadTicks read_ticks_;
+  std::optional<CounterRange> stalled_commit_;
 };
 
 using PageWriter = BasicPageWriter<SharedMemory>;

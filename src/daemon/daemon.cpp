@@ -194,7 +194,7 @@ void Daemon::add_outputs() {
       std::make_unique<NtsSessionOutput>(config_, nts_clients_, log_, storage_, completions_));
   if (config_.history.is_enabled) {
     outputs_.push_back(std::make_unique<HistoryOutput>(config_, host_settings_, status_, page_,
-                                                       log_, storage_, completions_));
+                                                       page_writer_, log_, storage_, completions_));
   }
   if (clocks_.hardware_timestamper) {
     outputs_.push_back(std::make_unique<NicMonitor>(

@@ -2,26 +2,35 @@
 
 #include "client/system_clock_map.h"
 #include "common/system_clock.h"
+#include "daemon/status_file.h"
 #include "platform/machine.h"
 
 namespace curlew {
 
 HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
-                             const DaemonStatus& status, PublishedPage& page, Log& log,
-                             StateStorage& storage, CompletionQueue& completions)
+                             const DaemonStatus& status, PublishedPage& page,
+                             PageWriter& page_writer, Log& log, StateStorage& storage,
+                             CompletionQueue& completions)
     : Output(log, "history"),
       config_(config),
       daemon_status_(status),
       counter_(page.counter),
+      page_writer_(page_writer),
       storage_(storage),
       completions_(completions),
       recorder_(page.get_page(), settings, read_host_name()),
       writer_(std::make_shared<HistoryWriter>(
           config.state_directory / kHistoryDirectoryName,
-          config.history.max_byte_count.value_or(kDefaultHistorySize))) {}
+          config.history.max_byte_count.value_or(kDefaultHistorySize))) {
+  record_stalled_commit();
+}
 
 void HistoryOutput::handle_publication(const Segment& /*segment*/) {
   recorder_.record_page(counter_.read_ticks());
+  record_stalled_commit();
+  if (recorder_.is_ring_half_unwritten()) {
+    flush_blocks();
+  }
 }
 
 void HistoryOutput::handle_alarm(const Alarm& alarm) {
@@ -33,7 +42,8 @@ void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
   std::ranges::transform(daemon_status_.links, std::back_inserter(addresses), &LinkStatus::address);
   recorder_.record_status(status, addresses, now);
   record_clock_sample();
-  if (recorder_.is_flush_due(now)) {
+  // The write needs time too.
+  if (recorder_.is_flush_due(now, kMaxStatusInterval + std::chrono::milliseconds{250})) {
     flush_blocks();
   }
 }
@@ -51,12 +61,22 @@ void HistoryOutput::record_clock_sample(bool is_step_reported) {
                                 is_step_reported);
 }
 
+void HistoryOutput::record_stalled_commit() {
+  if (const std::optional<CounterRange> range = page_writer_.take_stalled_commit()) {
+    recorder_.record_stalled_commit(*range);
+  }
+}
+
 void HistoryOutput::flush_blocks() {
-  Bytes blocks = recorder_.take_blocks(counter_.read_ticks(), read_system_clock());
-  start_write(storage_.get_worker(), completions_,
-              storage_.guard_write([writer = writer_, blocks = std::move(blocks)] {
-                return writer->append_blocks(blocks);
-              }));
+  auto take_batch =
+      batcher_.add_blocks(recorder_.take_blocks(counter_.read_ticks(), read_system_clock()),
+                          std::chrono::steady_clock::now());
+  if (take_batch) {
+    start_write(storage_.get_worker(), completions_,
+                storage_.guard_write([writer = writer_, take_batch = std::move(take_batch)] {
+                  return writer->append_blocks(take_batch());
+                }));
+  }
 }
 
 }  // namespace curlew

@@ -5,6 +5,7 @@
 #include "audit/history_files.h"
 #include "audit/history_recorder.h"
 #include "daemon/daemon_status.h"
+#include "daemon/history_batcher.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
 #include "daemon/state_storage.h"
@@ -14,12 +15,11 @@ namespace curlew {
 /// Writes the audit history into the state directory.
 class HistoryOutput final : public Output {
  public:
-  /// `page` must already have its PageWriter. The
-  /// servers are read from `settings` and `status`, and the slew limit from `config`, at each
-  /// handle_status().
+  /// `page_writer` is that of `page`. The servers are read from `settings` and `status`, and the
+  /// slew limit from `config`, at each handle_status().
   HistoryOutput(const DaemonConfig& config, const HostSettings& settings,
-                const DaemonStatus& status, PublishedPage& page, Log& log, StateStorage& storage,
-                CompletionQueue& completions);
+                const DaemonStatus& status, PublishedPage& page, PageWriter& page_writer, Log& log,
+                StateStorage& storage, CompletionQueue& completions);
 
   void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
@@ -30,14 +30,17 @@ class HistoryOutput final : public Output {
 
  private:
   void record_clock_sample(bool is_step_reported = false);
+  void record_stalled_commit();
   void flush_blocks();
 
   const DaemonConfig& config_;
   const DaemonStatus& daemon_status_;
   const CounterSource& counter_;
+  PageWriter& page_writer_;
   StateStorage& storage_;
   CompletionQueue& completions_;
   HistoryRecorder recorder_;
+  HistoryBatcher batcher_;
   std::shared_ptr<HistoryWriter> writer_;
 };
 

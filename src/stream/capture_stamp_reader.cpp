@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "audit/clock_step_index.h"
 #include "stream/capture_catalog.h"
 #include "stream/capture_reader.h"
 #include "stream/host_history.h"
@@ -90,8 +91,11 @@ class CaptureStampReader final : public StampReader {
                      const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
+    const std::int64_t preceding_ns = progress_.add_packet(packet.interface_index, packet.time_ns);
     const Reading reading =
-        window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
+        history_.get_clock_steps().may_hide_backward_step(preceding_ns, packet.time_ns)
+            ? Reading{.status = ClockStatus::kUnknown}
+            : window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
     if (const auto stamp = reading.get_stamp();
         stamp && append_synchronized(batch, *stamp, payload)) {
       correction_ns_ = stamp->time_ns - packet.time_ns;
@@ -166,6 +170,7 @@ class CaptureStampReader final : public StampReader {
   std::optional<std::size_t> event_id_column_;    ///< Empty if events carry their packets.
   std::vector<std::uint32_t> interface_indices_;  ///< Maps those of the file to the catalog's.
   Result<std::optional<CapturedPacket>> next_packet_;
+  CaptureProgress progress_;
   bool is_tied_ = false;  ///< `next_packet_` has no known order with the previous packet.
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;

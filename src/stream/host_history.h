@@ -47,8 +47,11 @@ class HostHistory {
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return state_directory_;
   }
-  /// These two require a successful load_window().
+  /// These three require a successful load_window().
   [[nodiscard]] const std::string& get_host_name() const { return history_->get_host_name(); }
+  [[nodiscard]] const ClockStepIndex& get_clock_steps() const {
+    return history_->get_clock_steps();
+  }
   /// Returns the defects of the history files, to the first caller only.
   [[nodiscard]] std::vector<std::string> take_defects();
 

@@ -79,14 +79,17 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   version_2_block.declarations = {2, Rate{500'000}, Rate{15'000}, 100};
   version_2_block.servers[1] = {"b1", "192.0.2.1:123", {{90us, 80us}, 5us}, true, 1, 0x4750'5300};
   version_2_block.clock_samples = {{{2'000'000'000, 2'000'000'050}, 1'800'000'001'000'000'000, 7}};
-  HistoryBlock block = version_2_block;
-  block.max_slew_ppm = 100;
-  block.servers[1].group = "roof";
-  block.servers[1].route_change_time = UnixTime{1'800'000'010s};
+  HistoryBlock version_3_block = version_2_block;
+  version_3_block.max_slew_ppm = 100;
+  version_3_block.servers[1].group = "roof";
+  version_3_block.servers[1].route_change_time = UnixTime{1'800'000'010s};
+  HistoryBlock block = version_3_block;
+  block.servers[1].min_round_trip = 160us;
+  block.stalled_commits = {{3'000'000'000, 4'000'000'000}};
   Bytes bytes;
   append_history_block(block, bytes);
   EXPECT_EQ(decode_last_history_block(bytes), block);
-  for (const char* version : {"v2", "v1"}) {
+  for (const char* version : {"v3", "v2", "v1"}) {
     const auto fixture = MappedFile::map_for_reading(
         std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures") / version /
         "history/0000000001.history");
@@ -97,7 +100,8 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   std::vector<HistoryBlock> blocks;
   const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
   EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
-  EXPECT_THAT(blocks, ElementsAre(block, version_2_block, block, make_block(1), block));
+  EXPECT_THAT(blocks, ElementsAre(block, version_3_block, block, version_2_block, block,
+                                  make_block(1), block));
   bytes.pop_back();
   EXPECT_EQ(decode_last_history_block(bytes), make_block(1));
 }
@@ -212,6 +216,34 @@ TEST_F(HistoryFilesTest, DoesNotReuseTheNameOfAnArchivedFile) {
   std::filesystem::remove_all(history_directory);
   ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(5)));
   EXPECT_TRUE(std::filesystem::exists(history_directory / "0000000005.history"));
+}
+
+TEST_F(HistoryFilesTest, DoesNotOverwriteABackupThatIsRestoredWhileItRuns) {
+  HistoryWriter writer(history_directory, kDefaultHistorySize);
+  ASSERT_TRUE(writer.append_blocks(encode_block(10)));
+  Bytes backup = encode_block(1);
+  append_history_block(make_block(2), backup);
+  std::ignore = state_directory.write_file("history/0000000001.history", view_as_text(backup));
+  ASSERT_TRUE(writer.append_blocks(encode_block(11)));
+  EXPECT_THAT(read_run_ids(), ElementsAre(1, 2, 11));
+  std::ignore =
+      state_directory.write_file("history/0000000007.history", view_as_text(encode_block(3)));
+  ASSERT_TRUE(writer.append_blocks(encode_block(12)));
+  EXPECT_THAT(read_run_ids(), ElementsAre(1, 2, 11, 3, 12));
+}
+
+TEST_F(HistoryFilesTest, StopRequestEndsReadingAtTheNextFile) {
+  HistoryWriter writer(history_directory, 16 * encode_block(1).size());
+  for (const std::uint64_t run_id : {1, 2, 3}) {
+    ASSERT_TRUE(writer.append_blocks(encode_block(run_id)));
+  }
+  std::stop_source stop_source;
+  const auto stop_at_block = [&](const HistoryBlock& block, const HistoryExtent&) {
+    collect_run_id(block);
+    stop_source.request_stop();
+  };
+  EXPECT_FALSE(read_located_history(history_directory, stop_at_block, stop_source.get_token()));
+  EXPECT_THAT(run_ids, ElementsAre(1));
 }
 
 TEST_F(HistoryFilesTest, KeepsFifteenMinutesOfAFaultAtAnyRateAndLaterAlarms) {

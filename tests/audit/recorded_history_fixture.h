@@ -100,6 +100,8 @@ class RecordedHistoryTest : public HostFixture {
     return get_duration(report, Grade::kContradicted);
   }
 
+  HistoryRecorder& get_recorder() { return *recorder_; }
+
   void run_outage(Duration duration) {
     stop_servers(6);
     run_for(duration);

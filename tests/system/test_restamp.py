@@ -131,7 +131,7 @@ def test_restamped_capture_opens_in_tcpdump(state_directory: Path, file_format: 
 
 def test_torn_capture_keeps_every_complete_packet(state_directory: Path) -> None:
     input_path, output_path = state_directory / "input", state_directory / "output"
-    unrecorded_ns = EPOCH_NS + 100 * SECOND_NS
+    unrecorded_ns = EPOCH_NS - 100 * SECOND_NS
     input_path.write_bytes(encode_capture("pcap", [unrecorded_ns, *TRUE_TIMES_NS])[:-1])
     result = run_restamp(state_directory, input_path, "--output", output_path)
     assert result.returncode == 1

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "audit/clock_step_index.h"
 #include "common/text.h"
 #include "platform/output_file.h"
 #include "stream/capture_encoding.h"
@@ -62,10 +63,12 @@ Result<> CaptureFile::read_timestamps(RestampTable& table) {
     }
     return size;
   });
+  CaptureProgress progress;
   Result<std::optional<CapturedPacket>> packet = reader.read_packet();
   for (; packet && *packet; packet = reader.read_packet()) {
     const std::int64_t time_ns = (*packet)->time_ns;
-    table.add_row({time_ns, (*packet)->resolution_ns},
+    table.add_row({time_ns, (*packet)->resolution_ns,
+                   progress.add_packet((*packet)->interface_index, time_ns)},
                   fmt::format(FMT_COMPILE(",{},{}"), ++packet_count_, time_ns));
   }
   interfaces_ = reader.get_interfaces();

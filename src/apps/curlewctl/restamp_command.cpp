@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <stop_token>
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
@@ -28,10 +29,15 @@ Result<BatchRestamper> read_input_and_history(const RestampOptions& options, Val
                                               const std::function<Result<>()>& read_input) {
   HistorySelection selection = options.history;
   selection.value_kind = value_kind;
+  std::stop_source stop_source;
+  selection.stop_token = stop_source.get_token();
   // The history of a pipe's last rows may not exist until the pipe has ended.
   auto index_task = std::async(is_regular_file ? std::launch::async : std::launch::deferred,
                                IndexedHistory::create_index, selection);
-  CURLEW_RETURN_IF_ERROR(read_input());
+  if (const Result<> result = read_input(); !result) {
+    stop_source.request_stop();  // The destructor of `index_task` waits for it.
+    return tl::unexpected(result.error());
+  }
   CURLEW_ASSIGN_OR_RETURN(IndexedHistory history, index_task.get());
   for (const std::string& defect : history.get_defects()) {
     fmt::print(stderr, "warning: {}\n", defect);
@@ -89,7 +95,12 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
       BatchRestamper restamper,
       read_input_and_history(options, has_counters ? ValueKind::kCounter : ValueKind::kSystemTime,
                              file.is_reopenable(), read_table));
-  return (has_counters ? print_counters : print_system_times)(*table, restamper);
+  const Result<> printed = (has_counters ? print_counters : print_system_times)(*table, restamper);
+  const Result<>& truncation = table->get_truncation_error();
+  if (!printed && !truncation) {
+    return make_failure("{}; {}", printed.error().message, truncation.error().message);
+  }
+  return printed ? truncation : printed;
 }
 
 /// Converts the packets before a defect, such as the torn end of a killed capture, and then fails.

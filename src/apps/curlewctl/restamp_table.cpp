@@ -47,6 +47,17 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
       return reader.make_field_error(value_index,
                                      fmt::format("must not be negative, got {}", value));
     }
+    // Many editors omit the last line break, so that alone is no sign of a truncation.
+    if (!reader.has_line_terminator() && value_index + 1 == reader.get_fields().size() &&
+        !table.values_.empty() &&
+        fmt::format_int(value).size() < fmt::format_int(table.values_.back().value).size()) {
+      table.truncation_error_ = make_failure(
+          "{}:{}: {}: skipped the value {}, which may be truncated: it is shorter than the "
+          "previous "
+          "one, and has no line break after it",
+          reader.get_name(), reader.get_line_number(), value_column, value);
+      return table;
+    }
     text.clear();
     for (const std::size_t index : carried_indexes) {
       append_csv_field(text += ',', reader.get_fields()[index]);

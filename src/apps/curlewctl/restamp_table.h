@@ -18,7 +18,8 @@ class RestampTable {
   /// `carried_header`, and each row's `carried_fields`, have a comma before each CSV field.
   explicit RestampTable(std::string carried_header) : carried_header_(std::move(carried_header)) {}
 
-  /// Reads all rows, and carries every column except a value column named "counter".
+  /// Reads all rows, and carries every column except a value column named "counter". Leaves out a
+  /// last row whose value is truncated.
   [[nodiscard]] static Result<RestampTable> read_csv(CsvReader& reader,
                                                      std::string_view value_column);
 
@@ -27,6 +28,8 @@ class RestampTable {
   /// Prints the header and the rows. Returns the number of rows with the status kUnknown.
   [[nodiscard]] Result<std::size_t> print_rows(BatchRestamper& restamper) const;
 
+  /// Returns an error if read_csv() left out a row.
+  [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   [[nodiscard]] const SpillVector<RestampValue>& get_values() const { return values_; }
 
@@ -36,6 +39,7 @@ class RestampTable {
                           std::span<const Reading> readings, std::string& text) const;
 
   std::string carried_header_;
+  Result<> truncation_error_;
   SpillVector<RestampValue> values_;
   SpillVector<std::size_t> carried_ends_;  ///< The end of each row's part of `carried_text_`.
   SpillVector<char> carried_text_;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "audit/history_block.h"
+#include "audit/spill_vector.h"
+
+namespace curlew {
+
+/// Delays the blocks of one machine that precede the first estimate in a run of the counter, so
+/// that they can be dated from that estimate. The system clock may be wrong by any amount.
+class EstimateLookahead {
+ public:
+  /// `later_estimate` is the run's first estimate for a delayed block, and otherwise empty.
+  using Handler = std::function<void(const HistoryBlock& block, const Segment& later_estimate)>;
+
+  /// Calls `handle_block` for the blocks that are no longer delayed, in their order.
+  void add_block(const HistoryBlock& block, const Handler& handle_block);
+
+  /// Passes all delayed blocks to `handle_block`. Call after the last block.
+  void release_blocks(const Handler& handle_block, const Segment& later_estimate = {});
+
+ private:
+  std::string boot_id_;
+  std::uint64_t run_id_ = 0;
+  bool has_estimate_ = false;
+  /// The encoded delayed blocks, and the size of each.
+  SpillVector<std::uint8_t> bytes_;
+  SpillVector<std::size_t> sizes_;
+};
+
+}  // namespace curlew

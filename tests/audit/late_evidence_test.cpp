@@ -1,0 +1,201 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "audit/recorded_history_fixture.h"
+#include "support/known_failure.h"
+
+namespace curlew {
+namespace {
+
+/// Audits one minute, after later events.
+class LateEvidenceTest : public RecordedHistoryTest {
+ public:
+  LateEvidenceTest() {
+    for (std::size_t index = 0; index < addresses.size(); ++index) {
+      addresses[index] = fmt::format("192.0.2.{}:123", index);
+    }
+  }
+
+  void reboot_host(Duration downtime = 1min) {
+    flush_history();
+    reboot_machine(downtime);
+    start_host();
+  }
+
+  /// Starts a history with the current settings, whose audited minute ends 2 minutes ago.
+  void record_audited_minute() {
+    expected_error.reset();
+    reboot_host();
+    blocks.clear();
+    run_for(1min);
+    const Duration server_error = servers[0].server_error;
+    audited_period_ = {true_time + server_error, true_time + server_error + 1min};
+    run_for(3min);
+  }
+
+  Duration audit_minute(Grade grade) {
+    return get_duration(
+        audit_history(
+            {.begin = audited_period_.begin, .end = audited_period_.end, .tolerance = 1ms}),
+        grade);
+  }
+
+  void declare_delays(Duration delay) {
+    for (ServerSettings& server : settings.servers) {
+      server.min_delays = {delay, delay};
+    }
+  }
+
+  /// The declarations are false, and the answers are 40 us wrong.
+  void record_false_declarations() {
+    declare_delays(145us);
+    for (TestServer& server : servers) {
+      server.reverse_delay = 200us;
+    }
+    record_audited_minute();
+    ASSERT_THAT(wrong_times, testing::Not(testing::IsEmpty()));
+  }
+
+  /// The host disproves the declarations while it cannot write, and reboots without them.
+  void lose_disproof(Duration later_reverse_delay) {
+    flush_history();
+    const std::size_t written_count = blocks.size();
+    set_one_way_delay(100us);
+    run_for(1min);
+    ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+    declare_delays(0us);
+    for (TestServer& server : servers) {
+      server.reverse_delay = later_reverse_delay;
+    }
+    reboot_host();
+    blocks.resize(written_count);
+    run_for(1min);
+  }
+
+ private:
+  Period audited_period_;
+};
+
+TEST_F(LateEvidenceTest, ServersThatAreCorrectedOneAtATimeContradictEarlierAnswers) {
+  set_server_errors(6, 2ms);
+  record_audited_minute();
+  for (TestServer& server : servers) {
+    server.server_error = 0s;
+    run_for(30s);
+  }
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, ServersThatAreCorrectedDuringAnOutageContradictEarlierAnswers) {
+  set_server_errors(6, 5ms);
+  record_audited_minute();
+  run_outage(3min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, DriftInsideTheEnvelopeDuringAnOutageContradictsNothing) {
+  record_audited_minute();
+  stop_servers(6);
+  for (int second = 0; second < 600; ++second) {
+    // The oscillator speeds up by 50 ppb/s, to 10 ppm.
+    counter_origin += std::min(second * 50, 10'000);
+    run_for(1s);
+  }
+  run_outage(1s);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, ServersThatStepBackByMoreThanTheDowntimeContradictEarlierBoots) {
+  set_server_errors(6, 90s);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  reboot_host(1min);
+  run_for(3min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, ServersThatStepBackByLessThanTheDowntimeContradictEarlierBoots) {
+  set_server_errors(6, 20ms);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  reboot_host(1min);
+  run_for(3min);
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
+                       "journal/bug-audit-misses-step-during-reboot.md");
+}
+
+TEST_F(LateEvidenceTest, BackupThatFollowsALaterBootInTheFilesIsNoStep) {
+  record_audited_minute();
+  reboot_host();
+  const auto backup_count = std::ssize(blocks);
+  run_for(1min);
+  std::rotate(blocks.begin(), blocks.begin() + backup_count, blocks.end());
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, RoundTripsAfterARebootReplaceALostDisproof) {
+  record_false_declarations();
+  lose_disproof(100us);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheReboot) {
+  record_false_declarations();
+  lose_disproof(200us);
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
+                       "journal/bug-audit-loses-unwritten-disproof.md");
+}
+
+TEST_F(LateEvidenceTest, QueueThatDrainsAtOnceContradictsTheDeclarationsThatItHid) {
+  record_false_declarations();
+  set_one_way_delay(100us);
+  run_for(1min);
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
+                       "journal/bug-audit-takes-drained-queue-for-new-route.md");
+}
+
+TEST_F(LateEvidenceTest, TrueDeclarationsThatAreRemovedAtARebootContradictNothing) {
+  declare_delays(95us);
+  record_audited_minute();
+  declare_delays(0us);
+  reboot_host();
+  run_for(2min);
+  set_one_way_delay(50us);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, DisproofAtANewAddressKeepsTheAnswersFromTheOldOne) {
+  declare_delays(95us);
+  record_audited_minute();
+  declare_delays(0us);
+  host->reconfigure(settings, read_counter());
+  for (std::string& address : addresses) {
+    address += "4";
+  }
+  set_one_way_delay(50us);
+  run_for(1min);
+  declare_delays(80us);
+  host->reconfigure(settings, read_counter());
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, OldestRemainingBlockIsNotTakenForAnExpiredDisproof) {
+  record_audited_minute();
+  declare_delays(5ms);
+  kill_host();
+  stop_servers(6);
+  start_host();
+  run_for(1s);
+  servers.assign(6, {});
+  run_for(3min);
+  ASSERT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
+  blocks.erase(blocks.begin(), blocks.end() - 6);
+  EXPECT_EQ(get_duration(audit_history({}), Grade::kContradicted), 0s);
+}
+
+}  // namespace
+}  // namespace curlew

@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+
+#include "audit/recorded_history_fixture.h"
+
+namespace curlew {
+namespace {
+
+class RecordedTimingTest : public RecordedHistoryTest {
+ public:
+  /// Reboots, and runs without servers for a minute with a system clock that is off by `error`.
+  void boot_without_servers(Duration error) {
+    flush_history();
+    const std::size_t first_index = blocks.size();
+    reboot_machine(1min);
+    stop_servers(6);
+    start_host();
+    run_for(1min);
+    flush_history();
+    for (HistoryBlock& block : std::span(blocks).subspan(first_index)) {
+      block.system_time += error;
+    }
+    servers.assign(6, {});
+  }
+};
+
+TEST_F(RecordedTimingTest, WaitForTheFirstAnswerIsDatedFromThatAnswer) {
+  const UnixTime boot_time = true_time + 1min;
+  boot_without_servers(2min);
+  run_for(3min);
+  const AuditReport report = audit_history({.begin = boot_time, .tolerance = 1ms});
+  ASSERT_EQ(violations.size(), 1U);
+  EXPECT_NEAR(to_seconds(violations[0].period.begin - boot_time), 0, 0.01);
+  EXPECT_NEAR(to_seconds(get_duration(report, Grade::kGap)), 0, 0.01);
+}
+
+TEST_F(RecordedTimingTest, BootWithoutAnyAnswerDoesNotHideTheAnswersOfAnother) {
+  const UnixTime end = true_time - 1s;
+  boot_without_servers(-2min);
+  EXPECT_EQ(get_duration(audit_history({.begin = end - 1min, .end = end, .tolerance = 1ms}),
+                         Grade::kProved),
+            1min);
+}
+
+TEST_F(RecordedTimingTest, StalledCommitIsUnsynchronized) {
+  const UnixTime begin = true_time;
+  const CounterTicks begin_counter = read_counter();
+  run_for(2s);
+  get_recorder().record_stalled_commit({begin_counter, read_counter()});
+  run_for(30s);
+  const AuditReport report = audit_history({.begin = begin - 1s, .tolerance = 1ms});
+  EXPECT_NEAR(to_seconds(get_duration(report, Grade::kUnsynchronized)), 2, 0.001);
+}
+
+TEST_F(RecordedTimingTest, FlushIsDueIfTheNextCallMayBeTooLate) {
+  flush_history();
+  run_for(7s);
+  EXPECT_FALSE(get_recorder().is_flush_due(read_counter(), 2s));
+  run_for(1100ms);
+  EXPECT_TRUE(get_recorder().is_flush_due(read_counter(), 2s));
+}
+
+/// The servers of the fixture name a local clock, unless a test changes that.
+class TraceabilityTest : public RecordedHistoryTest {
+ public:
+  void set_references(std::size_t server_count, std::string_view name) {
+    for (TestServer& server : std::span(servers).first(server_count)) {
+      server.modify_reading = [name](ReferenceReading& reading) {
+        reading.reference_id = make_reference_id(name);
+      };
+    }
+  }
+
+  bool is_traceable(UnixTime begin, UnixTime end) {
+    return !audit_history({.begin = begin, .end = end}).host.untraceable_period;
+  }
+};
+
+TEST_F(TraceabilityTest, AnswersAroundACrashKeepTheirReferences) {
+  flush_history();
+  const UnixTime begin = true_time + 1s;
+  run_for(4s);
+  kill_host();
+  run_for(12s);
+  const UnixTime end = true_time;
+  stop_servers(6);
+  start_host();
+  run_for(30s);
+  EXPECT_FALSE(is_traceable(begin, end));
+}
+
+TEST_F(TraceabilityTest, RecoveredAnswersAlsoGetTheReferencesAfterTheRestart) {
+  set_references(6, "GPS");
+  run_for(1min);
+  flush_history();
+  const UnixTime begin = true_time + 1s;
+  servers.assign(6, {});
+  run_for(4s);
+  kill_host();
+  run_for(12s);
+  const UnixTime end = true_time;
+  stop_servers(6);
+  start_host();
+  run_for(1s);
+  servers.assign(6, {});
+  run_for(30s);
+  EXPECT_FALSE(is_traceable(begin, end));
+}
+
+TEST_F(TraceabilityTest, LocalClocksBetweenTwoWritesAreRecorded) {
+  set_references(6, "GPS");
+  run_for(1min);
+  flush_history();
+  const UnixTime begin = true_time;
+  servers.assign(6, {});
+  run_for(4s);
+  set_references(6, "GPS");
+  run_for(1min);
+  EXPECT_FALSE(is_traceable(begin, begin + 4s));
+  EXPECT_TRUE(is_traceable(begin - 30s, begin - 1s));
+  EXPECT_TRUE(is_traceable(begin + 11s, true_time));
+}
+
+TEST_F(TraceabilityTest, SilentServersCountOnlyUntilTheOthersHaveAQuorum) {
+  UnixTime begin = true_time;
+  stop_servers(6);
+  run_for(1min);
+  EXPECT_FALSE(is_traceable(begin + 50s, true_time));
+  servers.assign(6, {});
+  set_references(6, "GPS");
+  stop_servers(3);
+  run_for(1min);
+  begin = true_time;
+  run_for(1min);
+  stop_servers(6);
+  run_for(1min);
+  EXPECT_TRUE(is_traceable(begin, true_time));
+}
+
+}  // namespace
+}  // namespace curlew

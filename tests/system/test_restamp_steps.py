@@ -1,0 +1,76 @@
+"""Tests `restamp` and `merge` on packets from a moment in which the system clock was set back."""
+
+import csv
+from pathlib import Path
+
+import pytest
+from capture_files import encode_pcap, make_frame
+from history_files import EPOCH_NS, SECOND_NS, Block, write_history
+from programs import run_program
+
+# In each, the history cannot exclude a step at 100 s.
+HISTORIES = {
+    "undone_step": [Block(0, 100), Block(100, 200, is_step_reported=True)],
+    "downtime": [Block(0, 100), Block(110, 200)],
+    "stopped": [Block(0, 100)],
+}
+
+
+def find_converted(directory: Path, command: str, seconds: list[float]) -> list[bool]:
+    """Returns, for each packet of a capture with these system times, whether it gets a time."""
+    packets = [(EPOCH_NS + int(second * SECOND_NS), make_frame("order")) for second in seconds]
+    (directory / "feed.pcap").write_bytes(encode_pcap(packets))
+    options = ["--state-dir=."] if command == "restamp" else []
+    result = run_program(
+        "curlewctl", command, "--max-slew-ppm=10", *options, "feed.pcap", cwd=directory
+    )
+    rows = csv.DictReader(result.stdout.splitlines())
+    number_column = "packet" if command == "restamp" else "event_id"
+    converted = {int(row[number_column]): row["earliest_ns"] != "" for row in rows}
+    return [converted[index + 1] for index in range(len(seconds))]
+
+
+@pytest.mark.parametrize("command", ["restamp", "merge"])
+@pytest.mark.parametrize("history", HISTORIES)
+def test_packets_after_an_unsampled_step_back_are_unknown(
+    tmp_path: Path, command: str, history: str
+) -> None:
+    write_history(tmp_path, *HISTORIES[history])
+    converted = find_converted(tmp_path, command, [20, 98.5, 40, 41, 150])
+    assert converted == [True, True, False, False, history != "stopped"]
+
+
+def test_disorder_that_no_step_can_explain_is_converted(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 100), Block(100, 200))
+    assert find_converted(tmp_path, "restamp", [20, 98.5, 40, 41]) == [True] * 4
+
+
+def test_packets_after_a_sampled_step_back_are_converted(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 100, system_error_ns=1000 * SECOND_NS), Block(100, 200))
+    assert find_converted(tmp_path, "restamp", [1050, 150, 151]) == [True] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-restamp-converts-unsampled-step.md",
+)
+def test_first_packet_from_an_unsampled_step_back_is_unknown(tmp_path: Path) -> None:
+    write_history(tmp_path, *HISTORIES["downtime"])
+    # The packet arrived at 105 s, while the clock was 65 s behind.
+    assert find_converted(tmp_path, "restamp", [40]) == [False]
+
+
+@pytest.mark.parametrize(
+    ("last_line", "expected_row_count", "expected_exit_code"),
+    [("50000000000", 2, 0), ("5000000000", 1, 1), ("5000000000\n", 2, 0)],
+)
+def test_only_a_truncated_last_value_is_skipped(
+    tmp_path: Path, last_line: str, expected_row_count: int, expected_exit_code: int
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    text = f"counter\n40000000000\n{last_line}"
+    result = run_program("curlewctl", "restamp", "--state-dir", tmp_path, "-", input=text)
+    assert len(result.stdout.splitlines()) - 1 == expected_row_count
+    assert result.returncode == expected_exit_code
+    assert ("<stdin>:3: counter: skipped" in result.stderr) == (expected_exit_code == 1)
