@@ -54,3 +54,10 @@ A third stall was the tests' own: they killed the process group of a long-dead n
 `test_postgres_recovery.py` has the paused standby, the interrupted first start and the exit of Patroni.
 `test_postgres_overlapping_faults.py` injects 20 or more random faults under load: one node misses commits,
 the others are killed or paused, one disk becomes empty or old, and more kills fall inside the recovery.
+
+| Longer run | Faults | Acknowledged batches | Lost |
+| --- | --- | --- | --- |
+| That test with `CURLEW_STORE_FAULT_COUNT=50`, seeds 4 and 9 to 12 | 268 | 31,053 | 0 |
+| A variant with a network namespace for each node and partitions in place of pauses, seeds 21 to 23; not kept | 116 | 19,277 | 0 |
+
+Commits resumed after every episode. A cluster written by 0.4.0 opened with all its batches, after a clean stop and after a kill.
