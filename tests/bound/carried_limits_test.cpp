@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "estimator/bound/bound_estimator.h"
@@ -74,6 +75,17 @@ TEST_F(CarriedLimitsTest, SteadyDetourAndRestartCostMicroseconds) {
 TEST_F(CarriedLimitsTest, TwoHoursOfADetourCostMicroseconds) {
   run_for(2h);
   EXPECT_LT(limits.limits_us[point::kForward], 50);
+}
+
+TEST_F(CarriedLimitsTest, TwoPathsWithOppositeRampsAreOutvoted) {
+  run_for(2min);
+  run_for(10min, [&] {
+    for (const std::size_t index : {0, 1}) {
+      paths[index].forward_delay -= 200ns;
+      paths[index].reverse_delay += 200ns;
+    }
+  });
+  EXPECT_LT(std::ranges::max(limits.limits_us), 200);
 }
 
 TEST_F(CarriedLimitsTest, FlapsOfOppositeDirectionCostLittle) {

@@ -87,6 +87,12 @@ TEST_F(CarriedTargetTest, OppositeRampsThatNoOscillatorExplainsKeepCoverage) {
   run_for(5min);
 }
 
+TEST_F(CarriedTargetTest, DrainIsSeenUnderOppositeFill) {
+  start_detour();
+  run_ramp(-1ms, 500us, 100s);
+  run_for(1min);
+}
+
 TEST_F(CarriedTargetTest, DrainIsSeenWhileOppositeDirectionFlaps) {
   start_detour();
   for (int cycle = 0; cycle < 12; ++cycle) {
