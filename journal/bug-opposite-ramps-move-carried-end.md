@@ -21,4 +21,5 @@
 Smaller steps would defeat any threshold. Unequal ramps change the round trip, and their test is restored; see
 [the deleted limits](bug-carried-limit-takes-back-drift.md).
 
-- **Test.** Expected failures: both `CarriedAssumptionTest` cases, and `DelayThatMovesDuringGapsAddsUp`.
+- **Test.** Expected failures: `CarriedAssumptionTest.HoldsTrueTimeThroughEqualOppositeRamps`, `DelayThatMovesDuringGapsAddsUp`
+  and `FreezeInATwoWayDetourEndsTheCarriedAnswers`.

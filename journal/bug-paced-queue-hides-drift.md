@@ -11,6 +11,8 @@
 - **Test.** `QueueThatFollowsTheOscillatorHidesNoDrift`, and `queue-follows-oscillator-*.json` and `proofs-hide-rate-error.json` in
   `scenarios/regressions/search`.
 
+If the requests' queue also drains at that rate, every timestamp stays constant. Those are [equal opposite ramps](bug-opposite-ramps-move-carried-end.md).
+
 Each row adds to the one above. Wrong traces are of the eight that 0.4.0 failed with seed 2300000. The shares are of answered requests on 9 hosts of
 `default-site-reroute-step` and 3 of the recording, where one host that loses its answers moves the figure by a point.
 

@@ -8,3 +8,6 @@
   clock therefore already covers the server's error, and is subtracted from the allowance. A limit never becomes tighter than its proof.
 - **Cost.** One more number for each end of a saved path.
 - **Test.** The three `CarriedServerErrorTest` cases in `tests/bound/carried_target_test.cpp`.
+
+A proof of 25 us leaves 20 us for noise, the step and the margin. In replays of the first minute of a detour, the share of bounds within 50 us is 100% with
+1 us of jitter, 94 to 100% with 3 us, and 20 to 60% with 8 us. It is lowest within a minute of a start, when the first slope is not yet confirmed.

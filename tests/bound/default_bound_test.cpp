@@ -39,18 +39,6 @@ TEST(CarriedAssumptionTest, HoldsTrueTimeThroughEqualOppositeRamps) {
                        "journal/bug-opposite-ramps-move-carried-end.md");
 }
 
-// A route change that moves 2 ms from the replies to the requests has the same timestamps.
-TEST(CarriedAssumptionTest, HoldsTrueTimeAfterAFreezeInATwoWayDetour) {
-  BoundDriver driver;
-  driver.run_for(5min);
-  driver.add_delay_to_all_paths(3ms, 3ms);
-  driver.run_for(5min);
-  driver.checks_coverage = false;
-  driver.true_time += 2ms;
-  driver.run_for(1min);
-  EXPECT_KNOWN_FAILURE(driver.is_covered(), "journal/bug-opposite-ramps-move-carried-end.md");
-}
-
 // The driver checks the time and the rate at every update.
 TEST(DefaultBoundTest, HoldsTrueTimeThroughAnyDelaysAndOscillator) {
   for (unsigned seed = 0; seed < 20; ++seed) {
