@@ -18,7 +18,8 @@ exceeded a true delay, with the percentage slack at zero.
 
 A server that is wrong by less than its path hides looks like an asymmetric route. Capping each direction
 at half of the round trip would cover that, but leaves 100 us of bound in the example. The survey
-instead names each path whose directions differ by more than 10 us.
+instead named each path whose directions differ by more than 10 us. It now also
+[gives both the smaller delay](bug-survey-constant-queue.md) by default.
 
 ## Queues, wake-ups and multipath members
 

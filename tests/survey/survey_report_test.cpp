@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "apps/curlewctl/survey/survey_formats.h"
+#include "common/json.h"
+#include "support/known_failure.h"
 #include "survey/survey_fixture.h"
 
 namespace curlew {
@@ -69,6 +71,49 @@ TEST_F(SurveyReportTest, RefusedPathKeepsItsConfiguredDelays) {
   EXPECT_THAT(report.advice, HasSubstr("needs another survey"));
   EXPECT_THAT(format_survey_toml(config, report, SurveyTables::kDeclarations),
               HasSubstr("quiet\n[[server]]\nname = \"b1\"\nmin_forward_delay = \"100us\"\n"));
+}
+
+TEST_F(SurveyReportTest, RefusedPathLosesConfiguredDelaysThatThePacketsDisprove) {
+  remote.forward_extra_delay = [&](Duration, std::uint32_t) { return 500us + draw_duration(2ms); };
+  // Replies take 180 us. The queue hides that from the round trip.
+  config.servers[2].min_delays = {200us, 200us};
+  config.servers[3].min_delays = {800us, 100us};
+  config.servers[4].min_delays = {180us, 180us};
+  const SurveyReport report = make_report();
+  EXPECT_EQ(report.min_delays[2], MinDelays{});
+  EXPECT_EQ(report.min_delays[3], MinDelays{});
+  EXPECT_EQ(report.min_delays[4], (MinDelays{180us, 180us}));
+  EXPECT_THAT(format_survey_toml(config, report, SurveyTables::kDeclarations),
+              HasSubstr("# Removed: "));
+}
+
+TEST_F(SurveyReportTest, ConstantQueueInOneDirectionIsNotDeclared) {
+  for (int trial = 0; trial < 20; ++trial) {
+    const Duration queue_delay = 20us + draw_duration(2ms);
+    remote = {{180us, 180us}};
+    (trial % 2 == 0 ? remote.forward_extra_delay : remote.reverse_extra_delay) =
+        [&](Duration, std::uint32_t) { return queue_delay + draw_duration(20us); };
+    const SurveyReport report = make_report();
+    const Json server = Json::parse(format_survey_json(config, report))["servers"][2];
+    for (const char* key : {"min_forward_delay_ns", "min_reverse_delay_ns"}) {
+      EXPECT_THAT(server[key].get<int>(),
+                  testing::AllOf(testing::Ge(140'000), testing::Le(180'000)));
+    }
+  }
+}
+
+TEST_F(SurveyReportTest, TrustedAsymmetryKeepsTheDelayOfEachDirection) {
+  remote.delays = {400us, 180us};
+  EXPECT_LT(make_report().min_delays[2].forward, 180us);
+  settings.trusts_asymmetry = true;
+  EXPECT_GT(make_report().min_delays[2].forward, 350us);
+}
+
+TEST_F(SurveyReportTest, ConstantQueuesInBothDirectionsAreNotDeclared) {
+  remote.forward_extra_delay =
+      remote.reverse_extra_delay = [](Duration, std::uint32_t) { return 150us; };
+  EXPECT_KNOWN_FAILURE(make_report().min_delays[2].forward <= remote.delays.forward,
+                       "journal/bug-survey-constant-queue.md");
 }
 
 }  // namespace

@@ -22,7 +22,9 @@ def test_proposal_follows_each_direction_of_an_asymmetric_path(tmp_path: Path) -
         servers[1].forward_delay_ns, servers[1].reverse_delay_ns = 30_000_000, 10_000_000
         servers[2].is_silent = True
         host = Host(tmp_path, get_addresses(servers), FAST_POLLS)
-        result = host.run_control("survey", host.config_path, "--duration=3s", "--json")
+        result = host.run_control(
+            "survey", host.config_path, "--duration=3s", "--json", "--trust-asymmetry"
+        )
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
     near, remote, silent = report["servers"]
@@ -56,7 +58,9 @@ def test_declarations_hold_for_the_shortest_route_and_can_be_included(tmp_path: 
         servers[1].forward_delay_ns = 2_000_000
         servers[1].draw_extra_delay_ns = lambda port: 0 if port % 2 == 0 else 2_000_000
         host = Host(tmp_path, get_addresses(servers), f'{FAST_POLLS}\ninclude = "rack*.toml"')
-        output = host.run_control("survey", host.config_path, "--declarations").stdout
+        output = host.run_control(
+            "survey", host.config_path, "--declarations", "--trust-asymmetry"
+        ).stdout
     table = tomllib.loads(output)["server"][1]
     assert table.keys() == {"name", "min_forward_delay", "min_reverse_delay"}
     assert 1.5 < float(table["min_forward_delay"].removesuffix("ms")) < 2

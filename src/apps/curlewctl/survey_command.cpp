@@ -80,6 +80,8 @@ void add_survey_command(Command& program, const GlobalOptions& global) {
       .set_value_name("PERCENT");
   command.add_option("--max-asymmetry", options.settings.max_asymmetry,
                      "Assume that the two directions of the shortest path differ by at most this");
+  command.add_flag("--trust-asymmetry", options.settings.trusts_asymmetry,
+                   "Propose each direction's own delay, and not the smaller one for both");
   command.add_flag("--declarations", options.prints_declarations_only,
                    "Print only names and delays, as a file for the configuration to include");
   command.set_action([&options, &global]() -> Result<int> {

@@ -141,7 +141,8 @@ std::vector<PathSurvey> summarize_paths(std::span<const SurveyExchange> exchange
     if (path.exchange_count == 0) {
       path = {.min_round_trip = Duration::max(),
               .min_root_distance = Duration::max(),
-              .proposed_delays = {Duration::max(), Duration::max()}};
+              .proposed_delays = {Duration::max(), Duration::max()},
+              .max_possible_delays = {Duration::max(), Duration::max()}};
     }
     path.port_count += ports.emplace(exchange.server_index, exchange.port_index).second ? 1 : 0;
     ++path.exchange_count;
@@ -198,13 +199,15 @@ Result<std::vector<PathSurvey>> propose_min_delays(std::vector<SurveyExchange> e
     add_likely_delays(samples, polygon, likely_delays);
     for (const OneWaySample& sample : samples) {
       const std::size_t server_index = sample.exchange->server_index;
-      MinDelays& delays = paths[server_index].proposed_delays;
-      Duration& delay = sample.direction > 0 ? delays.forward : delays.reverse;
-      for (const OffsetLine line : polygon) {
-        delay =
-            std::max(std::min(delay, subtract_slack(sample.compute_min_delay_ns(line), settings)),
-                     assumed_delays[server_index]);
-      }
+      const auto direction = sample.direction > 0 ? &MinDelays::forward : &MinDelays::reverse;
+      const auto get_delay_ns = [&](OffsetLine line) { return sample.compute_min_delay_ns(line); };
+      const auto [fastest, slowest] = std::ranges::minmax(polygon, {}, get_delay_ns);
+      Duration& proposal = paths[server_index].proposed_delays.*direction;
+      proposal = std::max(std::min(proposal, subtract_slack(get_delay_ns(fastest), settings)),
+                          assumed_delays[server_index]);
+      Duration& limit = paths[server_index].max_possible_delays.*direction;
+      limit =
+          std::min(limit, round_to_duration(get_delay_ns(slowest) + 2 * sample.server_error_ns));
     }
   }
 

@@ -19,6 +19,10 @@ struct SurveySettings {
   double slack_percent = 6;
   /// The operator's limit on the difference between the two directions of the shortest path.
   std::optional<Duration> max_asymmetry;
+  /// Whether each direction gets its own delay, which narrows the bound on an asymmetric route by
+  /// the difference. Off by default, because a constant queue in one direction looks the same. Set
+  /// it if the circuits explain the difference. See journal/bug-survey-constant-queue.md.
+  bool trusts_asymmetry = false;
 };
 
 struct PathSurvey {
@@ -29,6 +33,8 @@ struct PathSurvey {
   Duration min_round_trip{};
   Duration min_root_distance{};
   MinDelays proposed_delays;
+  /// In each direction, a packet provably took at most this long, so a larger declaration is false.
+  MinDelays max_possible_delays;
   /// Whether a proposed delay may include a queue that never emptied. It is then unsafe.
   bool has_standing_forward_queue = false;
   bool has_standing_reverse_queue = false;

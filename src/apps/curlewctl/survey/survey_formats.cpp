@@ -83,12 +83,15 @@ std::string format_survey_toml(const DaemonConfig& config, const SurveyReport& r
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
     const PathSurvey& path = report.paths[index];
     const ServerConfig& server = config.servers[index];
-    text += report.errors[index].empty()
-                ? fmt::format(
-                      "\n# {} exchanges on {} ports, least round trip {}, root distance {}\n",
-                      path.exchange_count, path.port_count, format_duration(path.min_round_trip),
-                      format_duration(path.min_root_distance))
-                : fmt::format("\n# Unchanged: {}\n", report.errors[index]);
+    text +=
+        report.errors[index].empty()
+            ? fmt::format("\n# {} exchanges on {} ports, least round trip {}, root distance {}\n",
+                          path.exchange_count, path.port_count,
+                          format_duration(path.min_round_trip),
+                          format_duration(path.min_root_distance))
+            : fmt::format("\n# {}: {}\n",
+                          report.min_delays[index] == server.min_delays ? "Unchanged" : "Removed",
+                          report.errors[index]);
     text += format_declaration_table(server.name, report.min_delays[index]);
     text += is_complete ? format_other_keys(server) : "";
   }
@@ -108,8 +111,8 @@ std::string format_survey_json(const DaemonConfig& config, const SurveyReport& r
                        {"port_count", path.port_count},
                        {"min_round_trip_ns", to_json(path.min_round_trip)},
                        {"root_distance_ns", to_json(path.min_root_distance)},
-                       {"min_forward_delay_ns", to_json(path.proposed_delays.forward)},
-                       {"min_reverse_delay_ns", to_json(path.proposed_delays.reverse)},
+                       {"min_forward_delay_ns", to_json(report.min_delays[index].forward)},
+                       {"min_reverse_delay_ns", to_json(report.min_delays[index].reverse)},
                        {"error", error.empty() ? Json() : Json(error)}});
   }
   const std::optional<Duration>& median_bound = report.prediction.median_bound;

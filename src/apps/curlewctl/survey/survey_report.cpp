@@ -37,6 +37,30 @@ std::string find_path_error(const PathSurvey& path, const std::string& last_erro
   return "";
 }
 
+bool is_disproved(const MinDelays& delays, const PathSurvey& path) {
+  return path.exchange_count != 0 &&
+         (delays.forward + delays.reverse > std::max(path.min_round_trip, Duration::zero()) ||
+          delays.forward > path.max_possible_delays.forward ||
+          delays.reverse > path.max_possible_delays.reverse);
+}
+
+/// Appends the error and the delays of the next path to `report`.
+void add_declaration(const PathSurvey& path, std::string error, const MinDelays& configured_delays,
+                     const SurveySettings& settings, SurveyReport& report) {
+  MinDelays delays = path.proposed_delays;
+  if (!error.empty()) {
+    delays = configured_delays;
+    if (is_disproved(delays, path)) {
+      delays = {};
+      error += "; packets were faster than its configured delays, which must be removed";
+    }
+  } else if (!settings.trusts_asymmetry) {
+    delays.forward = delays.reverse = std::min(delays.forward, delays.reverse);
+  }
+  report.errors.push_back(std::move(error));
+  report.min_delays.push_back(delays);
+}
+
 std::string describe_route_coverage(const SurveyReport& report) {
   std::size_t port_count = 0;
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
@@ -74,9 +98,12 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
     if (const Duration asymmetry = std::chrono::abs(forward - reverse);
         report.errors[index].empty() && asymmetry > kMaxUnremarkableAsymmetry) {
       assumptions.push_back(
-          fmt::format("The route to {} is asymmetric by about {}. A wrong server looks the same, "
-                      "so check the circuit.",
-                      config.servers[index].name, format_duration(asymmetry)));
+          fmt::format("The route to {} is asymmetric by about {}. A constant queue or a wrong "
+                      "server looks the same, so {}.",
+                      config.servers[index].name, format_duration(asymmetry),
+                      settings.trusts_asymmetry
+                          ? "check the circuit"
+                          : "both directions get the smaller delay (see --trust-asymmetry)"));
     }
   }
   return assumptions;
@@ -125,9 +152,8 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
       report.paths, propose_min_delays(measurements.exchanges, config.servers.size(), settings));
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
     const PathSurvey& path = report.paths[index];
-    report.errors.push_back(find_path_error(path, measurements.errors[index]));
-    report.min_delays.push_back(report.errors.back().empty() ? path.proposed_delays
-                                                             : config.servers[index].min_delays);
+    add_declaration(path, find_path_error(path, measurements.errors[index]),
+                    config.servers[index].min_delays, settings, report);
   }
   if (std::ranges::none_of(report.errors, &std::string::empty)) {
     const std::size_t index = find_shortest_path(report.paths);

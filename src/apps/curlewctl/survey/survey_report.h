@@ -15,7 +15,8 @@ struct SurveyReport {
   std::vector<PathSurvey> paths;
   /// By server index: why the path has no proposal; empty if it has one.
   std::vector<std::string> errors;
-  /// By server index: the proposal, or the configured delays of a path without one.
+  /// By server index: the proposal, or the configured delays of a path without one, or zero
+  /// if the survey disproves those.
   std::vector<MinDelays> min_delays;
   std::vector<std::string> assumptions;
   /// For a daemon with `min_delays`.
