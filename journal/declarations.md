@@ -38,4 +38,6 @@ direction that did not change was already too fast.
 
 - A split that becomes false by less than the bound, or over minutes, is not detected.
 - A drained queue looks like a shorter route. If it hid a false direction, the audit keeps those answers.
-- If all paths are within 200 us and all change alike, the host takes it for a freeze and restores them.
+
+[The first has no fix](bug-small-false-declaration.md). Two later fixes changed [what restores a declaration](bug-false-declarations-restored.md)
+and [what disproves one](bug-overstated-residence-time.md).

@@ -19,6 +19,9 @@ constexpr Duration kMaxConfirmingWidth = std::chrono::microseconds{200};
 /// Queueing and rate uncertainty widen a path's limits. Beyond this much, they can hide a false
 /// split.
 constexpr Duration kMaxConfirmedExcess = std::chrono::microseconds{60};
+/// If more declarations are ignored than servers may lie, a restored one may be false by this much.
+/// The host overlooks such an error at any time.
+constexpr Duration kMaxUnconfirmedDelay = std::chrono::microseconds{20};
 /// An older bound excludes nothing, and its extrapolation could overflow.
 constexpr Duration kMaxProvedBoundAge = std::chrono::hours{1};
 
@@ -78,19 +81,13 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   ++path.exchange_count;
   path.server_error = get_max_honest_error(exchange);
   path.last_counter = exchange.counter_send;
-  path.min_round_trip = std::min(path.min_round_trip, round_trip);
   if (path.state == DeclarationState::kDisproved) {
     return DeclarationAction::kNone;
   }
   if (round_trip < path.min_delays.forward + path.min_delays.reverse) [[unlikely]] {
-    set_state(path, DeclarationState::kDisproved);
-    const auto is_disproved = [&](std::size_t index) {
-      return paths_[index].state == DeclarationState::kDisproved &&
-             is_recent(paths_[index].disproof_counter.value_or(*start_counter_), now);
-    };
-    return exceeds_liar_count(is_disproved) ? DeclarationAction::kWithdrawBound
-                                            : DeclarationAction::kNone;
+    return handle_short_round_trip(exchange);
   }
+  path.min_round_trip = std::min(path.min_round_trip, round_trip);
   // The server of an ignored declaration is honest again, so its conflict counts only once.
   if (!has_conflict || path.state == DeclarationState::kSuspect) {
     return DeclarationAction::kNone;
@@ -102,6 +99,32 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   };
   return exceeds_liar_count(has_recent_conflict) ? DeclarationAction::kReportContradiction
                                                  : DeclarationAction::kNone;
+}
+
+DeclarationAction DeclarationMonitor::handle_short_round_trip(const Exchange& exchange) {
+  const CounterTime now = exchange.counter_receive;
+  Path& path = paths_[exchange.server_index];
+  path.short_round_trip_counter = now;
+  // Only the server vouches for its residence time.
+  set_state(path, get_max_elapsed(exchange) < path.min_delays.forward + path.min_delays.reverse
+                      ? DeclarationState::kDisproved
+                      : DeclarationState::kSuspect);
+  const auto is_refuted = [&](std::size_t index) {
+    const Path& other = paths_[index];
+    return is_recent(other.state == DeclarationState::kDisproved
+                         ? other.disproof_counter.value_or(*start_counter_)
+                         : other.short_round_trip_counter,
+                     now);
+  };
+  if (!exceeds_liar_count(is_refuted)) {
+    return DeclarationAction::kNone;
+  }
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    if (paths_[index].state == DeclarationState::kSuspect && is_refuted(index)) {
+      set_state(paths_[index], DeclarationState::kDisproved);
+    }
+  }
+  return DeclarationAction::kWithdrawBound;
 }
 
 bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {
@@ -207,6 +230,14 @@ void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics>
     return declared_intervals[index] && !declared_intervals[index]->overlaps_with(common);
   };
   const bool is_disproof = exceeds_liar_count(is_excluded);
+  // Paths that have changed alike agree with each other, so their agreement confirms nothing.
+  const bool needs_proof = exceeds_liar_count(
+      [&](std::size_t index) { return paths_[index].state != DeclarationState::kTrusted; });
+  const auto is_confirmed = [&](const TimeInterval& declared) {
+    const TimeInterval tolerated = declared.widen_by(kMaxUnconfirmedDelay);
+    return declared.contains(common.low + common.get_width() / 2) &&
+           (!needs_proof || (tolerated.contains(common.low) && tolerated.contains(common.high)));
+  };
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     Path& path = paths_[index];
     if (path.state != DeclarationState::kSuspect || !declared_intervals[index]) {
@@ -218,7 +249,8 @@ void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics>
       set_state(path, DeclarationState::kDisproved);
     } else if (common.get_width() <= kMaxConfirmingWidth &&
                path_width - kMaxConfirmedExcess <= path.min_round_trip &&
-               declared_intervals[index]->contains(common.low + common.get_width() / 2)) {
+               !is_recent(path.short_round_trip_counter, path.last_counter) &&
+               is_confirmed(*declared_intervals[index])) {
       set_state(path, DeclarationState::kTrusted);
     }
   }
@@ -249,11 +281,14 @@ Interval<Duration> DeclarationMonitor::get_true_elapsed(CounterTime begin, Count
           end - begin + round_to_duration(max_gain_ns + 1)};
 }
 
-Duration DeclarationMonitor::get_max_round_trip(const Exchange& exchange) const {
+Duration DeclarationMonitor::get_max_elapsed(const Exchange& exchange) const {
   const Duration elapsed = exchange.counter_receive - exchange.counter_send;
   const double max_slowdown = settings_.envelope.max_nominal_error.ppb * 1e-9;
-  const Duration max_elapsed =
-      elapsed + round_to_duration(to_nanoseconds(elapsed) * max_slowdown / (1 - max_slowdown));
+  return elapsed + round_to_duration(to_nanoseconds(elapsed) * max_slowdown / (1 - max_slowdown));
+}
+
+Duration DeclarationMonitor::get_max_round_trip(const Exchange& exchange) const {
+  const Duration max_elapsed = get_max_elapsed(exchange);
   const Duration residence = exchange.server_transmit - exchange.server_receive;
   // A residence time that exceeds the whole exchange is a fault of the server, not of the path.
   return residence <= max_elapsed ? max_elapsed - residence : max_elapsed;

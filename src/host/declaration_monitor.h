@@ -97,10 +97,13 @@ class DeclarationMonitor {
     std::optional<TimeInterval> declared_limits;
     /// Of the last exchange.
     Duration server_error{};
+    /// Of the exchanges that were not below the declared sum.
     Duration min_round_trip = Duration::max();
     std::optional<RouteStep> step;
     /// The exchange that made the declaration suspect, since the bound was acquired.
     std::optional<CounterTime> conflict_counter;
+    /// The last exchange whose round trip was below the declared sum.
+    std::optional<CounterTime> short_round_trip_counter;
     /// When the declaration was disproved; unset if an earlier monitor did that.
     std::optional<CounterTime> disproof_counter;
     /// The last exchange that was further from the proved bound than its own round trip.
@@ -111,8 +114,12 @@ class DeclarationMonitor {
   [[nodiscard]] TimeInterval get_proved_interval(CounterTime counter) const;
   /// Returns limits on the true time from `begin` to `end`. Requires `proved_bound_`.
   [[nodiscard]] Interval<Duration> get_true_elapsed(CounterTime begin, CounterTime end) const;
+  /// Returns the longest true time that `exchange` can have taken, whatever the server reports.
+  [[nodiscard]] Duration get_max_elapsed(const Exchange& exchange) const;
   /// Returns the longest time that `exchange` can have spent on the network.
   [[nodiscard]] Duration get_max_round_trip(const Exchange& exchange) const;
+  /// Disproves the declaration if no liar can have caused that, and otherwise makes it suspect.
+  [[nodiscard]] DeclarationAction handle_short_round_trip(const Exchange& exchange);
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
   /// Returns false if the path's earlier limits exclude `exchange` even without its declared

@@ -4,6 +4,7 @@
 
 #include "host/declaration_monitor.h"
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -43,6 +44,21 @@ class DeclaredRouteTest : public HostFixture {
       states.push_back(server.declaration_state);
     }
     return states;
+  }
+
+  [[nodiscard]] bool is_answer_wrong() {
+    const Reading reading = read_clock();
+    const std::int64_t time_ns = get_utc().time_since_epoch().count();
+    return reading.has_time() && (time_ns < reading.earliest_ns || time_ns > reading.latest_ns);
+  }
+
+  /// The server holds each reply for `residence`, and reports `overstatement` more.
+  void set_residence(std::size_t index, Duration residence, Duration overstatement) {
+    servers[index].draw_queue_delay = [residence] { return residence; };
+    servers[index].modify_reading = [=](ReferenceReading& reading) {
+      reading.receive -= overstatement / 2;
+      reading.transmit += residence + overstatement / 2;
+    };
   }
 };
 
@@ -188,6 +204,72 @@ TEST_F(DeclaredRouteTest, StepOfTheOtherDirectionDoesNotDateAFalseDeclaration) {
   run_for(3s);
   EXPECT_EQ(get_states()[5], kDisproved);
   EXPECT_EQ(get_status().servers[5].route_change_time, std::nullopt);
+}
+
+TEST_F(DeclaredRouteTest, ShortPathsThatChangeAlikeDoNotConfirmEachOther) {
+  for (const Duration shift : std::to_array<Duration>({-65us, -55us, 55us, 65us})) {
+    SCOPED_TRACE(shift.count());
+    set_one_way_delay(70us);
+    // A changed value is trusted again.
+    for (ServerSettings& server : settings.servers) {
+      server.min_delays = {65us + shift / 100, 65us};
+    }
+    reboot_machine(1min);
+    synchronize_host();
+    ASSERT_THAT(get_states(), Each(kTrusted));
+    set_delays(0, 70us + shift, 70us - shift);
+    run_for(5min);
+    EXPECT_THAT(get_states(), Each(kSuspect));
+    EXPECT_TRUE(read_clock().has_time());
+  }
+}
+
+TEST_F(DeclaredRouteTest, SuccessiveOverstatedResidenceTimesDisproveNothing) {
+  synchronize_host();
+  for (const std::size_t first_index : {2, 4}) {
+    set_residence(first_index, 0us, 100us);
+    set_residence(first_index + 1, 50us, 700us);
+    run_for(1min);
+    EXPECT_EQ(get_states()[first_index], kSuspect);
+    set_residence(first_index, 0us, 0us);
+    set_residence(first_index + 1, 0us, 0us);
+    run_for(2min);
+    EXPECT_EQ(get_states()[first_index], kSuspect);
+    run_for(3min);
+    EXPECT_THAT(get_states(), Each(kTrusted));
+  }
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_LT(read_clock().get_bound_ns(), 50'000);
+}
+
+TEST_F(DeclaredRouteTest, ShorterSharedRouteIsDisprovedDespiteLongResidenceTimes) {
+  for (std::size_t index = 2; index < 6; ++index) {
+    set_residence(index, 1ms, 0us);
+  }
+  synchronize_host();
+  set_delays(2, 200us, 200us);
+  run_for(10s);
+  EXPECT_THAT(get_states(),
+              ElementsAre(kTrusted, kTrusted, kDisproved, kDisproved, kDisproved, kDisproved));
+}
+
+TEST_F(DeclaredRouteTest, DeclarationThatIsFalseByLessThanTheBoundGivesNoWrongAnswer) {
+  set_delays(2, 350us, 450us);
+  expected_error.reset();
+  synchronize_host();
+  EXPECT_KNOWN_FAILURE(!is_answer_wrong(), "journal/bug-small-false-declaration.md");
+}
+
+TEST_F(DeclaredRouteTest, DeclarationThatBecomesFalseSlowlyGivesNoWrongAnswer) {
+  synchronize_host();
+  expected_error.reset();
+  for (Duration shift = 0us; shift <= 300us; shift += 1us) {
+    set_delays(2, 400us - shift, 400us + shift);
+    run_for(1s);
+  }
+  run_for(1min);
+  EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kFalseticker);
+  EXPECT_KNOWN_FAILURE(!is_answer_wrong(), "journal/bug-small-false-declaration.md");
 }
 
 TEST(DeclarationMonitorTest, ImpossibleResidenceTimeIsNoEvidence) {

@@ -105,7 +105,7 @@ TEST_F(StaleEvidenceTest, OldDisproofsDoNotAddToThatOfOneLiar) {
   run_for(2min);
   servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 30us; };
   run_for(1min);
-  EXPECT_EQ(get_status().servers[0].declaration_state, DeclarationState::kDisproved);
+  EXPECT_EQ(get_status().servers[0].declaration_state, DeclarationState::kSuspect);
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
