@@ -33,6 +33,14 @@ struct LastRead {
 /// The initial-exec model needs no function call or allocation, also in a shared library.
 [[gnu::tls_model("initial-exec")]] extern CURLEW_EXPORT __thread LastRead thread_last_read;
 
+/// Internal. The thread's last read that gave a time, which reveals a backward jump of the counter.
+struct LastAnswer {
+  std::uint64_t counter_key;
+  std::uint64_t counter;
+  std::int64_t time_ns;
+};
+[[gnu::tls_model("initial-exec")]] extern CURLEW_EXPORT __thread LastAnswer thread_last_answer;
+
 /// Reads the time that curlewd publishes. Any number of threads may use one Clock, and it stays
 /// valid across fork(). It holds no file descriptor.
 ///
@@ -88,11 +96,19 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
       [[maybe_unused]] Stamp& stamp) const noexcept {
 #if defined(__x86_64__)
-    if (!try_read_stamp(get_page(), get_tsc_key(), Tsc{}, stamp, [this] { record_page(); }))
-        [[unlikely]] {
+    const ClockPage& page = get_page();
+    const std::uint64_t counter_key = get_tsc_key();
+    std::uint64_t counter = 0;
+    const auto record_counter = [&](std::uint64_t ticks) {
+      counter = ticks;
+      record_page();
+    };
+    if (!try_read_stamp(page, counter_key, Tsc{}, stamp, record_counter) ||
+        counter < thread_last_answer.counter) [[unlikely]] {
       return false;
     }
     record_stamp(stamp);
+    record_answer({counter_key, counter, stamp.time_ns});
     return true;
 #else
     return false;
@@ -121,6 +137,11 @@ class CURLEW_EXPORT Clock {
     SharedMemory::store(thread_last_read.stamp.time_ns, stamp.time_ns);
     SharedMemory::store(thread_last_read.stamp.earliest_ns, stamp.earliest_ns);
     SharedMemory::store(thread_last_read.stamp.latest_ns, stamp.latest_ns);
+  }
+  [[gnu::always_inline]] static void record_answer(const LastAnswer& answer) noexcept {
+    SharedMemory::store(thread_last_answer.counter_key, answer.counter_key);
+    SharedMemory::store(thread_last_answer.counter, answer.counter);
+    SharedMemory::store(thread_last_answer.time_ns, answer.time_ns);
   }
   [[nodiscard, gnu::visibility("hidden")]] Attachments& get_attachments() const noexcept;
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;

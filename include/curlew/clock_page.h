@@ -57,13 +57,13 @@ static_assert(sizeof(ClockPage) == 8256);
 }
 
 struct NoWork {
-  void operator()() const noexcept {}
+  void operator()(std::uint64_t /*ticks*/) const noexcept {}
 };
 
 /// The common case of a read: the newest segment answers, no commit is in progress and the writer
 /// has not exited. Returns false otherwise. `counter.read_ticks()` must follow earlier loads, and
 /// `counter.order_load()` must return its argument such that a load from it follows the counter
-/// read. `overlapped_work` runs while the counter read is in flight, where it adds no latency.
+/// read. `overlapped_work(ticks)` runs while the counter read is in flight, and adds no latency.
 template <typename Memory = SharedMemory, typename Counter, typename Work = NoWork>
 [[nodiscard, gnu::always_inline]] inline bool try_read_stamp(
     const ClockPage& page, std::uint64_t counter_key, const Counter& counter, Stamp& stamp,
@@ -73,7 +73,7 @@ template <typename Memory = SharedMemory, typename Counter, typename Work = NoWo
     return false;
   }
   const std::uint64_t ticks = counter.read_ticks();
-  overlapped_work();
+  overlapped_work(ticks);
   const Segment& segment = page.get_segment(head / 2);
   const auto is_page_unchanged = [&] {
     return Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&

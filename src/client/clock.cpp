@@ -83,6 +83,7 @@ bool is_safe_successor(const Attachment& current, const Attachment& successor) {
 }  // namespace
 
 [[gnu::tls_model("initial-exec")]] __thread LastRead thread_last_read;
+[[gnu::tls_model("initial-exec")]] __thread LastAnswer thread_last_answer;
 
 /// A lock-free list of attachments, the current one first.
 class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIdentity {
@@ -237,6 +238,8 @@ Reading Clock::read() const noexcept {
                ? read_page(attachment->get_page(), attachment->counter_key, attachment->counter)
                : Reading{};
   };
+  // A signal handler may read the clock between the counter read and the comparison with it.
+  const LastAnswer last_answer = thread_last_answer;
   const Attachment* current = get_attachments().get_current();
   Reading reading = read_attachment(current);
   if (!reading.has_time() || get_attachments().is_orphaned(*current)) [[unlikely]] {
@@ -245,6 +248,17 @@ Reading Clock::read() const noexcept {
     reading = read_attachment(current);
     if (reading.has_time() && get_attachments().is_orphaned(*current)) {
       reading = {.counter = reading.counter};
+    }
+  }
+  if (reading.has_time()) {
+    if (reading.counter < last_answer.counter && reading.time_ns < last_answer.time_ns &&
+        current->counter_key == last_answer.counter_key) [[unlikely]] {
+      // The counter jumped backward. A later segment may be behind the old one at the same counter
+      // value, so only the time ends the wait.
+      thread_last_answer.counter = UINT64_MAX;
+      reading = {.counter = reading.counter};
+    } else {
+      record_answer({current->counter_key, reading.counter, reading.time_ns});
     }
   }
   record_page();

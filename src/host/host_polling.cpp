@@ -63,10 +63,17 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
   if (!server.is_path_confirmed) [[unlikely]] {
     confirm_path(server_index);
   }
+  const DeclarationState declaration_state =
+      timekeeper.get_declaration_monitor().get_state(server_index);
   const std::optional<Exchange> continuous_exchange =
       timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
   if (!continuous_exchange) {
     return false;
+  }
+  if (timekeeper.is_disagreeing(server_index) ||
+      (declaration_state == DeclarationState::kTrusted &&
+       continuous_exchange->min_delays != exchange.min_delays)) [[unlikely]] {
+    poll_scheduler.record_disagreement(server_index, now);
   }
   server.poller.add_exchange(measurement.request_index, *continuous_exchange,
                              timekeeper.get_published_estimate());
@@ -83,7 +90,7 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   if (server.association.take_suspect_measurements() &&
       state.identities.get_votes().count_votes(find_duplicating_servers(state.servers)) >
           state.identities.get_votes().liar_count) [[unlikely]] {
-    state.timekeeper.withdraw_bound();
+    state.timekeeper.withdraw_answers();
     state.save_scheduler.request_early_save();
   }
   state.servers.reject_timing_loop(server_index, reply, counter_time);

@@ -60,6 +60,11 @@ class Timekeeper {
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
+  /// The same, and the answers end at once.
+  void withdraw_answers() {
+    withdraw_bound();
+    withhold_time(ServiceLimit::kNoQuorum);
+  }
   /// Widens the bound to what the servers other than `corrected_servers` support, or withdraws it
   /// if they support too little. The page's answers end as in withdraw_bound().
   void widen_bound(ServerMask corrected_servers);
@@ -99,6 +104,11 @@ class Timekeeper {
   }
   [[nodiscard]] const std::optional<Estimate>& get_published_estimate() const {
     return published_estimate_;
+  }
+
+  /// Returns whether the server's last exchange excludes the served bound.
+  [[nodiscard]] bool is_disagreeing(std::size_t server_index) const {
+    return disagreeing_servers_[server_index];
   }
 
  private:

@@ -217,7 +217,7 @@ class DistrustWorld : public RandomWorld {
       server.forward_delay -= 300us;
       server.reverse_delay += 300us;
     }
-    run_until([this] { return is_alarm_active(AlarmKind::kContradiction); });
+    run_until([this] { return was_alarm_raised(AlarmKind::kContradiction); });
   }
 
   void declare_distant_paths() {

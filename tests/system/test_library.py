@@ -183,6 +183,7 @@ def test_library_exports_only_its_interface() -> None:
     assert "curlew_now@@CURLEW_1" in symbols
     assert all(
         name.startswith(("curlew_", "curlew::Clock::", "curlew::SystemTimeConverter::", "CURLEW_1"))
-        or name == "curlew::thread_last_read@@CURLEW_1"  # The inline Clock::now() writes it.
+        # The inline Clock::now() writes these.
+        or name in ("curlew::thread_last_read@@CURLEW_1", "curlew::thread_last_answer@@CURLEW_1")
         for name in symbols
     )

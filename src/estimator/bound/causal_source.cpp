@@ -13,6 +13,8 @@ void CausalSource::record_width(Duration width) {
   min_width_ = std::min(min_width_, width);
   fast_exchanges_ <<= 1;
   fast_exchanges_[0] = width - min_width_ < kMinRetractedShift;
+  width_count_ = std::min(width_count_ + 1, kMeanWidthCount);
+  mean_width_ += (width - mean_width_) / width_count_;
 }
 
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
@@ -53,12 +55,15 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     mark_expiry_ = std::max(mark_expiry_, measured.high < stored->low ? low_expiry_ : high_expiry_);
   }
   // Limits that are closer together than any round trip cannot both be current. If the exchange is
-  // unqueued, the older one is no better evidence, and may be a lie that has ended.
+  // unqueued, the older one is no better evidence, and may be a lie that has ended or precede a
+  // freeze of the counter.
   record_width(received.get_width());
-  const Duration tolerance = kMinRetractedShift + min_width_ / 8;
-  const bool is_retracted = is_consistent &&
-                            stored->intersect_with(measured).get_width() < min_width_ - tolerance &&
-                            is_last_exchange_unqueued();
+  const Duration max_shifted_width = min_width_ - kMinRetractedShift - min_width_ / 8;
+  const Duration common_width =
+      is_consistent ? stored->intersect_with(measured).get_width() : Duration::max();
+  const bool is_retracted =
+      common_width < max_shifted_width &&
+      (is_last_exchange_unqueued() || exceeds_queueing(max_shifted_width - common_width));
   if (is_retracted) {
     retraction_expiry_ = counter + kRetractionWindow;
   }

@@ -74,6 +74,7 @@ class CausalSource {
  private:
   static constexpr int kFreshPollCount = 4;
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
+  static constexpr int kMeanWidthCount = 16;
 
   void record_width(Duration width);
 
@@ -81,6 +82,11 @@ class CausalSource {
   [[nodiscard]] bool is_last_exchange_unqueued() const {
     constexpr std::size_t kMinFastExchangeCount = 3;
     return fast_exchanges_[0] && fast_exchanges_.count() >= kMinFastExchangeCount;
+  }
+
+  /// Returns whether `shift` is too large for a queue that is hidden in the lowest width.
+  [[nodiscard]] bool exceeds_queueing(Duration shift) const {
+    return width_count_ == kMeanWidthCount && shift > mean_width_ - min_width_;
   }
 
   /// On any other path, a shift is more often a queue that has moved than a lie.
@@ -100,6 +106,9 @@ class CausalSource {
   CounterTime retraction_expiry_;
   /// Of any one exchange.
   Duration min_width_ = Duration::max();
+  /// An exponential mean over about `width_count_` exchanges.
+  Duration mean_width_{};
+  int width_count_ = 0;
   /// Which of the latest exchanges, newest first, were near `min_width_`.
   std::bitset<16> fast_exchanges_;
   CounterTime last_counter_;

@@ -24,6 +24,8 @@ enum class RequestKind : std::uint8_t {
   kRegular,   ///< The poll of each poll interval.
   kExtra,     ///< A further poll in that interval.
   kFollowUp,  ///< A request that follows a reply at once.
+  /// A poll that checks another server's disagreement with the served time.
+  kConfirmation,
 };
 
 }  // namespace curlew

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <span>
 
+#include "estimator/bound/fault_model.h"
+
 namespace curlew {
 namespace {
 
@@ -34,12 +36,25 @@ PollScheduler::PollScheduler(std::size_t server_count, Duration poll_interval, s
   start_burst(now);
 }
 
+void PollScheduler::record_disagreement(std::size_t server_index, CounterTime now) {
+  if (now >= std::exchange(disagreement_expiries_[server_index], now + kLiarWindow) &&
+      now >= next_confirmation_) {
+    confirmation_mask_ = ((1U << server_count_) - 1) & ~(1U << server_index);
+    follow_up_due_ = confirmation_mask_ != 0 ? now : follow_up_due_;
+    next_confirmation_ = now + poll_interval_;
+  }
+}
+
 DuePoll PollScheduler::take_due_poll(CounterTime now) {
-  if (follow_up_mask_ != 0) {
-    const std::size_t server_index = std::countr_zero(follow_up_mask_);
-    follow_up_mask_ &= follow_up_mask_ - 1;
-    follow_up_due_ = follow_up_mask_ == 0 ? CounterTime::max() : follow_up_due_;
-    return {server_index, RequestKind::kFollowUp};
+  if ((follow_up_mask_ | confirmation_mask_) != 0) {
+    const bool is_follow_up = follow_up_mask_ != 0;
+    std::uint32_t& mask = is_follow_up ? follow_up_mask_ : confirmation_mask_;
+    const std::size_t server_index = std::countr_zero(mask);
+    mask &= mask - 1;
+    follow_up_due_ =
+        (follow_up_mask_ | confirmation_mask_) == 0 ? CounterTime::max() : follow_up_due_;
+    return {server_index, is_follow_up ? RequestKind::kFollowUp : RequestKind::kConfirmation,
+            !is_follow_up};
   }
   if (next_extra_due_ < next_due_) {
     const std::size_t server_index =
@@ -92,7 +107,9 @@ void PollScheduler::schedule_next_slot(CounterTime now) {
 
 void PollScheduler::start_burst(CounterTime now) {
   plans_ = {};
-  follow_up_mask_ = 0;
+  follow_up_mask_ = confirmation_mask_ = 0;
+  next_confirmation_ = {};
+  disagreement_expiries_ = {};
   follow_up_due_ = CounterTime::max();
   extra_due_times_.fill(next_extra_due_ = CounterTime::max());
   burst_round_duration_ = kFirstBurstRoundDuration;

@@ -50,6 +50,11 @@ class PollScheduler {
     follow_up_due_ = now;
   }
 
+  /// Call for each exchange that excludes the served time. After a freeze or a counter jump, only
+  /// the other servers can confirm that, so each gets a poll at `now`. A server causes such a round
+  /// only after kLiarWindow without a disagreement, and there is at most one in a poll interval.
+  void record_disagreement(std::size_t server_index, CounterTime now);
+
   /// `now` must not be before get_next_due(). Polls missed during a pause are left out.
   [[nodiscard]] DuePoll take_due_poll(CounterTime now);
 
@@ -86,6 +91,10 @@ class PollScheduler {
   CounterTime follow_up_due_ = CounterTime::max();
   /// By server index.
   std::uint32_t follow_up_mask_ = 0;
+  /// The servers that record_disagreement() has made due, also at `follow_up_due_`.
+  std::uint32_t confirmation_mask_ = 0;
+  CounterTime next_confirmation_;
+  std::array<CounterTime, kMaxServerCount> disagreement_expiries_{};
   std::bitset<kMaxServerCount> poll_parities_;
   std::array<PollPlan, kMaxServerCount> plans_{};
   std::array<CounterTime, kMaxServerCount> regular_poll_times_{};
