@@ -39,6 +39,21 @@ TEST_F(RestoredStateTest, FrequentRestartsStillAcquireARate) {
   EXPECT_NEAR(get_status().local_rate.value_or(Rate{}).ppb, kTrueRatePpb, 500);
 }
 
+TEST_F(RestoredStateTest, FrequentRestartsKeepTheAnswersThroughADetour) {
+  settings.use_route_floors = true;
+  synchronize_host();
+  for (TestServer& server : servers) {
+    server.forward_delay += 3ms;
+  }
+  for (int restart_count = 0; restart_count < 100; ++restart_count) {
+    run_for(3s);
+    host->request_save(read_counter());
+    run_for(1ms);
+    restart_host();
+  }
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
 TEST_F(RestoredStateTest, Version3CalibrationResumesTheBoundInItsBoot) {
   const Bytes bytes = read_fixture("host/fixtures/calibration-v3-six-servers");
   const Calibration saved = decode_calibration(bytes).value();

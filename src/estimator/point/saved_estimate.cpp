@@ -13,6 +13,8 @@ namespace {
 /// Far beyond any oscillator and any baseline.
 constexpr double kMaxSlopePpm = 2e5;
 constexpr double kMaxSpanS = 1e9;
+/// The burst of a start has polled each server several times by then.
+constexpr double kMinSavedBlockS = 0.5;
 
 struct SavedEstimateFormat : FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = ExchangeStore::kMaxBlockCount;
@@ -60,6 +62,17 @@ template <>
 inline constexpr bool kDecodesVersion3<FieldDecoder<Version3EstimateFormat>> = true;
 
 void PointEstimator::save_state(ByteWriter& writer) const {
+  // The open block is not saved, so processes that are shorter than a block would learn nothing.
+  const auto has_closed_block = [](const PathHistory& history) {
+    return history.get_summary().block_count > 0;
+  };
+  if (is_tracking_ && block_end_s_ - block_start_s_ >= kMinSavedBlockS &&
+      std::ranges::none_of(histories_, has_closed_block)) {
+    PointEstimator closed = *this;
+    closed.close_block();
+    closed.save_state(writer);
+    return;
+  }
   FieldEncoder<SavedEstimateFormat> encoder(writer);
   encoder(origin_.has_value());
   if (origin_) {
