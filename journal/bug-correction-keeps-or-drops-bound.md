@@ -15,6 +15,8 @@ the carried interval by the difference. The rate limits widen by that over 20 s.
 recent blocks, the bound is withdrawn. A withdrawn segment stays up to 0.2 s longer while the first new bound agrees
 with it and cannot be served yet.
 
+Once the servers have replied and their own limits are within 1.8 ms, the proved bound also widens to those limits.
+
 A lower liar count dropped every path, and so ended the answers in a detour too. It now drops only the servers' causal
 limits, which may include the earlier liars'.
 
@@ -24,5 +26,9 @@ fault model the old bound is right without it. A correction in the first 16 s of
 **What failed:** One margin for both ends added up at the end that a detour cannot prove again, and lost the answers
 after a few replacements. A second estimator that takes over once it can be served was rejected by reasoning: behind a
 detour it never can, so the third liar's error stays.
+
+The first margin left out the servers' errors, and the model tester of the bound got answers 177 us outside by removing
+a false `max_error` two servers at a time. It also forgot a tighter proof at the next block, which a restart's first
+replies replaced with a loose one.
 
 **Test:** `ServerCorrectionTest`, and `ReloadInvariantTest.AnswersHoldTrueTimeThroughAnySequenceOfChanges`.

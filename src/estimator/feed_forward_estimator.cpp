@@ -65,7 +65,8 @@ class FeedForwardEstimator final : public Estimator {
     const auto [late_us, early_us] = point_estimator_.widen_limits(min_delays, now);
     return late_us <= kMaxMarginUs && early_us <= kMaxMarginUs &&
            bound_estimator_.widen_bound(
-               {-round_to_duration(1e3 * early_us), round_to_duration(1e3 * late_us)}, min_delays);
+               {-round_to_duration(1e3 * early_us), round_to_duration(1e3 * late_us)}, min_delays,
+               now);
   }
 
   void require_full_quorum() override { bound_estimator_.require_full_quorum(); }

@@ -144,6 +144,59 @@ TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsWithItsRemovalInADetour) {
   }
 }
 
+TEST_P(ServerCorrectionTest, FalseMaxErrorIsRemovedInPairs) {
+  for (const Duration detour : {0ms, 3ms}) {
+    for (const Duration interval : {100ms, 4'000ms, 30'000ms}) {
+      reboot_machine(1min);
+      disk.restore_image({});
+      set_one_way_delay(60us);
+      set_server_errors(6, 300us);
+      for (std::size_t index = 0; index < servers.size(); ++index) {
+        servers[index].root_distance = 400us;
+        settings.servers[index].max_error = 5us;
+      }
+      expected_error.reset();
+      synchronize_host();
+      for (TestServer& server : servers) {
+        server.forward_delay += detour;
+      }
+      for (const std::size_t index : {0U, 2U}) {
+        run_for(interval);
+        settings.servers[index].max_error = settings.servers[index + 1].max_error = std::nullopt;
+        apply_settings();
+      }
+      run_for(1500ms);
+      expected_error = 0s;
+      run_for(3min);
+    }
+  }
+}
+
+/// The stored exchanges of the remaining servers all precede the lie.
+TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsAfterAnOutageOfTheHonestServers) {
+  set_one_way_delay(300us);
+  synchronize_host();
+  expected_error.reset();
+  for (TestServer& server : std::span(servers).subspan(3)) {
+    server.is_reachable = false;
+  }
+  for (Duration error{}; error < 800us; error += 5us) {
+    set_server_errors(3, error);
+    run_for(1s);
+  }
+  ASSERT_GT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc());
+  for (TestServer& server : std::span(servers).subspan(2)) {
+    server = servers[5];
+    server.is_reachable = true;
+    server.root_distance = 400us;
+  }
+  replace_server(2);
+  apply_settings();
+  run_for(1500ms);
+  expected_error = 0s;
+  run_for(1min);
+}
+
 TEST_P(ServerCorrectionTest, ReplacementInSeveralStepsEndsTheOldAnswers) {
   synchronize_host();
   stop_servers(6);

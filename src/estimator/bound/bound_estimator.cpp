@@ -1,6 +1,7 @@
 #include "estimator/bound/bound_estimator.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "common/field_codec.h"
@@ -15,6 +16,11 @@ constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds{500};
 /// Pause after a contradiction. It outlasts an update interval, so that readers see the
 /// unsynchronized status, and it excludes exchanges that were in flight during the fault.
 constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
+
+/// After a correction, the first two rounds of the burst have ended by this time.
+constexpr Duration kVerificationDelay = std::chrono::milliseconds{200};
+/// Wider limits, as behind a detour, can give no answer.
+constexpr double kMaxVerifiedWidthNs = 1'800'000;
 
 }  // namespace
 
@@ -41,6 +47,9 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
     start_acquisition(now);
   }
   const bool is_consistent = causal_->update_limits(now);
+  if (correction_counter_ && is_consistent) [[unlikely]] {
+    verify_bound(now);
+  }
   const std::optional<BoundSnapshot> causal = causal_->get_snapshot();
   if (!is_consistent || (causal && !kSupportedTimes.contains(causal->time.high))) {
     handle_contradiction(now);
@@ -84,17 +93,45 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
 }
 
 bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
-                                 std::span<const std::optional<MinDelays>> min_delays) {
+                                 std::span<const std::optional<MinDelays>> min_delays,
+                                 CounterTime now) {
   if (!get_snapshot()) {
     return false;
   }
   causal_->widen_limits(shifts);
+  correction_counter_ = now;
   for (std::size_t index = 0; index < min_delays.size(); ++index) {
     if (!min_delays[index]) {
       causal_->reset_source(index);
     }
   }
   return true;
+}
+
+// The shifts of widen_bound() come from the local clock, which a false setting may have misled too.
+void BoundEstimator::verify_bound(CounterTime now) {
+  const std::optional<BoundSnapshot> snapshot = get_snapshot();
+  if (!snapshot || now - *correction_counter_ > kLiarWindow) {
+    correction_counter_.reset();
+    return;
+  }
+  const TimeInterval& bound = snapshot->time;
+  const auto find_excess_ns = [&](const auto& get_excess) {
+    return VoteMap(settings_).find_honest_limit([&](std::size_t index) {
+      const std::optional<TimeInterval> limits = causal_->get_source_interval(index, now);
+      return limits ? to_nanoseconds(get_excess(*limits)) : std::numeric_limits<double>::infinity();
+    });
+  };
+  const double early_ns =
+      find_excess_ns([&](const TimeInterval& limits) { return bound.low - limits.low; });
+  const double late_ns =
+      find_excess_ns([&](const TimeInterval& limits) { return limits.high - bound.high; });
+  if (now - *correction_counter_ >= kVerificationDelay &&
+      early_ns + to_nanoseconds(bound.get_width()) + late_ns <= kMaxVerifiedWidthNs) {
+    causal_->widen_limits(
+        {-round_to_duration(std::max(early_ns, 0.0)), round_to_duration(std::max(late_ns, 0.0))});
+    correction_counter_.reset();
+  }
 }
 
 void BoundEstimator::require_full_quorum() {
@@ -109,6 +146,7 @@ bool BoundEstimator::has_state_for(CounterTime counter) const {
 }
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
+  correction_counter_.reset();
   causal_.emplace(settings_, counter, needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout);
 }
 

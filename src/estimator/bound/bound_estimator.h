@@ -34,9 +34,11 @@ class BoundEstimator {
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
 
   /// Moves the ends outward by `shifts`, and discards the limits of the servers without
-  /// `min_delays`. Returns false if there is no bound.
+  /// `min_delays`. An update soon after `now` also widens the bound to what the servers then prove.
+  /// Returns false if there is no bound.
   [[nodiscard]] bool widen_bound(const Interval<Duration>& shifts,
-                                 std::span<const std::optional<MinDelays>> min_delays);
+                                 std::span<const std::optional<MinDelays>> min_delays,
+                                 CounterTime now);
 
   void require_full_quorum();
 
@@ -64,6 +66,7 @@ class BoundEstimator {
     return causal_ ? causal_->get_snapshot() : std::nullopt;
   }
   void start_acquisition(CounterTime counter);
+  void verify_bound(CounterTime now);
   void handle_contradiction(CounterTime counter);
 
   EstimatorSettings settings_;
@@ -73,6 +76,8 @@ class BoundEstimator {
   std::optional<CausalBound> causal_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
+  /// Set from widen_bound() until verify_bound() has enough replies.
+  std::optional<CounterTime> correction_counter_;
   bool is_contradicted_ = false;
   /// Until the next bound.
   bool needs_full_quorum_ = false;

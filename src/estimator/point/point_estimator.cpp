@@ -30,6 +30,7 @@ PointEstimator::PointEstimator(const EstimatorSettings& settings, const Paramete
       max_curvature_ppm_per_s_(1e-3 * settings.envelope.rate_change_limit_ppb_per_s),
       server_errors_(parameters, settings.server_count),
       min_delays_(settings.server_count),
+      root_distances_us_(settings.server_count),
       rate_error_(settings.envelope.max_nominal_error),
       clock_(parameters, votes_, std::vector<PathLevels>(settings.server_count), {}, 0),
       histories_(settings.server_count),
@@ -40,6 +41,7 @@ PointEstimator::PointEstimator(const EstimatorSettings& settings, const Paramete
 void PointEstimator::add_exchange(const Exchange& exchange) {
   server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
+  root_distances_us_[exchange.server_index] = to_microseconds(exchange.root_distance);
   if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
                           block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
@@ -114,7 +116,7 @@ void PointEstimator::close_block() {
   offset_us_ =
       find_offset(histories_, server_errors_us, offsets_, range_, drift_variance_us2_, elapsed_s)
           .value;
-  update_supported_limits();
+  update_supported_limits(elapsed_s);
 }
 
 UncertainValue PointEstimator::find_offset(std::span<const PathHistory> histories,
@@ -226,6 +228,7 @@ void PointEstimator::set_rate(UncertainValue slope_ppm) {
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
   first_exchanges_.clear();
+  supported_limits_us_ = {kInfinity, kInfinity};
   std::ranges::fill(excluded_histories_, PathHistory{});
   for (PathHistory& history : histories_) {
     history = PathHistory(std::move(history.get_store()));
@@ -238,7 +241,7 @@ void PointEstimator::extend_diagnostics(EstimatorDiagnostics& diagnostics) const
   }
   if (baseline_) {
     diagnostics.baseline_rate = to_rate(baseline_->slope_ppm);
-    diagnostics.baseline_span = round_to_duration(1e9 * baseline_->span_s);
+    diagnostics.baseline_span = round_to_duration(1e9 * clamp_number(baseline_->span_s, 0, 1e9));
   }
   for (const auto& [exchange, unused_bound] : first_exchanges_) {
     std::optional<Duration>& round_trip = diagnostics.sources[exchange.server_index].min_round_trip;

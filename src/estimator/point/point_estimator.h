@@ -90,7 +90,7 @@ class PointEstimator {
   /// Votes on the limits that the stored exchanges prove. A server for which
   /// `get_min_delays(index)` returns std::nullopt is silent.
   [[nodiscard]] OffsetLimits find_supported_limits(const auto& get_min_delays) const;
-  void update_supported_limits();
+  void update_supported_limits(double elapsed_s);
   void save_first_exchanges(ByteWriter& writer) const;
   void restore_first_exchanges(ByteReader& reader, const RestoreContext& context);
   void add_first_exchange(const Exchange& exchange);
@@ -115,6 +115,8 @@ class PointEstimator {
   double max_curvature_ppm_per_s_;
   ServerErrors server_errors_;
   std::vector<MinDelays> min_delays_;
+  /// Of each server's last exchange; infinite from a correction until its next one.
+  std::vector<double> root_distances_us_;
   Rate rate_;
   Rate rate_error_;
   /// Added to the local clock's slope in the served rate.
@@ -151,8 +153,8 @@ class PointEstimator {
   std::vector<PathOffset> offsets_;
   /// True time minus the local clock.
   double offset_us_ = 0;
-  /// The limits of that offset by the stored exchanges at the last block.
-  OffsetLimits supported_limits_us_{};
+  /// The limits of that offset by the stored exchanges, on which the bound may rest.
+  OffsetLimits supported_limits_us_{kInfinity, kInfinity};
   /// The limits of that offset by the latest bound, and the time of that bound.
   OffsetRange range_;
   /// The limits of the clock's slope by that bound.

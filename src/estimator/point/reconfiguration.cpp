@@ -14,11 +14,13 @@ constexpr double kMaxSupportAgeS = 180;
 /// A block is unqueued if its round trip exceeds the lowest by at most this share.
 constexpr double kUnqueuedExcessShare = 0.25;
 constexpr double kDriftDeviationCount = 3;
+/// The bound keeps an earlier, tighter proof, and a carried end outgrows it about this slowly.
+constexpr double kSupportGrowthPpm = 0.1;
 
 /// Returns the limits that one path's blocks prove, from its latest unqueued block on. Older blocks
 /// would not show that the local clock has since followed other servers away from this one.
 OffsetLimits find_path_limits(const ExchangeStore& store, MinDelays min_delays,
-                              double drift_variance_us2) {
+                              double root_distance_us, double drift_variance_us2) {
   const double min_round_trip_us = store.find_min_round_trip_us();
   const double max_round_trip_us = min_round_trip_us + ExchangeStore::kRouteToleranceUs +
                                    kUnqueuedExcessShare * std::abs(min_round_trip_us);
@@ -33,8 +35,8 @@ OffsetLimits find_path_limits(const ExchangeStore& store, MinDelays min_delays,
       break;
     }
   }
-  return {limits_us[kForward] - to_microseconds(min_delays.forward),
-          limits_us[kReverse] - to_microseconds(min_delays.reverse)};
+  return {limits_us[kForward] + root_distance_us - to_microseconds(min_delays.forward),
+          limits_us[kReverse] + root_distance_us - to_microseconds(min_delays.reverse)};
 }
 
 }  // namespace
@@ -66,6 +68,7 @@ void PointEstimator::reconfigure(const EstimatorSettings& settings,
 void PointEstimator::select_paths(const StateIndexes& state_indexes, double time_s) {
   const std::size_t server_count = votes_.get_server_count();
   offsets_ = select_states(offsets_, state_indexes, server_count);
+  root_distances_us_ = select_states(root_distances_us_, state_indexes, server_count);
   histories_ = select_states(histories_, state_indexes, server_count);
   carried_.get_paths() = select_states(carried_.get_paths(), state_indexes, server_count);
   if (!votes_.has_saved_quorum(state_indexes)) {
@@ -81,7 +84,7 @@ OffsetLimits PointEstimator::find_supported_limits(const auto& get_min_delays) c
   for (std::size_t index = 0; index < histories_.size(); ++index) {
     const std::optional<MinDelays> min_delays = get_min_delays(index);
     limits_us[index] = min_delays ? find_path_limits(histories_[index].get_store(), *min_delays,
-                                                     drift_variance_us2_)
+                                                     root_distances_us_[index], drift_variance_us2_)
                                   : OffsetLimits{kInfinity, kInfinity};
   }
   const auto vote_on_end = [&](std::size_t end) {
@@ -90,15 +93,24 @@ OffsetLimits PointEstimator::find_supported_limits(const auto& get_min_delays) c
   return {vote_on_end(kForward), vote_on_end(kReverse)};
 }
 
-void PointEstimator::update_supported_limits() {
-  supported_limits_us_ =
+void PointEstimator::update_supported_limits(double elapsed_s) {
+  const OffsetLimits limits_us =
       find_supported_limits([this](std::size_t index) { return min_delays_[index]; });
+  for (const std::size_t end : kDirections) {
+    supported_limits_us_[end] =
+        std::min(limits_us[end], supported_limits_us_[end] + kSupportGrowthPpm * elapsed_s);
+  }
 }
 
 OffsetLimits PointEstimator::widen_limits(std::span<const std::optional<MinDelays>> min_delays,
                                           CounterTime now) {
   if (!is_tracking_) {
     return {kInfinity, kInfinity};
+  }
+  for (std::size_t index = 0; index < min_delays.size(); ++index) {
+    if (!min_delays[index]) {
+      root_distances_us_[index] = kInfinity;
+    }
   }
   const double min_time_s = origin_->get_time_s(now) - kMaxSupportAgeS;
   const OffsetLimits limits_us = find_supported_limits([&](std::size_t index) {

@@ -81,7 +81,7 @@ void PointEstimator::save_state(ByteWriter& writer) const {
             drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_,
             carried_, clock_.get_trajectory().slope_ppm,
             clock_.get_filter().get_slope_variance_ppm2(), supported_limits_us_[kForward],
-            supported_limits_us_[kReverse]);
+            supported_limits_us_[kReverse], root_distances_us_);
   }
   save_first_exchanges(writer);
 }
@@ -133,6 +133,7 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   std::vector<PathLevels> paths;
   std::vector<PathOffset> offsets;
   std::vector<PathHistory> histories;
+  std::vector<double> root_distances_us;
   if (context.format_version == 1) {
     // Version 1 has learned floors instead of exchanges, so only its rates carry over.
     constexpr std::size_t kUnusedFieldsSize = 12;
@@ -157,7 +158,7 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     }
     supported_limits_us_ = {offset_us_, -offset_us_};
     if (context.format_version >= 4) {
-      decoder(supported_limits_us_[kForward], supported_limits_us_[kReverse]);
+      decoder(supported_limits_us_[kForward], supported_limits_us_[kReverse], root_distances_us);
     }
   }
   if (context.format_version >= 4) {
@@ -174,12 +175,16 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   origin_ = origin;
   offsets_ = std::move(offsets);
   histories_ = std::move(histories);
+  root_distances_us_ = std::move(root_distances_us);
   select_paths(context.saved_server_indexes, trajectory.time_s);
   // The first block has its full length, so the first answers have the saved rate.
   block_start_s_ = origin.get_time_s(context.now);
   block_end_s_ = trajectory.time_s;
   is_tracking_ =
       was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
+  if (!is_tracking_) {
+    supported_limits_us_ = {kInfinity, kInfinity};
+  }
   // The served slope lags behind a fast change, and so would a clock that continued with it.
   Trajectory resumed = trajectory;
   resumed.slope_ppm =
