@@ -1,6 +1,7 @@
 // The host sends each request twice, and only the later copy has a transmit timestamp.
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -22,7 +23,9 @@ class RequestCopyTest : public HostFixture {
                          read_counter() + (departure + 201us).count()};
       ASSERT_TRUE(is_answered(responder.answer_request(
           packet, {.receive = server_time, .transmit = server_time}, reply.packet)));
-      pending_replies.push_back(reply);
+      if (departure == Duration{} || !is_original_lost) {
+        pending_replies.push_back(reply);
+      }
     }
   }
 
@@ -36,6 +39,7 @@ class RequestCopyTest : public HostFixture {
   }
 
   bool has_copy = false;
+  bool is_original_lost = false;
   ServerResponder responder;
   std::deque<PendingReply> pending_replies;
 };
@@ -43,13 +47,21 @@ class RequestCopyTest : public HostFixture {
 TEST_F(RequestCopyTest, BoundFromLateTimestampsIsWithdrawn) {
   synchronize_host();
   has_copy = true;
-  // The first exchange with each server precedes its duplicate.
-  expected_error.reset();
   run_for(3s);
-  expected_error = 0s;
   unanswered_probe_count = 0;
   run_for(2min);
   EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(RequestCopyTest, EveryTimestampedOriginalIsLost) {
+  synchronize_host();
+  has_copy = is_original_lost = true;
+  expected_error.reset();
+  run_for(2min);
+  const Reading reading = read_clock();
+  EXPECT_KNOWN_FAILURE(
+      !reading.has_time() || reading.latest_ns >= true_time.time_since_epoch().count(),
+      "journal/bug-duplicated-request-timestamp.md");
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 """Checks that need queues or addresses of their own. Each runs in a new network namespace."""
 
 import contextlib
-import os
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -13,11 +11,11 @@ import pytest
 from chrony import write_feed_settings
 from curlew_daemon import Host
 from curlew_server import start_curlew_server
-from programs import run_program, wait_until
+from network_namespace import run_in_network_namespace
+from programs import wait_until
 from scripted_server import ScriptedServer
 
 EXPEDITED_FORWARDING = 46
-UNSHARE = ("/usr/bin/unshare", "--map-root-user", "--net")
 # Kernel transmit timestamps exclude the sending device's queue, so this one is on its own device.
 PRIORITY_QUEUE = f"""
 ip link set lo up
@@ -117,13 +115,4 @@ def check_server_that_follows_this_hosts_chronyd_is_rejected(directory: Path) ->
 def test_in_a_network_namespace(
     tmp_path: Path, check: Callable[[Path], None], requirement: str
 ) -> None:
-    environment = os.environ | {
-        "PATH": f"{os.environ['PATH']}:/usr/sbin",
-        "PYTHONPATH": ":".join(sys.path),
-    }
-    if (probe := run_program(*UNSHARE, "sh", "-ec", requirement, env=environment)).returncode != 0:
-        pytest.skip(f"the network namespace cannot be set up: {probe.stderr}")
-    code = f"from {__name__} import *; {check.__name__}(Path(sys.argv[1]))"
-    result = run_program(*UNSHARE, sys.executable, "-B", "-c", code, tmp_path, env=environment)
-    print(result.stdout)
-    assert result.returncode == 0, result.stderr
+    run_in_network_namespace(check, tmp_path, requirement, "--map-root-user")

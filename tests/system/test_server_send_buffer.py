@@ -1,16 +1,13 @@
 """Replies that wait in the kernel do not cost other clients theirs."""
 
-import os
 import socket
 import subprocess
-import sys
+from pathlib import Path
 
-import pytest
 from curlew_server import start_curlew_server
+from network_namespace import run_in_network_namespace
 from ntp_packet import CLIENT_FLAGS, Packet
-from programs import run_program
 
-UNSHARE = ("/usr/bin/unshare", "--net")
 IP_TRANSPARENT = 19
 # Nothing answers ARP on this link, and the kernel keeps trying for the whole test.
 SILENT_LINK = """
@@ -23,7 +20,7 @@ echo 100000 > /proc/sys/net/ipv4/neigh/near/retrans_time_ms
 """
 
 
-def check_replies_beside_unreachable_clients() -> None:
+def check_replies_beside_unreachable_clients(_directory: Path) -> None:
     subprocess.run(["sh", "-ec", SILENT_LINK], check=True)
     request = Packet(CLIENT_FLAGS, transmit=1).encode()
     with (
@@ -41,13 +38,6 @@ def check_replies_beside_unreachable_clients() -> None:
             assert client.recv(128)
 
 
-def test_unreachable_clients_do_not_fill_the_send_buffer() -> None:
-    environment = os.environ | {
-        "PATH": f"{os.environ['PATH']}:/usr/sbin",
-        "PYTHONPATH": ":".join(sys.path),
-    }
-    if (probe := run_program(*UNSHARE, "sh", "-ec", SILENT_LINK, env=environment)).returncode != 0:
-        pytest.skip(f"the network namespace cannot be set up: {probe.stderr}")
-    code = f"import {__name__}; {__name__}.check_replies_beside_unreachable_clients()"
-    result = run_program(*UNSHARE, sys.executable, "-B", "-c", code, env=environment)
-    assert result.returncode == 0, result.stderr
+def test_unreachable_clients_do_not_fill_the_send_buffer(tmp_path: Path) -> None:
+    # In a user namespace, the server would open many small sockets, which hides a full buffer.
+    run_in_network_namespace(check_replies_beside_unreachable_clients, tmp_path, SILENT_LINK)
