@@ -11,6 +11,10 @@ The host reported a contradiction, but `audit` and `restamp` accepted the earlie
 and its growth. After a contradiction alarm the growth is left out, and the step is measured from the last fresh
 segment, because the host has shown that its holdover bound does not explain the change.
 
+That first version passed in virtual time and still failed with real programs: at three against three, the host answered
+for 0.3 s with a bound of 700 us that overlapped both times. The last fresh segment now stays the reference through further
+contradictions, and is compared again whenever the new bound has halved, until 30 s pass without either.
+
 **Cost:** An oscillator that runs fast beyond its envelope during an outage now looks like servers that step back, and
 contradicts all earlier time. The two give the same timestamps.
 

@@ -12,6 +12,10 @@ commit that its predecessor abandoned. Version 4 of the history stores them, and
 `restamp` still converts them, as the page does afterward. Measuring in the recorder was rejected: most of that interval
 is outside the commit, so a preempted daemon would fail without cause.
 
+Two audits of healthy hosts then failed on a loaded machine; their histories were not kept. By reading, a preemption of over 1 ms
+before the commit used up the successor's lead, so readers had no answer during the commit's own microsecond. The writer
+now prepares the successor again, up to twice, if half of the lead has passed.
+
 **Cost:** Two more counter reads in each publication, and 4 bytes in each block.
 
 **Test:** `StalledCommitTest` and `RecordedTimingTest.StalledCommitIsUnsynchronized`.

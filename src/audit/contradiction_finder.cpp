@@ -30,6 +30,10 @@ double subtract_times(std::int64_t left_ns, std::int64_t right_ns) {
              : static_cast<double>(difference_ns);
 }
 
+double get_width_ns(const Segment& segment) {
+  return subtract_times(segment.latest_ns, segment.earliest_ns);
+}
+
 /// Returns whether `period` is near enough to the end of a month to hold a leap second.
 bool may_hold_leap_second(const Period& period) {
   constexpr Duration kMargin = std::chrono::seconds{2};
@@ -53,6 +57,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
                         ? std::optional{block.spans.front().begin_counter}
                         : std::nullopt;
     was_behind_served_time_ = false;
+    contradicted_segment_.reset();
     last_fresh_time_.reset();
     max_fresh_ticks_ = 0;
   }
@@ -62,6 +67,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
         if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
           mark_contradiction(FailureCause::kFaultModel);
           has_contradiction_alarm_ = true;
+          contradicted_segment_ = contradicted_segment_.value_or(last_fresh_segment_);
         } else if (record.alarm.kind == AlarmKind::kBehindServedTime) {
           was_behind_served_time_ = true;
         } else if (record.alarm.is_active &&
@@ -102,7 +108,7 @@ void ContradictionFinder::visit_periods(
                      evaluate_recorded_segment(segment, span.begin_counter))) {
       mark_contradiction(FailureCause::kFaultModel);
     }
-    check_time_step(segment);
+    check_time_steps(segment);
     if (boot_counter_) [[unlikely]] {
       check_step_across_reboot(segment);
     }
@@ -132,35 +138,53 @@ void ContradictionFinder::mark_contradiction(FailureCause cause) {
   last_fresh_time_.reset();
 }
 
+/// The wide bounds of a holdover, or of the first answers after a contradiction, can each overlap
+/// both sides of a step.
+void ContradictionFinder::check_time_steps(const Segment& segment) {
+  bool has_step = false;
+  if (contradicted_segment_) [[unlikely]] {
+    if (has_contradiction_alarm_ || 2 * get_width_ns(segment) < get_width_ns(compared_segment_)) {
+      compared_segment_ = segment;
+      has_step = check_time_step(*contradicted_segment_, segment, true);
+    }
+    if (has_step || subtract_times(segment.target_time_ns, compared_segment_.target_time_ns) >
+                        to_nanoseconds(kDetectionDelay)) {
+      contradicted_segment_.reset();
+    }
+  }
+  if (!has_step &&
+      check_time_step(has_contradiction_alarm_ ? last_fresh_segment_ : last_answering_segment_,
+                      segment, has_contradiction_alarm_)) {
+    contradicted_segment_.reset();
+  }
+}
+
 /// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
 /// shows since when they were ahead, unless it undoes the previous step.
-void ContradictionFinder::check_time_step(const Segment& segment) {
-  // The width of a holdover bound does not excuse a change that the host found to exceed it.
-  const Segment& previous =
-      has_contradiction_alarm_ ? last_fresh_segment_ : last_answering_segment_;
+bool ContradictionFinder::check_time_step(const Segment& previous, const Segment& segment,
+                                          bool has_alarm) {
   if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
-    return;
+    return false;
   }
   const auto elapsed_ticks = static_cast<double>(segment.start_counter - previous.start_counter);
   const double elapsed_ns = elapsed_ticks * get_ns_per_tick(previous);
   // The alarm shows that no change of rate within the oscillator's envelope is the explanation.
   const double rate_change =
-      has_contradiction_alarm_ ? 0 : previous.rate_bound_ppb_per_tick * elapsed_ticks * 1e-9 / 2;
+      has_alarm ? 0 : previous.rate_bound_ppb_per_tick * elapsed_ticks * 1e-9 / 2;
   const double rate_error = previous.rate_bound_ppb * 1e-9;
   const double max_drift_ns = elapsed_ns * std::max(kMaxOscillatorError, rate_error);
   const double drift_ns = std::min(max_drift_ns, kMaxOscillatorError * kMaxOscillatorFaultNs +
                                                      elapsed_ns * (rate_error + rate_change));
   TimeStep step{
       .size_ns = subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
-      .uncertainty_ns = subtract_times(previous.latest_ns, previous.earliest_ns) +
-                        subtract_times(segment.latest_ns, segment.earliest_ns) + drift_ns};
+      .uncertainty_ns = get_width_ns(previous) + get_width_ns(segment) + drift_ns};
   if (!(std::abs(step.size_ns) > step.uncertainty_ns)) [[likely]] {
-    return;
+    return false;
   }
   step.next_time = add_to_time(segment.target_time_ns, 0);
   if (std::abs(std::abs(step.size_ns) - 1e9) <= step.uncertainty_ns - drift_ns + max_drift_ns &&
       may_hold_leap_second({add_to_time(previous.target_time_ns, 0), step.next_time})) {
-    return;
+    return false;
   }
   mark_contradiction(FailureCause::kFaultModel);
   if (!steps_.empty() && std::abs(steps_.back().size_ns + step.size_ns) <=
@@ -168,10 +192,11 @@ void ContradictionFinder::check_time_step(const Segment& segment) {
     periods_by_cause_[FailureCause::kServerStep].add_period(
         {steps_.back().next_time, last_span_end_});
     steps_.pop_back();
-    return;
+    return true;
   }
   step.doubt_end = std::max(get_stepped_period().end, step.size_ns < 0 ? last_span_end_ : kMinTime);
   steps_.push_back(step);
+  return true;
 }
 
 /// The downtime is unknown, so a step shows only if the boot began before the last one ended.

@@ -42,7 +42,10 @@ class ContradictionFinder {
 
   void add_span(const ServedSpan& span);
   void mark_contradiction(FailureCause cause);
-  void check_time_step(const Segment& segment);
+  void check_time_steps(const Segment& segment);
+  /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
+  /// between the two segments.
+  bool check_time_step(const Segment& previous, const Segment& segment, bool has_alarm);
   void check_step_across_reboot(const Segment& segment);
   [[nodiscard]] Period get_stepped_period() const;
 
@@ -66,6 +69,10 @@ class ContradictionFinder {
   Segment last_fresh_segment_;
   /// Whether the host has reported a contradiction since `last_answering_segment_`.
   bool has_contradiction_alarm_ = false;
+  /// The last fresh segment before a series of contradictions, until the host has recovered.
+  std::optional<Segment> contradicted_segment_;
+  /// The last segment that was compared with it.
+  Segment compared_segment_;
   /// The start of the last segment with a fresh quorum, or else of the first that answered.
   std::optional<UnixTime> last_fresh_time_;
   /// The longest that an exchange has counted as fresh.

@@ -105,7 +105,7 @@ class BasicPageWriter {
   }
 
   template <typename Build>
-  const Segment& replace_segment(bool allows_lead, const Build& build) {
+  const Segment& replace_segment(bool allows_lead, const Build& build, int retry_count = 2) {
     const std::uint64_t now = read_ticks_();
     if (is_counter_before(now, page_->publish_counter)) {
       reset_page(now);
@@ -121,6 +121,10 @@ class BasicPageWriter {
     Memory::store(page_->publish_counter, now);
 
     const std::uint64_t open_counter = read_ticks_();
+    // A preemption or a page fault has used up the lead, without which readers notice the commit.
+    if (has_lead && retry_count > 0 && open_counter - now > get_millisecond_ticks() / 2) {
+      return replace_segment(allows_lead, build, retry_count - 1);
+    }
     // From here on, readers give no answer at or after `start`. Any read that missed this store
     // took its counter value before `closed_counter`.
     Memory::store_and_fence(page_->head, page_->head + 1);

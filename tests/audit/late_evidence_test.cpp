@@ -86,11 +86,41 @@ TEST_F(LateEvidenceTest, ServersThatAreCorrectedOneAtATimeContradictEarlierAnswe
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(LateEvidenceTest, WideAnswerBetweenTwoContradictionsDoesNotHideAStep) {
+  set_server_errors(6, 2ms);
+  record_audited_minute();
+  set_server_errors(3, 0s);
+  run_for(30s);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kContradiction));
+  // Long round trips make all six servers agree, on a bound that reaches both times.
+  set_one_way_delay(1400us);
+  kill_host();
+  start_host();
+  ASSERT_LT(run_until_answer(1min), 1min);
+  run_for(2s);
+  set_one_way_delay(100us);
+  run_for(20s);
+  set_server_errors(6, 0s);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
 TEST_F(LateEvidenceTest, ServersThatAreCorrectedDuringAnOutageContradictEarlierAnswers) {
   set_server_errors(6, 5ms);
   record_audited_minute();
   run_outage(3min);
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, OscillatorThatSpeedsUpPastItsEnvelopeKeepsMuchEarlierAnswers) {
+  for (const CounterTicks rate_step_ppm : {17, 25, 50}) {
+    record_audited_minute();
+    for (int step = 0; step < 6'000; ++step) {
+      counter_origin += 20 * rate_step_ppm;
+      run_for(20ms);
+    }
+    EXPECT_EQ(audit_minute(Grade::kProved), 1min) << rate_step_ppm;
+  }
 }
 
 TEST_F(LateEvidenceTest, DriftInsideTheEnvelopeDuringAnOutageContradictsNothing) {

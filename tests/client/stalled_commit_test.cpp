@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "client/page_reader.h"
 #include "client/page_writer.h"
@@ -20,6 +21,7 @@ class StalledCommitTest : public testing::Test {
       *open_page = *page;
       counter += stall_ticks;
     }
+    counter += std::exchange(preemption_ticks, 0);
     return ticks;
   }
 
@@ -58,6 +60,8 @@ class StalledCommitTest : public testing::Test {
   std::optional<PageWriter> writer;
   std::uint64_t counter = 1000 * kMillisecondTicks;
   std::uint64_t stall_ticks = 0;
+  /// Pass after the next read of the counter.
+  std::uint64_t preemption_ticks = 0;
 };
 
 TEST_F(StalledCommitTest, ReportsOnlyAStallThatReadersNotice) {
@@ -67,6 +71,14 @@ TEST_F(StalledCommitTest, ReportsOnlyAStallThatReadersNotice) {
   stall_ticks = 100 * kMillisecondTicks;
   publish_time();
   expect_unanswered_until_now();
+}
+
+TEST_F(StalledCommitTest, PreemptionBeforeTheCommitCostsNoAnswer) {
+  preemption_ticks = 10 * kMillisecondTicks;
+  stall_ticks = 1000;
+  publish_time();
+  EXPECT_TRUE(read_page_at(*open_page, counter).has_time());
+  EXPECT_EQ(writer->take_stalled_commit(), std::nullopt);
 }
 
 TEST_F(StalledCommitTest, NextWriterReportsTheCommitOfAWriterThatDied) {
