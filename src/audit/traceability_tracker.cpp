@@ -45,7 +45,8 @@ std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
     const ServerRecord& server = block.servers[index];
     const bool is_local = is_local_reference(server.stratum, server.reference_id);
     auto entry = is_local_by_name_.find(server.name);
-    if (is_server_superseded(block, index)) {
+    // After an interruption, the first status does not describe the answers before it.
+    if (transition == BlockTransition::kContinuation && is_server_superseded(block, index)) {
       entry = is_local_by_name_.insert_or_assign(server.name, false).first;
     } else if (server.stratum != 0 && (entry == is_local_by_name_.end() || block.statuses.empty() ||
                                        has_reply(block, index))) {

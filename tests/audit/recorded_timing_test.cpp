@@ -88,6 +88,24 @@ TEST_F(TraceabilityTest, AnswersAroundACrashKeepTheirReferences) {
   EXPECT_FALSE(is_traceable(begin, end));
 }
 
+TEST_F(TraceabilityTest, QuorumAfterARestartDoesNotMakeTheRecoveredAnswersTraceable) {
+  flush_history();
+  const UnixTime begin = true_time + 1s;
+  run_for(4s);
+  kill_host();
+  set_references(6, "GPS");
+  stop_servers(3);
+  start_host();
+  run_for(1min);
+  // The first status may come only after the first replies.
+  for (HistoryBlock& block : blocks) {
+    std::erase_if(block.statuses, [](const StatusRecord& status) {
+      return std::ranges::count(status.verdicts, ServerVerdict::kAccepted) < 3;
+    });
+  }
+  EXPECT_FALSE(is_traceable(begin, begin + 2s));
+}
+
 TEST_F(TraceabilityTest, RecoveredAnswersAlsoGetTheReferencesAfterTheRestart) {
   set_references(6, "GPS");
   run_for(1min);
