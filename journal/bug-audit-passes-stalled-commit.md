@@ -18,4 +18,5 @@ now prepares the successor again, up to twice, if half of the lead has passed.
 
 **Cost:** Two more counter reads in each publication, and 4 bytes in each block.
 
-**Test:** `StalledCommitTest` and `RecordedTimingTest.StalledCommitIsUnsynchronized`.
+**Test:** `StalledCommitTest`, `RecordedTimingTest.StalledCommitIsUnsynchronized`, and
+`test_audit_reports_the_downtime_after_a_death_inside_a_commit` in `tests/system/test_daemon_history.py`.

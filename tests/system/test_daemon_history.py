@@ -3,6 +3,7 @@
 import csv
 import json
 import shutil
+import struct
 import time
 from pathlib import Path
 
@@ -95,3 +96,36 @@ def test_restamp_does_not_guess_after_the_runtime_directory_was_deleted(tmp_path
     )
     rows = csv.DictReader(result.stdout.splitlines())
     assert [row["status"] == "unknown" for row in rows] == [False, True]
+
+
+def test_audit_reports_the_downtime_after_a_death_inside_a_commit(tmp_path: Path) -> None:
+    head_offset, ring_offset, segment_size, ring_length = 32, 64, 128, 64
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            host.wait_for_sync()
+            daemon.kill()
+            daemon.wait(timeout=60)
+        counter = host.query_json("now")["counter"]
+        # Steps 1 and 2 of a commit, as in docs/reference/clock-page.md.
+        with (host.runtime_directory / "clock").open("r+b", buffering=0) as page:
+            sequence = struct.unpack_from("<Q", page.read(), head_offset)[0] // 2
+            page.seek(ring_offset + (sequence + 1) % ring_length * segment_size)
+            page.write(struct.pack("<Q", counter))
+            page.seek(head_offset)
+            page.write(struct.pack("<Q", 2 * sequence + 1))
+        assert host.query_json("now")["status"] == "unsynchronized"
+        time.sleep(1)
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            daemon.terminate()
+            daemon.wait(timeout=60)
+
+    result = host.run_control(
+        "audit", "--state-dir", host.state_directory, "--tolerance", "1ms", "--json"
+    )
+    assert any(
+        violation["kind"] == "unsynchronized" and violation["duration_ns"] >= 10**9
+        for violation in json.loads(result.stdout)["violations"]
+    )
