@@ -18,6 +18,7 @@ and a server with a rate limit or an outstanding request gets none. A lie theref
 
 Two earlier attempts at the short freeze took back limits at a queued exchange once the lowest round trip had recurred three times ever, for each
 server alone or for all together. They failed 2 and 3 of 500 swarm scenarios with a bound wider than the honest one.
+The rule with the mean queueing adds no failure to those 500 (seed 77101, `--route-floors`), and leaves their mean availability at 83.6%.
 
 The thread's check compares the counter as well as the time, because an operator's consent lowers the time alone, and two daemons have no common order.
 It adds one comparison and three thread-local stores to a read. A program that is built with the new header needs the new library.
