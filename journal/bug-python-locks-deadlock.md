@@ -11,6 +11,8 @@ inherited one.
 **Fix:** The lock is reentrant, and `fork()` acquires every lock first and releases it in both processes. The special
 case in `close()` is deleted.
 
+The fork hooks were later replaced: see [the signal during fork](bug-signal-during-fork-keeps-locks.md).
+
 **Cost:** `fork()` waits for calls in other threads.
 
 **Test:** `test_signal_handler_can_close_the_writer_during_an_append`,

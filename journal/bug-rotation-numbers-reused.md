@@ -11,7 +11,8 @@ and could lower it.
 
 **Fix:** If the attribute cannot be set and read back, the number goes to the file `.NAME.next`, and if that fails
 too, so does the writer. Each rotation takes the highest of its own and the recorded numbers, under a lock on the
-directory. It waits at most 1 s for the lock, so that a stopped process cannot stall other writers.
+directory. It waits at most 1 s for the lock, so that a stopped process cannot stall other writers. The kind of
+lock later [changed](bug-directory-lock-stalls-writer.md).
 
 **Cost:** A few system calls for each file, in the background thread.
 

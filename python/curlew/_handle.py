@@ -5,7 +5,10 @@ import os
 import threading
 import weakref
 
-FORK_LOCK_TIMEOUT_S = 1.0
+# A child starts with new locks, because the threads that held the old ones do not exist in it. The
+# hook must be a C function: Python would run signal handlers in any other, and discard exceptions.
+process_locks: "dict[int, threading.RLock]" = {}
+os.register_at_fork(after_in_child=process_locks.clear)
 
 
 class Handle:
@@ -16,55 +19,22 @@ class Handle:
 
 
 class LockedHandle(Handle):
-    """A handle of an object that is not thread-safe. Each call must hold `lock`.
+    """A handle of an object that is not thread-safe. Each call must hold `lock.get_lock()`.
 
     The lock is reentrant, because Python runs a signal handler in the thread that may hold it,
-    though never inside a C call. fork() waits for it, so that the child has a consistent object.
+    though never inside a C call.
     """
 
     def __init__(self) -> None:
         super().__init__()
-        self.lock = threading.RLock()
-        with registry_lock:
-            locked_handles.add(self)
+        self.lock = ProcessLock()
 
 
-class ForkState(threading.local):
+class ProcessLock:
+    """Provides one reentrant lock in each process."""
+
     def __init__(self) -> None:
-        self.held_locks: list[threading.RLock] = []
+        weakref.finalize(self, process_locks.pop, id(self), None).atexit = False
 
-
-registry_lock = threading.RLock()
-locked_handles: weakref.WeakSet[LockedHandle] = weakref.WeakSet()
-fork_state = ForkState()
-
-
-def list_locked_handles() -> list[LockedHandle]:
-    with registry_lock:
-        return list(locked_handles)
-
-
-def try_acquire_locks() -> bool:
-    registry_lock.acquire()
-    fork_state.held_locks.append(registry_lock)
-    for handle in list_locked_handles():
-        if not handle.lock.acquire(timeout=FORK_LOCK_TIMEOUT_S):
-            return False
-        fork_state.held_locks.append(handle.lock)
-    return True
-
-
-def release_locks() -> None:
-    while fork_state.held_locks:
-        fork_state.held_locks.pop().release()
-
-
-def acquire_locks() -> None:
-    # A signal handler can wait for one of the acquired locks while its thread holds the next one.
-    while not try_acquire_locks():
-        release_locks()
-
-
-os.register_at_fork(
-    before=acquire_locks, after_in_parent=release_locks, after_in_child=release_locks
-)
+    def get_lock(self) -> "threading.RLock":
+        return process_locks.get(id(self)) or process_locks.setdefault(id(self), threading.RLock())

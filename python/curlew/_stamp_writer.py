@@ -1,4 +1,3 @@
-import contextlib
 import ctypes
 import os
 import threading
@@ -6,12 +5,10 @@ import weakref
 from typing import Self
 
 from curlew._clock import Stamp
-from curlew._handle import LockedHandle, list_locked_handles
+from curlew._handle import LockedHandle, ProcessLock
 from curlew._library import CStamp, CStampFileOptions, check_signed, encode_path, library
 
-
-class WriterHandle(LockedHandle):
-    """The handle of a curlew_stamp_file."""
+writer_handles: "set[weakref.ref[LockedHandle]]" = set()
 
 
 class StampWriter:
@@ -36,12 +33,13 @@ class StampWriter:
             max_file_size, max_file_age_ns, buffer_event_count, bool(refuses_when_full)
         )
         self._path = os.fspath(path)
-        self._owner = WriterHandle()
+        self._owner = LockedHandle()
         self._lock, self._handle = self._owner.lock, self._owner.pointer
         self._check_result(
             library.curlew_create_stamp_writer(encode_path(path), options, self._handle)
         )
         weakref.finalize(self._owner, close_handle, self._handle, self._lock)
+        writer_handles.add(weakref.ref(self._owner, writer_handles.discard))
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
         """Buffers one event. A `stamp` of None records it as unsynchronized.
@@ -51,12 +49,12 @@ class StampWriter:
         """
         check_unsigned("event_id", event_id)
         c_stamp = None if stamp is None else encode_stamp(stamp)
-        with self._lock:
+        with self._lock.get_lock():
             self._check_result(library.curlew_append_stamp(self._handle, c_stamp, event_id))
 
     def flush(self) -> None:
         """Writes the buffered events, so that they survive a crash of the process."""
-        with self._lock:
+        with self._lock.get_lock():
             self._check_result(library.curlew_flush_stamp_file(self._handle))
 
     def close(self) -> None:
@@ -87,21 +85,28 @@ def encode_stamp(stamp: Stamp) -> CStamp:
     return CStamp(time_ns, earliest_ns, latest_ns)
 
 
-def close_handle(handle: ctypes.c_void_p, lock: "threading.RLock") -> int:
-    with lock:
+def close_handle(handle: ctypes.c_void_p, lock: ProcessLock) -> int:
+    with lock.get_lock():
         # Python runs no signal handler between the exchange and the call.
         address, handle.value = handle.value, None
         return 0 if address is None else int(library.curlew_close_stamp_file(address))
 
 
 def flush_writers() -> None:
-    for handle in list_locked_handles():
-        if isinstance(handle, WriterHandle):
-            with handle.lock:
+    for reference in writer_handles.copy():
+        if handle := reference():
+            with handle.lock.get_lock():
                 library.curlew_flush_stamp_file(handle.pointer)
 
 
-# A multiprocessing worker ends with os._exit(), and runs no exit handlers except those of
-# threading. The registration fails if the interpreter is already exiting.
-with contextlib.suppress(RuntimeError):
-    threading._register_atexit(flush_writers)  # type: ignore[attr-defined]
+def join_threads_and_flush() -> None:
+    try:
+        join_threads()
+    finally:
+        flush_writers()
+
+
+# A multiprocessing worker calls threading._shutdown() and then os._exit(). The exit handlers of
+# both modules run before the worker's threads have ended.
+join_threads = threading._shutdown  # type: ignore[attr-defined]
+threading._shutdown = join_threads_and_flush  # type: ignore[attr-defined]

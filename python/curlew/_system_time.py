@@ -1,4 +1,5 @@
 import array
+import ctypes
 import os
 import weakref
 from collections.abc import Iterable, Iterator
@@ -6,6 +7,19 @@ from collections.abc import Iterable, Iterator
 from curlew._clock import Clock, Stamp, Status, convert_stamp
 from curlew._handle import LockedHandle
 from curlew._library import CStamp, check_signed, library
+
+
+def retain_interpreter_lock(*function_names: str) -> None:
+    """Keeps the GIL during each call, so that fork() cannot copy a converter in mid-update."""
+    for name in function_names:
+        function = getattr(library, name)
+        prototype = ctypes.PYFUNCTYPE(function.restype, *function.argtypes)
+        setattr(library, name, prototype((name, library)))
+
+
+retain_interpreter_lock(
+    "curlew_declare_max_slew", "curlew_convert_system_time", "curlew_convert_system_times"
+)
 
 
 class StampBatch:
@@ -76,7 +90,7 @@ class SystemTimeConverter:
         """
         if not 0 <= max_slew_ppm < 2**32:
             raise ValueError(f"max_slew_ppm must be from 0 to 2**32 - 1, got {max_slew_ppm}")
-        with self._lock:
+        with self._lock.get_lock():
             library.curlew_declare_max_slew(self._handle, max_slew_ppm)
 
     def convert_system_time(self, system_time_ns: int, resolution_ns: int = 1) -> Stamp | Status:
@@ -87,7 +101,7 @@ class SystemTimeConverter:
         check_signed("system_time_ns", system_time_ns)
         check_resolution(resolution_ns)
         stamp = CStamp()
-        with self._lock:
+        with self._lock.get_lock():
             status = library.curlew_convert_system_time(
                 self._handle, system_time_ns, resolution_ns, stamp
             )
@@ -104,7 +118,7 @@ class SystemTimeConverter:
         times_ns = copy_times(system_times_ns)
         fields = array.array("q", [0]) * (3 * len(times_ns))
         statuses = array.array("B", [0]) * len(times_ns)
-        with self._lock:
+        with self._lock.get_lock():
             library.curlew_convert_system_times(
                 self._handle,
                 *times_ns.buffer_info(),

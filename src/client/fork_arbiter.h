@@ -55,6 +55,7 @@ class ForkArbiter {
 
   /// Precedes fork(). Each process then holds a pipe's write end until it exits or calls exec().
   void track_processes() {
+    announcement_count_ = shared_->announcement_count;
     if (!std::exchange(has_forked_, true)) {
       std::ignore = ::pipe2(pipe_.data(), O_CLOEXEC);
     }
@@ -67,7 +68,13 @@ class ForkArbiter {
            (entry.revents & POLLHUP) != 0;
   }
 
-  [[nodiscard]] bool has_missed_write() const { return shared_->generation > (generation_ | 1); }
+  void announce_append() { ++shared_->announcement_count; }
+
+  /// Returns whether any process has buffered or written an event since the last fork().
+  [[nodiscard]] bool has_missed_event() const {
+    return shared_->announcement_count != announcement_count_ ||
+           shared_->generation > (generation_ | 1);
+  }
 
   // After kFileFinished, the caller must claim again before it makes a change.
   [[nodiscard]] Claim claim_write() { return advance_generation((generation_ | 1) + 1); }
@@ -86,6 +93,7 @@ class ForkArbiter {
  private:
   struct SharedState {
     std::atomic<std::uint64_t> generation = 0;
+    std::atomic<std::uint64_t> announcement_count = 0;
     pthread_mutex_t mutex{};
   };
 
@@ -102,7 +110,8 @@ class ForkArbiter {
     return Claim::kFileFinished;
   }
 
-  std::uint64_t generation_ = 0;  ///< The latest that this process has seen.
+  std::uint64_t generation_ = 0;          ///< The latest that this process has seen.
+  std::uint64_t announcement_count_ = 0;  ///< At the last fork().
   SharedState* shared_;
   bool has_forked_ = false;
   std::array<int, 2> pipe_{-1, -1};

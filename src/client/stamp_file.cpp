@@ -150,8 +150,10 @@ struct curlew_stamp_file {
   /// Leaves nothing in the ring, so that either process can continue the file.
   void prepare_fork() {
     files_mutex_.lock();
-    drain_ring();
     files_.prepare_fork();
+    append_limit_ = 0;  // The next append announces itself to the child.
+    drain_ring();
+    files_.share_files();
     record_error(catch_error_number([this] { files_.wait_for_sync(); }));
   }
 
@@ -159,8 +161,9 @@ struct curlew_stamp_file {
 
   void resume_in_child() {
     thread_.reset();
-    appended_count_ = append_limit_ = written_count_;
-    write_index_ = append_limit_ % ring_.size();
+    appended_count_ = written_count_.load();
+    append_limit_ = 0;
+    write_index_ = appended_count_ % ring_.size();
     refused_count_ = recorded_refused_count_;
     prefaulted_count_ = 0;
     files_mutex_.unlock();
@@ -192,7 +195,7 @@ struct curlew_stamp_file {
 
   [[gnu::always_inline]] int push_record(const StampRecord& record) {
     const std::uint64_t appended_count = appended_count_.load(std::memory_order_relaxed);
-    if (appended_count == append_limit_) [[unlikely]] {
+    if (appended_count >= append_limit_.load(std::memory_order_relaxed)) [[unlikely]] {
       if (const int error_number = reserve_space(record); error_number != 0) {
         return error_number;
       }
@@ -221,11 +224,13 @@ struct curlew_stamp_file {
     if (waits_when_full_ && appended_count_ - written_count_ == ring_.size() && flush_file() != 0) {
       return error_number_;
     }
-    append_limit_ = written_count_ + ring_.size();
+    const std::uint64_t append_limit = written_count_ + ring_.size();
+    append_limit_ = append_limit;
+    files_.announce_append();
     if (const auto previous = std::exchange(refused_record_, {}); previous && previous != record) {
       ++refused_count_;
     }
-    if (append_limit_ == appended_count_) {
+    if (append_limit == appended_count_) {
       refused_record_ = record;
       return ENOBUFS;
     }
@@ -310,7 +315,8 @@ struct curlew_stamp_file {
 
   // Only the producer writes these.
   std::atomic<std::uint64_t> appended_count_ = 0;
-  std::uint64_t append_limit_ = 0;  ///< The ring has space until `appended_count_` reaches this.
+  /// The ring has space until `appended_count_` reaches this. fork() also resets it.
+  std::atomic<std::uint64_t> append_limit_ = 0;
   std::size_t write_index_ = 0;
   std::int64_t last_time_ns_ = std::numeric_limits<std::int64_t>::min();
   std::uint32_t synchronized_count_ = 0;

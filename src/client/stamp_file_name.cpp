@@ -1,6 +1,7 @@
 #include "client/stamp_file_name.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -32,6 +33,35 @@ std::uint64_t read_number_attribute(const std::filesystem::path& writer_path) {
 
 /// The largest number has 20 digits, and a line feed follows.
 using NumberText = std::array<char, 21>;
+
+/// Gives the file to the users who can create files in `directory`, as far as the caller may.
+void copy_directory_permissions(int descriptor, const std::filesystem::path& directory) {
+  struct stat status {};
+  if (::stat(directory.c_str(), &status) != 0) {
+    return;
+  }
+  const bool has_group = ::fchown(descriptor, status.st_uid, status.st_gid) == 0 ||
+                         ::fchown(descriptor, static_cast<uid_t>(-1), status.st_gid) == 0;
+  mode_t mode = S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH;
+  if ((status.st_mode & S_IWOTH) != 0) {
+    mode |= S_IWGRP | S_IWOTH;
+  } else if (has_group) {
+    mode |= status.st_mode & S_IWGRP;
+  }
+  ::fchmod(descriptor, mode);
+}
+
+int open_number_file(const std::filesystem::path& writer_path) {
+  constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
+  const std::filesystem::path path = get_number_path(writer_path);
+  const int descriptor = ::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0666);
+  if (descriptor >= 0) {
+    copy_directory_permissions(descriptor, get_writer_directory(writer_path));
+    return descriptor;
+  }
+  // In a sticky directory, fs.protected_regular refuses O_CREAT for the file of another user.
+  return errno == EEXIST ? ::open(path.c_str(), kFlags) : -1;
+}
 
 }  // namespace
 
@@ -89,8 +119,7 @@ int record_next_file_number(const std::filesystem::path& writer_path, std::uint6
   std::string text = std::to_string(file_number) + '\n';
   text.insert(0, sizeof(NumberText) - text.size(), '0');
   // A write in place, within one sector, leaves the old or the new number after a power loss.
-  const int descriptor =
-      ::open(get_number_path(writer_path).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666);
+  const int descriptor = open_number_file(writer_path);
   if (descriptor < 0) {
     throw std::system_error(errno, std::generic_category());
   }

@@ -1,7 +1,6 @@
 #include "client/stamp_file_sequence.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -9,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <limits>
 #include <random>
 #include <thread>
@@ -70,27 +70,47 @@ void sync_and_close(int file_descriptor, int directory_descriptor) {
   check_call(error_number == 0);
 }
 
-/// Keeps writers from choosing their next numbers at the same time. It gives up after a timeout,
-/// because a stopped process or another program may hold the lock for long.
+/// Keeps the writers of one path from choosing their next numbers at the same time. It locks a byte
+/// of the directory, which does not conflict with flock(2). A directory takes only shared locks, so
+/// each writer sets its lock, and backs off if it then finds another.
 class NumberLock {
  public:
-  explicit NumberLock(int directory_descriptor) : descriptor_(directory_descriptor) {
-    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
-    while (descriptor_ >= 0 && ::flock(descriptor_, LOCK_EX | LOCK_NB) != 0 &&
-           errno == EWOULDBLOCK && std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(std::chrono::microseconds{100});
-    }
-  }
+  NumberLock(int directory_descriptor, const std::filesystem::path& writer_path)
+      : descriptor_(directory_descriptor),
+        offset_(static_cast<off_t>(std::hash<std::string>{}(writer_path.filename()) >> 2)) {}
   NumberLock(const NumberLock&) = delete;
   NumberLock& operator=(const NumberLock&) = delete;
-  ~NumberLock() {
-    if (descriptor_ >= 0) {
-      ::flock(descriptor_, LOCK_UN);
+  ~NumberLock() { run_command(F_OFD_SETLK, F_UNLCK); }
+
+  /// Returns false if another writer holds the lock for all of `timeout`.
+  [[nodiscard]] bool try_acquire(std::chrono::seconds timeout) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    while (run_command(F_OFD_SETLK, F_RDLCK) == F_RDLCK &&
+           run_command(F_OFD_GETLK, F_WRLCK) != F_UNLCK) {
+      run_command(F_OFD_SETLK, F_UNLCK);
+      if (std::chrono::steady_clock::now() >= deadline) {
+        return false;
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds{100});
     }
+    return true;
   }
 
  private:
+  using LockType = decltype(flock::l_type);
+
+  /// Returns the resulting lock type, or F_UNLCK on a failure.
+  LockType run_command(int command, LockType type) {
+    struct flock range {};
+    range.l_type = type;
+    range.l_start = offset_;
+    range.l_len = 1;
+    return descriptor_ >= 0 && ::fcntl(descriptor_, command, &range) == 0 ? range.l_type
+                                                                          : LockType{F_UNLCK};
+  }
+
   int descriptor_;
+  off_t offset_;
 };
 
 void wait_for_task(std::future<void>& task) {
@@ -143,7 +163,9 @@ void StampFileSequence::open_file() {
   directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
   check_call(directory_descriptor_ >= 0 || errno == EACCES);
   wait_for_task(pending_number_sync_);
-  const NumberLock lock(is_rotating() ? directory_descriptor_ : -1);
+  NumberLock lock(is_rotating() ? directory_descriptor_ : -1, path_);
+  // A stopped writer can hold the lock for long, and must not delay every rotation.
+  has_lock_timed_out_ = !lock.try_acquire(std::chrono::seconds{has_lock_timed_out_ ? 0 : 1});
   if (is_rotating()) {
     // During a restart, the old and the new process may write at the same time.
     next_file_number_ = std::max(next_file_number_, read_next_file_number(path_));
@@ -182,6 +204,11 @@ void StampFileSequence::prepare_write() {
   }
   errno = EBUSY;
   check_call(claim != ForkArbiter::Claim::kDenied);
+  if (std::exchange(is_first_write_after_fork_, false) && descriptor_ < 0) {
+    // The other process may have marked the end of the series.
+    const auto lock = arbiter_.lock_file_end();
+    rewrite_finished_metadata(metadata_);
+  }
   if (descriptor_ < 0) {
     open_file();
   }
@@ -198,11 +225,16 @@ void StampFileSequence::resume_finished_file() {
     close_descriptors();
     return;
   }
-  // The other process may have deleted the finished file, for example after compressing it.
-  struct stat status {};
-  check_call(::fstat(descriptor_, &status) == 0 && status.st_nlink > 0);
+  has_resumed_file_ = true;
+  check_resumed_file();
   check_call(TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
              ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0);
+}
+
+void StampFileSequence::check_resumed_file() const {
+  struct stat status {};
+  errno = EBUSY;
+  check_call(!has_resumed_file_ || (::fstat(descriptor_, &status) == 0 && status.st_nlink > 0));
 }
 
 void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id,
@@ -254,7 +286,7 @@ void StampFileSequence::rotate_by_age() {
 }
 
 void StampFileSequence::finish_abandoned_series() {
-  if (arbiter_.leave_processes() && !arbiter_.has_missed_write()) {
+  if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
     finish_series();
   }
 }
@@ -309,20 +341,28 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
 /// stays, and the merge warns that a later file may be missing.
 void StampFileSequence::unmark_finished_file() {
   const auto lock = arbiter_.lock_file_end();
-  if (arbiter_.claim_finish() == ForkArbiter::Claim::kDenied) {
-    return;
+  if (arbiter_.claim_finish() != ForkArbiter::Claim::kDenied) {
+    rewrite_finished_metadata(mark_series_end(metadata_));
   }
+}
+
+void StampFileSequence::rewrite_finished_metadata(const StampFileMetadata& metadata) {
   const int descriptor = ::open(format_rotated_path({path_, next_file_number_ - 1}).c_str(),
                                 O_RDWR | O_NOFOLLOW | O_CLOEXEC);
   if (descriptor < 0) {
     return;
   }
-  const StampFileMetadata metadata = mark_series_end(metadata_);
-  if (StampRecord end; ::pread(descriptor, &end, sizeof end, get_end_offset()) == sizeof end &&
-                       end == make_end_record()) {
+  StampRecord end;
+  StampFileMetadata stored;
+  if (::pread(descriptor, &end, sizeof end, get_end_offset()) == sizeof end &&
+      end == make_end_record() &&
+      ::pread(descriptor, &stored, sizeof stored, sizeof(StampFileHeader)) == sizeof stored &&
+      stored != metadata) {
     std::ignore = ::pwrite(descriptor, &metadata, sizeof metadata, sizeof(StampFileHeader));
+    sync_and_close(descriptor, -1);
+  } else {
+    ::close(descriptor);
   }
-  sync_and_close(descriptor, -1);
 }
 
 void StampFileSequence::wait_for_sync() {
@@ -336,6 +376,7 @@ void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
     check_call(byte_count >= 0);
     bytes = bytes.subspan(byte_count);
   }
+  check_resumed_file();
 }
 
 void StampFileSequence::update_metadata(const StampFileMetadata& metadata) {

@@ -34,6 +34,12 @@ class StampFileSequence {
 
   void prepare_fork() { arbiter_.track_processes(); }
 
+  /// Follows the last write before fork().
+  void share_files() { is_first_write_after_fork_ = true; }
+
+  /// Tells the other processes that this one buffers events. Thread-safe, and does not block.
+  void announce_append() { arbiter_.announce_append(); }
+
   /// `page_id` describes the writer's events from `page_event_index` on, up to the end of
   /// `records`. A file with an earlier event gets the identifier 0.
   void write_records(std::span<const StampRecord> records, std::uint32_t page_id,
@@ -47,7 +53,7 @@ class StampFileSequence {
   /// Finishes the open file, if any, marks the last file as such, and waits until it is durable.
   void finish_series();
 
-  /// As finish_series(), but only if no other process has the writer or has continued its files.
+  /// As finish_series(), but only if no other process has the writer or has appended to it.
   void finish_abandoned_series();
 
   /// Waits until every finished file is durable.
@@ -63,6 +69,10 @@ class StampFileSequence {
   /// Returns false if another process has continued the files.
   bool try_finish_file(bool ends_series = false);
   void unmark_finished_file();
+  /// Does nothing if the last file has been moved or cannot be written.
+  void rewrite_finished_metadata(const StampFileMetadata& metadata);
+  /// The process that finished a resumed file may delete it, for example after compressing it.
+  void check_resumed_file() const;
   [[nodiscard]] StampRecord make_end_record() const;
   [[nodiscard]] off_t get_end_offset() const;
   void close_descriptors();
@@ -75,6 +85,9 @@ class StampFileSequence {
   std::future<void> pending_sync_;
   std::future<void> pending_number_sync_;
   std::uint64_t total_event_count_ = 0;
+  bool has_lock_timed_out_ = false;
+  bool is_first_write_after_fork_ = false;
+  bool has_resumed_file_ = false;
 
   // These describe the open file, or else the last one.
   int descriptor_ = -1;

@@ -38,20 +38,17 @@ class BinaryStampReader final : public StampReader {
   Result<InputOrigin> read_origin() override {
     ContentSample sample = read_sample();
     CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
-    const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
-    const bool has_id = end.earliest_distance_ns == StampRecord::kEnd && file_id.writer_id != 0;
-    InputOrigin origin =
-        has_id ? identify_by_ordinal(file_id.ordinal) : infer_stamp_file_origin(file_.get_path());
-    if (has_id) {
-      origin.writer_key = fmt::format("{} {}", sample.host_key, std::uint64_t{file_id.writer_id});
-      origin.fingerprint =
-          fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal}, end.event_id);
-      origin.is_series_continued = is_series_continued_;
-    }
+    InputOrigin origin = identify_by_end(end);
+    const bool has_id = !origin.fingerprint.empty();
+    origin.is_provisional = !sample.is_reopenable && sample.bytes.size() == ContentSample::kMaxSize;
     // A finished file without an identifier is from release 0.2.0 or earlier.
     sample.refuses_copy = has_id || (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd);
     origin.sample = std::move(sample);
     return origin;
+  }
+
+  [[nodiscard]] std::optional<InputOrigin> get_final_origin() const override {
+    return final_origin_;
   }
 
   Result<> seek_slice(const MergeOptions& options) override {
@@ -102,9 +99,24 @@ class BinaryStampReader final : public StampReader {
   }
 
  private:
+  std::string get_host_key() { return get_summary().boot_id + get_summary().host_name; }
+
+  InputOrigin identify_by_end(const StampRecord& end) {
+    const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
+    if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
+      return infer_stamp_file_origin(file_.get_path());
+    }
+    InputOrigin origin = identify_by_ordinal(file_id.ordinal);
+    origin.writer_key = fmt::format("{} {}", get_host_key(), std::uint64_t{file_id.writer_id});
+    origin.fingerprint = fmt::format("{} {}", origin.writer_key, std::uint64_t{file_id.ordinal});
+    origin.event_count = end.event_id;
+    origin.is_series_continued = is_series_continued_;
+    return origin;
+  }
+
   ContentSample read_sample() {
     ContentSample sample = ContentSample::peek_file(file_, get_record_offset(version_, 0));
-    sample.host_key = get_summary().boot_id + get_summary().host_name;
+    sample.host_key = get_host_key();
     StampRecord record;
     for (std::size_t offset = 0; offset + sizeof record <= sample.bytes.size();
          offset += sizeof record) {
@@ -246,6 +258,7 @@ class BinaryStampReader final : public StampReader {
     if (has_buffered_bytes || !next_bytes.empty()) {
       return make_record_error("data follows the end record");
     }
+    final_origin_ = identify_by_end(end);
     return false;
   }
 
@@ -268,6 +281,7 @@ class BinaryStampReader final : public StampReader {
   std::uint32_t version_;
   std::size_t event_id_column_;
   bool is_series_continued_ = false;
+  std::optional<InputOrigin> final_origin_;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

@@ -38,8 +38,9 @@ class CaptureReader {
   /// Returns the distinct interfaces read so far, by CapturedPacket::interface_index.
   [[nodiscard]] const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
-  /// Returns whether mergecap wrote the file. It gives similar interfaces of its inputs one index.
-  [[nodiscard]] bool is_joined() const { return is_joined_; }
+  /// Returns whether mergecap may have written the file, which only pcapng records. It gives
+  /// similar interfaces of its inputs one index.
+  [[nodiscard]] bool may_be_joined() const { return is_joined_ || format_ == Format::kPcap; }
 
  private:
   enum class Format { kUnread, kPcap, kPcapng };

@@ -83,7 +83,7 @@ class CaptureStampReader final : public StampReader {
 
   /// mergecap orders packets with the same timestamp arbitrarily, and hides their interfaces.
   [[nodiscard]] bool is_tied_with_next(const CapturedPacket& packet) const {
-    return capture_.is_joined() && next_packet_ && *next_packet_ &&
+    return capture_.may_be_joined() && next_packet_ && *next_packet_ &&
            (*next_packet_)->time_ns == packet.time_ns;
   }
 

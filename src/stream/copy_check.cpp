@@ -101,18 +101,47 @@ Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& se
   return {};
 }
 
+struct IdentifiedCopy {
+  const IdentifiedInput* copy;
+  const IdentifiedInput* original;
+};
+
+/// Of the inputs with one fingerprint, the first with the most events is the original.
+std::vector<IdentifiedCopy> find_identified_copies(std::span<const IdentifiedInput> inputs) {
+  std::map<std::string_view, const IdentifiedInput*> originals;
+  for (const IdentifiedInput& input : inputs) {
+    const IdentifiedInput*& original = originals[input.origin.fingerprint];
+    if (original == nullptr || input.origin.event_count > original->origin.event_count) {
+      original = &input;
+    }
+  }
+  std::vector<IdentifiedCopy> copies;
+  for (const IdentifiedInput& input : inputs) {
+    if (const IdentifiedInput* original = originals[input.origin.fingerprint];
+        !input.origin.fingerprint.empty() && original != &input) {
+      copies.push_back({&input, original});
+    }
+  }
+  return copies;
+}
+
 }  // namespace
 
+void mark_identified_copies(std::span<const IdentifiedInput> inputs) {
+  for (const auto& [copy, original] : find_identified_copies(inputs)) {
+    copy->summary->defect =
+        make_copy_error(*copy, *original).value().message + ", so the output has its events twice";
+  }
+}
+
 Result<> check_copies(std::span<const IdentifiedInput> inputs) {
-  std::map<std::string_view, const IdentifiedInput*> originals;
+  if (const auto copies = find_identified_copies(inputs); !copies.empty()) {
+    return make_copy_error(*copies.front().copy, *copies.front().original);
+  }
+  std::size_t identified_count = 0;
   std::vector<const IdentifiedInput*> candidates;
   for (const IdentifiedInput& input : inputs) {
-    if (!input.origin.fingerprint.empty()) {
-      if (const auto [entry, is_new] = originals.emplace(input.origin.fingerprint, &input);
-          !is_new) {
-        return make_copy_error(input, *entry->second);
-      }
-    }
+    identified_count += input.origin.fingerprint.empty() ? 0 : 1;
     if (const ContentSample& sample = input.origin.sample;
         sample.has_time ||
         (sample.is_reopenable && sample.bytes.size() == ContentSample::kMaxSize)) {
@@ -121,7 +150,7 @@ Result<> check_copies(std::span<const IdentifiedInput> inputs) {
   }
   // Each file is then followed by its copies, and by the files that it is the start of. Files with
   // identifiers need no comparison among themselves.
-  if (originals.size() == inputs.size()) {
+  if (identified_count == inputs.size()) {
     return {};
   }
   std::ranges::stable_sort(candidates,

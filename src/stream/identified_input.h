@@ -14,18 +14,22 @@ namespace curlew {
 using CaptureOrder = std::tuple<std::string, std::int64_t, std::uint64_t>;
 
 struct IdentifiedInput {
-  std::unique_ptr<StampReader> reader;
+  SourceSummary* summary = nullptr;
   InputOrigin origin;
   CaptureOrder capture_order;
+  std::unique_ptr<StampReader> reader;  ///< Null once the merge has started.
 
-  [[nodiscard]] const std::string& get_path() const { return reader->get_summary().name; }
+  [[nodiscard]] const std::string& get_path() const { return summary->name; }
   void add_warning(std::string_view cause) const {
-    reader->get_summary().warnings.push_back(fmt::format("{}: {}", get_path(), cause));
+    summary->warnings.push_back(fmt::format("{}: {}", get_path(), cause));
   }
 };
 
 /// Fails if one input is certainly a copy of another, and adds a warning for each probable copy.
 [[nodiscard]] Result<> check_copies(std::span<const IdentifiedInput> inputs);
+
+/// Gives a defect to each input that has the identifier of another.
+void mark_identified_copies(std::span<const IdentifiedInput> inputs);
 
 /// Adds a warning for each missing file of a rotated series.
 void check_rotated_series(std::span<const IdentifiedInput> inputs);

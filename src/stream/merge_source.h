@@ -53,6 +53,10 @@ class MergeSource {
   /// A later event of this input with a time below `time_ns` is too late to be merged in order.
   void set_merged_time_ns(std::int64_t time_ns) { merged_time_ns_ = time_ns; }
 
+  [[nodiscard]] std::optional<InputOrigin> get_final_origin() const {
+    return reader_->get_final_origin();
+  }
+
  private:
   /// Appends about `byte_count` bytes of events to `batch`, which stays sorted.
   void read_events(EventBatch& batch, std::size_t byte_count);

@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <span>
 #include <tuple>
@@ -33,14 +34,26 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
 
 }  // namespace
 
-Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
+void check_final_origins(std::vector<InputOrigin> origins, std::span<SourceSummary> summaries) {
+  std::vector<IdentifiedInput> inputs;
+  for (std::size_t index = 0; index < origins.size(); ++index) {
+    inputs.push_back({&summaries[index], std::move(origins[index])});
+  }
+  unify_source_names(inputs);
+  mark_identified_copies(inputs);
+  check_rotated_series(inputs);
+}
+
+Result<std::vector<InputOrigin>> identify_sources(
+    std::vector<std::unique_ptr<StampReader>>& readers) {
   std::vector<Result<InputOrigin>> origins(readers.size());
   tbb::parallel_for(std::size_t{0}, readers.size(),
                     [&](std::size_t index) { origins[index] = readers[index]->read_origin(); });
   std::vector<IdentifiedInput> inputs;
   for (std::size_t index = 0; index < readers.size(); ++index) {
     CURLEW_ASSIGN_OR_RETURN(InputOrigin origin, std::move(origins[index]));
-    inputs.push_back({std::move(readers[index]), std::move(origin)});
+    inputs.push_back({&readers[index]->get_summary(), std::move(origin)});
+    inputs.back().reader = std::move(readers[index]);
     inputs.back().capture_order = get_capture_order(inputs.back());
   }
   unify_source_names(inputs);
@@ -49,7 +62,12 @@ Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
                     input.get_path());
   });
   CURLEW_RETURN_IF_ERROR(check_copies(inputs));
-  check_rotated_series(inputs);
+  std::vector<InputOrigin> unchecked_origins;
+  if (std::ranges::any_of(inputs, &InputOrigin::is_provisional, &IdentifiedInput::origin)) {
+    std::ranges::transform(inputs, std::back_inserter(unchecked_origins), &IdentifiedInput::origin);
+  } else {
+    check_rotated_series(inputs);
+  }
   std::uint32_t source_index = 0;
   for (auto first = inputs.begin(); first != inputs.end(); ++source_index) {
     const std::string& source = first->origin.source;
@@ -65,7 +83,7 @@ Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
   }
   std::ranges::transform(inputs, readers.begin(),
                          [](IdentifiedInput& input) { return std::move(input.reader); });
-  return {};
+  return unchecked_origins;
 }
 
 }  // namespace curlew

@@ -68,7 +68,7 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
                                                      shared->capture_catalog, options));
     readers.push_back(std::move(reader));
   }
-  CURLEW_RETURN_IF_ERROR(identify_sources(readers));
+  CURLEW_ASSIGN_OR_RETURN(shared->unchecked_origins, identify_sources(readers));
   std::vector<MergeSource> sources;
   sources.reserve(readers.size());
   for (std::unique_ptr<StampReader>& reader : readers) {
@@ -126,6 +126,13 @@ MergeSummary StampMerger::get_summary() const {
     below_ns = std::max(below_ns, source.max_earliest_distance_ns);
     above_ns = std::max(above_ns, source.max_latest_distance_ns);
   }
+  std::vector<InputOrigin> origins = shared_->unchecked_origins;
+  for (std::size_t index = 0; index < origins.size(); ++index) {
+    if (origins[index].is_provisional) {
+      origins[index] = sources_[index].get_final_origin().value_or(origins[index]);
+    }
+  }
+  check_final_origins(std::move(origins), summary.sources);
   summary.certain_separation_ns = below_ns + std::min(above_ns, ~below_ns);  // Saturates.
   return summary;
 }

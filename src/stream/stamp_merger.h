@@ -39,6 +39,7 @@ class StampMerger {
   /// What the sources refer to.
   struct SharedState {
     MergeOptions options;
+    std::vector<InputOrigin> unchecked_origins;  ///< See identify_sources().
     CarriedColumns columns;
     CaptureCatalog capture_catalog;
     ScratchFile scratch_file;

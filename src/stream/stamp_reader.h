@@ -39,6 +39,8 @@ struct InputOrigin {
   std::string writer_key;   ///< Equal exactly for the files of one StampWriter. May be empty.
   std::string fingerprint;  ///< Equal exactly for copies. Empty without a `writer_key`.
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
+  std::uint64_t event_count = 0;  ///< Set with `fingerprint`. A child can continue a finished file.
+  bool is_provisional = false;    ///< The identifier is at the end of a pipe, and still unread.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
   ContentSample sample;
@@ -54,6 +56,9 @@ class StampReader {
 
   /// Precedes any seek or read. Readers may run it in parallel.
   [[nodiscard]] virtual Result<InputOrigin> read_origin() { return InputOrigin{summary_.name}; }
+
+  /// Returns what the end of a pipe told, if read_origin() gave a provisional result.
+  [[nodiscard]] virtual std::optional<InputOrigin> get_final_origin() const { return {}; }
 
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }

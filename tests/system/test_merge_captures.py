@@ -217,12 +217,17 @@ def test_order_of_a_file_holds_only_within_one_interface(tmp_path: Path) -> None
     assert list_uncertain_flags(tmp_path, "feed", "--from", limit_ns) == "1"
 
 
-def test_ties_are_uncertain_after_mergecap_has_joined_interfaces(tmp_path: Path) -> None:
+@pytest.mark.parametrize("file_format", ["pcapng", "pcap"])
+def test_ties_are_uncertain_after_mergecap_has_joined_interfaces(
+    tmp_path: Path, file_format: str
+) -> None:
     write_history(tmp_path, Block(0, 10))
     for name, times_us in {"a": (0, 1000), "b": (1000, 1001)}.items():
         packets = [(EPOCH_NS + 5 * SECOND_NS + us * 1000, make_frame(name)) for us in times_us]
         (tmp_path / name).write_bytes(encode_pcap(packets, tick_ns=1000))
-    run_program("/usr/bin/mergecap", "-w", "joined", "a", "b", cwd=tmp_path).check_returncode()
+    run_program(
+        "/usr/bin/mergecap", "-F", file_format, "-w", "joined", "a", "b", cwd=tmp_path
+    ).check_returncode()
     assert list_uncertain_flags(tmp_path, "joined") == "0110"
 
 

@@ -1,0 +1,14 @@
+# Closing a writer changes one byte of a file that was already rotated out (open)
+
+**Found by:** the model tester of the writer and merge fixes, as a lead.
+
+**Symptom:** If no event follows the last rotation, `close` clears that file's continuation mark. A checksum taken in
+between no longer matches. No event changes.
+
+**Cause:** The end of a series is recorded in its last file, which can be finished before the writer knows that it is
+the last.
+
+**Rejected:** Leaving the mark makes the merge warn about complete copied series. An empty last file changes the number
+of files that programs see. Finishing a file only at the next event breaks rotation by age.
+
+**Test:** `test_close_does_not_change_a_rotated_file` is the expected failure in `test_stamp_writer_interference.py`.

@@ -1,0 +1,142 @@
+"""The stamp writer beside other users, locks, signals, threads and processes."""
+
+import fcntl
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from programs import run_program
+from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
+
+
+def test_rotation_does_not_wait_for_a_flock_on_the_directory(tmp_path: Path) -> None:
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    tracer = ["/usr/bin/strace", "--follow-forks", "--trace=nanosleep,clock_nanosleep"]
+    script = "writer = curlew.StampWriter('part', max_file_size=168); append_event(2)"
+    result = run_program(*tracer, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path)
+    os.close(descriptor)
+    assert (result.returncode, result.stderr.count("nanosleep")) == (0, 0)
+    assert merge_event_ids(*tmp_path.glob("part.*")) == ([2], True)
+
+
+def test_signal_during_fork_raises_and_leaves_the_writer_usable(tmp_path: Path) -> None:
+    script = """
+import functools, signal, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+# The signal stays pending, because this hook consists of C functions.
+os.register_at_fork(before=functools.partial(ctypes.CDLL(None).kill, os.getpid(), signal.SIGINT))
+try:
+    os.fork() or os._exit(0)
+    sys.exit("SIGINT was discarded")
+except KeyboardInterrupt:
+    pass
+thread = threading.Thread(target=append_event, args=[2], daemon=True)
+thread.start()
+thread.join(30)
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+def test_multiprocessing_worker_writes_the_events_of_its_threads(tmp_path: Path) -> None:
+    script = """
+import multiprocessing, threading
+def append_events():
+    threading.main_thread().join()
+    for event_id in (2, 3):
+        time.sleep(0.003)
+        append_event(event_id)
+thread = lambda: threading.Thread(target=append_events).start()
+worker = multiprocessing.get_context("fork").Process(target=thread)
+worker.start()
+worker.join()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2, 3]
+
+
+def test_number_file_is_writable_for_the_users_of_the_directory(tmp_path: Path) -> None:
+    # The name of the extended attribute would exceed 255 bytes.
+    name = "a" * 245
+    for directory_mode, expected_mode in [(0o1777, 0o666), (0o775, 0o664), (0o755, 0o644)]:
+        directory = tmp_path / str(directory_mode)
+        directory.mkdir()
+        directory.chmod(directory_mode)
+        run_script(directory, f"os.umask(0o077); curlew.StampWriter({name!r}, max_file_size=168)")
+        assert (directory / f".{name}.next").stat().st_mode & 0o777 == expected_mode
+
+
+# The child runs its lines after the parent has closed the writer and copied its files to "copy".
+CLOSE_IN_PARENT = """
+import glob, shutil
+read_end, write_end = os.pipe()
+if os.fork():
+    writer.close()
+    os.mkdir("copy")
+    for path in glob.glob("feed*"):
+        shutil.copy(path, "copy")
+    os.write(write_end, b"x")
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+os.read(read_end, 1)
+"""
+
+
+@pytest.mark.parametrize("option", ["max_file_size=168", "max_file_age_ns=200_000_000"])
+def test_child_restores_the_continuation_mark(tmp_path: Path, option: str) -> None:
+    start = f"writer = curlew.StampWriter('feed', {option}); append_event(1)"
+    run_script(tmp_path, start + CLOSE_IN_PARENT + "time.sleep(0.2); append_event(2)")
+    path = (tmp_path / "feed.00000000").replace(tmp_path / "copy/feed.00000000")
+    assert "the writer was still running" in run_program("curlewctl", "merge", path).stderr
+
+
+def test_merge_refuses_a_copy_from_before_a_child_continued(tmp_path: Path) -> None:
+    start = "writer = curlew.StampWriter('feed'); append_event(1)"
+    run_script(tmp_path, start + CLOSE_IN_PARENT + "append_event(2)")
+    result = run_program("curlewctl", "merge", "copy/feed", "feed", cwd=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "copy/feed: the file is a copy of the input feed" in result.stderr
+
+
+def test_child_gets_an_error_if_the_resumed_file_is_deleted(tmp_path: Path) -> None:
+    script = """
+append_event(2)
+os.unlink("feed")
+try:
+    writer.close()
+except OSError as error:
+    sys.exit(error.errno != errno.EBUSY)
+sys.exit("close() succeeded")
+"""
+    run_script(tmp_path, "writer = curlew.StampWriter('feed')" + CLOSE_IN_PARENT + script)
+
+
+def test_idle_child_does_not_finish_a_file_that_lacks_events(tmp_path: Path) -> None:
+    script = """
+import select
+parent_descriptor = os.pidfd_open(os.getpid())
+if os.fork():
+    append_event(2)
+    os._exit(0)
+select.select([parent_descriptor], [], [])
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert not merge_event_ids(tmp_path / "stamps")[1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-close-changes-rotated-file.md"
+)
+def test_close_does_not_change_a_rotated_file(tmp_path: Path) -> None:
+    script = """
+import pathlib
+writer = curlew.StampWriter("feed", max_file_size=168)
+append_event(1)
+writer.flush()
+contents = pathlib.Path("feed.00000000").read_bytes()
+writer.close()
+assert pathlib.Path("feed.00000000").read_bytes() == contents
+"""
+    run_script(tmp_path, script)
