@@ -34,7 +34,8 @@ class ProcessLock:
     """Provides one reentrant lock in each process."""
 
     def __init__(self) -> None:
-        weakref.finalize(self, process_locks.pop, id(self), None).atexit = False
+        key = id(self)
+        weakref.finalize(self, lambda: process_locks.pop(key, None)).atexit = False
 
     def get_lock(self) -> "threading.RLock":
         return process_locks.get(id(self)) or process_locks.setdefault(id(self), threading.RLock())

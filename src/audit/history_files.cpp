@@ -134,10 +134,10 @@ std::optional<std::uint64_t> HistoryWriter::find_external_change() const {
   }
   const auto files = list_history_files(directory_).value_or(std::vector<HistoryFile>());
   const auto file = std::ranges::find(files, file_number_, &HistoryFile::number);
-  const std::uint64_t size = file == files.end() ? 0 : file->size;
   const std::uint64_t newest_number =
       std::max(file_number_, files.empty() ? 0 : files.back().number);
-  return size < file_size_ || size > attempted_file_size_ || newest_number > file_number_
+  return file == files.end() || file->size < file_size_ || file->size > attempted_file_size_ ||
+                 newest_number > file_number_
              ? std::optional{newest_number}
              : std::nullopt;
 }
@@ -157,9 +157,6 @@ Result<> HistoryWriter::write_blocks() {
     file_path_.clear();
     file_size_ = 0;
     return tl::unexpected(file.error());
-  }
-  if (!is_path_durable_) {
-    CURLEW_RETURN_IF_ERROR(write_last_file_number(directory_, file_number_));
   }
   // A retry overwrites the failed attempt. Appending would grow the files at each retry, until the
   // rotation had replaced the whole history with copies.
@@ -211,6 +208,7 @@ Result<> HistoryWriter::select_file() {
       return make_failure("cannot delete {}: {}", file->path.string(), error.message());
     }
   }
+  CURLEW_RETURN_IF_ERROR(write_last_file_number(directory_, files.back().number));
   file_number_ = files.back().number;
   file_path_ = files.back().path;
   file_size_ = attempted_file_size_ = files.back().size;

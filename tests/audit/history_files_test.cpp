@@ -218,6 +218,26 @@ TEST_F(HistoryFilesTest, DoesNotReuseTheNameOfAnArchivedFile) {
   EXPECT_TRUE(std::filesystem::exists(history_directory / "0000000005.history"));
 }
 
+TEST_F(HistoryFilesTest, DoesNotReuseTheNameOfAnArchivedEmptyFile) {
+  HistoryWriter writer(history_directory, kDefaultHistorySize);
+  ASSERT_TRUE(writer.append_blocks({}));
+  ASSERT_TRUE(std::filesystem::remove(history_directory / "0000000001.history"));
+  ASSERT_TRUE(writer.append_blocks(encode_block(1)));
+  EXPECT_FALSE(std::filesystem::exists(history_directory / "0000000001.history"));
+  EXPECT_THAT(read_run_ids(), ElementsAre(1));
+}
+
+TEST_F(HistoryFilesTest, CreatesNoFileBeforeItsNumberIsRecorded) {
+  const auto number_path = history_directory.parent_path() / kHistoryNumberFileName;
+  std::filesystem::create_directory(number_path);
+  HistoryWriter writer(history_directory, kDefaultHistorySize);
+  EXPECT_FALSE(writer.append_blocks(encode_block(1)));
+  EXPECT_TRUE(std::filesystem::is_empty(history_directory));
+  std::filesystem::remove(number_path);
+  ASSERT_TRUE(writer.append_blocks(encode_block(2)));
+  EXPECT_THAT(read_run_ids(), ElementsAre(1, 2));
+}
+
 TEST_F(HistoryFilesTest, DoesNotOverwriteABackupThatIsRestoredWhileItRuns) {
   HistoryWriter writer(history_directory, kDefaultHistorySize);
   ASSERT_TRUE(writer.append_blocks(encode_block(10)));
