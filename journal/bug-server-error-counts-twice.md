@@ -7,7 +7,11 @@
 - **Fix.** A path's delays measure the movement of its server's clock. The part of the proof that lies beyond the path's own limit on that
   clock therefore already covers the server's error, and is subtracted from the allowance. A limit never becomes tighter than its proof.
 - **Cost.** One more number for each end of a saved path.
-- **Test.** The three `CarriedServerErrorTest` cases in `tests/bound/carried_target_test.cpp`.
+- **Test.** The `CarriedServerErrorTest` cases in `tests/bound/carried_target_test.cpp`.
 
 A proof of 25 us leaves 20 us for noise, the step and the margin. In replays of the first minute of a detour, the share of bounds within 50 us is 100% with
 1 us of jitter, 94 to 100% with 3 us, and 20 to 60% with 8 us. It is lowest within a minute of a start, when the first slope is not yet confirmed.
+
+**That case stays open,** with the expected failure `DetourInTheFirstMinuteKeepsTheTarget`. On the real daemon and a busy machine, a detour 180 s after the start now
+keeps 50 us throughout, but one at 50 s does so for 21 to 90% of its first minute in four runs. The step itself costs about 8 us there, because a queue that follows the oscillator could hide
+that much. The host then serves a wider bound, and no wrong one. The remaining terms are margins, and were left alone.

@@ -168,6 +168,17 @@ TEST(CarriedServerErrorTest, ErrorThatTheProofIncludesCountsOnce) {
   EXPECT_LE(wide_count, 3);
 }
 
+TEST(CarriedServerErrorTest, DetourInTheFirstMinuteKeepsTheTarget) {
+  BoundDriver driver;
+  driver.set_on_all_paths(&ScriptedPath::min_delays, {.forward = 145us, .reverse = 145us});
+  driver.set_on_all_paths(&ScriptedPath::queue_mean, 8us);
+  driver.run_for(50s);
+  driver.add_delay_to_all_paths(3ms, 0ms);
+  int wide_count = 0;
+  driver.run_for(60s, [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; });
+  EXPECT_KNOWN_FAILURE(wide_count <= 30, "journal/bug-server-error-counts-twice.md");
+}
+
 TEST(CarriedServerErrorTest, LargeConstantRootDistanceKeepsTheAnswer) {
   BoundDriver driver;
   driver.set_on_all_paths(&ScriptedPath::root_distance, 400us);
