@@ -10,8 +10,10 @@ copy from before a child continued the file.
 **Fix:** The fingerprint has no count, and the error names the shorter file as the copy. The identifiers of pipes are
 compared once they are read.
 
-**Cost:** Such a pipe gives exit code 2 only after the output has its events. If it also lacks its end record, nothing
-distinguishes it from another writer's file, and it is not reported.
+**Cost:** Such a pipe gives exit code 2 only after the output has its events.
+
+**Open:** If it also lacks its end record, the merge reports it as truncated (exit code 2), but not as a copy.
+`test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events` is the expected failure.
 
 **Test:** `test_reports_a_copy_that_starts_with_unsynchronized_events` in `test_merge_pipes.py`, and
 `test_merge_refuses_a_copy_from_before_a_child_continued` in `test_stamp_writer_interference.py`.

@@ -50,3 +50,20 @@ for event_id in range(205):
     warnings = [line for line in result.stderr.splitlines() if line.startswith("warning")]
     assert (result.returncode, len(warnings)) == (0, 1 if expected_warning else 0)
     assert all(expected_warning in warning for warning in warnings)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-merge-misses-piped-and-continued-copies.md",
+)
+def test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events(tmp_path: Path) -> None:
+    script = """
+writer = curlew.StampWriter("feed")
+for event_id in range(50):
+    writer.append_stamp(None, event_id)
+append_event(50)
+"""
+    run_script(tmp_path, script)
+    (tmp_path / "copy").write_bytes((tmp_path / "feed").read_bytes()[:-24])
+    assert "copy of the input" in merge_pipes(tmp_path / "feed", tmp_path / "copy").stderr
