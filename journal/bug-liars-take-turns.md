@@ -3,21 +3,22 @@
 - **Found by** the model tester of the cluster record.
 - **Showed as** proved answers up to 171 us outside their bound, with two pairs of servers 360 us ahead in turns of under a second.
 - **Cause.** The vote counts limits of different ages, so three lies that never coincided could still be counted together.
-- **Fix.** A server whose timestamps shift on a steady path, or contradict each other, votes with the hull of its limits from both sides of the shift, for 3 minutes. A lie that starts that way counts only when the limits of every earlier lie have expired. The current limits still decide on contradictions.
-- **Cost.** An honest route that swaps its asymmetry at the same round trip narrows no bound for 3 minutes. A liar that returns needs 3 minutes to regain one side of its vote: on `storm` with 24 hosts, the share of bounds within 50 us falls from 12.3% to 11.1%. A second vote runs while any server has shifted.
+- **Fix.** A server whose timestamps shift on a steady path, or contradict each other, votes with its limits widened by the size of the shift, for 3 minutes. A lie that starts that way counts only when the limits of every earlier lie have expired. The current limits still decide on contradictions.
+- **Cost.** An honest route that swaps its asymmetry at the same round trip widens the bound by that swap for 3 minutes. A liar that returns needs 3 minutes to regain one side of its vote: on `storm` with 24 hosts, the share of bounds within 50 us falls from 12.3% to 11.1%. A second vote runs while any server has shifted.
 - **Test.** `LiesThatStartWithAStepNeverOutvoteTrueTime` in `tests/bound/alternating_liar_test.cpp`; 41 of its 60 seeds fail without the fix.
 
 ## What failed
 
 | Attempt | Result |
 | --- | --- |
-| Only the hull votes | It hid an oscillator outside its limits, which shifts every server: no contradiction, and the audit passed the wrong answers. |
-| The hull for every retraction | On paths that are seldom free of queues, the lowest round trip includes waiting, and ordinary exchanges look like shifts. 14 of 2,000 swarm scenarios were wider than their honest bound. |
-| The hull only once more than f servers have shifted (not built) | Two liars could then widen a bound by shifting beside one honest server, which breaks promise 2. |
+| The hull of the old and the new limits, in place of a constant margin | The old limits age as in holdover. The model tester of the fixes swapped 100 us between the directions of every honest path, and the host was unsynchronized from 65 s to 180 s later. `HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfTheSwap` covers it. |
+| Only the widened limits vote | It hid an oscillator outside its limits, which shifts every server: no contradiction, and the audit passed the wrong answers. |
+| A margin for every retraction | On paths that are seldom free of queues, the lowest round trip includes waiting, and ordinary exchanges look like shifts. 14 of 2,000 swarm scenarios were wider than their honest bound. |
+| A margin only once more than f servers have shifted (not built) | Two liars could then widen a bound by shifting beside one honest server, which breaks promise 2. |
 | A vote within each round of simultaneous polls (not built) | It gives up the minimum of each server's delays, and a lie can still end between two replies. |
 
-The scorer's honest bound is that of a host whose liars are silent, so it now also omits a shifted server for 3 minutes. Its test of
-shifts changed with it.
+The scorer's honest bound is that of a host whose liars are silent, so it now also adds a server's shifts for 3 minutes. A first version
+omitted such a server, and the tester showed that this hid the outage above.
 
 ## Open
 

@@ -3,15 +3,15 @@
 - **Found by** the independent check, and reproduced by the model tester of clients.
 - **Showed as** answers up to 176 us backward with honest servers: when both directories were deleted under a paused daemon and a second one started, and when a directory that a container had mounted was renamed between two daemons.
 - **Cause.** Both locks were lost with the directories. A reader notices only that its own path has lost the page.
-- **Fix.** The path itself is locked, by a POSIX lock on the root of its mount. The lock file records its path, and a daemon without a page refuses to start while a renamed directory beside its own still answers.
+- **Fix.** The path itself is locked, by a POSIX lock on the root of its mount. The lock file records its path, and a daemon refuses to start while a renamed directory beside its own still answers.
 - **Cost.** After such a rename there is no new daemon until the old page is deleted or its holdover ends, which takes up to 141 s.
 - **Test.** `tests/system/test_directory_faults.py`: `test_paused_daemon_keeps_the_paths_of_its_deleted_directories` and `test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts`.
 
 ## Open
 
-A directory that is moved to another parent, or whose parent is renamed, is not found.
+A directory that is moved to another parent, whose parent is renamed, or that a daemon of 0.4.0 or earlier locked last, is not found.
 `test_page_moved_to_another_parent_stops_before_a_new_one_starts` is the expected failure. The lock on the path also does not
-reach a daemon in another PID namespace.
+reach a daemon in another PID namespace, or one whose runtime directory is a mount of its own, as under systemd.
 
 | Option | Why not |
 | --- | --- |
@@ -19,3 +19,4 @@ reach a daemon in another PID namespace.
 | Readers compare the directory's `ctime` and `mtime` | `chmod` and relabelling look like a rename and would end holdover. A renamed parent changes neither. |
 | Search the whole mount for the old directory | No limit on the time that it takes. |
 | Wait whenever the calibration is of this boot and the page is missing | Every restart of a container would lose 141 s. |
+| `openat2` with `RESOLVE_NO_XDEV` for the search | The first version used it. `RestrictSUIDSGID` in the unit refuses the call. |

@@ -19,8 +19,8 @@ constexpr Duration kPublicationDelay = 1500ms;
 constexpr Duration kMaxSampleAge = 8s;
 /// A host may exclude a server for this long after its last lie.
 constexpr Duration kExclusionTime = 4min;
-/// The same after a shift: the 3 minutes of the fault model, and the next publication.
-constexpr Duration kShiftExclusionTime = 3min + kPublicationDelay;
+/// A host allows for a shift this long: the 3 minutes of the fault model, and the next publication.
+constexpr Duration kShiftDuration = 3min + kPublicationDelay;
 /// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
 constexpr std::size_t kMinSampleCount = 15;
 /// A declared host serves a carried end at a fixed distance of up to 50 us.
@@ -31,15 +31,15 @@ constexpr double kWidthTolerance = 1.1;
 /// Timestamps that shift by more, at the lowest round trip, look like the end of a lie.
 constexpr Duration kMaxShift = 20us;
 
-/// Returns whether `later` has a longer delay than `earlier` in one direction.
-bool has_shifted(const Exchange& earlier, const Exchange& later, Rate rate, Rate rate_error = {}) {
+/// Returns how much longer the forward and the reverse delay of `later` are than those of
+/// `earlier`.
+std::array<Duration, 2> measure_delay_rises(const Exchange& earlier, const Exchange& later,
+                                            Rate rate) {
   const Duration interval = later.counter_send - earlier.counter_send;
   const Duration excess = round_to_duration(to_seconds(interval) * rate.ppb);
-  const Duration forward_rise = later.server_receive - earlier.server_receive - interval + excess;
-  const Duration reverse_rise = later.counter_receive - earlier.counter_receive - excess -
-                                (later.server_transmit - earlier.server_transmit);
-  return std::max(forward_rise, reverse_rise) >
-         kMaxShift + round_to_duration(to_seconds(interval) * rate_error.ppb);
+  return {later.server_receive - earlier.server_receive - interval + excess,
+          later.counter_receive - earlier.counter_receive - excess -
+              (later.server_transmit - earlier.server_transmit)};
 }
 
 }  // namespace
@@ -59,23 +59,39 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
   }
 }
 
-// After a shift, a host does not narrow its bound with this server whether or not any server lies.
-void HonestBound::discard_retracted_samples(Server& server, const Exchange& exchange,
-                                            sim::ScenarioTime time) const {
+// Whether or not any server lies, a host drops the exchanges before a shift, and widens the later
+// ones by its size.
+void HonestBound::handle_shift(Server& server, const Exchange& exchange,
+                               sim::ScenarioTime time) const {
   const Duration width = exchange.get_round_trip() + 2 * exchange.root_distance;
   server.min_width = std::min(server.min_width, width);
   if (width - server.min_width > kMaxShift) {
     return;
   }
-  const auto is_retracted = [&](const std::optional<Sample>& sample) {
-    return sample && has_shifted(sample->exchange, exchange, rate_);
-  };
+  std::array<Duration, 2> rises{};
+  for (std::optional<Sample>* sample : {&server.published, &server.pending}) {
+    const auto sample_rises =
+        *sample ? measure_delay_rises((*sample)->exchange, exchange, rate_) : rises;
+    if (*sample && std::ranges::max(sample_rises) > kMaxShift) {
+      rises = sample_rises;
+      sample->reset();
+    }
+  }
   // A host without an answer has no samples, and may have no rate.
-  const std::optional<Exchange> previous = std::exchange(server.last_unqueued_exchange, exchange);
-  if (is_retracted(server.published) || is_retracted(server.pending) ||
-      (previous && has_shifted(*previous, exchange, {}, OscillatorEnvelope{}.max_nominal_error))) {
-    server.published = server.pending = std::nullopt;
-    server.shift_time = time;
+  Shifts& shifts = server.shifts;
+  if (const std::optional<Exchange> previous = std::exchange(shifts.last_exchange, exchange)) {
+    const auto raw_rises = measure_delay_rises(*previous, exchange, rate_);
+    const Duration max_drift =
+        round_to_duration(to_seconds(exchange.counter_send - previous->counter_send) *
+                          OscillatorEnvelope{}.max_nominal_error.ppb);
+    if (std::ranges::max(raw_rises) > std::max(std::ranges::max(rises), kMaxShift + max_drift)) {
+      rises = raw_rises;
+    }
+  }
+  if (const auto* const rise = std::ranges::max_element(rises); *rise > kMaxShift) {
+    shifts.totals = shifts.get_totals(time);
+    shifts.totals.at(rise - rises.begin()) += *rise;
+    shifts.expiry = time + kShiftDuration;
   }
 }
 
@@ -85,7 +101,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
     return;
   }
   Server& server = servers_[*vote_index];
-  discard_retracted_samples(server, exchange, time);
+  handle_shift(server, exchange, time);
   if (!rate_bound_ppb_ ||
       (server.pending && time - server.pending->delivery_time < kPublicationDelay)) {
     return;
@@ -107,8 +123,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
 
 void HonestBound::discard_exchanges() {
   for (Server& server : servers_) {
-    server = {.last_unqueued_exchange = server.last_unqueued_exchange,
-              .shift_time = server.shift_time};
+    server = {.shifts = server.shifts};
   }
   rate_bound_ppb_.reset();
 }
@@ -126,8 +141,7 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
   std::size_t count = 0;
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     const std::optional<Sample>& sample = servers_[index].published;
-    if (!sample || servers_[index].shift_time > probe.scenario_time - kShiftExclusionTime ||
-        counter - sample->exchange.counter_send > kMaxSampleAge ||
+    if (!sample || counter - sample->exchange.counter_send > kMaxSampleAge ||
         liars_.find_last_lie_end(index, probe.scenario_time) >
             probe.scenario_time - kExclusionTime) {
       continue;
@@ -145,10 +159,12 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
     const auto measure_elapsed = [&](CounterTime start) {
       return round_to_duration(to_nanoseconds(counter - start) / (1 + answer.rate.ppb * 1e-9));
     };
+    const auto [forward_shift, reverse_shift] =
+        servers_[index].shifts.get_totals(probe.scenario_time);
     earliest_times[count] = exchange.server_transmit + exchange.min_delays.reverse +
-                            measure_elapsed(exchange.counter_receive) - margin;
+                            measure_elapsed(exchange.counter_receive) - margin - forward_shift;
     latest_times[count++] = exchange.server_receive - exchange.min_delays.forward +
-                            measure_elapsed(exchange.counter_send) + margin;
+                            measure_elapsed(exchange.counter_send) + margin + reverse_shift;
   }
   if (count + liar_limit_ < servers_.size()) {
     return std::nullopt;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <vector>
@@ -41,18 +42,27 @@ class HonestBound {
     bool is_route_compensated;
   };
 
+  struct Shifts {
+    std::optional<Exchange> last_exchange;
+    /// Toward a longer forward and a longer reverse delay.
+    std::array<Duration, 2> totals{};
+    sim::ScenarioTime expiry{};
+
+    [[nodiscard]] std::array<Duration, 2> get_totals(sim::ScenarioTime time) const {
+      return time < expiry ? totals : std::array<Duration, 2>{};
+    }
+  };
+
   struct Server {
     /// Old enough that the host has published its effect.
     std::optional<Sample> published;
     std::optional<Sample> pending;
     std::size_t sample_count = 0;
     Duration min_width = Duration::max();
-    std::optional<Exchange> last_unqueued_exchange;
-    std::optional<sim::ScenarioTime> shift_time;
+    Shifts shifts;
   };
 
-  void discard_retracted_samples(Server& server, const Exchange& exchange,
-                                 sim::ScenarioTime time) const;
+  void handle_shift(Server& server, const Exchange& exchange, sim::ScenarioTime time) const;
   void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
 
   /// Earlier exchanges are not needed.

@@ -40,8 +40,10 @@ void BatchSender::enqueue_batch(Batch batch) {
 
 Result<> BatchSender::wait_until_acknowledged(Duration timeout) {
   std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, timeout, [this] {
-    return queue_.empty() || (last_error_ && last_error_->kind == ErrorKind::kBadInput);
+  // The operator may have repaired the store since an earlier attempt.
+  state_changed_.wait_for(lock, timeout, [this, earlier_attempt_count = attempt_count_] {
+    return queue_.empty() || (last_error_ && last_error_->kind == ErrorKind::kBadInput &&
+                              last_error_attempt_ > earlier_attempt_count);
   });
   return get_outcome();
 }
@@ -71,6 +73,7 @@ void BatchSender::send_batches(const std::stop_token& stop_token) {
   while (state_changed_.wait(lock, stop_token, [this] { return !queue_.empty(); }) &&
          !stop_token.stop_requested()) {
     const Batch& batch = queue_.front();  // std::deque::push_back() keeps references valid.
+    ++attempt_count_;
     lock.unlock();
     const Result<> outcome = send_batch(batch, store, stop_token);
     if (!outcome && stop_token.stop_requested()) {
@@ -90,6 +93,7 @@ void BatchSender::send_batches(const std::stop_token& stop_token) {
       last_error_.reset();
     } else {
       last_error_ = outcome.error();
+      last_error_attempt_ = attempt_count_;
     }
     state_changed_.notify_all();
     state_changed_.wait_for(lock, stop_token, retry_delay, [] { return false; });

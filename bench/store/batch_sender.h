@@ -49,6 +49,8 @@ class BatchSender {
   std::mutex mutex_;
   std::condition_variable_any state_changed_;
   std::deque<Batch> queue_;
+  std::uint64_t attempt_count_ = 0;
+  std::uint64_t last_error_attempt_ = 0;
   std::optional<Error> last_error_;
   std::atomic<std::uint32_t> acknowledged_count_ = 0;
   std::jthread thread_;  // Last, so that it ends before the other members.

@@ -76,8 +76,14 @@ bool is_safe_successor(const Attachment& current, const Attachment& successor) {
     end_counter -=
         std::min(get_check_interval_ticks(old_page), end_counter - last_segment.start_counter);
   }
-  return reading.has_time() &&
-         reading.time_ns >= find_successor_start(last_segment, end_counter).min_time_ns;
+  // A page without an answer still keeps the order with the time that it has recorded.
+  const ClockPage& new_page = successor.get_page();
+  const std::int64_t time_ns =
+      reading.has_time()
+          ? reading.time_ns
+          : SharedMemory::load(
+                new_page.get_segment(SharedMemory::load(new_page.head) / 2).start_time_ns);
+  return time_ns >= find_successor_start(last_segment, end_counter).min_time_ns;
 }
 
 }  // namespace

@@ -27,7 +27,15 @@ WriterLock find_writer_lock(int descriptor) {
       ::fcntl(descriptor, F_OFD_GETLK, &lock) != 0 || lock.l_type == F_RDLCK) {
     return WriterLock::kUnknown;
   }
-  return lock.l_type == F_WRLCK ? WriterLock::kHeld : WriterLock::kAbsent;
+  if (lock.l_type == F_WRLCK) {
+    return WriterLock::kHeld;
+  }
+  // A stacked file system, such as overlayfs, shares a file's pages but not its locks.
+  constexpr auto kPlainTypes = std::to_array<std::uint32_t>(
+      {BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, RAMFS_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC});
+  return std::ranges::count(kPlainTypes, static_cast<std::uint32_t>(file_system.f_type)) != 0
+             ? WriterLock::kAbsent
+             : WriterLock::kUnknown;
 }
 
 }  // namespace

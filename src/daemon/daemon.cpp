@@ -331,6 +331,7 @@ Result<> Daemon::check_runtime_files() {
     return {};
   }
   next_file_check_time_ = steady_clock::now() + kFileCheckInterval;
+  storage_.retry_load();
   errno = 0;
   const Result<> result = restore_runtime_files();
   // ENOENT means that the directory was deleted again meanwhile.

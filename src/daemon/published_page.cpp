@@ -71,8 +71,10 @@ Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
 }
 
 /// A container that has mounted a runtime directory keeps reading it after a rename.
-Result<> check_renamed_pages(const std::filesystem::path& runtime_directory) {
-  for (const std::filesystem::path& directory : find_renamed_directories(runtime_directory)) {
+Result<> check_renamed_pages(const DaemonConfig& config) {
+  const std::filesystem::path& runtime_directory = config.runtime_directory;
+  for (const std::filesystem::path& directory :
+       find_renamed_directories(runtime_directory, config.state_directory)) {
     if (Clock(directory).read().has_time()) {
       return make_failure(
           "{} was renamed to {}, whose page still answers, so a new page could go backward; "
@@ -139,9 +141,8 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   }
   const std::filesystem::path path = config.runtime_directory / kClockPageFileName;
   // libcurlew cannot read an external counter.
-  if (std::error_code error;
-      kind != CounterKind::kExternal && !std::filesystem::exists(path, error)) {
-    CURLEW_RETURN_IF_ERROR(check_renamed_pages(config.runtime_directory));
+  if (kind != CounterKind::kExternal) {
+    CURLEW_RETURN_IF_ERROR(check_renamed_pages(config));
   }
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, open_owned_file(path, kPublicFileMode));
   CURLEW_ASSIGN_OR_RETURN(MappedFile mapping,

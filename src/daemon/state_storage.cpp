@@ -12,40 +12,60 @@ StateStorage::StateStorage(std::filesystem::path directory, std::unique_ptr<File
       lock_(lock),
       completions_(completions),
       file_system_(std::move(file_system)),
-      store_(*file_system_) {}
+      store_(*file_system_) {
+  // Any earlier task could stall before the worker has seen that a calibration exists.
+  if (!start_load()) {
+    std::ignore = prepare_directory();
+  }
+}
 
-LoadedCalibrations StateStorage::load_calibrations(SteadyTime deadline,
-                                                   LateLoadHandler handle_late_load) {
-  const auto load = [this] {
+Result<> StateStorage::start_load() {
+  return worker_.post_task([this] {
     if (const Result<> result = prepare_directory(); !result) {
       loaded_.errors = {result.error().message};
     }
-  };
-  if (!worker_.post_task(load)) {
-    load();
+  });
+}
+
+LoadedCalibrations StateStorage::load_calibrations(SteadyTime deadline,
+                                                   LateLoadHandler handle_late_load) {
+  // The load has ended also if a later task is stalled.
+  const bool is_idle = worker_.wait_until_idle(deadline);
+  if (has_loaded_) {
+    return std::exchange(loaded_, {});
   }
-  if (!worker_.wait_until_idle(deadline)) {
-    handle_late_load_ = std::move(handle_late_load);
-    return {.errors = {fmt::format("reading the state directory exceeded the timeout of {}",
-                                   format_duration(kLoadTimeout))},
-            .has_unread_calibration = has_calibration_file_};
+  handle_late_load_ = std::move(handle_late_load);
+  return {.errors = is_idle ? loaded_.errors
+                            : std::vector{fmt::format(
+                                  "reading the state directory exceeded the timeout of {}",
+                                  format_duration(kLoadTimeout))},
+          .has_unread_calibration = has_calibration_file_};
+}
+
+void StateStorage::retry_load() {
+  if (!has_loaded_ && worker_.is_idle()) {
+    std::ignore = start_load();
   }
-  if (!has_loaded_) {
-    handle_late_load_ = std::move(handle_late_load);
-  }
-  return std::exchange(loaded_, {});
 }
 
 Result<> StateStorage::prepare_directory() {
   CURLEW_RETURN_IF_ERROR(lock_.acquire_lock());
-  if (!std::exchange(has_loaded_, true)) {
-    has_calibration_file_ = std::ranges::any_of(kCalibrationFileNames, [this](const char* name) {
-      std::error_code error;
-      return std::filesystem::exists(directory_ / name, error) || error;
-    });
-    loaded_ = store_.load_calibrations();
-    completions_.post_completion([this] { finish_late_load(); });
+  if (has_loaded_) {
+    return {};
   }
+  // It never becomes false again, because the host may be waiting for this load.
+  if (std::ranges::any_of(kCalibrationFileNames, [this](const char* name) {
+        std::error_code error;
+        return std::filesystem::exists(directory_ / name, error) || error;
+      })) {
+    has_calibration_file_ = true;
+  }
+  loaded_ = store_.load_calibrations();
+  if (loaded_.generations.empty() && is_disk_fault(loaded_.read_error_number)) {
+    return make_failure("{}", loaded_.errors.front());
+  }
+  has_loaded_ = true;
+  completions_.post_completion([this] { finish_late_load(); });
   return {};
 }
 
@@ -64,7 +84,7 @@ void StateStorage::start_save(ByteView encoded_calibration,
   const bool precedes_load = handle_late_load_ != nullptr;
   const Result<> posted = worker_.post_task([=, this] {
     const Result<> prepared = prepare_directory();
-    if (!precedes_load || !has_calibration_file_) {
+    if (!prepared || !precedes_load || !has_calibration_file_) {
       post_result(prepared ? store_.save_calibration(encoded_calibration) : prepared);
     }
   });

@@ -22,15 +22,19 @@ class StateStorage {
   using Write = std::function<Result<>()>;
 
   /// `file_system` and `lock` are those of `directory`. From now on, only the worker uses `lock`.
+  /// Starts the load.
   StateStorage(std::filesystem::path directory, std::unique_ptr<FileSystem> file_system,
                DirectoryLock& lock, CompletionQueue& completions);
 
-  /// Blocks until `deadline` at most. If the load has not ended then, or the directory cannot be
-  /// locked, returns an error and no generation, and no save precedes the load. If that load finds
+  /// Blocks until `deadline` at most. If the load has not ended then, or has met a disk
+  /// fault, returns an error and no generation, and no save precedes the load. If that load finds
   /// a file, the pending save is cancelled without a result, and a completion calls
   /// `handle_late_load`.
   [[nodiscard]] LoadedCalibrations load_calibrations(SteadyTime deadline,
                                                      LateLoadHandler handle_late_load);
+
+  /// Repeats a load that failed.
+  void retry_load();
 
   /// `encoded_calibration` must stay valid until a completion calls `handle_result`.
   void start_save(ByteView encoded_calibration,
@@ -42,6 +46,7 @@ class StateStorage {
   [[nodiscard]] Worker& get_worker() { return worker_; }
 
  private:
+  [[nodiscard]] Result<> start_load();
   /// Runs on the worker. Locks the directory, and loads it unless that has been done.
   [[nodiscard]] Result<> prepare_directory();
   void finish_late_load();
@@ -53,7 +58,7 @@ class StateStorage {
   CalibrationStore store_;
   /// Belongs to the worker until the load ends.
   LoadedCalibrations loaded_;
-  bool has_loaded_ = false;
+  std::atomic<bool> has_loaded_ = false;
   std::atomic<bool> has_calibration_file_ = false;
   /// Set while the host runs without the result of the load.
   LateLoadHandler handle_late_load_;

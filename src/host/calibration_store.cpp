@@ -1,5 +1,6 @@
 #include "host/calibration_store.h"
 
+#include <cerrno>
 #include <utility>
 
 namespace curlew {
@@ -12,7 +13,9 @@ constexpr const char* kTemporaryName = "calibration.new";
 /// Returns whether `name` holds an intact calibration.
 bool load_generation(FileSystem& file_system, const char* name, LoadedCalibrations& loaded) {
   const Result<std::optional<Bytes>> bytes = file_system.read_file(name, kMaxCalibrationSize);
-  if (bytes && !*bytes) {
+  if (!bytes) {
+    loaded.read_error_number = errno;
+  } else if (!*bytes) {
     return false;
   }
   Result<Calibration> calibration =

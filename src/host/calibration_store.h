@@ -17,6 +17,8 @@ struct LoadedCalibrations {
   std::vector<Calibration> generations;
   /// "FILE: cause" for each file that exists but is unreadable or corrupt.
   std::vector<std::string> errors;
+  /// The `errno` of the last read that failed, or 0.
+  int read_error_number = 0;
   /// Whether a file exists whose read has not ended. Another host must replace this one after it.
   bool has_unread_calibration = false;
 };

@@ -16,7 +16,7 @@ constexpr Duration kMaxUnverifiedDowntime = std::chrono::days{90};
 constexpr std::int64_t kMaxDriftDivisor = 2000;
 /// The most by which two right answers for one instant differ.
 constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
-/// A page without a daemon stops answering long before it is this far above the saved ceiling.
+/// A page without a daemon stops answering within this time.
 constexpr Duration kMaxUnattendedHoldover = std::chrono::minutes{10};
 
 /// Saturates, so that no sequence of events overflows an anchor.
@@ -35,10 +35,9 @@ UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) {
 void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
   ceiling_ = saved_ceiling_ = calibration.ceiling;
-  // Before release 0.5.0, the saved anchor could be an allowance, which is above the ceiling.
+  // Up to version 3, the saved anchor could be an allowance.
   const std::optional<TimeAnchor> last_answer =
-      calibration.anchor && calibration.anchor->time <= ceiling_ ? calibration.anchor
-                                                                 : std::nullopt;
+      calibration.format_version > 3 ? calibration.anchor : std::nullopt;
   if (plan.is_same_counter_run) {
     anchor_ = last_answer;
   }
@@ -51,9 +50,11 @@ void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, Counte
     inherited_ceiling_ = calibration.inherited_ceiling;
   } else if (anchor_) {
     // The counter shows how far the lost page can have run, which spares the wait for the ceiling.
-    inherited_ceiling_ =
-        std::min(advance_time(extrapolate_with_drift(*anchor_, now), kMaxAnswerDifference),
-                 advance_time(ceiling_, kMaxUnattendedHoldover));
+    // The drift of a long downtime would make honest servers wait, so it counts only at first.
+    const Duration elapsed = now - anchor_->counter;
+    const Duration drift =
+        std::min(elapsed, 2 * kMaxUnattendedHoldover - elapsed) / kMaxDriftDivisor;
+    inherited_ceiling_ = advance_time(anchor_->time, elapsed + drift + kMaxAnswerDifference);
   } else {
     inherited_ceiling_ = ceiling_;
   }

@@ -29,6 +29,12 @@ class PagePublisher {
 
   [[nodiscard]] const Segment& get_segment() const { return page_writer_.get_newest_segment(); }
 
+  /// Whether no estimate has passed the guards on this counter.
+  [[nodiscard]] bool is_page_new() const {
+    return page_writer_.find_newest_segment(
+               [this](const Segment& segment) { return &segment != &get_segment(); }) == nullptr;
+  }
+
   /// As PageWriter::find_newest_segment().
   [[nodiscard]] const Segment* find_newest_segment(const auto& predicate) const {
     return page_writer_.find_newest_segment(predicate);

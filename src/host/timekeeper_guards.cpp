@@ -19,7 +19,7 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
   });
   if (last_answer != nullptr && answers_at_start(*last_answer)) {
     record_segment(*last_answer);
-  } else if (plan.has_unread_calibration) {
+  } else if (plan.has_unread_calibration && publisher_.is_page_new()) {
     is_ceiling_unread_ = true;
     jump_guard_.refuse_all_times();
   }

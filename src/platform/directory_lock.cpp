@@ -1,10 +1,8 @@
 #include "platform/directory_lock.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -164,20 +162,20 @@ bool is_disk_fault(int error_number) {
 }
 
 std::vector<std::filesystem::path> find_renamed_directories(
-    const std::filesystem::path& runtime_directory) {
+    const std::filesystem::path& runtime_directory, const std::filesystem::path& state_directory) {
   std::error_code error;
-  const std::filesystem::path parent_path =
-      std::filesystem::canonical(runtime_directory, error).parent_path();
-  const FileDescriptor parent = open_file(parent_path, O_PATH).value_or(FileDescriptor());
+  const std::filesystem::path path = std::filesystem::canonical(runtime_directory, error);
   std::vector<std::filesystem::path> directories;
-  for (std::filesystem::directory_iterator entry(parent_path, error);
+  for (std::filesystem::directory_iterator entry(path.parent_path(), error);
        entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     // A rename stays within one mount, and another mount may be stalled.
-    const open_how options{.flags = O_RDONLY | O_NONBLOCK | O_CLOEXEC,
-                           .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
-    const std::filesystem::path name = entry->path().filename() / kLockFileName;
-    const FileDescriptor file(static_cast<int>(
-        ::syscall(SYS_openat2, parent.get(), name.c_str(), &options, sizeof options)));
+    if (std::error_code type_error; entry->path() == path || entry->path() == state_directory ||
+                                    entry->is_symlink(type_error) || is_mount_root(entry->path())) {
+      continue;
+    }
+    const std::filesystem::path name = entry->path() / kLockFileName;
+    const FileDescriptor file =
+        open_file(name, O_RDONLY | O_NONBLOCK | O_NOFOLLOW).value_or(FileDescriptor());
     if (struct stat attributes{}; ::fstat(file.get(), &attributes) == 0 &&
                                   attributes.st_uid == ::geteuid() && S_ISREG(attributes.st_mode) &&
                                   read_prefix(file, PATH_MAX, name) ==

@@ -56,9 +56,9 @@ class DirectoryLock {
 [[nodiscard]] bool is_disk_fault(int error_number);
 
 /// Returns the directories beside `runtime_directory` that had its name when a daemon last locked
-/// them.
+/// them. Does not touch `state_directory`, which may be stalled.
 [[nodiscard]] std::vector<std::filesystem::path> find_renamed_directories(
-    const std::filesystem::path& runtime_directory);
+    const std::filesystem::path& runtime_directory, const std::filesystem::path& state_directory);
 
 /// Opens `path` for reading and writing, keeps its inode or creates it, and sets its mode. Fails
 /// unless it is a regular file of the calling user.

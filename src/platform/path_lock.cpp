@@ -8,15 +8,14 @@
 #include <string>
 
 namespace curlew {
-namespace {
 
 bool is_mount_root(const std::filesystem::path& path) {
   struct statx attributes {};
-  return !path.has_relative_path() || ::statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) != 0 ||
+  return !path.has_relative_path() ||
+         ::statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, 0, &attributes) !=
+             0 ||
          (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
-
-}  // namespace
 
 PathLock::PathLock(const std::filesystem::path& directory, std::string_view purpose) {
   std::error_code error;

@@ -9,6 +9,9 @@
 
 namespace curlew {
 
+/// Also true for a path that cannot be examined. Asks no file server.
+[[nodiscard]] bool is_mount_root(const std::filesystem::path& path);
+
 /// Marks a path as in use, whatever happens to the directory that it names.
 ///
 /// The mark is a POSIX read lock on one byte of the mount's root, which cannot be deleted or

@@ -58,6 +58,35 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AlternatingLiarTest, testing::Range(0, 60));
 
+TEST_F(AlternatingLiarTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfTheSwap) {
+  for (ScriptedPath& path : paths) {
+    path.forward_delay += 100us;
+  }
+  run_for(2min);
+  for (int swap_count = 0; swap_count < 120; ++swap_count) {
+    for (ScriptedPath& path : paths) {
+      std::swap(path.forward_delay, path.reverse_delay);
+    }
+    ASSERT_EQ(run_for(swap_count == 0 ? 170s : 60s), 0);
+    ASSERT_LT(get_max_error(), 400us) << swap_count;
+  }
+}
+
+TEST_F(AlternatingLiarTest, SwapInsideADetourCostsNothingAfterItsEnd) {
+  const std::vector<ScriptedPath> short_paths = paths;
+  for (ScriptedPath& path : paths) {
+    path.forward_delay += 3ms;
+  }
+  run_for(2min);
+  for (ScriptedPath& path : paths) {
+    std::swap(path.forward_delay, path.reverse_delay);
+  }
+  run_for(1min);
+  paths = short_paths;
+  run_for(5s);
+  EXPECT_LT(get_max_error(), 300us);
+}
+
 /// One server lies at a time: each only while it answers this host.
 TEST_F(AlternatingLiarTest, LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime) {
   checks_coverage = false;

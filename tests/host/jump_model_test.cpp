@@ -4,6 +4,7 @@
 #include <array>
 #include <random>
 
+#include "host/jump_guard.h"
 #include "host/world/host_fixture.h"
 #include "support/known_failure.h"
 
@@ -101,20 +102,47 @@ TEST_F(JumpInvariantTest, LostPageStillOrdersHoldoverPastTheCeiling) {
   expect_limit(ServiceLimit::kBehindServedTime);
 }
 
+TEST_F(JumpInvariantTest, LostPageIsOrderedAfterSavesHaveFailed) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(1h);
+  set_server_errors(6, -30s);
+  restart_without_page();
+  expect_limit(ServiceLimit::kBehindServedTime);
+}
+
 TEST_F(JumpInvariantTest, LostPageCostsMillisecondsWithHonestServers) {
   restart_without_page();
   EXPECT_LT(run_until_answer(), 100ms);
 }
 
-TEST_F(JumpInvariantTest, AllowanceSavedByRelease040IsNotTakenForServedTime) {
+TEST(JumpGuardTest, AllowanceSavedByRelease040IsNotTakenForServedTime) {
+  constexpr UnixTime kServedTime{1'800'000'000s};
+  constexpr CounterTime kNow{100s};
+  for (const Duration allowance : {Duration{25s}, 3 * kMonth}) {
+    const Calibration calibration{.anchor = TimeAnchor{kNow, kServedTime + allowance},
+                                  .ceiling = kServedTime + kCeilingLead,
+                                  .format_version = 3};
+    const ResumePlan plan{.calibration = &calibration,
+                          .is_same_boot = true,
+                          .is_same_oscillator = true,
+                          .is_same_counter_run = true};
+    JumpGuard guard;
+    guard.restore_state(plan, kServedTime, kNow);
+    EXPECT_FALSE(guard.find_ceiling_wait(kServedTime + 1ms));
+    guard.restore_state(plan, {}, kNow);
+    EXPECT_EQ(guard.find_ceiling_wait(kServedTime), kCeilingLead);
+  }
+}
+
+TEST_F(JumpInvariantTest, UnreadCalibrationDoesNotStopAPageThatAnsweredLongAgo) {
+  set_one_way_delay(3ms);
+  run_for(10min);
+  ASSERT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);
   kill_host();
-  Calibration calibration = decode_calibration(disk.get_image().at("calibration")).value();
-  calibration.anchor.value().time += std::chrono::days{90};
-  Bytes bytes;
-  encode_calibration(calibration, bytes);
-  disk.restore_image({{"calibration", bytes}});
-  restart_without_page();
-  EXPECT_LE(run_until_answer(), 30s);
+  set_one_way_delay(100us);
+  is_load_stalled = true;
+  start_host();
+  EXPECT_LT(run_until_answer(), 1s);
 }
 
 TEST_F(JumpInvariantTest, KillAfterAContradictionDoesNotRestoreTheSavedBound) {

@@ -80,9 +80,9 @@ TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
   EXPECT_EQ(compute_width(6, 35s), compute_width(6));
 }
 
-TEST(HonestBoundTest, OmitsAServerForThreeMinutesAfterAShiftAtTheLowestRoundTrip) {
+TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAndAddsItsSizeForThreeMinutes) {
   EXPECT_FALSE(compute_width(6, 0s, 38s));
-  EXPECT_FALSE(compute_width(6, 0s, 38s, 220s));
+  EXPECT_EQ(compute_width(6, 0s, 35s), compute_width(6).value() + 33us);
   EXPECT_EQ(compute_width(6, 0s, 35s, 220s), compute_width(6));
 }
 

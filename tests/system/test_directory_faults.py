@@ -5,6 +5,7 @@ import ctypes
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -88,6 +89,45 @@ def test_unread_calibration_withholds_the_answers_of_a_new_page(tmp_path: Path) 
             host.wait_for_status(loaded_calibration=saved, state="serving")
 
 
+def test_read_error_withholds_answers_until_the_calibration_is_read(host: Host) -> None:
+    saved = save_calibration(host)
+    shutil.rmtree(host.runtime_directory)
+    (host.state_directory / "calibration.old").unlink(missing_ok=True)
+    with start_with_injection(
+        host, host.state_directory / "calibration", "read:error=EIO:when=1..4"
+    ):
+        host.wait_for_status(limit="behind_served_time", state="never_synchronized")
+        host.wait_for_status(loaded_calibration=saved, state="serving")
+
+
+def test_stalled_nts_sessions_do_not_hide_the_calibration(host: Host) -> None:
+    saved = save_calibration(host)
+    path = host.state_directory / "nts-sessions"
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        with host.config_path.open("a") as file:
+            file.write(f"nts = true\nnts_port = {port}\n")
+        daemon = stack.enter_context(start_with_injection(host, path, "openat:delay_enter=120s"))
+        host.wait_for_status(process_id=daemon.pid, loaded_calibration=saved)
+
+
+@requires_mount_namespace
+def test_reader_behind_an_overlay_mount_accepts_the_live_page(host: Host, tmp_path: Path) -> None:
+    for name in ("empty", "overlay"):
+        (tmp_path / name).mkdir()
+    script = """
+        mount -t overlay -o lowerdir=run:empty none overlay || exit 77
+        "$1" --runtime-dir overlay now
+    """
+    with host.start_daemon():
+        host.wait_for_rate()
+        command = ["--mount", "sh", "-c", script, "sh", *build_command("curlewctl")]
+        result = run_program("/usr/bin/unshare", *command, cwd=tmp_path)
+    if result.returncode == 77:
+        pytest.skip("this machine cannot mount overlayfs")
+    assert result.returncode == 0, result.stdout
+
+
 @requires_mount_namespace
 def test_restart_on_a_full_runtime_file_system(host: Host) -> None:
     script = """
@@ -153,6 +193,10 @@ def test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts(
     shutil.copytree(host.runtime_directory, tmp_path / "copy")
     host.runtime_directory.rename(tmp_path / "renamed")
     assert f"renamed to {tmp_path / 'renamed'}" in run_second_daemon(host)
+    shutil.copytree(tmp_path / "copy", host.runtime_directory, dirs_exist_ok=True)
+    # The sandbox of the systemd unit refuses this call.
+    with start_with_injection(host, tmp_path, "openat2:error=ENOSYS") as daemon:
+        assert daemon.wait(20) == 1
     (tmp_path / "renamed" / "clock").unlink()
     with host.start_daemon():
         host.wait_for_quorum()
@@ -190,18 +234,47 @@ def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -
             assert wait_until(clock.now, "an answer").time_ns >= last_stamp.time_ns
 
 
-def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "deletion",
+    [
+        "none",
+        "under_daemon",
+        pytest.param(
+            "between_daemons",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-consent-misses-readers.md"
+            ),
+        ),
+    ],
+)
+def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, deletion: str) -> None:
     with start_scripted_servers(3) as servers:
         host = Host(tmp_path, get_addresses(servers))
         page_path = host.runtime_directory / "clock"
-        with host.start_daemon():
-            host.wait_for_sync()
-            clock = curlew.Clock(host.runtime_directory)
+        clock = curlew.Clock(host.runtime_directory)
+        with contextlib.ExitStack() as stack:
+            daemon = stack.enter_context(host.start_daemon())
             stamp_before = wait_until(clock.now, "an answer")
-            inode_before = page_path.stat().st_ino
             for server in servers:
                 server.offset_ns = -3600 * 10**9
             host.wait_for_status(limit="behind_served_time")
+            if deletion == "between_daemons":
+                daemon.terminate()
+                daemon.wait(60)
+            if deletion != "none":
+                page_path.unlink()
+            if deletion == "between_daemons":
+                daemon = stack.enter_context(host.start_daemon())
+            wait_until(page_path.exists, "a page")
+            host.wait_for_status(limit="behind_served_time", process_id=daemon.pid)
+            # A reader looks for a new file every 250 ms.
+            time.sleep(0.3)
+            assert clock.now() is None
+            inode_before = page_path.stat().st_ino
             assert host.run_control("accept-jump").returncode == 0
-            assert wait_until(clock.now, "an answer").time_ns < stamp_before.time_ns
+            host.wait_for_rate()
+            time.sleep(0.3)
+            stamp = clock.now()
+            assert stamp is not None
+            assert stamp.time_ns < stamp_before.time_ns
             assert page_path.stat().st_ino != inode_before

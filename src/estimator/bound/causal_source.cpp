@@ -9,6 +9,7 @@ namespace curlew {
 void CausalSource::record_width(Duration width) {
   if (min_width_ - width >= kMinRetractedShift) {
     fast_exchanges_.reset();
+    shifts_.remove_delay(min_width_ - width);
   }
   min_width_ = std::min(min_width_, width);
   fast_exchanges_ <<= 1;
@@ -69,9 +70,8 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   }
   const bool is_replaced = !is_consistent || is_retracted;
   if (stored && (!is_consistent || (is_retracted && is_path_steady()))) {
-    replaced_limits_ =
-        has_shifted(now) ? replaced_limits_.extend_to(normalized_limits_) : normalized_limits_;
-    replaced_expiry_ = counter + kLiarWindow;
+    shifts_.add_shift((measured.low - stored->low) / 2 + (measured.high - stored->high) / 2,
+                      counter);
   }
   if (is_replaced || normalized.low >= normalized_limits_.low ||
       expiry - low_expiry_ > kLimitReplacementAge) {

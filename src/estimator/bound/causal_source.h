@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "estimator/bound/drift_integrator.h"
+#include "estimator/bound/shift_history.h"
 #include "estimator/exchange.h"
 
 namespace curlew {
@@ -40,20 +41,20 @@ class CausalSource {
     return normalized_limits_.advance_by(integral);
   }
 
-  /// As get_interval(), but also admits the limits that the server has taken back in the last
-  /// kLiarWindow. Either side of such a shift may be the lie. A lie that starts with one therefore
-  /// votes only once the limits of every lie that ended before it have expired.
+  /// As get_interval(), but widened by the server's recent shifts, because either side of a shift
+  /// may be the lie. A lie that starts with one therefore votes only once the limits of every lie
+  /// that ended before it have expired.
   [[nodiscard]] std::optional<TimeInterval> get_widest_interval(
       CounterTime counter, const Interval<Duration>& integral) const {
     const std::optional<TimeInterval> interval = get_interval(counter, integral);
     if (!interval || !has_shifted(counter)) [[likely]] {
       return interval;
     }
-    return interval->extend_to(replaced_limits_.advance_by(integral));
+    return interval->advance_by(shifts_.get_offsets());
   }
 
   /// Whether the server has taken back a limit in the kLiarWindow before `counter`.
-  [[nodiscard]] bool has_shifted(CounterTime counter) const { return counter < replaced_expiry_; }
+  [[nodiscard]] bool has_shifted(CounterTime counter) const { return shifts_.has_shifts(counter); }
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
@@ -95,9 +96,7 @@ class CausalSource {
   }
 
   TimeInterval normalized_limits_;
-  /// The hull of the normalized limits that shifts have replaced.
-  TimeInterval replaced_limits_;
-  CounterTime replaced_expiry_;
+  ShiftHistory shifts_;
   LimitOrigin low_origin_;
   LimitOrigin high_origin_;
   CounterTime low_expiry_;

@@ -23,8 +23,10 @@ void HostFixture::start_host() {
                                            settings.counter_identity.nominal_ticks_per_second};
   page_writer_.emplace(*page, description, [this] { return read_counter(); });
   store_.emplace(disk);
-  host.emplace(settings, store_->load_calibrations(), *page_writer_, nonce_source_, *this,
-               read_counter());
+  host.emplace(settings,
+               is_load_stalled ? LoadedCalibrations{.has_unread_calibration = true}
+                               : store_->load_calibrations(),
+               *page_writer_, nonce_source_, *this, read_counter());
 }
 
 void HostFixture::kill_host() {

@@ -100,6 +100,7 @@ class HostFixture : public testing::Test, public HostActions {
   std::optional<Host> host;
   /// While set, the host gets no event and replies wait in its socket.
   bool is_paused = false;
+  bool is_load_stalled = false;
 
  private:
   struct Reply {
