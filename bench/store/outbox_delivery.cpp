@@ -13,9 +13,9 @@ Result<Batch> read_intact_batch(ResultStore& store, const BatchKey& key) {
   if (batch && batch->checksum == compute_checksum(*batch)) {
     return batch;
   }
-  return make_input_error("{}: batch {} of shard {} of run {} is damaged{}", store.get_name(),
-                          key.sequence, key.shard_index, key.run_id,
-                          batch ? "" : fmt::format(" ({})", batch.error().message));
+  return make_input_error("{}: batch {} of shard {} of run {} {}", store.get_name(), key.sequence,
+                          key.shard_index, key.run_id,
+                          batch ? "is damaged" : "cannot be read: " + batch.error().message);
 }
 
 class OutboxDelivery {

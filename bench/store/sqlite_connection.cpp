@@ -14,6 +14,9 @@ namespace {
 /// Another process holds the write lock for one fsync at a time.
 constexpr int kBusyTimeoutMilliseconds = 3000;
 
+/// Each repetition of a read follows a change of the files by a writer.
+constexpr int kMaxReadAttemptCount = 100;
+
 tl::unexpected<Error> convert_exception(const SQLite::Exception& exception) {
   switch (exception.getErrorCode()) {
     case SQLITE_CANTOPEN:
@@ -37,17 +40,32 @@ void bind_parameter(SQLite::Statement& query, int index, const SqlParameter& par
   }
 }
 
-/// Returns the URI under which SQLite reads `path` without creating a file beside it.
-std::optional<std::string> format_read_only_uri(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::path real_path = std::filesystem::canonical(path, error);
+/// A writer creates the "-wal" and "-shm" files when it opens the database, and then removes them.
+struct DatabaseFileState {
+  std::filesystem::file_time_type modification_time;
+  bool has_log = false;
+  bool has_log_index = false;
+
+  bool operator==(const DatabaseFileState&) const = default;
+};
+
+DatabaseFileState read_database_file_state(const std::filesystem::path& real_path) {
   const auto has_file = [&](const char* suffix) {
     return access((real_path.string() + suffix).c_str(), F_OK) == 0;
   };
+  std::error_code ignored_error;
+  return {.modification_time = std::filesystem::last_write_time(real_path, ignored_error),
+          .has_log = has_file("-wal"),
+          .has_log_index = has_file("-shm")};
+}
+
+/// Returns the URI under which SQLite reads `real_path` without creating a file beside it.
+std::optional<std::string> format_read_only_uri(const std::filesystem::path& real_path,
+                                                const DatabaseFileState& state) {
   // A reader that cannot write the database could not remove the files that it creates.
   const bool is_writable =
       access(real_path.c_str(), W_OK) == 0 && access(real_path.parent_path().c_str(), W_OK) == 0;
-  if (error || is_writable || (has_file("-wal") && has_file("-shm"))) {
+  if (is_writable || (state.has_log && state.has_log_index)) {
     return std::nullopt;
   }
   std::string uri = "file:";
@@ -55,13 +73,10 @@ std::optional<std::string> format_read_only_uri(const std::filesystem::path& pat
     uri += fmt::format("%{:02X}", character);
   }
   // A writer would have both files. "immutable" would ignore the commits in a log.
-  return uri + (has_file("-wal") ? "?vfs=unix-none" : "?immutable=1");
+  return uri + (state.has_log ? "?vfs=unix-none" : "?immutable=1");
 }
 
-std::filesystem::file_time_type read_modification_time(const std::filesystem::path& path) {
-  std::error_code ignored_error;
-  return std::filesystem::last_write_time(path, ignored_error);
-}
+constexpr const char* kSqliteTableLookupStatement = "SELECT 1 FROM sqlite_schema WHERE name = $1";
 
 class SqliteConnection final : public SqlConnection {
  public:
@@ -81,29 +96,15 @@ class SqliteConnection final : public SqlConnection {
   }
 
   /// The exclusive mode keeps the log's index in memory.
-  SqliteConnection(const std::filesystem::path& path, const std::string& read_only_uri)
-      : unlocked_path_(path),
-        modification_time_(read_modification_time(path)),
-        database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
+  explicit SqliteConnection(const std::string& read_only_uri)
+      : database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
     database_.exec("PRAGMA locking_mode = EXCLUSIVE");
   }
 
+  const char* get_table_lookup_statement() const override { return kSqliteTableLookupStatement; }
+
   Result<std::vector<SqlRow>> execute_statement(
       const char* statement, std::initializer_list<SqlParameter> parameters) override {
-    Result<std::vector<SqlRow>> rows = run_query(statement, parameters);
-    if (unlocked_path_ && read_modification_time(*unlocked_path_) != modification_time_) {
-      return make_failure("another process wrote the file while it was read; try again");
-    }
-    return rows;
-  }
-
-  const char* get_table_lookup_statement() const override {
-    return "SELECT 1 FROM sqlite_schema WHERE name = $1";
-  }
-
- private:
-  Result<std::vector<SqlRow>> run_query(const char* statement,
-                                        std::initializer_list<SqlParameter> parameters) {
     try {
       SQLite::Statement query(database_, statement);
       for (int index = 0; const SqlParameter& parameter : parameters) {
@@ -123,10 +124,53 @@ class SqliteConnection final : public SqlConnection {
     }
   }
 
-  /// Set if the connection takes no lock, so that a writer can change the file during a query.
-  std::optional<std::filesystem::path> unlocked_path_;
-  std::filesystem::file_time_type modification_time_;
+ private:
   SQLite::Database database_;
+};
+
+/// A reader without write permission may be unable to take a lock, so that a writer can change the
+/// files during a query. It then reopens the database and repeats the query.
+class SqliteReader final : public SqlConnection {
+ public:
+  explicit SqliteReader(std::filesystem::path real_path) : real_path_(std::move(real_path)) {}
+
+  const char* get_table_lookup_statement() const override { return kSqliteTableLookupStatement; }
+
+  Result<std::vector<SqlRow>> execute_statement(
+      const char* statement, std::initializer_list<SqlParameter> parameters) override {
+    for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+      Result<std::vector<SqlRow>> rows = run_query(statement, parameters);
+      if ((rows && !read_only_uri_) || read_database_file_state(real_path_) == file_state_) {
+        return rows;
+      }
+      connection_.reset();
+    }
+    return make_failure("another process wrote the file during each of {} reads; try again",
+                        kMaxReadAttemptCount);
+  }
+
+ private:
+  Result<std::vector<SqlRow>> run_query(const char* statement,
+                                        std::initializer_list<SqlParameter> parameters) {
+    try {
+      if (!connection_) {
+        file_state_ = read_database_file_state(real_path_);
+        read_only_uri_ = format_read_only_uri(real_path_, file_state_);
+        connection_ = read_only_uri_
+                          ? std::make_unique<SqliteConnection>(*read_only_uri_)
+                          : std::make_unique<SqliteConnection>(real_path_, StoreAccess::kRead);
+      }
+      return connection_->execute_statement(statement, parameters);
+    } catch (const SQLite::Exception& exception) {
+      return convert_exception(exception);
+    }
+  }
+
+  std::filesystem::path real_path_;
+  DatabaseFileState file_state_;
+  /// Set if `connection_` takes no lock.
+  std::optional<std::string> read_only_uri_;
+  std::unique_ptr<SqliteConnection> connection_;
 };
 
 }  // namespace
@@ -144,10 +188,12 @@ Result<std::unique_ptr<SqlConnection>> connect_to_sqlite(const std::filesystem::
                               std::generic_category().message(errno));
     }
   }
+  if (access == StoreAccess::kRead) {
+    std::error_code error;
+    const std::filesystem::path real_path = std::filesystem::canonical(path, error);
+    return std::make_unique<SqliteReader>(error ? path : real_path);
+  }
   try {
-    if (const auto uri = access == StoreAccess::kRead ? format_read_only_uri(path) : std::nullopt) {
-      return std::make_unique<SqliteConnection>(path, *uri);
-    }
     return std::make_unique<SqliteConnection>(path, access);
   } catch (const SQLite::Exception& exception) {
     return convert_exception(exception);

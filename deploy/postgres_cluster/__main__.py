@@ -14,9 +14,8 @@ from pathlib import Path
 from typing import NoReturn
 
 from .credentials import create_credentials, derive_password
-from .data_directory import has_data
+from .data_directory import BOOTSTRAP_FILE_NAME, has_data
 from .etcd_member import RETRY_INTERVAL_SECONDS, EtcdMember
-from .founding import BOOTSTRAP_FILE_NAME
 from .node import (
     CLUSTER_NAME,
     ETCD_PEER,

@@ -1,4 +1,4 @@
-"""Reads how recent a PostgreSQL data directory is, and replaces one atomically.
+"""Reads the term of a PostgreSQL data directory, and replaces one atomically.
 
 A term is a generation and a timeline. It has one primary, which starts with every acknowledged
 commit, and each data directory of the term is a prefix of that primary's log. Of two directories,
@@ -6,13 +6,16 @@ the one with the greater position therefore has every acknowledged commit that t
 """
 
 import os
-import re
 import shutil
 from pathlib import Path
 
-from .node import POSTGRESQL_PROGRAMS, ClusterError, Node, synchronize_directory
+from .node import Node, synchronize_directory
 
 GENERATION_FILE_NAME = "curlew-generation"
+# The node was started with --bootstrap and has had no data since, so its disk is not a lost one.
+BOOTSTRAP_FILE_NAME = "bootstrap"
+# A page of the data directory that contains this file has failed its checksum.
+DAMAGE_FILE_NAME = "curlew-damaged"
 SEGMENT_PATTERN = "[0-9A-F]" * 24
 TIMELINE_DIGIT_COUNT = 8
 
@@ -44,24 +47,6 @@ def read_term(data_directory: Path) -> list[int]:
     return [read_generation(data_directory), max(timelines, default=1)]
 
 
-def read_log_position(node: Node) -> list[int]:
-    """Returns the term and the LSN of the last record, or [] without one."""
-    term = read_term(node.data_directory)
-    if not term:
-        return []
-    paths = sorted((node.data_directory / "pg_wal").glob(SEGMENT_PATTERN))
-    paths = [path for path in paths if int(path.name[:TIMELINE_DIGIT_COUNT], 16) == term[1]]
-    # A segment that was recycled for future use has no valid record, and the last record may end
-    # in the segment after its own.
-    for index in reversed(range(len(paths))):
-        result = node.run_tool(f"{POSTGRESQL_PROGRAMS}/pg_waldump", *paths[index : index + 2])
-        if result.returncode not in (0, 1):
-            raise ClusterError(f"pg_waldump ended with status {result.returncode}: {result.stderr}")
-        if matches := re.findall(r", lsn: ([0-9A-F]+/[0-9A-F]+), prev ", result.stdout):
-            return [*term, parse_lsn(matches[-1])]
-    return []
-
-
 def parse_lsn(text: str) -> int:
     high_digits, low_digits = text.split("/")
     return int(high_digits, 16) << 32 | int(low_digits, 16)
@@ -84,6 +69,7 @@ def commit_replacement(data_directory: Path) -> None:
 def resume_replacement(data_directory: Path) -> None:
     """Completes a `commit_replacement` that was interrupted, if any."""
     if data_directory.with_suffix(".new").exists():
+        (data_directory.parent / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
         if data_directory.exists():
             rename_durably(data_directory, data_directory.with_suffix(".failed"))
         rename_durably(data_directory.with_suffix(".new"), data_directory)

@@ -66,9 +66,11 @@ class EtcdMember:
         leader = values.get(f"{KEY_PREFIX}leader")
         return Roles(leader, sync_state.get("leader"), sync_state.get("sync_standby"))
 
-    def create_sync_key(self) -> bool:
+    def create_sync_key(self, founding_lsn: int) -> bool:
         """Makes this node the only candidate of a new cluster. A delayed request has no effect."""
-        sync_text = json.dumps({"leader": self.node.name, "sync_standby": None})
+        sync_text = json.dumps(
+            {"leader": self.node.name, "sync_standby": None, "founding_lsn": founding_lsn}
+        )
         # Blank lines end the comparisons, the requests on success and the requests on failure.
         transaction = (
             f'create("{KEY_PREFIX}sync") = "0"\n\n'

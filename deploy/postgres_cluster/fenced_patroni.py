@@ -14,7 +14,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import patroni.dcs
 import patroni.ha
@@ -22,7 +22,7 @@ from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
 from patroni.version import __version__ as patroni_version
 
-from .data_directory import parse_lsn, read_term
+from .data_directory import DAMAGE_FILE_NAME, parse_lsn, read_term
 from .standby_repair import StandbyRepair
 
 # The subclasses override private methods, which another version might never call.
@@ -90,7 +90,12 @@ class FencedEtcd(etcd3.Etcd3):
         # The leader may have recorded this node from a session that predates an older disk.
         is_standby = sync_state["sync_standby"] == self._name
         is_caught_up = is_standby and self.read_own_position() >= sync_state["position"]
-        if sync_state["leader"] != self._name and not is_caught_up:
+        # The first primary of a generation must have replayed the whole log that it offered.
+        is_primary = sync_state["leader"] == self._name and (
+            "founding_lsn" not in sync_state
+            or self.read_own_position()[-1] >= sync_state["founding_lsn"]
+        )
+        if not is_primary and not is_caught_up:
             logger.warning("Not acquiring the leader key: the sync key is %s", sync_state)
             return False
         self.force_lease_refresh()
@@ -198,7 +203,12 @@ class FencedHa(patroni.ha.Ha):
         return ".".join(map(str, read_term(self.data_directory)))
 
     def has_same_term(self, member: Any) -> bool:
-        return bool(member.tags.get("term") == self.format_term())
+        return bool(member.tags.get("term") == self.format_term()) and not self.has_foreign_data()
+
+    def has_foreign_data(self) -> bool:
+        """Each new cluster counts its terms from the start, and has a new system identifier."""
+        identifier = self.cluster.initialize
+        return bool(identifier) and self.state_handler.sysid not in ("", None, identifier)
 
     def get_effective_tags(self) -> Any:
         return super().get_effective_tags() | {"term": self.format_term()}
@@ -209,6 +219,17 @@ class FencedHa(patroni.ha.Ha):
 
     def _handle_crash_recovery(self) -> None:
         """Recovery in single-user mode would append records to a log that may be an old copy."""
+
+    def exit_as_leader(self, cause: str) -> NoReturn:
+        """The supervisor then enters the cluster again, as a node whose disk may be faulty."""
+        logger.error("Giving up the leader key and exiting, because %s", cause)
+        self.dcs.delete_leader()
+        sys.exit(os.EX_IOERR)
+
+    def recover(self) -> Any:
+        if self.has_lock(False):  # A replay could end at a damaged record, before the last commit.
+            self.exit_as_leader("PostgreSQL stopped")
+        return super().recover()
 
     def bootstrap(self) -> str:
         return "waiting for a primary to copy the data from"
@@ -222,6 +243,8 @@ class FencedHa(patroni.ha.Ha):
                 message, self.standby_repair.replace_data, args=(leader,)
             )
             return message
+        if self.has_foreign_data():  # Patroni would exit.
+            return "waiting for a primary to replace the data of another cluster"
         return super().handle_starting_instance()
 
     def find_cause_to_copy(self, leader: Any) -> str | None:
@@ -255,9 +278,18 @@ class FencedHa(patroni.ha.Ha):
         }
         return bool(self.dcs.set_sync_state_value(json.dumps(sync_state), self.cluster.sync.index))
 
+    def exit_if_damaged(self) -> None:
+        """No node can copy a damaged primary. Its disk is the faulty one, so another takes over."""
+        statement = "SELECT datid FROM pg_stat_database WHERE checksum_failures > 0"
+        if self.commit_gate.query_column(statement):
+            self.state_handler.stop("immediate")
+            (self.data_directory / DAMAGE_FILE_NAME).touch()
+            self.exit_as_leader(f"a page in {self.data_directory} fails its checksum")
+
     def process_sync_replication(self) -> None:
         if not self.state_handler.is_leader():  # The promotion is still in progress.
             return
+        self.exit_if_damaged()
         candidates = self.list_standby_candidates()
         recorded_standby = self.cluster.sync.sync_standby
         if recorded_standby in candidates and recorded_standby == self.commit_gate.get_standby():

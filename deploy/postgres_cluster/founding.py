@@ -18,16 +18,14 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from .credentials import Credentials
-from .data_directory import read_generation, read_log_position
-from .node import PATRONI, Node
+from .data_directory import BOOTSTRAP_FILE_NAME, DAMAGE_FILE_NAME, has_data, read_generation
+from .log_position import read_control_data, read_log_position
+from .node import ETCD_CLIENT, PATRONI, Node
 
 # A node serves its offer on Patroni's port. A running Patroni answers this path with an empty body.
 OFFER_PATH = "/liveness"
 REQUEST_TIMEOUT_SECONDS = 2
 SHUTDOWN_POLL_SECONDS = 0.05
-
-# The node was started with --bootstrap and has had no data since, so its disk is not a lost one.
-BOOTSTRAP_FILE_NAME = "bootstrap"
 
 
 @dataclass
@@ -38,6 +36,8 @@ class Offer:
     position: list[int]
     generation: int
     is_disk_lost: bool
+    # PostgreSQL's identifier of the database cluster. Positions compare only within one.
+    system_identifier: str = ""
     # The token of the etcd cluster that the node has entered. It enters one at most with a nonce.
     token: str = ""
 
@@ -50,33 +50,55 @@ class Founding:
 
 
 def create_offer(node: Node) -> Offer:
-    position = read_log_position(node)
-    if position:
+    control_data = read_control_data(node)
+    is_damaged = (node.data_directory / DAMAGE_FILE_NAME).exists()
+    position = [] if is_damaged else read_log_position(node, control_data)
+    if has_data(node.data_directory):
+        if not position:
+            node.log_message(f"{node.data_directory} is damaged, and counts as a lost disk")
         (node.directory / BOOTSTRAP_FILE_NAME).unlink(missing_ok=True)
     return Offer(
         nonce=secrets.token_hex(),
         position=position,
         generation=max(map(read_generation, (node.directory, node.data_directory))),
         is_disk_lost=not position and not (node.directory / BOOTSTRAP_FILE_NAME).exists(),
+        system_identifier=control_data.get("Database system identifier", ""),
     )
 
 
 def plan_founding(offers: dict[str, Offer]) -> Founding | str:
     """Returns the same plan on each node, or what to wait for. `offers` has all three nodes."""
     names = sorted(offers)
-    lost_names = [name for name in names if offers[name].is_disk_lost]
+    identifiers = [offer.system_identifier for offer in offers.values() if offer.system_identifier]
+    # With one faulty disk at most, an identifier that two disks have is the cluster's own.
+    foreign_names = [
+        name
+        for name in names
+        if len(set(identifiers)) > 1 and identifiers.count(offers[name].system_identifier) == 1
+    ]
+    if len(foreign_names) > 1:
+        return (
+            f"the disks of {' and '.join(foreign_names)} to belong to one cluster; restart each"
+            " node that has the data of another cluster with an empty directory"
+        )
+    lost_names = [name for name in names if offers[name].is_disk_lost or name in foreign_names]
     if len(lost_names) > 1:
         return (
-            f"the disks of {' and '.join(lost_names)}, which have no data; to go on without them,"
-            " or to create a cluster, start these nodes with --bootstrap"
+            f"the disks of {' and '.join(lost_names)}, which have no usable data; to go on without"
+            " them, or to create a cluster, start these nodes empty and with --bootstrap"
         )
+    if identifiers and not any(offer.position for offer in offers.values()):
+        return "a disk with intact data; to create a cluster, start all nodes empty"
     token = hashlib.sha256("".join(offers[name].nonce for name in names).encode()).hexdigest()
     if any(offer.token not in ("", token) for offer in offers.values()):
         return "another node's attempt to enter the cluster to end"
     return Founding(
         token=token,
         generation=1 + max(offer.generation for offer in offers.values()),
-        primary_name=max(names, key=lambda name: offers[name].position),
+        primary_name=max(
+            (name for name in names if name not in lost_names),
+            key=lambda name: offers[name].position,
+        ),
     )
 
 
@@ -87,21 +109,33 @@ def create_tls_context(credentials: Credentials, purpose: ssl.Purpose) -> ssl.SS
     return context
 
 
+def fetch_body(credentials: Credentials, endpoint: str, path: str) -> bytes | None:
+    """Returns None if `endpoint` does not answer."""
+    context = create_tls_context(credentials, ssl.Purpose.SERVER_AUTH)
+    connection = http.client.HTTPSConnection(
+        endpoint, timeout=REQUEST_TIMEOUT_SECONDS, context=context
+    )
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", path)
+        return connection.getresponse().read()
+    return None
+
+
+def have_all_members_entered(node: Node, credentials: Credentials) -> bool:
+    """etcd reports cluster version 3.0, which Patroni cannot use, until it has reached them all."""
+    body = fetch_body(credentials, node.address.format_endpoint(ETCD_CLIENT), "/version")
+    versions = json.loads(body or "{}")
+    return versions.get("etcdcluster") not in (None, "not_decided", "3.0.0")
+
+
 def fetch_peer_offers(node: Node, credentials: Credentials) -> dict[str, Offer | None]:
     """Omits a peer that does not answer, and has None for one that runs Patroni."""
-    context = create_tls_context(credentials, ssl.Purpose.SERVER_AUTH)
     offers: dict[str, Offer | None] = {}
     for name, address in node.get_peers().items():
-        connection = http.client.HTTPSConnection(
-            address.format_endpoint(PATRONI), timeout=REQUEST_TIMEOUT_SECONDS, context=context
-        )
-        with (
-            contextlib.closing(connection),
-            contextlib.suppress(OSError, ValueError, http.client.HTTPException),
-        ):
-            connection.request("GET", OFFER_PATH)
-            body = connection.getresponse().read()
-            offers[name] = Offer(**json.loads(body)) if body else None
+        body = fetch_body(credentials, address.format_endpoint(PATRONI), OFFER_PATH)
+        if body is not None:
+            with contextlib.suppress(ValueError):
+                offers[name] = Offer(**json.loads(body)) if body else None
     return offers
 
 

@@ -107,6 +107,8 @@ def build_postgresql_section(node: Node, credentials: Credentials) -> dict[str, 
             "wal_receiver_status_interval": "1s",
             # A new standby's first connection precedes its replication slot.
             "wal_retrieve_retry_interval": "1s",
+            # A primary must not replay its log and go on without a comparison with the others.
+            "restart_after_crash": "off",
             "jit": "off",  # LLVM is not among the unpacked packages.
         },
         # pg_rewind overwrites what may be one of two copies of a commit.

@@ -19,9 +19,11 @@ from .founding import (
     Offer,
     create_offer,
     fetch_peer_offers,
+    have_all_members_entered,
     plan_founding,
     serve_offer,
 )
+from .log_position import write_founding_lsn
 from .node import ETCD_CLIENT, ETCD_PEER, PATRONI, POSTGRESQL, ClusterError
 from .patroni_member import create_database, is_primary_data, start_patroni, stop_postgresql
 
@@ -75,9 +77,7 @@ class Supervisor:
             deadline = time.monotonic() + self.election_timeout_seconds
             while process.poll() is None:
                 if founding and founding.primary_name == self.node.name:
-                    if self.etcd.create_sync_key():
-                        # The quorum proves that a second node has reserved the generation.
-                        write_generation(self.node, self.node.data_directory, founding.generation)
+                    if self.try_become_candidate(founding, offer):
                         return process
                 elif (roles := self.etcd.read_roles([self.node.address])) and roles.leader:
                     return process
@@ -86,6 +86,19 @@ class Supervisor:
                     self.node.kill_service(process)
                 time.sleep(RETRY_INTERVAL_SECONDS)
         return None
+
+    def try_become_candidate(self, founding: Founding, offer: Offer) -> bool:
+        lsn = offer.position[-1] if offer.position else 0
+        # A peer needs this node's offer to enter, and the offer ends when Patroni starts.
+        if not (
+            have_all_members_entered(self.node, self.etcd.credentials)
+            and self.etcd.create_sync_key(lsn)
+        ):
+            return False
+        write_founding_lsn(self.node, lsn)
+        # The quorum proves that a second node has reserved the generation.
+        write_generation(self.node, self.node.data_directory, founding.generation)
+        return True
 
     def prepare_founding(self, founding: Founding, offer: Offer) -> None:
         self.node.log_message(

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
-from recorded_runs import SELECT_BATCHES, BatchRow
+from recorded_runs import SELECT_BATCHES, BatchRow, start_recording
 
 SCRIPT = SOURCE_DIRECTORY / "deploy" / "postgres-cluster.sh"
 PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
@@ -224,6 +224,19 @@ def wait_for_batches_on_every_node(cluster: Cluster, batches: set[BatchRow]) -> 
         "the batches on every node",
         timeout=300,
     )
+
+
+def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -> set[BatchRow]:
+    with start_recording(directory, run_id, "--results", url, *arguments) as recording:
+        recording.submit_batches(20)
+        recording.wait_for_acknowledgements()
+        return recording.get_acknowledgements()
+
+
+def check_batches_survive(cluster: Cluster, batches: set[BatchRow]) -> None:
+    cluster.wait_for_url()
+    assert batches <= set(cluster.query_node(cluster.find_primary(), SELECT_BATCHES))
+    wait_for_batches_on_every_node(cluster, batches)
 
 
 @contextlib.contextmanager

@@ -121,6 +121,28 @@ def test_read_only_backup_is_delivered(tmp_path: Path, suffixes: list[str]) -> N
 
 
 @requires_mount_namespace
+def test_read_only_delivery_goes_on_after_a_bench_writes(tmp_path: Path) -> None:
+    directory, target_path = tmp_path / "source", tmp_path / "backup.db"
+    directory.mkdir()
+    source_path = directory / "curlew-results.db"
+    record_run(directory, "first")
+    expected_batches = read_sqlite_batches(source_path)
+    record_run(tmp_path, "other", "--results", target_path)
+    command = build_command("curlew-bench", "results", "deliver", source_path)
+    command = wrap_in_mounts({directory: directory}, [*command, "--results", str(target_path)])
+    log_path = tmp_path / "deliver.log"
+    with log_path.open("w") as log, contextlib.ExitStack() as lock:
+        # The locked target holds the delivery between its first and its second read of a batch.
+        lock.enter_context(execute_sql(target_path, "BEGIN IMMEDIATE"))
+        with start_program(*command, stderr=log) as process:
+            wait_until(lambda: "locked" in log_path.read_text(), "the first attempt to write")
+            record_run(directory, "second")
+            lock.close()
+            assert process.wait(120) == 0, log_path.read_text()
+    assert expected_batches <= read_sqlite_batches(target_path)
+
+
+@requires_mount_namespace
 def test_read_only_working_directory_needs_no_outbox_option(tmp_path: Path) -> None:
     directory = tmp_path / "read-only"
     directory.mkdir()

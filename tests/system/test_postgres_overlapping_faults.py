@@ -9,10 +9,11 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import pytest
 from postgres_nodes import (
     NODE_INDEXES,
     Cluster,
@@ -29,6 +30,8 @@ BATCH_INTERVAL_SECONDS = 0.1
 RECOVERY_TIMEOUT_SECONDS = 300
 # A fault that waits for a step of the recovery is injected after this time at the latest.
 TRIGGER_TIMEOUT_SECONDS = 25
+# The leader's lease, and several rounds of Patroni's election.
+ELECTION_SECONDS = 45
 
 
 @contextlib.contextmanager
@@ -152,8 +155,74 @@ class FaultInjector:
                 self.resume_node(index)
         self.check_recovery()
 
+    def get_roles(self) -> tuple[int, int, int]:
+        """Returns the indexes of the primary, the synchronous standby and the third node."""
+        primary, standby = self.cluster.find_primary(), self.cluster.find_standby("sync")
+        (third,) = set(NODE_INDEXES) - {primary, standby}
+        return primary, standby, third
 
-def test_overlapping_faults_lose_no_batch(tmp_path: Path) -> None:
+    def run_stale_quorum_episode(self) -> None:
+        """An old disk and a standby that missed commits have a whole election to themselves."""
+        primary, standby, third = self.get_roles()
+        self.save_disk(primary)
+        self.kill_node(standby)  # A paused standby would find the commits in its socket buffer.
+        self.wait_for_commits()
+        for index in self.generator.sample([primary, third], 2):
+            self.kill_node(index)
+        self.record_fault(f"node {primary} gets its disk from before the commits")
+        self.cluster.replace_disk(primary, self.old_disks[primary][-1])
+        for index in self.generator.sample([primary, standby], 2):
+            self.resume_node(index)
+        time.sleep(ELECTION_SECONDS)
+        self.resume_node(third)
+        self.check_recovery()
+
+    def run_interrupted_rejoin_episode(self) -> None:
+        """The two nodes with the commits are killed while one rejoins, and the other loses all."""
+        primary, standby, third = self.get_roles()
+        self.record_fault(f"node {third} stops receiving commits, and still votes")
+        process_ids = self.cluster.find_patroni_ids([third])
+        send_signal(process_ids | self.cluster.find_receiver_ids([third]), signal.SIGSTOP)
+        self.wait_for_commits()
+        # The log of the primary diverges, because the standby does not receive its end.
+        self.record_fault(f"node {primary} stops sending its log")
+        rows = self.cluster.query_node(primary, "SELECT pid FROM pg_stat_replication")
+        send_signal({int(row[0]) for row in rows}, signal.SIGSTOP)
+        assert self.cluster.query_node(primary, "CHECKPOINT")
+        self.kill_node(primary)
+        self.resume_node(primary)
+        label_path = self.cluster.get_node_directory(primary) / "postgresql" / "backup_label"
+        self.cluster.expire_leader_lease(primary, standby)
+        wait_until(
+            lambda: self.cluster.is_copying(primary) or label_path.exists(),
+            "the former primary to take data from the new one",
+            RECOVERY_TIMEOUT_SECONDS,
+        )
+        for index in (primary, *self.generator.sample([standby, third], 2)):
+            self.kill_node(index)
+        self.record_fault(f"node {standby} gets an empty disk")
+        self.cluster.replace_disk(standby)
+        for index in self.generator.sample(NODE_INDEXES, len(NODE_INDEXES)):
+            self.resume_node(index)
+        self.check_recovery()
+
+    def run_random_episodes(self) -> None:
+        while self.fault_count < FAULT_COUNT:
+            self.run_episode()
+
+
+# A random episode rarely gives its faults the roles and the timing that the first two need.
+@pytest.mark.parametrize(
+    "inject_faults",
+    [
+        FaultInjector.run_stale_quorum_episode,
+        FaultInjector.run_interrupted_rejoin_episode,
+        FaultInjector.run_random_episodes,
+    ],
+)
+def test_overlapping_faults_lose_no_batch(
+    tmp_path: Path, inject_faults: Callable[[FaultInjector], None]
+) -> None:
     with (
         start_cluster() as cluster,
         start_recording(tmp_path, "faults", "--results", cluster.wait_for_url()) as recording,
@@ -161,7 +230,6 @@ def test_overlapping_faults_lose_no_batch(tmp_path: Path) -> None:
         injector = FaultInjector(cluster, recording, random.Random(SEED))
         with generate_load(recording):
             injector.check_recovery()
-            while injector.fault_count < FAULT_COUNT:
-                injector.run_episode()
+            inject_faults(injector)
         assert recording.finish_run()["promises"]["results"] == "held"
         print(f"{injector.fault_count} faults, {recording.submitted_count} batches, none lost")

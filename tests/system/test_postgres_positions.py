@@ -28,6 +28,25 @@ def test_two_lost_disks_found_nothing() -> None:
     assert "store0 and store2" in str(plan_founding(make_offers([], [1, 2, 3], [])))
 
 
+def test_disk_of_another_cluster_counts_as_lost() -> None:
+    offers = make_offers([1, 2, 300], [1, 2, 400], [7, 9, 900])
+    for offer, identifier in zip(offers.values(), ("new", "new", "old"), strict=True):
+        offer.system_identifier = identifier
+    founding = plan_founding(offers)
+    assert isinstance(founding, Founding)
+    assert founding.primary_name == "store1"
+    offers["store0"] = Offer("0", [], 0, is_disk_lost=False)
+    assert "store1 and store2 to belong to one cluster" in str(plan_founding(offers))
+
+
+def test_first_data_ends_the_bootstrap(tmp_path: Path) -> None:
+    (tmp_path / "bootstrap").touch()
+    data_directory.prepare_replacement(tmp_path / "postgresql").mkdir()
+    assert (tmp_path / "bootstrap").exists()
+    data_directory.commit_replacement(tmp_path / "postgresql")
+    assert not (tmp_path / "bootstrap").exists()
+
+
 def test_nonce_enters_one_cluster() -> None:
     offers = make_offers(*[[1, 2, 3]] * 3)
     founding = plan_founding(offers)

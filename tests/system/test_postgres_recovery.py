@@ -10,11 +10,12 @@ from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
     Cluster,
+    check_batches_survive,
+    record_batches,
     start_cluster,
-    wait_for_batches_on_every_node,
 )
 from programs import run_program, send_signal, wait_until
-from recorded_runs import SELECT_BATCHES, BatchRow, run_bench, start_recording
+from recorded_runs import run_bench
 
 # The leader's lease, and several rounds of Patroni's election.
 ELECTION_SECONDS = 40
@@ -24,19 +25,6 @@ ELECTION_SECONDS = 40
 def cluster() -> Iterator[Cluster]:
     with start_cluster() as running_cluster:
         yield running_cluster
-
-
-def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -> set[BatchRow]:
-    with start_recording(directory, run_id, "--results", url, *arguments) as recording:
-        recording.submit_batches(20)
-        recording.wait_for_acknowledgements()
-        return recording.get_acknowledgements()
-
-
-def check_batches_survive(cluster: Cluster, batches: set[BatchRow]) -> None:
-    cluster.wait_for_url()
-    assert batches <= set(cluster.query_node(cluster.find_primary(), SELECT_BATCHES))
-    wait_for_batches_on_every_node(cluster, batches)
 
 
 def test_old_disk_and_paused_standby_elect_no_primary(cluster: Cluster, tmp_path: Path) -> None:
