@@ -1,13 +1,14 @@
 """Nodes of the replicated store start with intact disks."""
 
 import contextlib
-import signal
+import os
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from postgres_nodes import NODE_INDEXES, find_child_ids, read_command_line, start_cluster
-from programs import send_signal, wait_until
+from postgres_nodes import NODE_INDEXES, list_other_indexes, start_cluster
+from programs import start_program, wait_until
 from recorded_runs import start_recording
 
 # The leader's lease, and several rounds of Patroni's election.
@@ -20,20 +21,30 @@ def test_first_primary_keeps_its_offer_until_all_nodes_have_entered() -> None:
     with start_cluster() as cluster:
         cluster.wait_for_url()
         primary, late_index = cluster.find_primary(), cluster.find_standby("async")
-        for index in sorted(NODE_INDEXES, key=lambda index: index == primary):
+        for index in list_other_indexes(primary):
             cluster.kill_node(index)
-        for index in NODE_INDEXES:
-            cluster.start_node(index)
-
-        def find_etcd_ids(index: int) -> set[int]:
-            child_ids = find_child_ids({cluster.processes[index].pid})
-            return {pid for pid in child_ids if b"--initial-cluster=" in read_command_line(pid)}
-
-        etcd_ids = wait_until(lambda: find_etcd_ids(late_index), "the start of etcd")
-        send_signal(etcd_ids, signal.SIGSTOP)
-        time.sleep(ENTRY_DELAY_SECONDS)
-        assert not cluster.find_patroni_ids(list(NODE_INDEXES))
-        send_signal(etcd_ids, signal.SIGCONT)
+        # The primary has the longest log, so it wins the founding.
+        cluster.query_node(primary, "SELECT pg_create_restore_point('end'), pg_switch_wal()")
+        cluster.kill_node(primary)
+        primary_log_path, late_log_path = (
+            cluster.get_node_directory(index) / "etcd.log" for index in (primary, late_index)
+        )
+        primary_log_path.unlink()
+        late_log_path.unlink()
+        # The late node serves its offer, and cannot start etcd until the FIFO has a reader.
+        os.mkfifo(late_log_path)
+        try:
+            for index in NODE_INDEXES:
+                cluster.start_node(index)
+            wait_until(primary_log_path.exists, "the start of etcd")
+            time.sleep(ENTRY_DELAY_SECONDS)
+            assert not cluster.find_patroni_ids(list(NODE_INDEXES))
+            with late_log_path.open("rb") as fifo:
+                cluster.stack.enter_context(
+                    start_program("/bin/cat", stdin=fifo, stdout=subprocess.DEVNULL)
+                )
+        finally:
+            late_log_path.unlink()
         cluster.wait_for_url()
 
 
