@@ -7,7 +7,8 @@ segment was flipped. The cluster came back healthy, without 4,369 of 4,410 ackno
 
 A node offered the last record of its last segment, but PostgreSQL replays from the last checkpoint and stops at the first
 invalid record. The node won, was promoted with the shorter log, and both intact nodes copied it.
-A primary whose PostgreSQL crashed on a running node also replayed its log and went on, with no comparison.
+A primary whose PostgreSQL crashed on a running node also replayed its log and went on, with no comparison;
+in the test of that case, commits did not resume in 180 s.
 
 ## Fix
 
