@@ -151,3 +151,12 @@ def test_tuner_moves_the_constants_reproducibly(example_path: Path, tmp_path: Pa
     )
     assert re.search(r"^block_duration_s = [\d.]+$", defaults, re.MULTILINE)
     assert defaults != first == second
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-estimate-misses-target.md"
+)
+def test_estimate_is_within_the_target_behind_busy_queues(tmp_path: Path) -> None:
+    scenario = SOURCE_DIRECTORY / "scenarios/realistic/busy-queues.toml"
+    result = run_bench(tmp_path, "simulate", scenario, "--hosts", 24, "--seed", 2861, "--json")
+    assert json.loads(result.stdout)["worst_host_within_target"] >= 0.999
