@@ -15,7 +15,7 @@ the carried interval by the difference. The rate limits widen by that over 20 s.
 recent blocks, the bound is withdrawn. A withdrawn segment stays up to 0.2 s longer while the first new bound agrees
 with it and cannot be served yet.
 
-Once the servers have replied and their own limits are within 1.8 ms, the proved bound also widens to those limits.
+Once the servers have replied, the proved bound also widens to their limits (`bug-correction-check-widens-twice.md`).
 
 A lower liar count dropped every path, and so ended the answers in a detour too. It now drops only the servers' causal
 limits, which may include the earlier liars'.

@@ -26,7 +26,9 @@ class FeedForwardEstimator final : public Estimator {
   }
 
   std::optional<Estimate> update_estimate(CounterTime now) override {
-    const std::optional<Bound> bound = bound_estimator_.update_bound(now);
+    const std::optional<Bound> bound = bound_estimator_.update_bound(
+        now, bound_estimator_.needs_verification() ? point_estimator_.find_shortest_round_trips()
+                                                   : std::vector<Duration>{});
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
       point_estimator_.handle_counter_discontinuity();

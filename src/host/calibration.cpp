@@ -33,7 +33,7 @@ void visit_identity_fields(MaybeConst<SavedServer> auto& server, auto& visitor) 
 }
 
 void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
-  visitor(reply.time, reply.error, reply.stratum);
+  visitor(reply.time, reply.root_distance, reply.stratum, reply.excess_distance);
 }
 
 void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
@@ -93,7 +93,8 @@ SavedServer read_server(ByteReader& reader, std::uint32_t version, std::size_t i
   const ReferencedReply reply =
       server.holdover_evidence.referenced_reply.value_or(ReferencedReply{});
   reader.require_valid(
-      Exchange{.server_receive = reply.time, .root_distance = reply.error}.is_in_range());
+      Exchange{.server_receive = reply.time, .root_distance = reply.root_distance}.is_in_range() &&
+      reply.excess_distance >= Duration{} && reply.excess_distance <= reply.root_distance);
   return server;
 }
 

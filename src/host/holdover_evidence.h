@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -7,15 +8,25 @@
 
 namespace curlew {
 
-/// The latest reply of a server that had a reference.
+/// The latest reply of a server that had a reference. No member depends on `max_error`, which the
+/// operator may correct later.
 struct ReferencedReply {
   /// By the server's own clock, which unlike the host's counter continues across a reboot.
   UnixTime time;
-  Duration error{};
+  Duration root_distance{};
   std::uint8_t stratum = 0;
+  /// The part of `root_distance` that `max_error` does not replace.
+  Duration excess_distance{};
+
+  [[nodiscard]] Duration get_error(Duration max_error) const {
+    return std::min(root_distance, max_error + excess_distance);
+  }
 
   bool operator==(const ReferencedReply&) const = default;
 };
+
+/// For a server that had a reference at an unknown time and an unknown stratum.
+inline constexpr ReferencedReply kUnknownReferencedReply{.stratum = 1};
 
 /// The part of a ServerErrorLimit that can only raise a server's error. It outlasts restarts, and
 /// applies to all addresses of the machine.

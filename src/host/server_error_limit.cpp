@@ -1,6 +1,5 @@
 #include "host/server_error_limit.h"
 
-#include <limits>
 #include <span>
 #include <utility>
 
@@ -23,6 +22,12 @@ constexpr std::int32_t kMaxHealthyReferenceAgeS = 128;
 /// No server is this close to a reference through another server.
 constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
 
+/// Returns the error at `time` of a server that has had no reference since `reply`.
+Duration extrapolate_error(const ReferencedReply& reply, Duration max_error, UnixTime time) {
+  return reply.get_error(max_error) +
+         round_to_duration(to_seconds(abs(time - reply.time)) * kDispersionRate.ppb);
+}
+
 }  // namespace
 
 ServerErrorLimit::ServerErrorLimit(std::optional<Duration> healthy_distance,
@@ -30,7 +35,7 @@ ServerErrorLimit::ServerErrorLimit(std::optional<Duration> healthy_distance,
     : healthy_distance_(healthy_distance), evidence_(evidence) {
   // A calibration before version 4 shows that the server had a reference, but not when.
   if (healthy_distance && !evidence.referenced_reply) {
-    evidence_.referenced_reply = {.stratum = std::numeric_limits<std::uint8_t>::max()};
+    evidence_.referenced_reply = kUnknownReferencedReply;
   }
 }
 
@@ -43,9 +48,8 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
         measurement.root_distance < kMaxOrphanDistance);
   if (!has_reference && referenced_reply) {
     // An orphan advertises no dispersion, although it is in holdover.
-    const double seconds = to_seconds(abs(measurement.server_receive - referenced_reply->time));
-    return std::min(std::max(distance, referenced_reply->error +
-                                           round_to_duration(seconds * kDispersionRate.ppb)),
+    return std::min(std::max(distance, extrapolate_error(*referenced_reply, max_error,
+                                                         measurement.server_receive)),
                     kRootDistanceLimit - Duration{1});
   }
   Series& series = series_[measurement.has_fine_root_distance ? 1 : 0];
@@ -63,16 +67,21 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   // A root distance can stay constant in holdover, but the reference timestamp then ages.
   const Duration overdue_growth = round_to_duration(
       std::max(measurement.reference_age_s - kMaxHealthyReferenceAgeS, 0) * kDispersionRate.ppb);
-  Duration error = distance;
+  Duration excess = distance;
   if (healthy_distance_ && has_reference) {
-    error = std::min(distance, max_error + std::max(distance - get_healthy_peak(), overdue_growth));
+    excess = std::max(distance - get_healthy_peak(), overdue_growth);
   } else if (!healthy_distance_ && !evidence_.has_varied && measurement.has_reference_timestamp &&
              now - *first_counter_ >= kMinConstantDuration) {
-    error = std::min(distance, max_error + overdue_growth);
+    excess = overdue_growth;
   }
+  const ReferencedReply reply{measurement.server_receive, distance, measurement.stratum,
+                              std::min(excess, distance)};
+  const Duration error = reply.get_error(max_error);
   if (has_reference) {
-    has_new_evidence_ |= !referenced_reply;
-    referenced_reply = {measurement.server_receive, error, measurement.stratum};
+    has_new_evidence_ |= !referenced_reply || *referenced_reply == kUnknownReferencedReply ||
+                         reply.stratum < referenced_reply->stratum ||
+                         error > extrapolate_error(*referenced_reply, max_error, reply.time);
+    referenced_reply = reply;
   }
   return error;
 }

@@ -44,16 +44,9 @@ class ServerErrorLimit {
 
   [[nodiscard]] const HoldoverEvidence& get_evidence() const { return evidence_; }
 
-  /// Returns whether the evidence has gained a part since the last call. Its referenced reply is
-  /// also valid when it is no longer the latest.
+  /// Returns whether a host that restored the evidence of the last call would now use too low an
+  /// error for an orphan or for a constant root distance, or no useful one.
   [[nodiscard]] bool take_evidence_change() { return std::exchange(has_new_evidence_, false); }
-
-  /// Lets a constant root distance count as healthy again, for a new `max_error`.
-  void forget_variation() {
-    if (std::exchange(evidence_.has_varied, false)) {
-      first_counter_.reset();
-    }
-  }
 
  private:
   /// The replies of one resolution. Rounding makes those of two resolutions incomparable.

@@ -98,7 +98,17 @@ ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> save
 
 bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
   std::vector<ServerState> old_servers = std::exchange(servers_, {});
-  saved_servers_ = std::move(saved_servers);
+  // A server may return to an address that it left before the previous configuration ended.
+  for (SavedServer& earlier : std::exchange(saved_servers_, std::move(saved_servers))) {
+    const auto has_same_address = [&earlier](const SavedServer& saved) {
+      return saved.identity.address == earlier.identity.address;
+    };
+    if (saved_servers_.size() < kMaxSavedServerCount &&
+        std::ranges::none_of(saved_servers_, has_same_address)) {
+      earlier.declaration_state = DeclarationState::kTrusted;
+      saved_servers_.push_back(std::move(earlier));
+    }
+  }
   servers_.reserve(settings.servers.size());
   bool has_changed = false;
   for (const ServerSettings& server_settings : settings.servers) {
@@ -119,8 +129,9 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       server.backoff = {settings.poll_interval, index};
       server.poller.reset_path();
     }
-    if (server_settings.max_error != server.settings.max_error) {
-      server.error_limit.forget_variation();
+    // The only way for an operator to say that a server's state is its new normal one.
+    if (!server_settings.max_error) {
+      server.error_limit = ServerErrorLimit();
     }
     server.settings = server_settings;
     server.declaration_state = DeclarationState::kTrusted;
@@ -234,15 +245,14 @@ ServerErrorLimit ServerSet::find_error_limit(const ServerIdentity& identity,
   HoldoverEvidence evidence;
   const auto inherit_state = [&](const SavedServer& saved) {
     const std::string& address = saved.identity.address;
-    if (address.empty() || !identity.has_machine_address(address)) {
+    if (!max_error || address.empty() || !identity.has_machine_address(address)) {
       return;
     }
     // A name's addresses may be separate machines, so only what raises the error passes to another.
     if (address == identity.address && !healthy_distance) {
       healthy_distance = saved.healthy_root_distance;
     }
-    evidence.merge_with({saved.holdover_evidence.referenced_reply,
-                         saved.holdover_evidence.has_varied && saved.max_error == max_error});
+    evidence.merge_with(saved.holdover_evidence);
   };
   for (const ServerState& server : servers_) {
     inherit_state(save_server(server, {.address = server.address}));

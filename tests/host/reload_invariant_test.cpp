@@ -56,6 +56,15 @@ class RandomWorld : public HostFixture {
     }
   }
 
+  void reload_or_restart() {
+    if (draw_index(2) == 0) {
+      host->reconfigure(settings, read_counter());
+    } else {
+      kill_host();
+      start_host();
+    }
+  }
+
   void handle_probe(const Reading& reading) override {
     answers.emplace_back(reading.status, reading.time_ns, reading.earliest_ns, reading.latest_ns);
   }
@@ -175,12 +184,67 @@ TEST(ReloadInvariantTest, AnswersHoldTrueTimeThroughAnySequenceOfChanges) {
           }
           detour = 3ms - detour;
       }
-      if (world.draw_index(2) == 0) {
-        world.host->reconfigure(world.settings, world.read_counter());
-      } else {
-        world.kill_host();
-        world.start_host();
+      world.reload_or_restart();
+    }
+  }
+}
+
+TEST(ReloadInvariantTest, ReplacementOfAnHonestServerKeepsTheAnswersInAnyDetour) {
+  for (std::uint64_t seed = 0; seed < 4 * kInvariantSeedCount; ++seed) {
+    RandomWorld world(seed);
+    world.synchronize_host();
+    const Duration detour = world.draw_duration(0us, 2500us);
+    const auto direction = seed % 2 == 0 ? &TestServer::forward_delay : &TestServer::reverse_delay;
+    for (TestServer& server : world.servers) {
+      server.*direction += detour;
+    }
+    world.run_for(world.draw_duration(1ms, 10s));
+    world.settings.servers[world.draw_index(world.servers.size())].name += "+";
+    for (int step = 0; step < 3; ++step) {
+      world.reload_or_restart();
+      world.run_for(world.draw_duration(1ms, 3s));
+    }
+    world.run_for(world.settings.use_route_floors ? 4min : 0min);
+    ASSERT_EQ(world.unanswered_probe_count, 0) << "seed " << seed;
+  }
+}
+
+/// All servers exceed their `max_error`, and some then lose their reference.
+TEST(ReloadInvariantTest, RaisedMaxErrorAppliesInEveryStateOfAServer) {
+  for (std::uint64_t seed = 0; seed < 4 * kInvariantSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomWorld world(seed);
+    world.expected_error.reset();
+    const Duration error = world.draw_duration(-350us, 350us);
+    for (TestServer& server : world.servers) {
+      server.server_error = error;
+      server.root_distance = 400us;
+    }
+    world.synchronize_host();
+    for (TestServer& server : world.servers) {
+      const std::size_t state = world.draw_index(4);
+      server.is_reachable = state != 0;
+      if (state >= 2) {
+        server.root_distance = 0us;
+        server.modify_reading = [state](ReferenceReading& reading) {
+          reading.stratum = 10;
+          reading.reference_id = state == 2 ? 0x7f7f'0101 : 0xc000'0201;
+        };
       }
+    }
+    for (std::size_t index = 0; index < world.servers.size();) {
+      world.run_for(world.draw_duration(1ms, 2s));
+      for (const std::size_t end = std::min(index + 1 + world.draw_index(6), world.servers.size());
+           index < end; ++index) {
+        world.settings.servers[index].max_error = 350us;
+      }
+      world.reload_or_restart();
+    }
+    world.run_for(1500ms);
+    world.expected_error = 0s;
+    for (int step = 0; step < 3; ++step) {
+      world.run_for(world.draw_duration(1ms, 10s));
+      world.reload_or_restart();
     }
   }
 }

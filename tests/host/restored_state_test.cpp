@@ -122,6 +122,41 @@ TEST_F(RestoredStateTest, GrownRootDistanceIsNotTakenForAConstantOne) {
   EXPECT_GE(get_first_error(), 430us);
 }
 
+TEST_F(RestoredStateTest, ErrorThatGrewAfterTheLastSaveOutlastsAKill) {
+  set_first_source(1, make_reference_id("GPS"));
+  servers[0].root_distance = 1015us;
+  start_host();
+  run_for(1s);
+  servers[0].root_distance = 1000us;
+  run_for(20s);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  servers[0].root_distance = 5ms;
+  run_for(2s);
+  set_first_source(10, 0x7f7f'0101);
+  servers[0].root_distance = 0us;
+  run_for(2s);
+  const Duration error = get_first_error();
+  ASSERT_GT(error, 4ms);
+  restart_host();
+  run_for(2s);
+  EXPECT_GT(get_first_error(), error);
+}
+
+TEST_F(RestoredStateTest, ReloadKeepsTheEvidenceOfAnEarlierAddress) {
+  set_first_source(1, make_reference_id("GPS"));
+  settings.servers[0].address = "moving.invalid:123";
+  settings.servers[0].lookup = {{"192.0.2.1:123"}, ""};
+  synchronize_host();
+  set_first_source(10, 0x7f7f'0101);
+  settings.servers[0].lookup = {{"192.0.2.2:123"}, ""};
+  host->set_server_lookup(0, settings.servers[0].lookup, read_counter());
+  run_for(20s);
+  host->reconfigure(settings, read_counter());
+  host->set_server_lookup(0, {{"192.0.2.1:123"}, ""}, read_counter());
+  run_for(2s);
+  EXPECT_GT(get_first_error(), 15 * 20us);
+}
+
 TEST_F(RestoredStateTest, RenamedServerKeepsItsDenial) {
   settings.servers[0].address = "denying.invalid:123";
   settings.servers[0].lookup = {{"192.0.2.1:123"}};

@@ -31,6 +31,28 @@ class ServerCorrectionTest : public HostFixture, public testing::WithParamInterf
       server.forward_delay += 3ms;
     }
   }
+
+  /// The stored exchanges of the remaining servers all precede the lie.
+  void correct_lie_after_outage() {
+    set_one_way_delay(300us);
+    synchronize_host();
+    expected_error.reset();
+    for (TestServer& server : std::span(servers).subspan(3)) {
+      server.is_reachable = false;
+    }
+    for (Duration error{}; error < 800us; error += 5us) {
+      set_server_errors(3, error);
+      run_for(1s);
+    }
+    ASSERT_GT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc());
+    for (TestServer& server : std::span(servers).subspan(2)) {
+      server = servers[5];
+      server.is_reachable = true;
+      server.root_distance = 400us;
+    }
+    replace_server(2);
+    apply_settings();
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(ReloadAndRestart, ServerCorrectionTest, testing::Bool());
@@ -172,26 +194,112 @@ TEST_P(ServerCorrectionTest, FalseMaxErrorIsRemovedInPairs) {
   }
 }
 
-/// The stored exchanges of the remaining servers all precede the lie.
-TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsAfterAnOutageOfTheHonestServers) {
-  set_one_way_delay(300us);
-  synchronize_host();
+TEST_P(ServerCorrectionTest, RaisedMaxErrorAppliesToOrphans) {
+  set_server_errors(6, 300us);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].root_distance = 400us;
+    settings.servers[index].max_error = 5us;
+  }
+  const auto set_source = [this](std::uint8_t stratum, std::uint32_t reference_id) {
+    for (TestServer& server : servers) {
+      server.modify_reading = [=](ReferenceReading& reading) {
+        reading.stratum = stratum;
+        reading.reference_id = reference_id;
+      };
+    }
+  };
+  set_source(1, make_reference_id("GPS"));
   expected_error.reset();
-  for (TestServer& server : std::span(servers).subspan(3)) {
-    server.is_reachable = false;
+  synchronize_host();
+  host->request_save(read_counter());
+  set_source(10, 0x7f7f'0101);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].root_distance = 0us;
+    settings.servers[index].max_error = 350us;
   }
-  for (Duration error{}; error < 800us; error += 5us) {
-    set_server_errors(3, error);
-    run_for(1s);
+  run_for(1s);
+  apply_settings();
+  run_for(1500ms);
+  expected_error = 0s;
+  run_for(10s);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
+TEST_P(ServerCorrectionTest, OnlyTheRemovalOfMaxErrorEndsTheDistrustOfAGrownRootDistance) {
+  settings.servers[0].max_error = 5us;
+  servers[0].root_distance = 400us;
+  start_host();
+  run_for(1s);
+  servers[0].root_distance = 430us;
+  const auto apply_max_error = [this](std::optional<Duration> max_error) {
+    settings.servers[0].max_error = max_error;
+    apply_settings();
+    run_for(15s);
+    return get_status().servers[0].root_distance.value();
+  };
+  run_for(15s);
+  EXPECT_GE(apply_max_error(10us), 430us);
+  EXPECT_GE(apply_max_error(std::nullopt), 430us);
+  EXPECT_EQ(apply_max_error(10us), 10us);
+}
+
+/// The servers' limits are too wide to serve, but not so wide that they are useless.
+TEST_P(ServerCorrectionTest, RemovalOfAnHonestServerInAShortDetourKeepsTheAnswers) {
+  const std::vector<ServerSettings> all_servers = settings.servers;
+  for (const bool use_route_floors : {false, true}) {
+    for (const Duration detour : {400us, 600us, 700us, 1000us, 1300us, 1600us}) {
+      for (const Duration delay : {1s, 20s, 60s}) {
+        reboot_machine(1min);
+        disk.restore_image({});
+        settings.servers = all_servers;
+        settings.use_route_floors = use_route_floors;
+        set_one_way_delay(100us);
+        synchronize_host();
+        for (TestServer& server : servers) {
+          server.forward_delay += detour;
+        }
+        run_for(delay);
+        settings.servers.pop_back();
+        apply_settings();
+        // A proved bound reaches 1 ms after about 80 s.
+        run_for((use_route_floors ? 300s : 70s) - delay);
+        ASSERT_EQ(unanswered_probe_count, 0)
+            << use_route_floors << " " << detour.count() << " " << delay.count();
+      }
+    }
   }
-  ASSERT_GT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc());
-  for (TestServer& server : std::span(servers).subspan(2)) {
-    server = servers[5];
-    server.is_reachable = true;
-    server.root_distance = 400us;
+}
+
+/// Only three near servers prove a narrow bound, and one of them is replaced.
+TEST_P(ServerCorrectionTest, BoundWidensOnceToWhatTheRemainingServersProve) {
+  settings.use_route_floors = false;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    servers[index].forward_delay = servers[index].reverse_delay = index < 3 ? 20us : 220us;
   }
+  synchronize_host();
+  start_detour();
   replace_server(2);
   apply_settings();
+  run_for(1500ms);
+  ASSERT_TRUE(read_clock().has_time());
+  EXPECT_LT(read_clock().get_bound_ns(), 350'000);
+}
+
+TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsAfterAnOutageOfTheHonestServers) {
+  correct_lie_after_outage();
+  run_for(1500ms);
+  expected_error = 0s;
+  run_for(1min);
+}
+
+TEST_P(ServerCorrectionTest, KillAfterACorrectionDoesNotRestoreTheErrorOfAThirdLiar) {
+  correct_lie_after_outage();
+  // The save that a correction requests precedes the replies to its burst.
+  run_for(1ms);
+  host->request_save(read_counter());
+  run_for(1ms);
+  kill_host();
+  start_host();
   run_for(1500ms);
   expected_error = 0s;
   run_for(1min);

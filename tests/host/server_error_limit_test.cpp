@@ -114,6 +114,14 @@ TEST_F(ServerErrorLimitTest, OrphanWithAReferenceAtAnUnknownTimeHasNoUsefulError
   EXPECT_GT(limit_error(0us), 15s);
 }
 
+TEST_F(ServerErrorLimitTest, ChildOfAnOrphanHasNoUsefulErrorAfterAReferenceAtAnUnknownTime) {
+  limit = ServerErrorLimit(1ms);
+  reply.server_receive = UnixTime{1'800'000'000s};
+  reply.stratum = 2;
+  EXPECT_GT(limit_error(0us), 15s);
+  EXPECT_EQ(limit_error(1ms), 5us);
+}
+
 TEST_F(ServerErrorLimitTest, ConstantDistanceWithoutAReferenceTimestampIsNotHealthy) {
   reply.has_reference_timestamp = false;
   EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us, 400us}), Each(400us));

@@ -1,7 +1,6 @@
 #include "estimator/bound/bound_estimator.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "common/field_codec.h"
@@ -16,11 +15,6 @@ constexpr Duration kFirstRoundTimeout = std::chrono::milliseconds{500};
 /// Pause after a contradiction. It outlasts an update interval, so that readers see the
 /// unsynchronized status, and it excludes exchanges that were in flight during the fault.
 constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
-
-/// After a correction, the first two rounds of the burst have ended by this time.
-constexpr Duration kVerificationDelay = std::chrono::milliseconds{200};
-/// Wider limits, as behind a detour, can give no answer.
-constexpr double kMaxVerifiedWidthNs = 1'800'000;
 
 }  // namespace
 
@@ -37,18 +31,22 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
       exchange.min_delays.reverse < previous.reverse) {
     causal_->discard_source_limits(exchange.server_index);
   }
+  if (correction_check_) [[unlikely]] {
+    correction_check_->add_exchange(exchange, causal_->get_integrator());
+  }
   if (!causal_->add_exchange(exchange)) {
     handle_contradiction(now);
   }
 }
 
-std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
+std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
+                                                  std::span<const Duration> shortest_round_trips) {
   if (!has_state_for(now)) {
     start_acquisition(now);
   }
   const bool is_consistent = causal_->update_limits(now);
-  if (correction_counter_ && is_consistent) [[unlikely]] {
-    verify_bound(now);
+  if (correction_check_ && is_consistent) [[unlikely]] {
+    verify_bound(shortest_round_trips);
   }
   const std::optional<BoundSnapshot> causal = causal_->get_snapshot();
   if (!is_consistent || (causal && !kSupportedTimes.contains(causal->time.high))) {
@@ -90,6 +88,9 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
     // The servers' limits are relative to integrals of the old envelope.
     causal_ = CausalBound(settings, *snapshot, causal_->get_mark_expiries());
   }
+  if (correction_check_ && snapshot) {
+    correction_check_.emplace(settings, snapshot->counter);
+  }
 }
 
 bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
@@ -99,7 +100,7 @@ bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
     return false;
   }
   causal_->widen_limits(shifts);
-  correction_counter_ = now;
+  correction_check_.emplace(settings_, now);
   for (std::size_t index = 0; index < min_delays.size(); ++index) {
     if (!min_delays[index]) {
       causal_->reset_source(index);
@@ -108,29 +109,12 @@ bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
   return true;
 }
 
-// The shifts of widen_bound() come from the local clock, which a false setting may have misled too.
-void BoundEstimator::verify_bound(CounterTime now) {
-  const std::optional<BoundSnapshot> snapshot = get_snapshot();
-  if (!snapshot || now - *correction_counter_ > kLiarWindow) {
-    correction_counter_.reset();
-    return;
-  }
-  const TimeInterval& bound = snapshot->time;
-  const auto find_excess_ns = [&](const auto& get_excess) {
-    return VoteMap(settings_).find_honest_limit([&](std::size_t index) {
-      const std::optional<TimeInterval> limits = causal_->get_source_interval(index, now);
-      return limits ? to_nanoseconds(get_excess(*limits)) : std::numeric_limits<double>::infinity();
-    });
-  };
-  const double early_ns =
-      find_excess_ns([&](const TimeInterval& limits) { return bound.low - limits.low; });
-  const double late_ns =
-      find_excess_ns([&](const TimeInterval& limits) { return limits.high - bound.high; });
-  if (now - *correction_counter_ >= kVerificationDelay &&
-      early_ns + to_nanoseconds(bound.get_width()) + late_ns <= kMaxVerifiedWidthNs) {
-    causal_->widen_limits(
-        {-round_to_duration(std::max(early_ns, 0.0)), round_to_duration(std::max(late_ns, 0.0))});
-    correction_counter_.reset();
+void BoundEstimator::verify_bound(std::span<const Duration> shortest_round_trips) {
+  const auto [shifts, is_final] = correction_check_->check_bound(
+      get_snapshot()->time, causal_->get_integrator(), shortest_round_trips);
+  causal_->widen_limits(shifts);
+  if (is_final) {
+    correction_check_.reset();
   }
 }
 
@@ -146,7 +130,7 @@ bool BoundEstimator::has_state_for(CounterTime counter) const {
 }
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
-  correction_counter_.reset();
+  correction_check_.reset();
   causal_.emplace(settings_, counter, needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout);
 }
 
@@ -162,7 +146,7 @@ void BoundEstimator::save_state(ByteWriter& writer) const {
   writer.write_number<std::uint8_t>(causal ? 1 : 0);
   if (causal) {
     write_snapshot(writer, *causal);
-    FieldEncoder{writer}(causal_->get_mark_expiries());
+    FieldEncoder{writer}(causal_->get_mark_expiries(), needs_verification());
   }
 }
 
@@ -178,8 +162,9 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   }
   const BoundSnapshot causal = read_snapshot(reader);
   std::vector<CounterTime> mark_expiries;
+  bool is_unverified = false;
   if (context.format_version >= 4) {
-    FieldDecoder{reader}(mark_expiries);
+    FieldDecoder{reader}(mark_expiries, is_unverified);
   }
   if (reader.has_failed()) {
     return false;
@@ -189,6 +174,9 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     causal_.emplace(
         settings_, causal,
         select_states(mark_expiries, context.saved_server_indexes, settings_.server_count));
+    if (is_unverified) {
+      correction_check_.emplace(settings_, context.now);
+    }
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "estimator/bound/causal_bound.h"
+#include "estimator/bound/correction_check.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
@@ -20,7 +21,11 @@ class BoundEstimator {
   void add_exchange(const Exchange& exchange);
 
   /// Returns the bound at `now`, or std::nullopt before a quorum and after a contradiction.
-  [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
+  /// `shortest_round_trips` is for CorrectionCheck, and is read only if needs_verification().
+  [[nodiscard]] std::optional<Bound> update_bound(
+      CounterTime now, std::span<const Duration> shortest_round_trips = {});
+
+  [[nodiscard]] bool needs_verification() const { return correction_check_.has_value(); }
 
   [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const {
     return causal_ && causal_->can_narrow_bound(margins);
@@ -34,7 +39,7 @@ class BoundEstimator {
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
 
   /// Moves the ends outward by `shifts`, and discards the limits of the servers without
-  /// `min_delays`. An update soon after `now` also widens the bound to what the servers then prove.
+  /// `min_delays`. Later updates also widen the bound to what the servers then prove.
   /// Returns false if there is no bound.
   [[nodiscard]] bool widen_bound(const Interval<Duration>& shifts,
                                  std::span<const std::optional<MinDelays>> min_delays,
@@ -66,7 +71,7 @@ class BoundEstimator {
     return causal_ ? causal_->get_snapshot() : std::nullopt;
   }
   void start_acquisition(CounterTime counter);
-  void verify_bound(CounterTime now);
+  void verify_bound(std::span<const Duration> shortest_round_trips);
   void handle_contradiction(CounterTime counter);
 
   EstimatorSettings settings_;
@@ -76,8 +81,8 @@ class BoundEstimator {
   std::optional<CausalBound> causal_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
-  /// Set from widen_bound() until verify_bound() has enough replies.
-  std::optional<CounterTime> correction_counter_;
+  /// Set from widen_bound() until its final verdict. If `causal_` is set too, it has a snapshot.
+  std::optional<CorrectionCheck> correction_check_;
   bool is_contradicted_ = false;
   /// Until the next bound.
   bool needs_full_quorum_ = false;

@@ -48,7 +48,10 @@ void CausalBound::widen_limits(const Interval<Duration>& shifts) {
   constexpr double kMinDriftSpanS = 20;
   time_ = time_->advance_by(shifts);
   history_.widen_bounds(shifts);
-  integrator_.widen_limits(shifts, to_nanoseconds(shifts.get_width()) / kMinDriftSpanS);
+  for (CausalSource& source : sources_) {
+    source.widen_limits(shifts);
+  }
+  integrator_.widen_drift(to_nanoseconds(shifts.get_width()) / kMinDriftSpanS);
 }
 
 std::vector<CounterTime> CausalBound::get_mark_expiries() const {

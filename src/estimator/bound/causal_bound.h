@@ -64,6 +64,7 @@ class CausalBound {
   }
 
   [[nodiscard]] CounterTime get_counter() const { return integrator_.get_counter(); }
+  [[nodiscard]] const DriftIntegrator& get_integrator() const { return integrator_; }
 
   /// Returns the counter value until which more agreeing servers are fresh than may lie.
   [[nodiscard]] CounterTime get_fresh_until() const;

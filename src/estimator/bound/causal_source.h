@@ -21,6 +21,10 @@ class CausalSource {
 
   void discard_limits() { low_expiry_ = high_expiry_ = CounterTime{}; }
 
+  void widen_limits(const Interval<Duration>& shifts) {
+    normalized_limits_ = normalized_limits_.advance_by(shifts);
+  }
+
   /// The exchange behind one stored limit.
   struct LimitOrigin {
     Duration root_distance{};

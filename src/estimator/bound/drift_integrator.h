@@ -43,9 +43,7 @@ class DriftIntegrator {
   /// Replaces the drift limits and discards what earlier limits implied about the baseline.
   void reset_drift(const DriftInterval& drift);
 
-  /// Widens the drift limits by `drift_margin`, and all earlier normalized limits by `shifts`.
-  void widen_limits(const Interval<Duration>& shifts, double drift_margin) {
-    integral_ = integral_.advance_by(shifts);
+  void widen_drift(double drift_margin) {
     drift_ = drift_.widen_by(drift_margin);
     baseline_ = baseline_.widen_by(drift_margin);
   }

@@ -42,6 +42,9 @@ class PointEstimator {
   [[nodiscard]] OffsetLimits widen_limits(std::span<const std::optional<MinDelays>> min_delays,
                                           CounterTime now);
 
+  /// Returns the lowest stored round trip of each path, or Duration::max().
+  [[nodiscard]] std::vector<Duration> find_shortest_round_trips() const;
+
   void save_state(ByteWriter& writer) const;
 
   /// The estimator must be discarded if `reader` has failed afterwards.

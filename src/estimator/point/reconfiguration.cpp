@@ -102,6 +102,19 @@ void PointEstimator::update_supported_limits(double elapsed_s) {
   }
 }
 
+std::vector<Duration> PointEstimator::find_shortest_round_trips() const {
+  constexpr double kMaxRoundTripUs = 1e9;
+  std::vector<Duration> round_trips;
+  round_trips.reserve(histories_.size());
+  for (const PathHistory& history : histories_) {
+    const double round_trip_us = history.get_store().find_min_round_trip_us();
+    round_trips.push_back(round_trip_us < kMaxRoundTripUs
+                              ? round_to_duration(1e3 * std::max(round_trip_us, 0.0))
+                              : Duration::max());
+  }
+  return round_trips;
+}
+
 OffsetLimits PointEstimator::widen_limits(std::span<const std::optional<MinDelays>> min_delays,
                                           CounterTime now) {
   if (!is_tracking_) {
