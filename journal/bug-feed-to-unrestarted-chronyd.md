@@ -8,7 +8,7 @@ change in this boot, and reports why. It checks the line again for each new sock
 accepted. Changes from an earlier boot are ignored, because a clock that starts behind would make them look recent.
 Asking chronyd was rejected: its command port may be closed, and its protocol is internal.
 
-The cost: after any change to that file, even of its mode, a new `curlewd` feeds only a restarted chronyd. A chronyd
+The cost: if that file changes, even in its mode, before `curlewd` has [first seen the socket](bug-feed-ends-after-touch.md), chronyd needs a restart. A chronyd
 that was started with another file is still not detected.
 
 Test: `test_a_chronyd_that_is_older_than_its_refclock_line_is_not_fed`.

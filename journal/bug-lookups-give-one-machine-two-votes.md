@@ -36,13 +36,14 @@ Two entries have separate votes only if no lookup relates their machines.
 - Keeping former addresses forever would let each DNS change merge two votes for good. They expire when both names have resolved unchanged
   for an hour; the host then knows what a new host knows.
 - Relating every move joined all six entries when their names were rotated among the same machines (`ServerChangeTest`). A move to an address
-  that another name had first is therefore no evidence; those two addresses had separate votes before. A move back to the name's own address is.
+  that another name had first is therefore no evidence; those two addresses had separate votes before. A move back to the name's own address was, which
+  [turned a short error into an outage](bug-dns-error-merges-votes.md).
 - Two entries that only share a *former* address stay separate. Otherwise a resolver that gives every name one address for a minute would
   cause an outage of an hour.
 
 ## Cost
 
-Names that share a pool need `pool = true`. A name that returns from another server's address shares that server's vote for an hour. The first
+Names that share a pool need `pool = true`. The first
 reply after an NTS redirect is dropped.
 
 ## Tests

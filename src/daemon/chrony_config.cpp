@@ -1,5 +1,6 @@
 #include "daemon/chrony_config.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,11 +10,13 @@
 #include "common/system_clock.h"
 #include "common/text.h"
 #include "ntp/timing_loop.h"
+#include "platform/file_descriptor.h"
 
 namespace curlew {
 namespace {
 
 constexpr std::size_t kMaxChronyConfigSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxSocketRecordSize = 32;
 
 bool is_marking_line(std::string_view line, const std::filesystem::path& socket_path) {
   std::istringstream fields{std::string(line)};
@@ -65,6 +68,25 @@ Result<> check_refclock_line(const std::filesystem::path& config_path,
   return {};
 }
 
+RefclockChecker::RefclockChecker(std::filesystem::path record_path)
+    : record_path_(std::move(record_path)) {
+  const Result<Bytes> record = open_file(record_path_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK)
+                                   .and_then([this](const FileDescriptor& file) {
+                                     return read_prefix(file, kMaxSocketRecordSize, record_path_);
+                                   });
+  if (const auto time_ns = parse_integer<std::int64_t>(view_as_text(record.value_or(Bytes{})))) {
+    socket_creation_time_ = UnixTime{Duration{*time_ns}};
+  }
+}
+
+void RefclockChecker::write_record(UnixTime creation_time) const {
+  if (const Result<FileDescriptor> file = open_file(
+          record_path_, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_NONBLOCK, kPrivateFileMode)) {
+    const std::string text = std::to_string(creation_time.time_since_epoch().count());
+    std::ignore = write_all(*file, view_as_bytes(text), record_path_);
+  }
+}
+
 Result<> RefclockChecker::check_socket(const std::filesystem::path& config_path,
                                        const std::filesystem::path& socket_path) {
   struct stat status {};
@@ -74,6 +96,9 @@ Result<> RefclockChecker::check_socket(const std::filesystem::path& config_path,
   // Neither a datagram nor chown changes this time.
   const UnixTime creation_time{convert_timespec(status.st_mtim)};
   if (creation_time == socket_creation_time_) {
+    if (::lstat(record_path_.c_str(), &status) != 0 || status.st_size == 0) {
+      write_record(creation_time);
+    }
     return {};
   }
   CURLEW_RETURN_IF_ERROR(check_refclock_line(config_path, socket_path));
@@ -87,6 +112,7 @@ Result<> RefclockChecker::check_socket(const std::filesystem::path& config_path,
                         config_path.string());
   }
   socket_creation_time_ = creation_time;
+  write_record(creation_time);
   return {};
 }
 

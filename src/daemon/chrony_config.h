@@ -17,11 +17,19 @@ namespace curlew {
 /// its start.
 class RefclockChecker {
  public:
+  /// The file `record_path` keeps the result for the next process, whatever happens to the
+  /// configuration file's timestamps meanwhile.
+  explicit RefclockChecker(std::filesystem::path record_path);
+
   /// Reads the file only for a socket that has not passed before. Succeeds without a socket.
   [[nodiscard]] Result<> check_socket(const std::filesystem::path& config_path,
                                       const std::filesystem::path& socket_path);
 
  private:
+  /// A failure only makes the next process check the socket again.
+  void write_record(UnixTime creation_time) const;
+
+  std::filesystem::path record_path_;
   /// Of the last socket that passed.
   std::optional<UnixTime> socket_creation_time_;
 };

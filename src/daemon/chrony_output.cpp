@@ -27,7 +27,8 @@ ChronyOutput::ChronyOutput(const DaemonConfig& config, Log& log)
     : Output(log, "chrony_socket"),
       config_(config),
       socket_(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)),
-      clock_(config.runtime_directory) {}
+      clock_(config.runtime_directory),
+      refclock_checker_(config.runtime_directory / "chrony") {}
 
 void ChronyOutput::handle_status(const HostStatus& status, CounterTicks /*now*/) {
   if (const Result<> result =

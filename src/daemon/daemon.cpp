@@ -267,7 +267,8 @@ void Daemon::handle_events() {
     finish_reload(*std::exchange(pending_config_, std::nullopt));
   }
   // The lookups of a reload take effect together with it.
-  if (!pending_config_ && std::exchange(needs_address_update_, false)) {
+  if (!pending_config_ && !links_.is_refresh_pending(steady_clock::now()) &&
+      std::exchange(needs_address_update_, false)) {
     links_.synchronize_addresses(*host_, read_event_counter());
   }
   host_->handle_timer(read_event_counter());
@@ -276,7 +277,9 @@ void Daemon::handle_events() {
   }
   if (steady_clock::now() >= next_status_time_) {
     check_counter_kind();
-    links_.refresh_lookups(steady_clock::now());
+    const bool has_quorum = status_.host.vote_count > status_.host.tolerated_liar_count;
+    links_.refresh_lookups(steady_clock::now(),
+                           has_quorum ? kLookupInterval : kUrgentLookupInterval);
     publish_status();
   }
 }

@@ -82,9 +82,8 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   if (reply && nts_client_) {
     reply->bytes = nts_client_->unwrap_reply(reply->bytes);
     // Only an authentic reply counts, so a key server cannot claim another server's address.
-    if (nts_client_->is_last_reply_valid()) {
-      has_new_redirect_ |= lookup_.set_redirect_address(
-          nts_destination_ == address_ ? "" : nts_destination_.to_string());
+    if (address_ && nts_client_->is_last_reply_valid()) {
+      has_new_redirect_ |= lookup_.set_redirect(*address_, *nts_client_->get_session());
     }
     if (has_new_redirect_) {
       return std::nullopt;

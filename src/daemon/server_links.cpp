@@ -10,19 +10,25 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
   const std::string nts_text =
       server.nts ? fmt::format("{} {}", server.nts->key_port, server.nts->trusted_certificates)
                  : "";
-  return fmt::format("{} {} {} {}\n{}", config.dscp, server.get_source_text(),
+  return fmt::format("{} {} {} {} {}\n{}", config.dscp, server.is_pool, server.get_source_text(),
                      server.get_address_text(), server.name, nts_text);
 }
 
 /// Returns the lookup of the server at `index`. A periodic one keeps an address that answers, or a
-/// name with rotating answers would lose its path every minute.
+/// name with rotating answers would lose its path every minute. It does not if another entry has
+/// that address or a new one, because the result would then join the two entries' machines.
 LookupResult select_lookup(const ServerLookup& lookup, const std::vector<ServerIdentity>& servers,
                            std::size_t index) {
   LookupResult result = lookup.get_result();
   const ServerIdentity& server = servers[index];
-  const auto is_other_user = [&server](const ServerIdentity& other) {
+  const auto is_other_user = [&](const ServerIdentity& other) {
+    const auto has_new_address = [&other](const std::string& address) {
+      return other.lookup.has_address(address);
+    };
     return other.configured_address != server.configured_address &&
-           other.has_machine_address(server.address);
+           (other.has_machine_address(server.address) ||
+            (!server.is_pool_name && !other.is_pool_name &&
+             std::ranges::any_of(result.addresses, has_new_address)));
   };
   if (lookup.is_refreshed() && !result.addresses.empty() && !server.path_address.empty() &&
       server.path_address == server.address && !result.has_address(server.address) &&
@@ -46,10 +52,16 @@ void ServerLinks::start_lookups(const DaemonConfig& config) {
   }
 }
 
-void ServerLinks::refresh_lookups(SteadyTime now) {
+void ServerLinks::refresh_lookups(SteadyTime now, Duration interval) {
   for (ServerLink* const link : active_links_) {
-    link->get_lookup().refresh_lookup(now);
+    if (link->get_lookup().refresh_lookup(now, interval)) {
+      refresh_deadline_ = now + kLookupTimeout;
+    }
   }
+}
+
+bool ServerLinks::is_refresh_pending(SteadyTime now) const {
+  return now < refresh_deadline_ && has_pending_lookup();
 }
 
 bool ServerLinks::has_pending_lookup() const {
@@ -84,11 +96,14 @@ void ServerLinks::assign_servers(const DaemonConfig& config) {
 }
 
 void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
+  std::vector<LookupResult> lookups;
+  lookups.reserve(size());
   for (std::size_t index = 0; index < size(); ++index) {
-    host.set_server_lookup(
-        index,
-        select_lookup(active_links_[index]->get_lookup(), host.get_server_identities(), index),
-        now);
+    lookups.push_back(
+        select_lookup(active_links_[index]->get_lookup(), host.get_server_identities(), index));
+  }
+  host.set_server_lookups(lookups, now);
+  for (std::size_t index = 0; index < size(); ++index) {
     if (active_links_[index]->take_address_failure()) {
       host.select_next_address(index, now);
     }

@@ -18,7 +18,9 @@ class ServerLinks {
   /// Starts a lookup for each server of `config`, and leaves the links in use unchanged.
   void start_lookups(const DaemonConfig& config);
   /// Call it every few seconds. Resolves the names of all servers again, polled or not.
-  void refresh_lookups(SteadyTime now);
+  void refresh_lookups(SteadyTime now, Duration interval);
+  /// Returns whether the results of that call should wait for each other, to take effect together.
+  [[nodiscard]] bool is_refresh_pending(SteadyTime now) const;
   [[nodiscard]] bool has_pending_lookup() const;
   /// Blocks, and runs completions, until no lookup is pending or until `deadline`.
   void wait_for_lookups(SteadyTime deadline);
@@ -41,6 +43,7 @@ class ServerLinks {
   /// By a key of the settings. A removed server's link stays while its lookup is pending.
   std::map<std::string, std::unique_ptr<ServerLink>> links_;
   std::vector<ServerLink*> active_links_;
+  SteadyTime refresh_deadline_;
 };
 
 }  // namespace curlew

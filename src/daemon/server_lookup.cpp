@@ -8,6 +8,7 @@ namespace curlew {
 ServerLookup::ServerLookup(const ServerConfig& config, const Resolver& resolver, Log& log,
                            CompletionQueue& completions)
     : name_(config.address),
+      is_pool_(config.is_pool),
       resolver_(resolver),
       completions_(completions),
       error_(log, "lookup of server " + config.name) {
@@ -19,14 +20,16 @@ void ServerLookup::start_lookup() {
   post_lookup();
 }
 
-void ServerLookup::refresh_lookup(SteadyTime now) {
-  if (!next_refresh_time_) {
-    next_refresh_time_ = now + kLookupInterval;
-  } else if (now >= *next_refresh_time_ && !is_lookup_pending_) {
-    next_refresh_time_ = now + kLookupInterval;
-    is_refreshed_ = true;
-    post_lookup();
+bool ServerLookup::refresh_lookup(SteadyTime now, Duration interval) {
+  last_refresh_time_ = last_refresh_time_.value_or(now);
+  if (now.time_since_epoch() / interval == last_refresh_time_->time_since_epoch() / interval ||
+      is_lookup_pending_) {
+    return false;
   }
+  refresh_interval_ = std::min<Duration>(interval, now - *std::exchange(last_refresh_time_, now));
+  is_refreshed_ = true;
+  post_lookup();
+  return true;
 }
 
 void ServerLookup::post_lookup() {
@@ -62,45 +65,62 @@ void ServerLookup::start_alias_lookup() {
   is_alias_lookup_pending_ = posted.has_value();
 }
 
-bool ServerLookup::set_redirect_address(const std::string& address) {
-  if (address == redirect_address_) {
+bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSession& session) {
+  const SocketAddress& target = session.ntp_address;
+  std::vector<std::string> addresses;
+  std::vector<std::string> other_family_addresses;
+  if (target != polled_address) {
+    addresses.push_back(target.to_string());
+  }
+  for (const std::string& alias : session.ntp_aliases) {
+    if (is_ipv6_address(alias) != (target.get_family() == AF_INET6)) {
+      other_family_addresses.push_back(alias);
+    } else if (!is_pool_) {
+      addresses.push_back(alias);
+    }
+  }
+  if (addresses == redirect_addresses_ &&
+      other_family_addresses == other_family_redirect_addresses_) {
     return false;
   }
-  redirect_address_ = address;
+  redirect_addresses_ = std::move(addresses);
+  other_family_redirect_addresses_ = std::move(other_family_addresses);
   update_possible_aliases();
   return true;
 }
 
 void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addresses) {
-  std::vector<SocketAddress> others = addresses;
-  const bool is_confirmed = std::erase(others, addresses_.front()) != 0;
-  // A name with more addresses than one of each family may stand for several machines.
-  const bool is_pair = is_confirmed && others.size() == 1 && others.front().get_family() == AF_INET;
-  result_.alias = is_pair ? others.front().to_string() : "";
-  if (is_confirmed) {
-    reverse_addresses_.clear();
-    if (!is_pair) {
-      std::ranges::transform(others, std::back_inserter(reverse_addresses_),
-                             &SocketAddress::to_string);
-      std::ranges::sort(reverse_addresses_);
+  const bool is_confirmed = std::ranges::count(addresses, addresses_.front()) != 0;
+  // The servers of a pool often map back to its name, so this relates no two IPv6 addresses.
+  std::vector<std::string> ipv4_addresses;
+  for (const SocketAddress& address : addresses) {
+    if (address.get_family() == AF_INET) {
+      ipv4_addresses.push_back(address.to_string());
     }
+  }
+  // A name with more addresses than one of each family may stand for several machines.
+  const bool is_pair = is_confirmed && addresses.size() == 2 && ipv4_addresses.size() == 1;
+  result_.alias = is_pair ? ipv4_addresses.front() : "";
+  if (is_confirmed) {
+    std::ranges::sort(ipv4_addresses);
+    reverse_addresses_ = is_pair ? std::vector<std::string>{} : std::move(ipv4_addresses);
     update_possible_aliases();
   }
 }
 
 void ServerLookup::update_possible_aliases() {
-  std::vector<std::string> aliases = reverse_addresses_;
-  if (!redirect_address_.empty()) {
-    aliases.insert(aliases.begin(), redirect_address_);
-  }
-  if (aliases != result_.possible_aliases) {
-    result_.possible_aliases = std::move(aliases);
+  std::vector<std::string> other_family_aliases = other_family_redirect_addresses_;
+  std::ranges::copy(reverse_addresses_, std::back_inserter(other_family_aliases));
+  if (redirect_addresses_ != result_.possible_aliases ||
+      other_family_aliases != result_.other_family_aliases) {
+    result_.possible_aliases = redirect_addresses_;
+    result_.other_family_aliases = std::move(other_family_aliases);
     reset_stability();
   }
 }
 
 void ServerLookup::reset_stability() {
-  unchanged_lookup_count_ = 0;
+  unchanged_duration_ = {};
   result_.is_stable = false;
 }
 
@@ -122,7 +142,8 @@ void ServerLookup::finish_lookup(Result<std::vector<SocketAddress>> addresses) {
     update_possible_aliases();
     reset_stability();
   } else if (is_refreshed_) {
-    result_.is_stable = ++unchanged_lookup_count_ >= kStableLookupDuration / kLookupInterval;
+    unchanged_duration_ += refresh_interval_;
+    result_.is_stable = unchanged_duration_ >= kStableLookupDuration;
   }
   start_alias_lookup();
 }

@@ -6,6 +6,7 @@
 
 #include "daemon/log.h"
 #include "host/identity/server_identity.h"
+#include "nts/session.h"
 #include "platform/udp/socket_address.h"
 
 namespace curlew {
@@ -16,6 +17,8 @@ inline constexpr Duration kLookupTimeout = std::chrono::milliseconds{250};
 
 /// Every name is resolved again at this interval.
 inline constexpr Duration kLookupInterval = std::chrono::minutes{1};
+/// The interval while the results leave too few votes for a quorum.
+inline constexpr Duration kUrgentLookupInterval = std::chrono::seconds{5};
 /// A result that is unchanged for this long has outlived the cached copies of the previous one.
 inline constexpr Duration kStableLookupDuration = std::chrono::hours{1};
 
@@ -36,8 +39,9 @@ class ServerLookup {
 
   /// Resolves the name again. After a failure, the known addresses stay.
   void start_lookup();
-  /// Call it every few seconds. Starts a lookup once in each kLookupInterval.
-  void refresh_lookup(SteadyTime now);
+  /// Call it every few seconds. Starts a lookup at each multiple of `interval`, so that all names
+  /// resolve together. Returns whether it did.
+  bool refresh_lookup(SteadyTime now, Duration interval = kLookupInterval);
   /// Returns whether refresh_lookup() started the latest lookup.
   [[nodiscard]] bool is_refreshed() const { return is_refreshed_; }
   /// For a server with only an IPv6 address: looks for its IPv4 address, until one is found.
@@ -47,9 +51,9 @@ class ServerLookup {
   [[nodiscard]] bool is_alias_pending() const { return is_alias_lookup_pending_; }
 
   [[nodiscard]] const LookupResult& get_result() const { return result_; }
-  /// Records where NTS key establishment sends the requests; empty without a redirect. Returns
-  /// whether the result changed.
-  bool set_redirect_address(const std::string& address);
+  /// Records where NTS key establishment with `polled_address` sends the requests. Returns whether
+  /// that changed.
+  bool set_redirect(const SocketAddress& polled_address, const NtsSession& session);
 
   [[nodiscard]] const std::string& get_error() const { return error_.get_error(); }
   void clear_error() { error_.record_result({}); }
@@ -63,17 +67,21 @@ class ServerLookup {
   void reset_stability();
 
   HostAndPort name_;
+  bool is_pool_;
   const Resolver& resolver_;
   CompletionQueue& completions_;
   /// In the order of `result_.addresses`.
   std::vector<SocketAddress> addresses_;
   LookupResult result_;
-  /// The other addresses of the name that the only address maps back to, unless they are one alias.
+  /// The IPv4 addresses of the name that the only address maps back to, unless they are one alias.
   std::vector<std::string> reverse_addresses_;
-  std::string redirect_address_;
-  std::optional<SteadyTime> next_refresh_time_;
-  /// Successive lookups that refresh_lookup() started, and that changed nothing.
-  std::int64_t unchanged_lookup_count_ = 0;
+  /// In the family of the redirect's target, and in the other.
+  std::vector<std::string> redirect_addresses_;
+  std::vector<std::string> other_family_redirect_addresses_;
+  std::optional<SteadyTime> last_refresh_time_;
+  Duration refresh_interval_{};
+  /// Covered by successive lookups that refresh_lookup() started, and that changed nothing.
+  Duration unchanged_duration_{};
   bool is_refreshed_ = false;
   bool is_lookup_pending_ = false;
   bool is_alias_lookup_pending_ = false;

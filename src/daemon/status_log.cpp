@@ -35,6 +35,9 @@ void log_status_changes(const HostStatus& previous, const HostStatus& current, L
   if (current.vote_count != previous.vote_count && current.vote_count < current.servers.size()) {
     log.write_line(LogLevel::kInfo, "servers: {}, votes: {}, tolerated liars: {}",
                    current.servers.size(), current.vote_count, current.tolerated_liar_count);
+    const bool has_quorum = current.vote_count > current.tolerated_liar_count;
+    log.write_line(has_quorum ? LogLevel::kInfo : LogLevel::kWarn, "votes: {}",
+                   describe_shared_votes(current.servers, current.tolerated_liar_count));
   }
   for (std::size_t index = 0; index < previous.servers.size(); ++index) {
     const ServerStatus& server = current.servers[index];

@@ -39,7 +39,8 @@ void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
 void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
   visit_identity_fields(server, visitor);
   visitor(server.holdover_evidence.referenced_reply, server.holdover_evidence.has_varied,
-          server.identity.former_addresses, server.identity.lookup.possible_aliases);
+          server.identity.former_addresses, server.identity.lookup.possible_aliases,
+          server.identity.lookup.other_family_aliases);
 }
 
 namespace {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -78,9 +79,11 @@ class Host {
 
   /// Reports what a server's name resolves to. An empty or unchanged result has no effect.
   void set_server_lookup(std::size_t server_index, const LookupResult& lookup, CounterTicks now);
+  /// The same for all servers at once, so that names which swap addresses keep the learned paths.
+  void set_server_lookups(std::span<const LookupResult> lookups, CounterTicks now);
   /// Reports that the server's address is silent or has no route.
   void select_next_address(std::size_t server_index, CounterTicks now);
-  /// By server index. Requests must go to `address`, which the two calls above and reconfigure()
+  /// By server index. Requests must go to `address`, which the calls above and reconfigure()
   /// may change for any server.
   [[nodiscard]] const std::vector<ServerIdentity>& get_server_identities() const;
 

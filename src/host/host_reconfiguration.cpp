@@ -27,7 +27,8 @@ BoundAssumptions Host::State::get_assumptions() const {
           settings.envelope};
 }
 
-void Host::State::change_identity(std::size_t server_index, const auto& change, CounterTicks now) {
+void Host::State::change_identity(ServerMask changed_servers, const auto& change,
+                                  CounterTicks now) {
   advance_counter(now);
   const BoundAssumptions previous = get_assumptions();
   if (const StateIndexes state_indexes = change();
@@ -36,9 +37,13 @@ void Host::State::change_identity(std::size_t server_index, const auto& change, 
   }
   apply_identities();
   // A lookup that precedes the server's first exchange completes a start or a reload.
-  const ServerState& server = servers.get_server(server_index);
-  if (check_assumptions(previous,
-                        server.exchange_count == server.exchange_count_at_reload.value_or(0))) {
+  bool is_correction = false;
+  for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+    const ServerState& server = servers.get_server(index);
+    is_correction |= changed_servers[index] &&
+                     server.exchange_count == server.exchange_count_at_reload.value_or(0);
+  }
+  if (check_assumptions(previous, is_correction)) {
     poll_scheduler.start_burst(timekeeper.get_counter_time());
   }
 }
@@ -67,15 +72,27 @@ bool Host::State::check_assumptions(const BoundAssumptions& previous, bool is_co
 
 void Host::set_server_lookup(std::size_t server_index, const LookupResult& lookup,
                              CounterTicks now) {
-  if (!lookup.addresses.empty() && lookup != get_server_identities()[server_index].lookup) {
+  std::vector<LookupResult> lookups(get_server_identities().size());
+  lookups[server_index] = lookup;
+  set_server_lookups(lookups, now);
+}
+
+void Host::set_server_lookups(std::span<const LookupResult> lookups, CounterTicks now) {
+  ServerMask changed_servers;
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    changed_servers[index] = !lookups[index].addresses.empty() &&
+                             lookups[index] != get_server_identities()[index].lookup;
+  }
+  if (changed_servers.any()) {
     state_->change_identity(
-        server_index, [&] { return state_->identities.set_lookup(server_index, lookup); }, now);
+        changed_servers, [&] { return state_->identities.set_lookups(lookups); }, now);
   }
 }
 
 void Host::select_next_address(std::size_t server_index, CounterTicks now) {
   state_->change_identity(
-      server_index, [&] { return state_->identities.select_next_address(server_index); }, now);
+      ServerMask().set(server_index),
+      [&] { return state_->identities.select_next_address(server_index); }, now);
 }
 
 const std::vector<ServerIdentity>& Host::get_server_identities() const {

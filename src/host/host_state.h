@@ -63,8 +63,8 @@ struct Host::State {
   StateIndexes assign_servers();
   void confirm_path(std::size_t server_index);
   [[nodiscard]] BoundAssumptions get_assumptions() const;
-  /// Calls `change`, which changes the identity of `server_index` and returns StateIndexes.
-  void change_identity(std::size_t server_index, const auto& change, CounterTicks now);
+  /// Calls `change`, which changes the identities of `changed_servers` and returns StateIndexes.
+  void change_identity(ServerMask changed_servers, const auto& change, CounterTicks now);
   void apply_identities();
   /// Widens or ends the bound if it may rest on something that no longer holds. If the operator
   /// made the change, a few withdrawn votes can be the last step of a larger correction. Returns

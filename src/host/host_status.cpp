@@ -1,6 +1,12 @@
 #include "host/host_status.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <array>
+#include <set>
+
+#include "host/identity/server_identity.h"
 
 namespace curlew {
 namespace {
@@ -69,5 +75,35 @@ std::string_view get_name(ServiceLimit limit) { return get_label(limit).name; }
 std::string_view get_name(ServerVerdict verdict) { return get_label(verdict).name; }
 std::string_view get_description(ServiceLimit limit) { return get_label(limit).description; }
 std::string_view get_description(ServerVerdict verdict) { return get_label(verdict).description; }
+
+std::string_view find_shared_vote_reason(const ServerStatus& server) {
+  const std::string_view reason = server.reason;
+  return reason.substr(std::min(reason.find(kSharedVotePrefix), reason.size()));
+}
+
+std::string describe_shared_votes(std::span<const ServerStatus> servers,
+                                  std::size_t tolerated_liar_count) {
+  std::set<std::size_t> vote_indexes;
+  std::string cause;
+  for (const ServerStatus& server : servers) {
+    if (server.verdict != ServerVerdict::kDuplicate) {
+      vote_indexes.insert(server.vote_index);
+    }
+    // The cause that has a remedy is the most useful one.
+    if (const std::string_view reason = find_shared_vote_reason(server);
+        !reason.empty() &&
+        (cause.empty() || (reason.ends_with(kPoolAdvice) && !cause.ends_with(kPoolAdvice)))) {
+      cause = fmt::format("; {} {}", server.name, reason);
+    }
+  }
+  if (vote_indexes.size() == servers.size()) {
+    return "";
+  }
+  return fmt::format("{} for {} servers{}{}", vote_indexes.size(), servers.size(),
+                     vote_indexes.size() <= tolerated_liar_count
+                         ? fmt::format(", but an answer needs {}", tolerated_liar_count + 1)
+                         : "",
+                     cause);
+}
 
 }  // namespace curlew

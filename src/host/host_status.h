@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -174,5 +175,12 @@ struct HostStatus {
   /// By server index.
   std::vector<ServerStatus> servers;
 };
+
+/// Returns the part of `server.reason` that names a server with the same vote, if it has one.
+[[nodiscard]] std::string_view find_shared_vote_reason(const ServerStatus& server);
+
+/// Returns how many votes `servers` have, and why. Empty if each has its own.
+[[nodiscard]] std::string describe_shared_votes(std::span<const ServerStatus> servers,
+                                                std::size_t tolerated_liar_count);
 
 }  // namespace curlew

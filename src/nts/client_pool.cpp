@@ -17,14 +17,13 @@ std::string format_digest(std::string_view trusted_certificates) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-/// A session is valid only for the name and the certificates with which it was verified.
+}  // namespace
+
 std::string make_session_key(const NtsSettings& settings, const SocketAddress& address) {
   return fmt::format("{} {} {} {} {}", settings.server_name, settings.key_port, address.to_string(),
                      settings.source_address.value_or(SocketAddress{}).to_string(),
                      format_digest(settings.trusted_certificates));
 }
-
-}  // namespace
 
 NtsClientPool::NtsClientPool(SessionFile saved) : known_past_time_(saved.known_past_time) {
   for (SavedSession& entry : saved.sessions) {
@@ -36,6 +35,12 @@ std::shared_ptr<NtsClient> NtsClientPool::get_client(const NtsSettings& settings
                                                      const SocketAddress& address) {
   Entry& entry = entries_[make_session_key(settings, address)];
   if (!entry.client) {
+    // The target of a redirect needs its aliases, or one machine could have two votes.
+    if (entry.saved_session && !entry.saved_session->has_known_aliases &&
+        !std::ranges::equal(entry.saved_session->ntp_address.get_ip_bytes(),
+                            address.get_ip_bytes())) {
+      entry.saved_session.reset();
+    }
     entry.client = std::make_shared<NtsClient>(
         [settings, address] { return establish_keys(settings, address); },
         std::exchange(entry.saved_session, {}), known_past_time_);

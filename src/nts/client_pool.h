@@ -11,6 +11,10 @@
 
 namespace curlew {
 
+/// A session is valid only for the name and the certificates with which it was verified.
+[[nodiscard]] std::string make_session_key(const NtsSettings& settings,
+                                           const SocketAddress& address);
+
 /// The NTS clients of a process, one for each server address. A client outlives its sockets, so
 /// that a new source port or a reload needs no key establishment. Only the destructor blocks.
 class NtsClientPool {

@@ -3,13 +3,12 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <future>
-#include <system_error>
-#include <thread>
+#include <iterator>
 
 #include "nts/key_records.h"
 #include "nts/network_order.h"
 #include "nts/tls_connection.h"
+#include "platform/deadline_call.h"
 
 namespace curlew {
 namespace {
@@ -18,6 +17,8 @@ namespace {
 constexpr std::size_t kMaxCertificateFileSize = std::size_t{4} << 20;
 // RFC 8915, section 4.
 constexpr std::size_t kMaxResponseSize = 65536;
+constexpr std::size_t kMaxNtpAliasCount = 63;
+constexpr Duration kReverseLookupTimeout = std::chrono::seconds{2};
 
 enum class KeyDirection : std::uint8_t { kClientToServer, kServerToClient };
 
@@ -43,36 +44,52 @@ Result<> derive_key(const TlsConnection& connection, KeyDirection direction, Nts
   return connection.export_key("EXPORTER-network-time-security", context, key);
 }
 
-/// getaddrinfo has no timeout, so a lookup that misses `deadline` ends on a thread of its own.
 Result<std::vector<SocketAddress>> resolve_until(const HostAndPort& name, SteadyTime deadline) {
-  std::packaged_task task([name] { return resolve_addresses(name); });
-  auto addresses = task.get_future();
-  try {
-    std::thread(std::move(task)).detach();
-  } catch (const std::system_error& error) {
-    return make_failure("cannot resolve {}: {}", name.host, error.what());
+  const auto addresses = call_until(deadline, [name] { return resolve_addresses(name); });
+  if (!addresses) {
+    return make_failure("cannot resolve {}: {}", name.host, addresses.error().message);
   }
-  if (addresses.wait_until(deadline) != std::future_status::ready) {
-    return make_failure("cannot resolve {}: timed out", name.host);
-  }
-  return addresses.get();
+  return *addresses;
 }
 
-Result<SocketAddress> select_ntp_address(const KeyResponse& response, SocketAddress address,
-                                         SteadyTime deadline) {
+/// Returns the IPv4 addresses of the name that the IPv6 `address` maps back to.
+std::vector<SocketAddress> find_ipv4_aliases(const SocketAddress& address, SteadyTime deadline) {
+  std::vector<SocketAddress> aliases =
+      call_until(std::min(deadline, std::chrono::steady_clock::now() + kReverseLookupTimeout),
+                 [address] { return resolve_aliases(address); })
+          .value_or(std::vector<SocketAddress>{});
+  const bool is_confirmed = std::ranges::count(aliases, address) != 0;
+  std::erase_if(aliases, [is_confirmed](const SocketAddress& alias) {
+    return !is_confirmed || alias.get_family() != AF_INET;
+  });
+  return aliases;
+}
+
+/// Sets `ntp_address` and `ntp_aliases` of `session`.
+Result<> select_ntp_address(const KeyResponse& response, const SocketAddress& configured_address,
+                            SteadyTime deadline, NtsSession& session) {
+  SocketAddress& address = session.ntp_address = configured_address;
   address.set_port(response.ntp_port.value_or(address.get_port()));
-  if (!response.ntp_host) {
-    return address;
+  std::vector candidates{address};
+  if (response.ntp_host) {
+    CURLEW_ASSIGN_OR_RETURN(candidates,
+                            resolve_until({*response.ntp_host, address.get_port()}, deadline));
   }
-  CURLEW_ASSIGN_OR_RETURN(const auto candidates,
-                          resolve_until({*response.ntp_host, address.get_port()}, deadline));
-  if (std::ranges::count(candidates, address) != 0) {
-    return address;
+  if (std::ranges::count(candidates, address) == 0) {
+    // The key server's address family is known to have a route.
+    const auto match =
+        std::ranges::find(candidates, address.get_family(), &SocketAddress::get_family);
+    address = match != candidates.end() ? *match : candidates.front();
   }
-  // The key server's address family is known to have a route.
-  const auto match =
-      std::ranges::find(candidates, address.get_family(), &SocketAddress::get_family);
-  return match != candidates.end() ? *match : candidates.front();
+  if (address != configured_address && candidates.size() == 1 && address.get_family() == AF_INET6) {
+    candidates = find_ipv4_aliases(address, deadline);
+  }
+  std::erase(candidates, address);
+  candidates.resize(std::min(candidates.size(), kMaxNtpAliasCount));
+  std::ranges::transform(candidates, std::back_inserter(session.ntp_aliases),
+                         &SocketAddress::to_string);
+  std::ranges::sort(session.ntp_aliases);
+  return {};
 }
 
 Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
@@ -87,7 +104,7 @@ Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
   CURLEW_RETURN_IF_ERROR(derive_key(connection, KeyDirection::kServerToClient, session.reply_key));
   CURLEW_ASSIGN_OR_RETURN(session.validity, connection.get_validity());
   connection.send_close_notification();
-  CURLEW_ASSIGN_OR_RETURN(session.ntp_address, select_ntp_address(response, ntp_address, deadline));
+  CURLEW_RETURN_IF_ERROR(select_ntp_address(response, ntp_address, deadline, session));
   return session;
 }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/byte_stream.h"
@@ -38,6 +39,10 @@ struct NtsSession {
   CertificateValidity validity;
   /// The server's time at which the client establishes new keys. Unset until the first valid reply.
   std::optional<UnixTime> renewal_time;
+  /// The further addresses of the host that the key server named, sorted, as numeric text.
+  std::vector<std::string> ntp_aliases;
+  /// False in a session from a file of version 1, which lacks `ntp_aliases`.
+  bool has_known_aliases = true;
 
   bool operator==(const NtsSession&) const = default;
 };

@@ -13,7 +13,7 @@ namespace curlew {
 namespace {
 
 constexpr std::uint32_t kSessionFileMagic = 0x544E'5743;  // "CWNT"
-constexpr std::uint32_t kSessionFileVersion = 1;
+constexpr std::uint32_t kSessionFileVersion = 2;
 constexpr std::size_t kMaxSessionFileSize = std::size_t{16} << 20;
 
 struct SessionFormat : FixedWidthFormat {
@@ -55,6 +55,9 @@ Bytes encode_session_file(const SessionFile& file) {
   ByteWriter writer(bytes);
   FieldEncoder<SessionFormat>{writer}(kSessionFileMagic, kSessionFileVersion, file.known_past_time,
                                       file.sessions);
+  for (const SavedSession& saved : file.sessions) {
+    FieldEncoder<SessionFormat>{writer}(saved.session.has_known_aliases, saved.session.ntp_aliases);
+  }
   writer.write_number(compute_crc32(bytes));
   return bytes;
 }
@@ -64,11 +67,19 @@ Result<SessionFile> decode_session_file(ByteView bytes) {
   if (reader.read_number<std::uint32_t>() != kSessionFileMagic) {
     return make_failure("not a file of NTS sessions");
   }
-  if (const auto version = reader.read_number<std::uint32_t>(); version != kSessionFileVersion) {
-    return make_failure("expected format version {}, got {}", kSessionFileVersion, version);
+  const auto version = reader.read_number<std::uint32_t>();
+  if (version == 0 || version > kSessionFileVersion) {
+    return make_failure("expected format version 1 to {}, got {}", kSessionFileVersion, version);
   }
   SessionFile file;
   FieldDecoder<SessionFormat>{reader}(file.known_past_time, file.sessions);
+  for (SavedSession& saved : file.sessions) {
+    saved.session.has_known_aliases = false;
+    if (version >= 2) {
+      FieldDecoder<SessionFormat>{reader}(saved.session.has_known_aliases,
+                                          saved.session.ntp_aliases);
+    }
+  }
   const ByteView body = bytes.first(bytes.size() - reader.get_remaining_size());
   if (reader.read_number<std::uint32_t>() != compute_crc32(body) || reader.has_failed()) {
     return make_failure("the file is damaged");

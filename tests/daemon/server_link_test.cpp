@@ -228,7 +228,8 @@ TEST_F(AliasTest, LookupIsRepeatedUntilItGivesOneAddressOfEachFamily) {
        {Addresses{first_address}, Addresses{ipv6_address, first_address, second_address},
         dual_stack_pair}) {
     EXPECT_EQ(link->get_lookup().get_result().alias, "");
-    EXPECT_EQ(link->get_lookup().get_result().possible_aliases.size(), aliases.size() == 3 ? 2 : 0);
+    EXPECT_EQ(link->get_lookup().get_result().other_family_aliases.size(),
+              aliases.size() == 3 ? 2 : 0);
     aliases = answer;
     for (const Duration delay : {Duration{}, kLookupInterval}) {
       link->get_lookup().refresh_lookup(now += delay);

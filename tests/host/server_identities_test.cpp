@@ -161,10 +161,72 @@ TEST(ServerIdentitiesTest, FormerAddressSharesAVoteUntilBothLookupsAreStable) {
 
 TEST(ServerIdentitiesTest, NameThatAlternatesBetweenTwoAddressesRelatesThem) {
   ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}}));
+  // The first return may be the correction of an error.
+  std::ignore = identities.set_lookup(0, {{"b"}});
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+  std::ignore = identities.set_lookup(0, {{"a"}});
   for (const char* const address : {"b", "a", "b", "a"}) {
     std::ignore = identities.set_lookup(0, {{address}});
     EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
   }
+}
+
+TEST(ServerIdentitiesTest, AddressesThatNeverHadSeparateVotesAreRelatedByEveryMove) {
+  for (const std::size_t index : {0, 1}) {
+    ServerIdentities identities = make_identities(make_resolved_servers({{"b"}, {"b"}, {"c"}}));
+    for (const char* const address : {"a", "b", "a", "b", "a"}) {
+      std::ignore = identities.set_lookup(index, {{address}});
+      EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 1}, 1}));
+    }
+  }
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"a", "b"}}));
+  std::ignore = identities.set_lookup(2, {{"a"}});
+  EXPECT_EQ(count_used_votes(identities), 1U);
+}
+
+TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAnyErrorWithKnownAddressesInAnyOrder) {
+  const std::vector<Addresses> correct{{"a"}, {"b"}, {"c"}};
+  const std::vector<Addresses> answers{{"a"}, {"b"}, {"c"}, {"a", "b", "c"}};
+  std::array<std::size_t, 3> order{0, 1, 2};
+  for (std::size_t error = 0; error < 64; ++error) {
+    for (bool has_order = true; has_order; has_order = std::ranges::next_permutation(order).found) {
+      ServerIdentities identities = make_identities(make_resolved_servers(correct));
+      // A stable hour lies between two errors.
+      for (int repetition = 0; repetition < 2; ++repetition) {
+        for (const std::size_t index : order) {
+          std::ignore = identities.set_lookup(index, {answers[error >> 2 * index & 3]});
+        }
+        for (const bool is_stable : {false, true}) {
+          for (std::size_t index = 0; index < 3; ++index) {
+            std::ignore =
+                identities.set_lookup(index, {.addresses = correct[index], .is_stable = is_stable});
+          }
+          ASSERT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1})) << error;
+        }
+      }
+    }
+  }
+}
+
+TEST(ServerIdentitiesTest, SwapAndItsReversalKeepVotesAndPaths) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}}));
+  for (std::size_t index = 0; index < 3; ++index) {
+    std::ignore = identities.confirm_path(index);
+  }
+  for (const auto& [first, second] : {std::pair{"b", "a"}, {"a", "b"}}) {
+    EXPECT_EQ(identities.set_lookups(std::vector<LookupResult>{{{first}}, {{second}}, {}}),
+              (StateIndexes{1, 0, 2}));
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+  }
+}
+
+TEST(ServerIdentitiesTest, OtherFamilyAliasRelatesOnlyAnEntryThatHasIt) {
+  std::vector<ServerIdentity> servers = make_resolved_servers({{"[a]"}, {"[b]"}, {"c"}});
+  servers[0].lookup.other_family_aliases = servers[1].lookup.other_family_aliases = {"a", "b"};
+  ServerIdentities identities = make_identities(servers);
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+  std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"a"}});
+  EXPECT_EQ(count_used_votes(identities), 1U);
 }
 
 TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAResolverGaveEveryNameAForeignAddress) {
@@ -211,8 +273,9 @@ TEST(ServerIdentitiesTest, FailoverKeepsTheStateUntilTheNextAddressAnswers) {
 }
 
 /// Applies random events to the identities and to a model of the estimator's state. Machine M has
-/// the addresses "M.0" and "M.1".
-class RandomIdentityTest : public testing::TestWithParam<int> {
+/// the addresses "M.0" and "M.1". The parameters are the seed, and whether there are declared pools
+/// and stable lookups.
+class RandomIdentityTest : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   static constexpr std::size_t kMachineCount = 7;
 
@@ -221,16 +284,16 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
   /// Returns a dual-homed name, a name with the first address of a machine, or several machines.
   LookupResult draw_lookup(const ServerIdentity& server) {
     const std::size_t machine = draw_index(kMachineCount);
-    const std::size_t kind = server.is_pool_name ? 0 : draw_index(8);
+    const std::size_t kind = server.is_pool_name ? 0 : draw_index(has_pools ? 8 : 4);
     LookupResult lookup;
     for (std::size_t index = 0; index < (kind == 0 ? 3 + draw_index(3) : 1); ++index) {
       lookup.addresses.push_back(fmt::format("{}.0", (machine + index) % kMachineCount));
     }
-    if (kind > 4) {
+    if (has_pools ? kind > 4 : kind == 1) {
       lookup.addresses.push_back(fmt::format("{}.1", machine));
     }
     std::ranges::shuffle(lookup.addresses, random);
-    lookup.is_stable = draw_index(2) == 0;
+    lookup.is_stable = has_pools && draw_index(2) == 0;
     return lookup;
   }
 
@@ -243,7 +306,7 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
                   .configured_address = std::to_string(name_index),
                   .source_address = draw_index(5) == 0 ? "second" : "",
                   .group = draw_index(4) == 0 ? std::to_string(draw_index(2)) : "",
-                  .is_pool_name = name_index < 5};
+                  .is_pool_name = has_pools && name_index < 5};
         if (draw_index(2) == 0) {
           server.lookup = draw_lookup(server);
         }
@@ -326,13 +389,51 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
             << domain;
       }
     }
-    EXPECT_EQ(votes.count_votes(ServerMask().set()), std::ranges::max(votes.vote_indexes) + 1);
-    EXPECT_LE(votes.liar_count, get_tolerated_liar_count(votes.get_vote_count()));
-    EXPECT_EQ(votes.liar_count, tolerated_liars.value_or(get_tolerated_liar_count(
-                                    std::ranges::max(find_configured_votes(configuration)) + 1)));
+    const std::size_t configured_count = std::ranges::max(find_configured_votes(configuration)) + 1;
+    const std::size_t liar_count =
+        tolerated_liars.value_or(get_tolerated_liar_count(configured_count));
+    const std::size_t used_count = count_used_votes(identities);
+    EXPECT_EQ(votes.liar_count, liar_count);
+    EXPECT_EQ(used_count, std::ranges::max(votes.vote_indexes) + 1);
+    // A vote without a server exists only if the liar count needs it, and replaces a merged one.
+    EXPECT_EQ(votes.get_vote_count(), std::max(used_count, 2 * liar_count + 1));
+    EXPECT_LE(votes.get_vote_count(), configured_count);
   }
 
-  std::mt19937 random{static_cast<unsigned>(GetParam())};
+  /// Once the lookups are stable, exactly the configuration and the present addresses join votes.
+  void check_stable_votes() {
+    ServerIdentities stable = identities;
+    std::vector<LookupResult> lookups;
+    for (const ServerIdentity& server : identities.get_servers()) {
+      lookups.push_back({.addresses = server.lookup.addresses, .is_stable = true});
+    }
+    std::ignore = stable.set_lookups(lookups);
+    std::vector<std::set<std::string>> components;
+    for (const ServerIdentity& server : stable.get_servers()) {
+      std::set<std::string> keys{"name " + server.configured_address};
+      if (!server.group.empty()) {
+        keys.insert("group " + server.group);
+      }
+      for (const std::string& address : server.lookup.addresses) {
+        if (!server.is_pool_name || address == server.address) {
+          keys.insert(address);
+        }
+      }
+      const std::set<std::string> own_keys = keys;
+      std::erase_if(components, [&](const std::set<std::string>& component) {
+        const bool is_joined = std::ranges::find_first_of(component, own_keys) != component.end();
+        if (is_joined) {
+          keys.insert(component.begin(), component.end());
+        }
+        return is_joined;
+      });
+      components.push_back(std::move(keys));
+    }
+    EXPECT_EQ(count_used_votes(stable), components.size());
+  }
+
+  std::mt19937 random{static_cast<unsigned>(std::get<0>(GetParam()))};
+  bool has_pools = std::get<1>(GetParam());
   std::vector<ServerIdentity> configuration;
   std::optional<std::size_t> tolerated_liars;
   ServerIdentities identities{{}, 0};
@@ -340,7 +441,8 @@ class RandomIdentityTest : public testing::TestWithParam<int> {
   std::vector<std::string> state_paths;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomIdentityTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomIdentityTest,
+                         testing::Combine(testing::Range(0, 4), testing::Bool()));
 
 TEST_P(RandomIdentityTest, InvariantsHoldAfterEveryEvent) {
   draw_configuration();
@@ -349,6 +451,9 @@ TEST_P(RandomIdentityTest, InvariantsHoldAfterEveryEvent) {
     SCOPED_TRACE(step);
     apply_random_event();
     check_invariants();
+    if (step % 8 == 0) {
+      check_stable_votes();
+    }
   }
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -75,6 +77,16 @@ TEST_F(ServerVotesTest, RenumberedLiarIsPolledTwiceAndHasOneVote) {
   EXPECT_THAT(get_status().servers[1].reason, testing::HasSubstr("recently led to 0.0"));
 }
 
+TEST_F(ServerVotesTest, AliasInTheOtherFamilyOutlastsARestart) {
+  list_machines("012");
+  settings.servers[0].lookup.other_family_aliases = {"1.0"};
+  synchronize_host();
+  kill_host();
+  list_machines("012");
+  start_host();
+  EXPECT_EQ(get_status().vote_count, 2U);
+}
+
 TEST_F(ServerVotesTest, GroupCannotAnnounceALeapSecond) {
   list_machines("01234");
   true_time = UnixTime{1'814'400'000s} - 10min;
@@ -136,8 +148,10 @@ TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
 }
 
 /// Two of the machines lie, and have shorter paths than the others. Every configuration has all
-/// of the first five machines, and lists the liars several times.
-class RandomServerChangeTest : public ServerVotesTest, public testing::WithParamInterface<int> {
+/// of the first five machines, and lists the liars several times. The parameters are the seed, and
+/// whether the liar count is the default one, which changes with the number of entries.
+class RandomServerChangeTest : public ServerVotesTest,
+                               public testing::WithParamInterface<std::tuple<int, bool>> {
  protected:
   LookupResult draw_lookup(std::size_t machine) {
     LookupResult lookup{{fmt::format("{}.0", machine), fmt::format("{}.1", machine)}};
@@ -181,18 +195,21 @@ class RandomServerChangeTest : public ServerVotesTest, public testing::WithParam
     }
   }
 
-  std::mt19937 random{static_cast<unsigned>(GetParam())};
+  std::mt19937 random{static_cast<unsigned>(std::get<0>(GetParam()))};
   std::vector<std::size_t> machine_indexes;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomServerChangeTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomServerChangeTest,
+                         testing::Combine(testing::Range(0, 4), testing::Bool()));
 
 TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
   for (std::size_t index = 0; index < machines.size(); ++index) {
     machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 300us;
     machines[index].server_error = index < 2 ? 250us : 0us;
   }
-  settings.tolerated_liars = 2;
+  if (!std::get<1>(GetParam())) {
+    settings.tolerated_liars = 2;
+  }
   draw_configuration();
   start_host();
   int checked_step_count = 0;
@@ -203,7 +220,12 @@ TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
     // A name that has not resolved is a silent vote, and can cost the quorum.
     if (duration > 2s &&
         std::ranges::count(host->get_server_identities(), "", &ServerIdentity::address) == 0) {
-      EXPECT_TRUE(read_clock().has_time());
+      // No lookup lowers the liar count, so eleven entries of five machines have no quorum.
+      const std::size_t machine_count =
+          std::set(machine_indexes.begin(), machine_indexes.end()).size();
+      EXPECT_TRUE(read_clock().has_time() ||
+                  machine_count <= settings.tolerated_liars.value_or(
+                                       get_tolerated_liar_count(machine_indexes.size())));
       ++checked_step_count;
     }
     apply_random_event();

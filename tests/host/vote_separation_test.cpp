@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "host/identity/server_identities.h"
@@ -48,31 +49,43 @@ class VoteSeparationTest : public testing::TestWithParam<int> {
           .is_pool_name = draw_index(5) == 0};
     }
     seen_addresses.clear();
+    lost_addresses.clear();
     first_names.clear();
     identities = {{}, 0};
     std::ignore = identities.assign_servers(configuration, std::nullopt);
   }
 
-  /// Returns whether `entry` moves to addresses that other names had first and apart from its own.
-  bool is_reassignment(const ServerIdentity& entry, const LookupResult& lookup) {
-    std::set<std::string> own_names{"", entry.configured_address};
-    for (const std::string& address : entry.lookup.addresses) {
-      own_names.insert(first_names[address]);
-    }
-    return std::ranges::none_of(lookup.addresses, [&](const std::string& address) {
-      return own_names.contains(first_names[address]);
-    });
-  }
-
+  /// An address that a name loses for the first time is forgotten if the name's new addresses were
+  /// all first seen as other machines.
   void record_lookup(const ServerIdentity& entry, const LookupResult& lookup) {
     AddressSet& seen = seen_addresses[entry.configured_address];
-    if (is_reassignment(entry, lookup)) {
-      std::erase_if(seen, [&](const auto& address) { return entry.lookup.has_address(address); });
+    for (const std::string& lost : entry.lookup.addresses) {
+      const auto is_separate = [&](const std::string& address) {
+        return first_names.contains(address) && first_names[address] != first_names[lost];
+      };
+      if (!entry.is_pool_name && !lookup.has_address(lost) &&
+          lost_addresses[entry.configured_address].insert(lost).second &&
+          std::ranges::all_of(lookup.addresses, is_separate)) {
+        seen.erase(lost);
+      }
     }
     seen.insert(lookup.addresses.begin(), lookup.addresses.end());
+    if (!entry.is_pool_name) {
+      record_first_names(entry, lookup);
+    }
+  }
+
+  void record_first_names(const ServerIdentity& entry, const LookupResult& lookup) {
+    std::vector<std::string> addresses = lookup.addresses;
+    std::ranges::copy(entry.lookup.addresses, std::back_inserter(addresses));
+    const auto known = std::ranges::find_if(
+        addresses, [this](const std::string& address) { return first_names.contains(address); });
+    const std::string name =
+        known != addresses.end() ? first_names[*known] : entry.configured_address;
     for (const std::string& address : lookup.addresses) {
-      if (std::string& name = first_names[address]; name.empty() && !entry.is_pool_name) {
-        name = entry.configured_address;
+      const std::string other_name = first_names.try_emplace(address, name).first->second;
+      if (entry.lookup.addresses.empty()) {
+        std::ranges::replace(first_names | std::views::values, other_name, name);
       }
     }
   }
@@ -131,6 +144,7 @@ class VoteSeparationTest : public testing::TestWithParam<int> {
   std::vector<ServerIdentity> configuration;
   /// By configured address.
   std::map<std::string, AddressSet> seen_addresses;
+  std::map<std::string, AddressSet> lost_addresses;
   /// By address.
   std::map<std::string, std::string> first_names;
   ServerIdentities identities{{}, 0};

@@ -4,6 +4,7 @@
 
 #include "nts/client_pool.h"
 #include "nts_fixture.h"
+#include "support/fixture_file.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -29,6 +30,25 @@ TEST(SessionFileTest, RejectsEachDamagedOrTruncatedFile) {
     damaged[index] ^= 1;
     EXPECT_FALSE(decode_session_file(damaged)) << index;
     EXPECT_FALSE(decode_session_file(ByteView(bytes).first(index))) << index;
+  }
+}
+
+TEST(SessionFileTest, KeepsTheAliasesOfARedirect) {
+  SessionFile file = example_file;
+  file.sessions.front().session.ntp_aliases = {"[2001:db8::1]:123"};
+  EXPECT_EQ(decode_session_file(encode_session_file(file)).value(), file);
+}
+
+TEST(SessionFileTest, Version1OpensAndOnlyItsRedirectedSessionsNeedNewKeys) {
+  SessionFile file = decode_session_file(read_fixture("nts/fixtures/sessions-v1")).value();
+  const NtsSession session = file.sessions.at(0).session;
+  EXPECT_EQ(session.ntp_address.to_string(), "192.0.2.1:123");
+  for (const bool is_redirected : {false, true}) {
+    const SocketAddress address =
+        parse_socket_address(is_redirected ? "192.0.2.2" : "192.0.2.1", 124).value();
+    file.sessions.front().key = make_session_key({"name"}, address);
+    NtsClientPool pool(file);
+    EXPECT_EQ(pool.get_client({"name"}, address)->get_session() == nullptr, is_redirected);
   }
 }
 

@@ -5,15 +5,19 @@ import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
+import pytest
 from curlew_daemon import Host
 from namespaces import requires_mount_namespace, wrap_in_mounts
-from programs import build_command, start_program, wait_until
+from programs import SOURCE_DIRECTORY, build_command, run_program, start_program, wait_until
 from scripted_server import ScriptedServer
 
 pytestmark = requires_mount_namespace
 
 ADDRESSES = [f"127.0.0.{number}" for number in (1, 2, 3)]
+NAMES = [f"{index}.invalid" for index in range(3)]
+PREVIOUS_DAEMON = SOURCE_DIRECTORY / "build/releases/0.4.0/build/bin/curlewd"
 
 
 @contextlib.contextmanager
@@ -35,12 +39,23 @@ def write_hosts(directory: Path, addresses_by_name: dict[str, list[str]]) -> Non
     )
 
 
-def start_daemon(host: Host) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+def wrap_in_resolver(host: Host, command: list[str]) -> list[str]:
     directory = host.config_path.parent
     (directory / "nsswitch.conf").write_text("hosts: files\n")
     mounts = {directory / name: Path("/etc") / name for name in ("hosts", "nsswitch.conf")}
-    command = build_command("curlewd", "--config", host.config_path)
-    return start_program(*wrap_in_mounts(mounts, ["env", "RESOLV_MULTI=on", *command]))
+    return wrap_in_mounts(mounts, ["env", "RESOLV_MULTI=on", *command])
+
+
+def start_daemon(
+    host: Host, program: str | Path = "curlewd", **options: Any
+) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+    command = build_command(program, "--config", host.config_path)
+    return start_program(*wrap_in_resolver(host, command), **options)
+
+
+def check_config(host: Host) -> subprocess.CompletedProcess[str]:
+    command = build_command("curlewctl", "check-config", host.config_path)
+    return run_program(*wrap_in_resolver(host, command))
 
 
 def get_source_values(host: Host, key: str) -> list[object]:
@@ -53,10 +68,9 @@ def wait_for_exchanges(host: Host) -> None:
 
 
 def test_names_with_common_addresses_have_one_vote_unless_declared_a_pool(tmp_path: Path) -> None:
-    names = [f"{index}.invalid" for index in range(3)]
-    write_hosts(tmp_path, dict.fromkeys(names, [*ADDRESSES, ADDRESSES[0]]))
+    write_hosts(tmp_path, dict.fromkeys(NAMES, [*ADDRESSES, ADDRESSES[0]]))
     with start_servers() as servers:
-        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in names])
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
         with start_daemon(host) as daemon:
             expected = ["duplicate", "duplicate"]
             wait_until(lambda: get_source_values(host, "verdict")[1:] == expected, "duplicates")
@@ -104,3 +118,97 @@ def test_periodic_lookup_ends_a_duplicate_and_moves_no_answering_server(tmp_path
             wait_until(lambda: host.get_verdicts()[1] == "accepted", "a lookup", timeout=150)
             wait_for_exchanges(host)
             assert get_source_values(host, "address") == [server.address for server in servers]
+
+
+def map_names(directory: Path, address_indexes: list[int]) -> None:
+    addresses = [[ADDRESSES[index]] for index in address_indexes]
+    write_hosts(directory, dict(zip(NAMES, addresses, strict=True)))
+
+
+def test_answers_return_after_a_resolver_gave_every_name_one_server(tmp_path: Path) -> None:
+    map_names(tmp_path, [0, 1, 2])
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
+        with start_daemon(host) as daemon:
+            host.wait_for_sync()
+            map_names(tmp_path, [0, 0, 0])
+            daemon.send_signal(signal.SIGHUP)
+            host.wait_for_status(state="unsynchronized")
+            map_names(tmp_path, [0, 1, 2])
+            wait_until(lambda: host.query_json("status")["state"] == "serving", "time", timeout=90)
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three servers")
+            assert "shares a vote" not in host.run_control("sources", "--json").stdout
+            host.read_checked_time()
+
+
+def test_names_that_swap_addresses_keep_their_votes(tmp_path: Path) -> None:
+    map_names(tmp_path, [0, 1, 2])
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
+        with start_daemon(host) as daemon:
+            host.wait_for_sync()
+            wait_for_exchanges(host)
+            # The periodic lookup finds the swap, and a reload its reversal.
+            for indexes in ([1, 0, 2], [0, 1, 2]):
+                map_names(tmp_path, indexes)
+                if indexes[0] == 0:
+                    daemon.send_signal(signal.SIGHUP)
+                expected = [servers[index].address for index in indexes]
+                wait_until(
+                    lambda expected=expected: get_source_values(host, "address") == expected,
+                    "the swap",
+                    timeout=150,
+                )
+                assert "shares a vote" not in host.run_control("sources", "--json").stdout
+                host.read_checked_time()
+
+
+def test_sources_and_status_explain_the_shared_vote_of_accepted_servers(tmp_path: Path) -> None:
+    map_names(tmp_path, [0, 0, 2])
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
+        with start_daemon(host) as daemon:
+            host.wait_for_sync()
+            map_names(tmp_path, [1, 0, 2])
+            daemon.send_signal(signal.SIGHUP)
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three servers")
+            cause = f"because both recently led to {servers[0].address}"
+            lines = host.run_control("sources").stdout.splitlines()[-3:]
+            assert [cause in line for line in lines] == [True, True, False]
+            assert "2 for 3 servers" in host.run_control("status").stdout
+
+
+def test_undeclared_pool_is_reported_by_check_config_the_log_and_status(tmp_path: Path) -> None:
+    write_hosts(tmp_path, dict.fromkeys(NAMES, ADDRESSES))
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES], 'log_level = "warn"')
+        result = check_config(host)
+        assert result.returncode == 0
+        log_path = tmp_path / "log"
+        with log_path.open("w") as log, start_daemon(host, stderr=log):
+            wait_until(lambda: "votes" in log_path.read_text(), "a warning")
+            status = host.run_control("status").stdout
+    for text in (result.stderr, log_path.read_text(), status):
+        assert "1 for 3 servers, but an answer needs 2" in text
+        assert "set pool = true" in text
+
+
+@pytest.mark.skipif(not PREVIOUS_DAEMON.exists(), reason="scripts/build-releases.sh has not run")
+def test_pool_is_declared_while_the_previous_release_runs(tmp_path: Path) -> None:
+    write_hosts(tmp_path, dict.fromkeys(NAMES, ADDRESSES))
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
+        with start_daemon(host, PREVIOUS_DAEMON) as daemon:
+            host.wait_for_sync()
+            text = host.config_path.read_text()
+            host.config_path.write_text(text.replace("[[server]]", "[[server]]\npool = true"))
+            assert check_config(host).stderr == ""
+            daemon.send_signal(signal.SIGHUP)
+            assert host.wait_for_status(reload_count=1)["reload_error"]
+            host.read_checked_time()
+            daemon.terminate()
+            daemon.wait()
+        with start_daemon(host) as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three members")
+            host.read_checked_time()

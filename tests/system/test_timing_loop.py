@@ -97,6 +97,24 @@ def test_a_chronyd_that_is_older_than_its_refclock_line_is_not_fed(tmp_path: Pat
                     host.wait_for_status(output_errors=[])
 
 
+def test_the_feed_outlasts_new_timestamps_of_an_unchanged_file(tmp_path: Path) -> None:
+    with tempfile.TemporaryDirectory() as directory, ScriptedServer() as server:
+        socket_path = Path(directory) / "sock"
+        host = Host(tmp_path, [server.address], write_feed_settings(tmp_path, str(socket_path)))
+        with bind_feed_socket(socket_path) as receiver:
+            for _ in range(2):
+                with host.start_daemon() as daemon:
+                    assert receiver.recv(64)
+                    # File times have the resolution of a timer tick.
+                    time.sleep(0.1)
+                    (tmp_path / "chrony.conf").chmod(0o640)
+                    (tmp_path / "chrony.conf").touch()
+                    daemon.terminate()
+                    daemon.wait()
+                while select.select([receiver], [], [], 0)[0]:
+                    receiver.recv(64)
+
+
 def test_the_feed_sends_a_sample_each_second_between_slow_polls(tmp_path: Path) -> None:
     with tempfile.TemporaryDirectory() as directory, ScriptedServer() as server:
         socket_path = Path(directory) / "sock"

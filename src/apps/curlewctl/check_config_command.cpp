@@ -3,12 +3,60 @@
 #include "common/json.h"
 #include "common/number_text.h"
 #include "daemon/daemon_config.h"
+#include "host/host_status.h"
+#include "host/identity/server_identities.h"
+#include "platform/deadline_call.h"
 
 namespace curlew {
 namespace {
 
+/// For all names together.
+constexpr Duration kNameCheckTimeout = std::chrono::seconds{2};
+
+/// Returns the servers with their present addresses. A name that does not resolve has none.
+std::vector<ServerIdentity> resolve_servers(const DaemonConfig& config) {
+  const SteadyTime deadline = std::chrono::steady_clock::now() + kNameCheckTimeout;
+  std::vector<ServerIdentity> servers;
+  for (const ServerConfig& server : config.servers) {
+    ServerIdentity& identity =
+        servers.emplace_back(ServerIdentity{.name = server.name,
+                                            .configured_address = server.get_address_text(),
+                                            .source_address = server.get_source_text(),
+                                            .group = server.group,
+                                            .is_pool_name = server.is_pool});
+    const auto resolve_name = [name = server.address] {
+      return resolve_addresses(name).value_or(std::vector<SocketAddress>{});
+    };
+    for (const SocketAddress& address :
+         call_until(deadline, resolve_name).value_or(std::vector<SocketAddress>{})) {
+      identity.lookup.addresses.push_back(address.to_string());
+    }
+  }
+  return servers;
+}
+
+void warn_of_merged_votes(DaemonConfig& config) {
+  ServerIdentities identities({}, 0);
+  std::ignore = identities.assign_servers(resolve_servers(config), config.tolerated_liars);
+  std::vector<ServerStatus> servers;
+  ServerMask polled_servers;
+  for (const ServerIdentity& server : identities.get_servers()) {
+    polled_servers[servers.size()] = !server.is_duplicate;
+    servers.push_back(
+        {.name = server.name,
+         .verdict = server.is_duplicate ? ServerVerdict::kDuplicate : ServerVerdict::kSilent,
+         .reason = server.shared_vote_reason,
+         .vote_index = server.vote_index});
+  }
+  if (identities.get_votes().count_votes(polled_servers) < config.get_vote_count()) {
+    config.warnings.push_back("votes with the present addresses of the names: " +
+                              describe_shared_votes(servers, config.get_liar_count()));
+  }
+}
+
 Result<int> check_config(const std::filesystem::path& path, const GlobalOptions& global) {
-  CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(path));
+  CURLEW_ASSIGN_OR_RETURN(DaemonConfig config, load_daemon_config(path));
+  warn_of_merged_votes(config);
   const std::size_t server_count = config.servers.size();
   const std::size_t vote_count = config.get_vote_count();
   const std::size_t max_liar_count = get_tolerated_liar_count(vote_count);

@@ -75,10 +75,11 @@ Addresses get_current_addresses(const ServerIdentity& server) {
   return join_addresses(get_machine_addresses(server), server.lookup.possible_aliases);
 }
 
-/// Those that may be, by any lookup.
+/// Those that may be, by any lookup. Only another server's current addresses relate it by these.
 Addresses get_related_addresses(const ServerIdentity& server) {
-  return join_addresses(get_current_addresses(server),
-                        server.is_pool_name ? Addresses{} : server.former_addresses);
+  return join_addresses(
+      join_addresses(get_current_addresses(server), server.lookup.other_family_aliases),
+      server.is_pool_name ? Addresses{} : server.former_addresses);
 }
 
 /// Returns an address by which the machines of the two servers may be one, or an empty string.
@@ -224,7 +225,13 @@ void exclude_ambiguous_members(std::span<ServerIdentity> servers) {
   }
 }
 
-/// Returns which lookup relates the server at `index` to one with another configured vote.
+bool has_many_addresses(const ServerIdentity& server) {
+  return !server.is_pool_name &&
+         (server.lookup.addresses.size() > 2 || server.lookup.possible_aliases.size() > 1);
+}
+
+/// Returns which lookup relates the server at `index` to one with another configured vote, or else
+/// which setting relates it to another server.
 std::string describe_shared_vote(Servers servers, std::span<const std::size_t> configured_votes,
                                  std::size_t index) {
   const ServerIdentity& server = servers[index];
@@ -234,12 +241,21 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
     if (address.empty() || configured_votes[other_index] == configured_votes[index]) {
       continue;
     }
+    const bool is_ambiguous = contains_address(server.lookup.other_family_aliases, address) ||
+                              contains_address(other.lookup.other_family_aliases, address);
     const bool is_current = contains_address(get_current_addresses(server), address) &&
                             contains_address(get_current_addresses(other), address);
-    const bool may_be_pool = !server.is_pool_name && server.lookup.addresses.size() > 2;
-    return fmt::format("shares a vote with {}, because both {} to {}{}", other.name,
-                       is_current ? "lead" : "recently led", address,
-                       may_be_pool ? "; set pool = true if the name has several machines" : "");
+    const std::string_view uncertain_verb = is_ambiguous ? "may lead" : "recently led";
+    return fmt::format("{}{}, because both {} to {}{}", kSharedVotePrefix, other.name,
+                       is_current ? "lead" : uncertain_verb, address,
+                       has_many_addresses(server) ? kPoolAdvice : "");
+  }
+  for (const ServerIdentity& other : servers) {
+    if (&other != &server && is_same_configured_vote(server, other)) {
+      return fmt::format(
+          "{}{}, because both have the same {}", kSharedVotePrefix, other.name,
+          other.configured_address == server.configured_address ? "address" : "group");
+    }
   }
   return "";
 }
@@ -304,20 +320,26 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
 
 /// Completes the lookup of `server` from that of an earlier entry with its configured address.
 void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
-                    const AddressOwners& owners) {
+                    const AddressHistory& history) {
   LookupResult& lookup = server.lookup;
   const LookupResult& earlier = predecessor.lookup;
   if (lookup.addresses.empty()) {
     lookup = earlier;
   } else if (lookup.addresses == earlier.addresses) {
     lookup.alias = lookup.alias ? lookup.alias : earlier.alias;
-    if (lookup.possible_aliases.empty() && !lookup.is_stable) {
+    // A pool's first reply gives its redirect again, before that reply votes.
+    if (lookup.possible_aliases.empty() && !lookup.is_stable && !server.is_pool_name) {
       lookup.possible_aliases = earlier.possible_aliases;
     }
+    if (lookup.other_family_aliases.empty() && !lookup.is_stable) {
+      lookup.other_family_aliases = earlier.other_family_aliases;
+    }
   }
-  Addresses former;
-  if (!owners.is_reassignment(server.configured_address, earlier, lookup)) {
-    former = join_addresses(earlier.addresses, {earlier.alias.value_or("")});
+  Addresses former = earlier.addresses;
+  std::erase_if(
+      former, [&](const std::string& address) { return history.is_reassignment(server, address); });
+  if (!former.empty()) {
+    former = join_addresses(std::move(former), {earlier.alias.value_or("")});
     former = join_addresses(std::move(former), earlier.possible_aliases);
   }
   former = join_addresses(std::move(former), predecessor.former_addresses);
@@ -325,14 +347,14 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
 }
 
 /// Gives `server` what was known about its configured address. A new one prefers a learned path.
-void inherit_identity(ServerIdentity& server, Servers previous, const AddressOwners& owners) {
+void inherit_identity(ServerIdentity& server, Servers previous, const AddressHistory& history) {
   bool has_predecessor = false;
   for (const ServerIdentity& candidate : previous) {
     const bool is_same_name = candidate.configured_address.empty()
                                   ? candidate.name == server.name
                                   : candidate.configured_address == server.configured_address;
     if (is_same_name) {
-      inherit_lookup(server, candidate, owners);
+      inherit_lookup(server, candidate, history);
     }
     if (candidate.source_address == server.source_address && !has_predecessor &&
         (is_same_name || server.lookup.has_address(candidate.path_address))) {
@@ -356,16 +378,25 @@ StateIndexes ServerIdentities::assign_servers(std::vector<ServerIdentity> server
                                               std::optional<std::size_t> tolerated_liars) {
   tolerated_liars_ = tolerated_liars;
   for (ServerIdentity& server : servers) {
-    inherit_identity(server, servers_, address_owners_);
+    inherit_identity(server, servers_, address_history_);
   }
   return apply_servers(std::move(servers));
 }
 
 StateIndexes ServerIdentities::set_lookup(std::size_t server_index, LookupResult lookup) {
+  std::vector<LookupResult> lookups(servers_.size());
+  lookups[server_index] = std::move(lookup);
+  return set_lookups(lookups);
+}
+
+StateIndexes ServerIdentities::set_lookups(std::span<const LookupResult> lookups) {
   std::vector<ServerIdentity> servers = servers_;
-  servers[server_index].lookup = std::move(lookup);
-  inherit_identity(servers[server_index], std::span(servers_).subspan(server_index, 1),
-                   address_owners_);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (!lookups[index].addresses.empty()) {
+      servers[index].lookup = lookups[index];
+      inherit_identity(servers[index], std::span(servers_).subspan(index, 1), address_history_);
+    }
+  }
   return apply_servers(std::move(servers));
 }
 
@@ -390,12 +421,13 @@ StateIndexes ServerIdentities::confirm_path(std::size_t server_index) {
 
 StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
-    for (Addresses* const addresses : {&server.lookup.addresses, &server.lookup.possible_aliases}) {
+    for (Addresses* const addresses : {&server.lookup.addresses, &server.lookup.possible_aliases,
+                                       &server.lookup.other_family_aliases}) {
       addresses->resize(std::min(addresses->size(), kMaxAddressCount));
     }
   }
   update_former_addresses(servers);
-  address_owners_.add_lookups(servers);
+  address_history_.record_lookups(servers, servers_);
   select_pool_families(servers);
   select_addresses(servers);
   VoteTable votes = assign_votes(servers, tolerated_liars_);

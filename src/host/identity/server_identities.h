@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "host/identity/address_owners.h"
+#include "host/identity/address_history.h"
 #include "host/identity/server_identity.h"
 #include "host/identity/vote_table.h"
 
@@ -35,7 +35,7 @@ class ServerIdentities {
   /// Continues from earlier results of get_servers() and get_votes().liar_count.
   ServerIdentities(std::vector<ServerIdentity> servers, std::size_t liar_count)
       : servers_(std::move(servers)), votes_{.liar_count = liar_count} {
-    address_owners_.add_lookups(servers_);
+    address_history_.record_lookups(servers_, {});
   }
 
   /// Replaces the list. A server without a lookup result inherits that of its configured address.
@@ -44,6 +44,8 @@ class ServerIdentities {
                                             std::optional<std::size_t> tolerated_liars);
 
   [[nodiscard]] StateIndexes set_lookup(std::size_t server_index, LookupResult lookup);
+  /// Applies one result for each server at once. A result without an address has no effect.
+  [[nodiscard]] StateIndexes set_lookups(std::span<const LookupResult> lookups);
 
   /// Moves a silent server to its next address. It keeps its state until that address answers.
   [[nodiscard]] StateIndexes select_next_address(std::size_t server_index);
@@ -59,7 +61,7 @@ class ServerIdentities {
   [[nodiscard]] StateIndexes apply_servers(std::vector<ServerIdentity> servers);
 
   std::vector<ServerIdentity> servers_;
-  AddressOwners address_owners_;
+  AddressHistory address_history_;
   VoteTable votes_;
   std::optional<std::size_t> tolerated_liars_;
 };

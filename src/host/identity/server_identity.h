@@ -5,9 +5,16 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace curlew {
+
+/// The start of each ServerIdentity::shared_vote_reason that names another server.
+inline constexpr std::string_view kSharedVotePrefix = "shares a vote with ";
+/// The end of one that a declaration may remove.
+inline constexpr std::string_view kPoolAdvice =
+    "; set pool = true if the name has several machines";
 
 [[nodiscard]] inline bool is_ipv6_address(const std::string& address) {
   return address.starts_with('[');
@@ -21,9 +28,11 @@ struct LookupResult {
   /// Another address of the same machine, which is never polled. Empty if there is none, and unset
   /// while that is unknown.
   std::optional<std::string> alias;
-  /// Further addresses that may be the same machine: those of an ambiguous reverse lookup, and the
-  /// target of an NTS redirect.
+  /// Further addresses that may be the same machine: the targets of an NTS redirect.
   std::vector<std::string> possible_aliases;
+  /// Addresses of the other family, of which any may be the same machine: those of an ambiguous
+  /// reverse lookup or of a redirect's name. Two entries that both list one are not related by it.
+  std::vector<std::string> other_family_aliases;
   /// Whether the resolver has given this result for so long that no cache should hold an older one.
   /// Calibrations do not store it.
   bool is_stable = false;
@@ -63,8 +72,7 @@ struct ServerIdentity {
   /// What earlier lookups had and `lookup.addresses` lacks, the latest first. A renumbered machine
   /// may still answer there.
   std::vector<std::string> former_addresses;
-  /// Why the server has no vote of its own, unless the configuration says so. Calibrations do not
-  /// store it.
+  /// Why the server has no vote of its own. Calibrations do not store it.
   std::string shared_vote_reason;
   /// The one address family that a pool name polls, because nothing relates a member's IPv4 address
   /// to its IPv6 one. Calibrations do not store it.

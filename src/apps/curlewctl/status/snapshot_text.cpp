@@ -122,6 +122,10 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
                                          std::ranges::count(host.servers, ServerVerdict::kAccepted,
                                                             &ServerStatus::verdict),
                                          host.servers.size(), host.tolerated_liar_count)});
+  if (std::string votes = describe_shared_votes(host.servers, host.tolerated_liar_count);
+      !votes.empty()) {
+    rows.push_back({"Votes", std::move(votes)});
+  }
   rows.push_back(
       {"Packets", fmt::format("{} sent, {} measured, {} dropped; {:.3g} requests/s",
                               host.progress.request_count, host.progress.exchange_count,
@@ -163,10 +167,11 @@ std::string format_declaration(const ServerStatus& server) {
 }
 
 std::string describe_problem(const ServerStatus& server, const LinkStatus& link) {
+  const std::string_view shared_vote = find_shared_vote_reason(server);
   if (!link.error.empty()) {
-    return link.error;
+    return fmt::format("{}{}{}", link.error, shared_vote.empty() ? "" : "; ", shared_vote);
   }
-  return server.verdict == ServerVerdict::kAccepted ? "" : server.reason;
+  return server.verdict == ServerVerdict::kAccepted ? std::string(shared_vote) : server.reason;
 }
 
 }  // namespace

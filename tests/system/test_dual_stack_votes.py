@@ -1,0 +1,92 @@
+"""A machine's IPv4 and IPv6 addresses have one vote, and different machines have their own."""
+
+import contextlib
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from curlew_daemon import Host
+from network_namespace import run_in_network_namespace
+from nts_servers import CertificateAuthority, start_nts_servers
+from programs import wait_until
+from scripted_server import ScriptedServer
+
+IPV6_ADDRESSES = [f"fd00::{number}" for number in (1, 2, 3)]
+NETWORK = "ip link set lo up\n" + "".join(
+    f"ip address add {address}/128 dev lo nodad\n" for address in IPV6_ADDRESSES
+)
+
+
+def set_up_network(directory: Path, hosts: str) -> None:
+    subprocess.run(["sh", "-ec", NETWORK], check=True)
+    files = {"hosts": hosts, "nsswitch.conf": "hosts: files\n", "host.conf": "multi on\n"}
+    for name, text in files.items():
+        (directory / name).write_text(text)
+        subprocess.run(["mount", "--bind", directory / name, f"/etc/{name}"], check=True)
+
+
+def find_shared_votes(host: Host) -> list[bool]:
+    """Runs the daemon until each server has replied, and returns which of them share a vote."""
+
+    def get_reasons() -> list[str]:
+        sources = host.query_json("sources").get("sources", [])
+        has_replies = all(source["reply_counts"]["measured"] >= 3 for source in sources)
+        return [source["reason"] for source in sources] if has_replies else []
+
+    with host.start_daemon() as daemon:
+        host.wait_for_status(process_id=daemon.pid)
+        reasons = wait_until(get_reasons, "replies from each server")
+        daemon.terminate()
+        daemon.wait()
+    return ["shares a vote" in reason for reason in reasons]
+
+
+def check_common_reverse_name_relates_no_ipv6_servers(directory: Path) -> None:
+    members = [*IPV6_ADDRESSES, "127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    set_up_network(directory, "".join(f"{address} pool.invalid\n" for address in members))
+    with contextlib.ExitStack() as stack:
+        addresses = [stack.enter_context(ScriptedServer(host, 1123)).address for host in members]
+        assert find_shared_votes(Host(directory, addresses[:3])) == [False] * 3
+        assert find_shared_votes(Host(directory, addresses[2:4])) == [True] * 2
+
+
+def check_redirect(directory: Path, target: str) -> None:
+    """One chronyd has two key server addresses, and names `target` as its NTP server."""
+    set_up_network(directory, "127.0.0.2 time.invalid\nfd00::1 time.invalid\n")
+    authority = CertificateAuthority(directory / "authority.pem")
+    names = ("127.0.0.1", "127.0.0.2", "127.0.0.3", "fd00::2")
+    directives = authority.issue_certificate(directory / "server.pem", names)
+    directives += ["bindaddress 0.0.0.0", "bindaddress ::", "allow", f"ntsntpserver {target}"]
+    with start_nts_servers(directives) as (server,), ScriptedServer() as other:
+        settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
+        settings += server.format_table("[fd00::2]")
+        if target == "time.invalid":
+            host = Host(directory, [other.address], settings + server.format_table("127.0.0.3"))
+        else:
+            host = Host(directory, [f"127.0.0.2:{server.port}", other.address], settings)
+        assert find_shared_votes(host) == [True, True, False]
+        # The saved sessions alone must relate the two addresses.
+        for path in host.state_directory.glob("calibration*"):
+            path.unlink()
+        assert find_shared_votes(host) == [True, True, False]
+
+
+def check_redirect_to_a_dual_stack_name(directory: Path) -> None:
+    check_redirect(directory, "time.invalid")
+
+
+def check_redirect_to_the_ipv6_address_of_a_listed_server(directory: Path) -> None:
+    check_redirect(directory, "fd00::1")
+
+
+@pytest.mark.parametrize(
+    "check",
+    [
+        check_common_reverse_name_relates_no_ipv6_servers,
+        check_redirect_to_a_dual_stack_name,
+        check_redirect_to_the_ipv6_address_of_a_listed_server,
+    ],
+)
+def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:
+    run_in_network_namespace(check, tmp_path, NETWORK, "--mount")
