@@ -1,20 +1,30 @@
 # A lie of more servers than are tolerated outlasted the liar window
 
-**Partly open.** It needs more than f liars at once.
+**Fixed** for proved answers. **Open** for carried ones, where no fix is possible. It needs more than f liars at once.
 
-- **Found by** `search-bound.sh search --excess-lie`, which the test suite did not run. The carried interval was suspected, but proved answers were wrong too.
-- **Showed as** proved answers up to 1.5 ms outside, 15 minutes after the lie had ended. Of 1,500 seeds from 3000000, eight had a wrong
-  time or rate more than 182 s after it.
-- **Cause.** A lie that ramps narrows the rate limits around a wrong rate. The limits on the oscillator's baseline were the intersection of all
-  of those, so the error was permanent, and showed when the oscillator later moved toward the other end of its envelope.
-- **Fix.** The baseline's limits widen by twice `max_baseline_deviation_ppm` in each liar window. That fixes four of the eight seeds.
-- **Cost.** With the default envelope, the rate limits keep growing after 2.5 minutes without a tight proof, when the bound has passed 1 ms.
-- **Test.** `excess-lie-tilts-baseline.json` and `excess-lie-narrows-rate.json` in `scenarios/regressions/search`. The suite now draws `--excess-lie` too.
+- **Found by** `search-bound.sh search --excess-lie`, which the test suite did not run.
+- **Showed as** proved answers up to 2.5 ms outside, as long as 15 minutes after the lie had ended.
+- **Cause.** Each bound was the previous one, advanced at the rate limits and clipped. A lie that ramps narrows both around wrong values. If a detour
+  or a queue then hides one end, nothing contradicts them.
+- **Fix.** `StaggeredBound` runs six bounds that start from nothing 30 s apart, and serves the oldest until it is 3 minutes old. The calibration
+  keeps each one with its start, so restarts do not extend a lie. Two that exclude each other are a contradiction.
+- **Tests.** `tests/bound/staggered_bound_test.cpp`, and `excess-lie-*.json` in `scenarios/regressions/search`.
 
-In the other four, a detour or a queue hides one end, and the previous bound keeps advancing at the wrong rate for 30 to 200 s beyond the window, up to 2.5 ms
-outside. With `route_floors = true`, a carried end that followed the lie stays wrong until the detour ends, because a slow lie of most servers looks like
-drift, and its end like a route change.
+| Version | Seeds with a wrong proved answer, of 1,500 from 3000000 | Answered, undeclared | Remarks |
+| --- | --- | --- | --- |
+| 0.4.0 | 8 | | |
+| The baseline's limits widen in each liar window | 4 | 69.1% | Removed again, because generations cover it |
+| Four generations | Not run | | About 20% more CPU time in `storm`. The holdover in `RemovalOfAnHonestServerInAShortDetourKeepsTheAnswers` ended too early. |
+| Six generations | 0 | 68.8% | |
 
-A bound that depends only on the last 3 minutes would fix the proved case. It needs several bounds that start from nothing at staggered times, at several times
-the cost of each exchange, and it shortens holdover. It was not built, for lack of time. The expected failures are
-`test_lie_of_too_many_servers_ends_with_the_liar_window`.
+The window costs little because the default envelope has no use for older exchanges. For a bound of w microseconds, the best span for the rate plus the
+holdover to 1 ms is sqrt(200 + w / 10) / 0.1 seconds: 155 s for 400 us. A steadier envelope has a longer holdover, which a window of 3 minutes
+would end, so its generations live as long as that oscillator needs to drift equally far. A lie can then last that long too, as it can through any holdover.
+
+## Open: carried answers
+
+With `route_floors = true`, 3 of 600 seeds still have a wrong carried end until their detour ends. In one world the servers are honest, and at some time each request
+starts to take d longer. In the other, all servers were d behind until that time, and each reply takes d longer from then on. Every timestamp is the same, and true time
+differs by d. A carried bound that is right in the second world after 3 minutes is the proved one, which is the default.
+
+The expected failure is `test_lie_of_too_many_servers_leaves_no_wrong_carried_end`.

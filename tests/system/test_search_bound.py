@@ -74,12 +74,9 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-excess-lie-outlasts-liar-window.md"
 )
-@pytest.mark.parametrize(
-    ("name", "settings"),
-    [("excess-lie-tilts-rate", []), ("excess-lie-moves-carried-end", ["--route-floors"])],
-)
-def test_lie_of_too_many_servers_ends_with_the_liar_window(name: str, settings: list[str]) -> None:
-    result = run_search(*settings, "check", SOURCE_DIRECTORY / f"scenarios/open-bugs/{name}.json")
+def test_lie_of_too_many_servers_leaves_no_wrong_carried_end() -> None:
+    path = SOURCE_DIRECTORY / "scenarios/open-bugs/excess-lie-moves-carried-end.json"
+    result = run_search("--route-floors", "check", path)
     if result.returncode not in (0, 1):
         raise RuntimeError(result.stderr)
     assert result.returncode == 0, result.stdout

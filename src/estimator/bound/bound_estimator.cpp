@@ -22,7 +22,8 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
   if (!has_state_for(exchange.counter_receive)) {
     start_acquisition(exchange.counter_receive);
   }
-  const CounterTime now = std::max(exchange.counter_receive, causal_->get_counter());
+  const CounterTime now =
+      std::max(exchange.counter_receive, causal_->get_served_bound().get_counter());
   if (exchange.counter_send < std::max(min_counter_send_, now - kLimitReplacementAge)) {
     return;
   }
@@ -32,7 +33,7 @@ void BoundEstimator::add_exchange(const Exchange& exchange) {
     causal_->discard_source_limits(exchange.server_index);
   }
   if (correction_check_) [[unlikely]] {
-    correction_check_->add_exchange(exchange, causal_->get_integrator());
+    correction_check_->add_exchange(exchange, causal_->get_served_bound().get_integrator());
   }
   if (!causal_->add_exchange(exchange)) {
     handle_contradiction(now);
@@ -44,11 +45,15 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
   if (!has_state_for(now)) {
     start_acquisition(now);
   }
+  const CounterTime served_start = causal_->get_served_start();
   const bool is_consistent = causal_->update_limits(now);
   if (correction_check_ && is_consistent) [[unlikely]] {
+    if (causal_->get_served_start() != served_start) {
+      correction_check_->discard_limits();
+    }
     verify_bound(shortest_round_trips);
   }
-  const std::optional<BoundSnapshot> causal = causal_->get_snapshot();
+  const std::optional<BoundSnapshot> causal = get_snapshot();
   if (!is_consistent || (causal && !kSupportedTimes.contains(causal->time.high))) {
     handle_contradiction(now);
     return std::nullopt;
@@ -64,7 +69,7 @@ std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
                .min_rate = to_rate(causal->drift.high),
                .max_rate = to_rate(causal->drift.low),
                .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
-               .fresh_until = causal_->get_fresh_until()};
+               .fresh_until = causal_->get_served_bound().get_fresh_until()};
 }
 
 void BoundEstimator::handle_counter_discontinuity() {
@@ -86,7 +91,8 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
     causal_.reset();
   } else if (!has_same_envelope) {
     // The servers' limits are relative to integrals of the old envelope.
-    causal_ = CausalBound(settings, *snapshot, causal_->get_mark_expiries());
+    causal_ = StaggeredBound(settings, causal_->save_generations(),
+                             causal_->get_served_bound().get_mark_expiries());
   }
   if (correction_check_ && snapshot) {
     correction_check_.emplace(settings, snapshot->counter);
@@ -111,7 +117,7 @@ bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
 
 void BoundEstimator::verify_bound(std::span<const Duration> shortest_round_trips) {
   const auto [shifts, is_final] = correction_check_->check_bound(
-      get_snapshot()->time, causal_->get_integrator(), shortest_round_trips);
+      get_snapshot()->time, causal_->get_served_bound().get_integrator(), shortest_round_trips);
   causal_->widen_limits(shifts);
   if (is_final) {
     correction_check_.reset();
@@ -126,7 +132,7 @@ void BoundEstimator::require_full_quorum() {
 }
 
 bool BoundEstimator::has_state_for(CounterTime counter) const {
-  return causal_ && counter - causal_->get_counter() <= kMaxIntegrationStep;
+  return causal_ && counter - causal_->get_served_bound().get_counter() <= kMaxIntegrationStep;
 }
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
@@ -146,7 +152,8 @@ void BoundEstimator::save_state(ByteWriter& writer) const {
   writer.write_number<std::uint8_t>(causal ? 1 : 0);
   if (causal) {
     write_snapshot(writer, *causal);
-    FieldEncoder{writer}(causal_->get_mark_expiries(), needs_verification());
+    FieldEncoder{writer}(causal_->get_served_bound().get_mark_expiries(), needs_verification());
+    write_generations(writer, causal_->save_generations());
   }
 }
 
@@ -163,8 +170,10 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   const BoundSnapshot causal = read_snapshot(reader);
   std::vector<CounterTime> mark_expiries;
   bool is_unverified = false;
+  std::vector<SavedGeneration> generations{{causal.counter, causal}};
   if (context.format_version >= 4) {
     FieldDecoder{reader}(mark_expiries, is_unverified);
+    generations = read_generations(reader, causal);
   }
   if (reader.has_failed()) {
     return false;
@@ -172,7 +181,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (context.is_same_boot && causal.counter <= context.now &&
       VoteMap(settings_).has_saved_quorum(context.saved_server_indexes)) {
     causal_.emplace(
-        settings_, causal,
+        settings_, generations,
         select_states(mark_expiries, context.saved_server_indexes, settings_.server_count));
     if (is_unverified) {
       correction_check_.emplace(settings_, context.now);
@@ -191,14 +200,15 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
   if (!has_state_for(now)) {
     return diagnostics;
   }
-  if (causal_->get_snapshot()) {
+  if (get_snapshot()) {
     diagnostics.acquisition_state = AcquisitionState::kAcquired;
-    diagnostics.bound_terms = causal_->get_terms(now);
+    diagnostics.bound_terms = causal_->get_served_bound().get_terms(now);
   }
   for (std::size_t index = 0; index < settings_.server_count; ++index) {
     SourceDiagnostics& source = diagnostics.sources[index];
-    source.verdict = causal_->get_verdict(index);
-    if (const std::optional<TimeInterval> interval = causal_->get_source_interval(index, now)) {
+    source.verdict = causal_->get_served_bound().get_verdict(index);
+    if (const std::optional<TimeInterval> interval =
+            causal_->get_served_bound().get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
     }

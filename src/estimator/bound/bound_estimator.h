@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "estimator/bound/causal_bound.h"
 #include "estimator/bound/correction_check.h"
+#include "estimator/bound/staggered_bound.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
@@ -28,7 +28,7 @@ class BoundEstimator {
   [[nodiscard]] bool needs_verification() const { return correction_check_.has_value(); }
 
   [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const {
-    return causal_ && causal_->can_narrow_bound(margins);
+    return causal_ && causal_->get_served_bound().can_narrow_bound(margins);
   }
 
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
@@ -58,7 +58,7 @@ class BoundEstimator {
 
   /// Whether the server's own exchanges of the last kLiarWindow prove that it has lied.
   [[nodiscard]] bool is_self_contradictory(std::size_t server_index) const {
-    return causal_ && causal_->is_marked(server_index);
+    return causal_ && causal_->get_served_bound().is_marked(server_index);
   }
 
   /// Contradictions with no bound in between count once. add_exchange() can raise the count.
@@ -68,7 +68,7 @@ class BoundEstimator {
   /// Whether causal_ exists and is recent enough to be evaluated at `counter`.
   [[nodiscard]] bool has_state_for(CounterTime counter) const;
   [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
-    return causal_ ? causal_->get_snapshot() : std::nullopt;
+    return causal_ ? causal_->get_served_bound().get_snapshot() : std::nullopt;
   }
   void start_acquisition(CounterTime counter);
   void verify_bound(std::span<const Duration> shortest_round_trips);
@@ -78,7 +78,7 @@ class BoundEstimator {
   /// Of each server's last exchange.
   std::vector<MinDelays> min_delays_;
   /// Unset until the first counter value is known.
-  std::optional<CausalBound> causal_;
+  std::optional<StaggeredBound> causal_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
   /// Set from widen_bound() until its final verdict. If `causal_` is set too, it has a snapshot.

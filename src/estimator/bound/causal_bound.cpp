@@ -46,12 +46,20 @@ void CausalBound::reconfigure(const EstimatorSettings& settings,
 void CausalBound::widen_limits(const Interval<Duration>& shifts) {
   // The drift limits come from pairs of bounds, which are usually at least this far apart.
   constexpr double kMinDriftSpanS = 20;
-  time_ = time_->advance_by(shifts);
+  if (time_) {
+    time_ = time_->advance_by(shifts);
+  }
   history_.widen_bounds(shifts);
   for (CausalSource& source : sources_) {
     source.widen_limits(shifts);
   }
   integrator_.widen_drift(to_nanoseconds(shifts.get_width()) / kMinDriftSpanS);
+}
+
+void CausalBound::copy_source_records(const CausalBound& other) {
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    sources_[index].copy_record(other.sources_[index]);
+  }
 }
 
 std::vector<CounterTime> CausalBound::get_mark_expiries() const {

@@ -28,13 +28,16 @@ class CausalBound {
   /// Applies the servers and the votes of `settings`, but not its envelope.
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
 
-  /// Moves the ends of every earlier bound outward by `shifts`. Requires a snapshot.
+  /// Moves the ends of every earlier bound outward by `shifts`.
   void widen_limits(const Interval<Duration>& shifts);
 
   /// Forgets the server's exchanges, but not that they contradicted each other.
   void reset_source(std::size_t server_index) {
     sources_[server_index] = CausalSource(sources_[server_index].get_mark_expiry());
   }
+
+  /// See CausalSource::copy_record(). `other` has the same servers.
+  void copy_source_records(const CausalBound& other);
 
   /// Returns, for each server, the counter value until which it is marked.
   [[nodiscard]] std::vector<CounterTime> get_mark_expiries() const;

@@ -1,10 +1,20 @@
 #include "estimator/bound/causal_source.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "estimator/bound/fault_model.h"
 
 namespace curlew {
+
+void CausalSource::copy_record(const CausalSource& other) {
+  const CausalSource own = std::exchange(*this, other);
+  normalized_limits_ = own.normalized_limits_;
+  low_origin_ = own.low_origin_;
+  high_origin_ = own.high_origin_;
+  low_expiry_ = own.low_expiry_;
+  high_expiry_ = own.high_expiry_;
+}
 
 void CausalSource::record_width(Duration width) {
   if (min_width_ - width >= kMinRetractedShift) {

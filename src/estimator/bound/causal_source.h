@@ -25,6 +25,10 @@ class CausalSource {
     normalized_limits_ = normalized_limits_.advance_by(shifts);
   }
 
+  /// Copies all that `other` knows of the same server except its limits, so `other` may have
+  /// another integrator.
+  void copy_record(const CausalSource& other);
+
   /// The exchange behind one stored limit.
   struct LimitOrigin {
     Duration root_distance{};

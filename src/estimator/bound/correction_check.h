@@ -23,8 +23,14 @@ class CorrectionCheck {
   CorrectionCheck(const EstimatorSettings& settings, CounterTime counter)
       : votes_(settings), paths_(settings.server_count), start_counter_(counter) {}
 
-  /// Every call takes the same integrator.
+  /// Every call takes the same integrator, until discard_limits().
   void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator);
+
+  void discard_limits() {
+    for (Path& path : paths_) {
+      path.source.discard_limits();
+    }
+  }
 
   /// `bound` is valid at the integrator's counter value. `shortest_round_trips` has each path's
   /// lowest round trip on any route, or Duration::max(); missing elements count as that.

@@ -1,7 +1,5 @@
 #include "estimator/bound/drift_integrator.h"
 
-#include "estimator/bound/fault_model.h"
-
 namespace curlew {
 namespace {
 
@@ -24,9 +22,6 @@ DriftIntegrator::DriftIntegrator(const OscillatorEnvelope& envelope, CounterTime
 
 void DriftIntegrator::advance_to(CounterTime now) {
   integral_ = get_integral(now);
-  // The limits may rest on a lie of more servers than are tolerated, which must not outlast it.
-  baseline_ = baseline_.widen_by(2 * max_baseline_deviation_ * to_seconds(now - counter_) /
-                                 to_seconds(kLiarWindow));
   drift_ = drift_.widen_by(get_max_drift_change(to_seconds(now - counter_)))
                .intersect_with(baseline_.widen_by(max_baseline_deviation_))
                .intersect_with(nominal_drift_);

@@ -29,4 +29,28 @@ BoundSnapshot read_snapshot(ByteReader& reader) {
   return snapshot;
 }
 
+void write_generations(ByteWriter& writer, std::span<const SavedGeneration> generations) {
+  FieldEncoder{writer}(generations.front().start,
+                       static_cast<FixedWidthFormat::ElementCount>(generations.size() - 1));
+  for (const auto& [start, snapshot] : generations.subspan(1)) {
+    FieldEncoder{writer}(start, snapshot);
+  }
+}
+
+std::vector<SavedGeneration> read_generations(ByteReader& reader, const BoundSnapshot& first) {
+  FieldDecoder decoder(reader);
+  const auto read_start = [&](CounterTime min_start) {
+    CounterTime start;
+    decoder(start);
+    reader.require_valid(min_start <= start && start <= first.counter);
+    return start;
+  };
+  std::vector<SavedGeneration> generations{{read_start({}), first}};
+  decoder.decode_elements([&] {
+    generations.push_back({read_start(generations.back().start), read_snapshot(reader)});
+    reader.require_valid(generations.back().snapshot.counter == first.counter);
+  });
+  return generations;
+}
+
 }  // namespace curlew
