@@ -23,10 +23,7 @@ in the test of that case, commits did not resume in 180 s.
 A node reads its log since the last checkpoint at each start. A crash of the primary's PostgreSQL is now a failover, and
 if another node is down then, commits wait for all three. A data directory has one more file, `curlew-founding-lsn`.
 
-## Not covered
-
-A primary that loses its lease without a successor stops PostgreSQL without a checkpoint, replays, and can lead again.
-By reading, damage in that log is not detected.
+[A later fix](bug-store-unverified-replay.md) covers the restarts of PostgreSQL within a running node.
 
 ## Tests
 

@@ -7,17 +7,30 @@ restarts with its disk intact. Nothing is acknowledged until the third node runs
 
 A restarted node [does not vote](bug-store-stale-quorum.md) until the other two have a leader or all three compare their logs.
 
-## Why the two nodes may not go on
+## Two worlds with identical inputs
 
-Call the primary P, its standby S, and the third node T. P and S have the same inputs in these two cases:
+Call the primary P, its standby S, and the third node T.
 
-1. T is down. S is killed, and restarts with its own disk after the lease has ended.
-2. T is cut off from P. Then P is cut off from S too. S and T elect S and acknowledge commits. Both are killed, and S
-   restarts with its disk from the moment of the second cut.
+| Step | Harmless world | World with one old disk |
+| --- | --- | --- |
+| 1 | T is killed. P and S acknowledge batches. | T is cut off from both. P and S acknowledge the same batches. |
+| 2 | S is killed. | P is cut off from S, and S reaches T again. |
+| 3 | Nothing happens. | P's lease ends. S and T elect S, and acknowledge batch B. |
+| 4 | S starts with its own disk. | S and T are killed. S starts with its disk of step 2, and reaches P. |
 
-Case 2 has one old disk, and going on loses its commits. So availability in case 1 needs a step before the second
-fault: P and S must remove T from etcd's members, so that T cannot be in a quorum. P alone would then
-have to rebuild etcd, with a protocol that stays safe when T returns. That was not attempted.
+P receives the same messages at the same times in both, and S starts from the same bytes. So they decide alike. If they go on in the
+second world, readers miss B, and T's copy of it is in a superseded term. 0.4.0 went on, and [lost such batches](bug-store-stale-quorum.md).
+With P and S exchanged, `test_old_disk_and_paused_standby_elect_no_primary` runs the second world.
+
+## Options
+
+| Option | Why it was rejected |
+| --- | --- |
+| Go on if S returns within P's lease | If P's virtual machine is frozen with its counter during step 3, P measures the same short time in both worlds. Batches would depend on clocks. |
+| P and S remove T from etcd's members in step 1 | The worlds stay identical if S fails before the removal commits, as in the test. After it, S and a T that was only cut off cannot replace P, which they can now. It trades one wait for another, and needs a second kind of founding. |
+| Go on, and merge B when T returns | Until then readers miss B, and its only copy is on T. |
+
+The operator can end the wait: a replacement for T with an empty directory declares T's disk to be the one lost disk.
 
 ## Test
 

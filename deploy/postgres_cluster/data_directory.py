@@ -7,6 +7,7 @@ the one with the greater position therefore has every acknowledged commit that t
 
 import os
 import shutil
+import zlib
 from pathlib import Path
 
 from .node import Node, synchronize_directory
@@ -14,21 +15,33 @@ from .node import Node, synchronize_directory
 GENERATION_FILE_NAME = "curlew-generation"
 # The node was started with --bootstrap and has had no data since, so its disk is not a lost one.
 BOOTSTRAP_FILE_NAME = "bootstrap"
-# A page of the data directory that contains this file has failed its checksum.
+# A page or the generation of the data directory that contains this file has failed its checksum.
 DAMAGE_FILE_NAME = "curlew-damaged"
 SEGMENT_PATTERN = "[0-9A-F]" * 24
 TIMELINE_DIGIT_COUNT = 8
 
 
-def read_generation(directory: Path) -> int:
+def encode_number(number: int) -> bytes:
+    return b"%d %08x\n" % (number, zlib.crc32(b"%d" % number))
+
+
+def read_number(path: Path) -> int:
+    """Returns 0 if the file is missing or fails its checksum."""
     try:
-        return int((directory / GENERATION_FILE_NAME).read_text())
-    except FileNotFoundError:
+        contents = path.read_bytes()
+        number = int(contents.partition(b" ")[0])
+    except (FileNotFoundError, ValueError):
         return 0
+    return number if contents == encode_number(number) else 0
+
+
+def read_generation(directory: Path) -> int:
+    """Generations start at 1, so data with a damaged file is older than that of any primary."""
+    return read_number(directory / GENERATION_FILE_NAME)
 
 
 def write_generation(node: Node, directory: Path, generation: int) -> None:
-    node.write_private_file(directory / GENERATION_FILE_NAME, f"{generation}\n".encode())
+    node.write_private_file(directory / GENERATION_FILE_NAME, encode_number(generation))
 
 
 def has_data(data_directory: Path) -> bool:

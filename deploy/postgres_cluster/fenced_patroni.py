@@ -20,9 +20,11 @@ import patroni.dcs
 import patroni.ha
 from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
+from patroni.postgresql.postmaster import PostmasterProcess
 from patroni.version import __version__ as patroni_version
 
-from .data_directory import DAMAGE_FILE_NAME, parse_lsn, read_term
+from .data_directory import DAMAGE_FILE_NAME, parse_lsn, read_generation, read_term
+from .node import DURABILITY_SETTINGS
 from .standby_repair import StandbyRepair
 
 # The subclasses override private methods, which another version might never call.
@@ -46,6 +48,9 @@ class FencedEtcd(etcd3.Etcd3):
     """Reads from a quorum, and writes the leader key and the sync key only by compare-and-set."""
 
     read_own_position: Callable[[], list[int]]
+    # PostgreSQL has replayed its log since the sync key last omitted this node. The replay may have
+    # ended at a damaged record, before commits that this node has confirmed.
+    has_unverified_log = False
 
     def _cluster_loader(self, path: str) -> Any:
         # The base class reads a cache, which can name a former leader as the source of a rewind.
@@ -88,16 +93,22 @@ class FencedEtcd(etcd3.Etcd3):
         (entry,) = reply["kvs"]  # The founding of the generation creates the key.
         sync_state = json.loads(etcd3.base64_decode(entry["value"]))
         # The leader may have recorded this node from a session that predates an older disk.
-        is_standby = sync_state["sync_standby"] == self._name
+        is_standby = sync_state["sync_standby"] == self._name and not self.has_unverified_log
         is_caught_up = is_standby and self.read_own_position() >= sync_state["position"]
         # The first primary of a generation must have replayed the whole log that it offered.
         is_primary = sync_state["leader"] == self._name and (
-            "founding_lsn" not in sync_state
-            or self.read_own_position()[-1] >= sync_state["founding_lsn"]
+            self.read_own_position()[-1] >= sync_state["founding_lsn"]
+            if "founding_lsn" in sync_state
+            else not self.has_unverified_log
         )
         if not is_primary and not is_caught_up:
-            logger.warning("Not acquiring the leader key: the sync key is %s", sync_state)
+            logger.warning(
+                "Not acquiring the leader key: the sync key is %s, and has_unverified_log is %s",
+                sync_state,
+                self.has_unverified_log,
+            )
             return False
+        self.has_unverified_log = False
         self.force_lease_refresh()
         comparisons = [
             build_comparison(self.leader_path, "CREATE", create_revision=0),
@@ -195,6 +206,18 @@ class FencedHa(patroni.ha.Ha):
 
         # A standby never leaves its term, so its log cannot diverge from the term's primary.
         self.state_handler.config.build_recovery_params = build_pinned_parameters
+        start_postmaster = PostmasterProcess.start
+
+        def start_checked_postmaster(
+            program: str, directory: str, configuration_path: str, options: list[str]
+        ) -> Any:
+            # Only a primary's shutdown checkpoint leaves nothing to replay.
+            if self.state_handler.controldata().get("Database cluster state") != "shut down":
+                self.dcs.has_unverified_log = True
+            options += (f"--{name}={value}" for name, value in DURABILITY_SETTINGS.items())
+            return start_postmaster(program, directory, configuration_path, options)
+
+        PostmasterProcess.start = start_checked_postmaster
 
     def build_position(self, lsn: int) -> list[int]:
         return [*read_term(self.data_directory), lsn]
@@ -211,7 +234,9 @@ class FencedHa(patroni.ha.Ha):
         return bool(identifier) and self.state_handler.sysid not in ("", None, identifier)
 
     def get_effective_tags(self) -> Any:
-        return super().get_effective_tags() | {"term": self.format_term()}
+        tags = super().get_effective_tags() | {"term": self.format_term()}
+        # The leader then removes this node from the sync key, and checks its LSN to add it again.
+        return tags | {"nosync": True} if self.dcs.has_unverified_log else tags
 
     def _get_node_to_follow(self, cluster: Any) -> Any:
         leader = super()._get_node_to_follow(cluster)
@@ -236,6 +261,13 @@ class FencedHa(patroni.ha.Ha):
 
     def handle_starting_instance(self) -> Any:
         """Patroni calls this in each cycle without a background task, before it uses the data."""
+        if self.dcs.has_unverified_log:
+            if self.has_lock(False):
+                self.exit_as_leader("PostgreSQL replayed its log")
+            # `self.cluster` may predate the replay.
+            sync_state = self.dcs.get_cluster(force=True).sync
+            self.dcs.has_unverified_log = sync_state.matches(self.state_handler.name)
+        self.standby_repair.batch_rescue.start_delivery(self.cluster)
         leader = self.cluster.leader
         if leader and not self.has_lock(False) and (cause := self.find_cause_to_copy(leader)):
             message = f"copying the data of {leader.name}, because {cause}"
@@ -281,10 +313,10 @@ class FencedHa(patroni.ha.Ha):
     def exit_if_damaged(self) -> None:
         """No node can copy a damaged primary. Its disk is the faulty one, so another takes over."""
         statement = "SELECT datid FROM pg_stat_database WHERE checksum_failures > 0"
-        if self.commit_gate.query_column(statement):
+        if self.commit_gate.query_column(statement) or not read_generation(self.data_directory):
             self.state_handler.stop("immediate")
             (self.data_directory / DAMAGE_FILE_NAME).touch()
-            self.exit_as_leader(f"a page in {self.data_directory} fails its checksum")
+            self.exit_as_leader(f"a file in {self.data_directory} fails its checksum")
 
     def process_sync_replication(self) -> None:
         if not self.state_handler.is_leader():  # The promotion is still in progress.

@@ -12,8 +12,10 @@ from pathlib import Path
 from .data_directory import (
     SEGMENT_PATTERN,
     TIMELINE_DIGIT_COUNT,
+    encode_number,
     has_data,
     parse_lsn,
+    read_number,
     read_term,
 )
 from .node import POSTGRESQL_PROGRAMS, ClusterError, Node, assign_owner, synchronize_directory
@@ -40,7 +42,7 @@ def read_optional_text(path: Path) -> str:
 
 
 def write_founding_lsn(node: Node, lsn: int) -> None:
-    node.write_private_file(node.data_directory / FOUNDING_LSN_FILE_NAME, f"{lsn}\n".encode())
+    node.write_private_file(node.data_directory / FOUNDING_LSN_FILE_NAME, encode_number(lsn))
 
 
 def read_timeline_starts(log_directory: Path, timeline: int) -> dict[int, int]:
@@ -92,6 +94,8 @@ def read_log_position(node: Node, control_data: dict[str, str]) -> list[int]:
     generation, timeline = read_term(node.data_directory)
     log_directory = node.data_directory / "pg_wal"
     timeline_starts = read_timeline_starts(log_directory, timeline)
+    if list(timeline_starts) != sorted(timeline_starts):
+        return []  # The history file has no checksum, and PostgreSQL refuses this one.
     segment_size = int(control_data["Bytes per WAL segment"])
     # A copy that has never started is recovered from the checkpoint in its label.
     label = read_optional_text(node.data_directory / "backup_label")
@@ -101,7 +105,7 @@ def read_log_position(node: Node, control_data: dict[str, str]) -> list[int]:
         select_segments(log_directory, timeline_starts, segment_size),
         label_match[1] if label_match else control_data["Latest checkpoint's REDO location"],
     )
-    founding_lsn = int(read_optional_text(node.data_directory / FOUNDING_LSN_FILE_NAME) or 0)
+    founding_lsn = read_number(node.data_directory / FOUNDING_LSN_FILE_NAME)
     if lsn < max(founding_lsn, parse_lsn(control_data["Latest checkpoint location"])):
         return []
     # A log that ends before its promotion may lack commits of the previous timeline.

@@ -28,6 +28,9 @@ POSTGRESQL, PATRONI, ETCD_CLIENT, ETCD_PEER = range(4)
 
 STOP_TIMEOUT_SECONDS = 20
 
+# These go on PostgreSQL's command line, which overrides every file and every reload.
+DURABILITY_SETTINGS = {"fsync": "on", "full_page_writes": "on"}
+
 
 class ClusterError(Exception):
     """A failure that is reported without a traceback."""

@@ -6,7 +6,8 @@ from typing import Any
 
 from patroni.postgresql.rewind import Rewind
 
-from .data_directory import commit_replacement, prepare_replacement
+from .batch_rescue import BatchRescue
+from .data_directory import commit_replacement, prepare_replacement, read_generation
 
 STREAMING_TIMEOUT_SECONDS = 20
 
@@ -17,6 +18,7 @@ class StandbyRepair:
     def __init__(self, postgresql: Any, dcs: Any) -> None:
         self.postgresql = postgresql
         self.dcs = dcs
+        self.batch_rescue = BatchRescue(postgresql)
         self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
         self.leader_revision: str | None = None
         self.stall_start_time = time.monotonic()
@@ -72,10 +74,13 @@ class StandbyRepair:
         data_directory = Path(self.postgresql.data_dir)
         if self.postgresql.role != "uninitialized":
             self.postgresql.set_role("replica")  # Patroni would otherwise start a demotion.
+        copy_directory = prepare_replacement(data_directory)
         # A stopped standby confirms nothing that the copy would lack.
         if not (
             self.postgresql.stop("immediate")
-            and self.copy_data(leader, prepare_replacement(data_directory))
+            and self.copy_data(leader, copy_directory)
+            and read_generation(copy_directory)
+            and self.batch_rescue.save_missing_batches(copy_directory)
             and self.is_same_leader(self.dcs.get_cluster().leader)
         ):
             return None

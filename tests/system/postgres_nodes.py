@@ -26,12 +26,15 @@ PORTS_PER_NODE = 4
 PATRONI_CYCLE_SECONDS = 2
 
 
-def find_free_port_range(port_count: int) -> range:
-    """Stays below the ephemeral ports, so that no connection takes the port of a stopped node."""
+def reserve_port_range(stack: contextlib.ExitStack) -> range:
+    """Stays below the ephemeral ports and those of `find_free_port`, which a stopped node frees."""
+    port_count = len(NODE_INDEXES) * PORTS_PER_NODE
     while True:
-        first_port = random.randrange(10000, 30000)
+        first_port = random.SystemRandom().randrange(6000, 9000, port_count)
         ports = range(first_port, first_port + port_count)
         with contextlib.suppress(OSError):
+            # The abstract address excludes the clusters of concurrent tests until `stack` closes.
+            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0curlew-ports-{first_port}")
             for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
             return ports
@@ -88,7 +91,7 @@ class Cluster:
     def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
         self.directory = directory
         self.stack = stack
-        self.ports = find_free_port_range(len(NODE_INDEXES) * PORTS_PER_NODE)[::PORTS_PER_NODE]
+        self.ports = reserve_port_range(stack)[::PORTS_PER_NODE]
         addresses = ",".join(f"127.0.0.1:{port}" for port in self.ports)
         self.options = ["--directory", directory, "--nodes", addresses]
         self.processes: dict[int, subprocess.Popen[str]] = {}
@@ -133,6 +136,9 @@ class Cluster:
                 ["cp", "--archive", old_disk, self.get_node_directory(index)], check=True
             )
 
+    def read_patroni_log(self, index: int, offset: int = 0) -> str:
+        return (self.get_node_directory(index) / "patroni.log").read_text(errors="replace")[offset:]
+
     def is_copying(self, index: int) -> bool:
         return (self.get_node_directory(index) / "postgresql.copy").exists()
 
@@ -155,11 +161,13 @@ class Cluster:
             wait_until(lambda: "the leader with the lock" in log.read(), "the end of a cycle")
         send_signal(patroni_ids, signal.SIGSTOP)
 
-    def pause_patroni_before_renewal(self, index: int) -> None:
+    def pause_patroni_before_renewal(self, index: int) -> set[int]:
         """Pauses the backend that Patroni queries between reading and renewing the leader key."""
         statement = "SELECT pid FROM pg_stat_activity WHERE application_name = 'Patroni'"
-        send_signal({int(row[0]) for row in self.query_node(index, statement)}, signal.SIGSTOP)
+        backend_ids = {int(row[0]) for row in self.query_node(index, statement)}
+        send_signal(backend_ids, signal.SIGSTOP)
         time.sleep(1.5 * PATRONI_CYCLE_SECONDS)
+        return backend_ids
 
     def run_etcdctl(self, index: int, *arguments: str) -> subprocess.CompletedProcess[str]:
         directory = self.get_node_directory(index)
@@ -231,6 +239,28 @@ def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -
         recording.submit_batches(20)
         recording.wait_for_acknowledgements()
         return recording.get_acknowledgements()
+
+
+def flip_bit(path: Path, offset: int, mask: int = 1) -> None:
+    with path.open("r+b") as file:
+        (byte,) = os.pread(file.fileno(), 1, offset)
+        os.pwrite(file.fileno(), bytes([byte ^ mask]), offset)
+
+
+def record_batches_and_damage_log(cluster: Cluster, directory: Path, index: int) -> set[BatchRow]:
+    """Damages a record of node `index` that precedes commits in its own and in the next segment."""
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    batches = record_batches(directory, "first", url)
+    wait_for_batches_on_every_node(cluster, batches)  # No copy makes a later checkpoint.
+    statement = "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', 'marker'))"
+    ((segment_name, end_offset),) = cluster.query_node(primary, statement)
+    batches |= record_batches(directory, "second", url)
+    assert cluster.query_node(primary, "SELECT pg_switch_wal()")
+    batches |= record_batches(directory, "third", url)
+    wait_for_batches_on_every_node(cluster, batches)
+    path = cluster.get_node_directory(index) / "postgresql" / "pg_wal" / segment_name
+    flip_bit(path, path.read_bytes().rindex(b"r", 0, int(end_offset)))
+    return batches
 
 
 def check_batches_survive(cluster: Cluster, batches: set[BatchRow]) -> None:

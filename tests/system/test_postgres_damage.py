@@ -1,6 +1,5 @@
 """One disk of the replicated store has a flipped bit, or the data of another cluster."""
 
-import os
 import shutil
 import signal
 from collections.abc import Iterator
@@ -11,13 +10,14 @@ from postgres_nodes import (
     NODE_INDEXES,
     Cluster,
     check_batches_survive,
+    flip_bit,
     list_other_indexes,
     record_batches,
+    record_batches_and_damage_log,
     start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import send_signal
-from recorded_runs import BatchRow
 
 
 @pytest.fixture
@@ -26,31 +26,10 @@ def cluster() -> Iterator[Cluster]:
         yield running_cluster
 
 
-def flip_bit(path: Path, offset: int) -> None:
-    with path.open("r+b") as file:
-        (byte,) = os.pread(file.fileno(), 1, offset)
-        os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
-
-
-def record_batches_and_damage_log(cluster: Cluster, directory: Path) -> set[BatchRow]:
-    """Damages a record of the primary that precedes commits in its own and in the next segment."""
-    url, primary = cluster.wait_for_url(), cluster.find_primary()
-    batches = record_batches(directory, "first", url)
-    wait_for_batches_on_every_node(cluster, batches)  # No copy makes a later checkpoint.
-    statement = "SELECT * FROM pg_walfile_name_offset(pg_logical_emit_message(true, '', 'marker'))"
-    ((segment_name, end_offset),) = cluster.query_node(primary, statement)
-    batches |= record_batches(directory, "second", url)
-    assert cluster.query_node(primary, "SELECT pg_switch_wal()")
-    batches |= record_batches(directory, "third", url)
-    wait_for_batches_on_every_node(cluster, batches)
-    path = cluster.get_node_directory(primary) / "postgresql" / "pg_wal" / segment_name
-    flip_bit(path, path.read_bytes().rindex(b"r", 0, int(end_offset)))
-    return batches
-
-
 def test_damaged_log_does_not_win_a_founding(cluster: Cluster, tmp_path: Path) -> None:
-    batches = record_batches_and_damage_log(cluster, tmp_path)
+    cluster.wait_for_url()
     primary = cluster.find_primary()
+    batches = record_batches_and_damage_log(cluster, tmp_path, primary)
     for index in list_other_indexes(primary):
         cluster.kill_node(index)
     # Without the damage, the primary's log would be the longest.
@@ -64,7 +43,8 @@ def test_damaged_log_does_not_win_a_founding(cluster: Cluster, tmp_path: Path) -
 def test_primary_does_not_go_on_after_replaying_a_damaged_log(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    batches = record_batches_and_damage_log(cluster, tmp_path)
+    cluster.wait_for_url()
+    batches = record_batches_and_damage_log(cluster, tmp_path, cluster.find_primary())
     statement = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
     ((process_id,),) = cluster.query_node(cluster.find_primary(), statement)
     send_signal({int(process_id)}, signal.SIGKILL)

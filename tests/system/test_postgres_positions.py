@@ -4,8 +4,9 @@ import os
 from pathlib import Path
 
 import pytest
-from postgres_cluster import data_directory
+from postgres_cluster import data_directory, log_position
 from postgres_cluster.founding import Founding, Offer, plan_founding
+from postgres_cluster.node import Address, Node
 
 
 def make_offers(*positions: list[int]) -> dict[str, Offer]:
@@ -45,6 +46,43 @@ def test_first_data_ends_the_bootstrap(tmp_path: Path) -> None:
     assert (tmp_path / "bootstrap").exists()
     data_directory.commit_replacement(tmp_path / "postgresql")
     assert not (tmp_path / "bootstrap").exists()
+
+
+def test_damaged_number_counts_as_zero(tmp_path: Path) -> None:
+    path = tmp_path / "number"
+    contents = data_directory.encode_number(12)
+    path.write_bytes(contents)
+    assert data_directory.read_number(path) == 12
+    for bit_index in range(8 * len(contents)):
+        flipped_bits = int.from_bytes(contents) ^ 1 << bit_index
+        for damaged_contents in (flipped_bits.to_bytes(len(contents)), contents[: bit_index // 8]):
+            path.write_bytes(damaged_contents)
+            assert data_directory.read_number(path) == 0
+
+
+@pytest.mark.parametrize(("parent_timeline", "expected_position"), [(1, [0, 2, 768]), (3, [])])
+def test_damaged_history_raises_no_position(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    parent_timeline: int,
+    expected_position: list[int],
+) -> None:
+    node = Node("store0", Address("127.0.0.1", 0), {}, tmp_path)
+    files = {
+        "global/pg_control": "",
+        "pg_wal/000000020000000000000000": "",
+        "pg_wal/00000002.history": f"{parent_timeline}\t0/100\tpromotion\n",
+    }
+    for name, text in files.items():
+        (node.data_directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (node.data_directory / name).write_text(text)
+    monkeypatch.setattr(log_position, "find_last_record", lambda *_: 768)
+    control_data = {
+        "Bytes per WAL segment": "16777216",
+        "Latest checkpoint's REDO location": "0/200",
+        "Latest checkpoint location": "0/200",
+    }
+    assert log_position.read_log_position(node, control_data) == expected_position
 
 
 def test_nonce_enters_one_cluster() -> None:

@@ -1,6 +1,7 @@
 """The result store on three real PostgreSQL nodes. Each test leaves all nodes running."""
 
 import contextlib
+import functools
 import json
 import os
 import shutil
@@ -49,30 +50,19 @@ def test_more_than_100_shards_hold_connections(cluster: Cluster, tmp_path: Path)
             stack.enter_context(recording).wait_for_acknowledgements()
 
 
-def test_open_connection_gets_no_acknowledgement_without_fsync(
-    cluster: Cluster, tmp_path: Path
-) -> None:
-    url = cluster.wait_for_url()
-    primary = cluster.find_primary()
-
-    def set_fsync(value: str) -> None:
-        cluster.query_node(primary, f"ALTER SYSTEM SET fsync = {value}")
-        cluster.query_node(primary, "SELECT pg_reload_conf()")
-        wait_until(lambda: cluster.query_node(primary, "SHOW fsync") == [(value,)], "the reload")
-
-    with start_recording(tmp_path, "unsynced", "--results", url) as recording:
-        recording.wait_for_acknowledgements()
-        try:
-            set_fsync("off")
-            recording.submit_batches(1)
-            statement = "SELECT 1 FROM curlew_batches WHERE run_id = 'unsynced' AND sequence = 1"
-            wait_until(lambda: cluster.query_node(primary, statement), "the row")
-            delivery = ("results", "deliver", "curlew-outbox-unsynced-0.db", "--results", url)
-            assert "fsync = off" in run_bench(tmp_path, *delivery, exit_code=2)
-            assert len(recording.get_acknowledgements()) == 1
-        finally:
-            set_fsync("on")
-        assert recording.finish_run()["verdict"] == "passed"
+def test_no_node_can_turn_off_fsync(cluster: Cluster) -> None:
+    cluster.wait_for_url()
+    statement = (
+        "SELECT current_setting('fsync'), current_setting('full_page_writes')"
+        " WHERE current_setting('log_temp_files') = '1TB'"
+    )
+    for index in (cluster.find_primary(), cluster.find_standby("sync")):
+        # The last setting shows that the reload has taken effect.
+        for setting in ("fsync = off", "full_page_writes = off", "log_temp_files = '1TB'"):
+            assert cluster.query_node(index, f"ALTER SYSTEM SET {setting}")
+        cluster.query_node(index, "SELECT pg_reload_conf()")
+        rows = wait_until(functools.partial(cluster.query_node, index, statement), "the reload")
+        assert rows == [("on", "on")]
 
 
 def test_every_port_requires_credentials(cluster: Cluster, tmp_path: Path) -> None:

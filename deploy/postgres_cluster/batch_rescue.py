@@ -1,0 +1,138 @@
+"""Keeps the batches that a copy of the primary lacks, and commits them again.
+
+No checksum detects a wrong commit status, a zeroed page or a truncated table on the primary.
+Batches are never changed or deleted, so the union of two disks is correct. It may include
+batches that were not acknowledged. This module runs inside Patroni.
+"""
+
+import logging
+import os
+import secrets
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from patroni import psycopg
+
+from .data_directory import has_data, rename_durably
+from .node import ClusterError
+from .private_server import connect_database, open_directory, run_query
+
+# It doubles each time that it expires.
+REPLAY_TIMEOUT_SECONDS = 60
+RETRY_INTERVAL_SECONDS = 10
+CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
+TABLE = "public.curlew_batches"
+READ_ERRORS = (ClusterError, OSError, psycopg.Error)
+
+logger = logging.getLogger(__name__)
+
+
+def read_identifier(connection: Any) -> int:
+    return int(run_query(connection, "SELECT system_identifier FROM pg_control_system()")[0][0])
+
+
+def list_batches(connection: Any) -> dict[tuple[Any, ...], str]:
+    """Returns the tuple identifier of each batch by its contents. It uses no index."""
+    if not run_query(connection, "SELECT to_regclass(%s)", TABLE)[0][0]:
+        return {}
+    statement = f"SELECT ctid, run_id, shard, sequence, md5(payload) FROM {TABLE}"
+    return {row[1:]: row[0] for row in run_query(connection, statement)}
+
+
+def deliver_file(login: dict[str, Any], path: Path) -> None:
+    """Deletes `path` once the primary and its synchronous standby have its batches."""
+    with connect_database(login) as connection, path.open(encoding="utf-8") as file:
+        # The index may still point to a lost row. No lock is held during a wait for the standby.
+        run_query(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'")
+        run_query(connection, f"REINDEX TABLE {TABLE}")
+        for line in file:
+            run_query(
+                connection,
+                f"INSERT INTO {TABLE} SELECT * FROM json_populate_record(NULL::{TABLE}, %s)"
+                " ON CONFLICT DO NOTHING",
+                line,
+            )
+        run_query(connection, "SET synchronous_commit = on")
+        run_query(connection, "SELECT pg_logical_emit_message(true, '', '')")
+        if connection.notices:  # A cancelled wait for the standby is only a warning.
+            raise ClusterError("".join(connection.notices))
+    path.unlink(missing_ok=True)
+
+
+class BatchRescue:
+    def __init__(self, postgresql: Any) -> None:
+        self.postgresql = postgresql
+        self.data_directory = Path(postgresql.data_dir)
+        self.timeout_seconds = REPLAY_TIMEOUT_SECONDS
+        self.delivery_threads: dict[str, threading.Thread] = {}
+
+    def save_missing_batches(self, copy_directory: Path) -> bool:
+        """Returns whether the copy may replace the data directory. PostgreSQL must be stopped."""
+        try:
+            with open_directory(self.postgresql, copy_directory, self.timeout_seconds) as copy:
+                identifier, copied_batches = read_identifier(copy), list_batches(copy)
+        except READ_ERRORS as error:
+            self.report_error("Keeping this node's data, because the copy is unreadable", error)
+            return False
+        rows = []
+        # After a second failure, this disk counts as the faulty one.
+        for _ in range(2 if has_data(self.data_directory) else 0):
+            try:
+                rows = self.read_missing_rows(identifier, copied_batches)
+                break
+            except READ_ERRORS as error:
+                self.report_error("Cannot compare the copy with this node's data", error)
+        if rows:
+            self.write_rows(identifier, rows)
+        return True
+
+    def report_error(self, message: str, error: Exception) -> None:
+        logger.error("%s: %s", message, error)
+        if isinstance(error, TimeoutError):
+            self.timeout_seconds *= 2
+
+    def read_missing_rows(
+        self, identifier: int, copied_batches: dict[tuple[Any, ...], str]
+    ) -> list[str]:
+        statement = f"SELECT to_json(batch)::text FROM {TABLE} batch WHERE ctid = %s"
+        with open_directory(self.postgresql, self.data_directory, self.timeout_seconds) as own:
+            if read_identifier(own) != identifier:
+                return []
+            return [
+                run_query(own, statement, tuple_id)[0][0]
+                for batch, tuple_id in list_batches(own).items()
+                if batch not in copied_batches
+            ]
+
+    def write_rows(self, identifier: int, rows: list[str]) -> None:
+        temporary_path = self.data_directory.with_name("rescued.new")
+        with temporary_path.open("w", encoding="utf-8") as file:
+            file.writelines(f"{row}\n" for row in rows)
+            file.flush()
+            os.fsync(file.fileno())
+        path = temporary_path.with_name(f"rescued-{identifier}-{secrets.token_hex(8)}.jsonl")
+        rename_durably(temporary_path, path)
+        logger.warning("Saved %d batches that the primary lacks to %s", len(rows), path)
+
+    def start_delivery(self, cluster: Any) -> None:
+        """Call it in each cycle. A delivery to a paused primary does not block one to the next."""
+        paths = list(self.data_directory.parent.glob(f"rescued-{cluster.initialize}-*.jsonl"))
+        leader = cluster.leader
+        if not (paths and leader and leader.conn_url and cluster.sync.sync_standby):
+            return
+        thread = self.delivery_threads.get(leader.name)
+        if not thread or not thread.is_alive():
+            login = leader.conn_kwargs(self.postgresql.config.superuser) | CONNECTION_TIMEOUTS
+            thread = threading.Thread(target=self.deliver_files, args=(login, paths), daemon=True)
+            self.delivery_threads[leader.name] = thread
+            thread.start()
+
+    def deliver_files(self, login: dict[str, Any], paths: list[Path]) -> None:
+        for path in paths:
+            try:
+                deliver_file(login, path)
+            except (*READ_ERRORS, ValueError) as error:
+                logger.error("Cannot commit the batches of %s yet: %s", path, error)
+                time.sleep(RETRY_INTERVAL_SECONDS)

@@ -1,0 +1,36 @@
+# A copy spreads damage that no checksum detects to all three disks
+
+Found by reading, and reproduced with one flipped bit in `pg_xact`, with a zeroed page, and with a truncated table, each on
+the stopped primary. It won the founding, both other nodes replaced their intact data with its own, and the batches were on no node.
+With a flipped bit in `pg_filenode.map`, they replaced their data with a database that does not open.
+
+## Cause
+
+`pg_basebackup` verifies only the checksums of the pages that exist and are not zero, and a node trusted every complete copy.
+
+## Fix
+
+Before a copy replaces its data, a node replays each of the two directories in a private server, and reads all batches of both.
+
+- It refuses a copy that it cannot read.
+- It saves the batches that only its own data has to `rescued-*.jsonl`. Once the primary has a standby, it rebuilds the index, which may
+  point to lost rows, inserts them, waits for the standby, and deletes the file.
+
+Batches are never changed or deleted, so the union is correct. It can include a batch that was never acknowledged, as a retry would.
+
+| Option | Result |
+| --- | --- |
+| A checksum for `pg_xact` | Not built. It covers one kind of file. |
+| Depose a primary that lacks a batch | A former primary has unacknowledged batches that look the same. |
+| Insert the batches before the copy | By reading, it deadlocks: a bench's retry holds the same key while it waits for a standby. |
+| **Compare, copy, and insert later** | It needs no knowledge of what was damaged. |
+
+## Cost
+
+Each copy takes two more starts of PostgreSQL, a replay of the old log and two table scans, while commits wait. A repair blocks writes
+while the index is rebuilt, and a reader misses the batches in the seconds before it. Rows that an operator deleted while a node was down come back.
+If every copy is unreadable, commits wait until the operator empties the primary's disk: a node cannot tell whether its own disk damaged the copy.
+
+## Tests
+
+`test_batches_that_a_copy_lacks_are_committed_again` and `test_unreadable_copy_replaces_no_data` in `test_postgres_copies.py`.
