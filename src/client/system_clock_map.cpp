@@ -19,6 +19,11 @@ constexpr double kVariationFactor = 4;
 /// The kernel's limit on a lasting frequency correction.
 constexpr double kMaxFrequencyCorrection = 500e-6;
 
+/// Keeps the sums and differences of corrected CLOCK_MONOTONIC values from overflowing.
+std::int64_t clamp_monotonic_time(std::int64_t time_ns) {
+  return std::clamp<std::int64_t>(time_ns, 0, (std::int64_t{1} << 62) - 1);
+}
+
 double get_elapsed_ticks(const ClockSample& before, const ClockSample& after) {
   return static_cast<double>(
       static_cast<std::int64_t>(after.counter.get_midpoint() - before.counter.get_midpoint()));
@@ -37,7 +42,7 @@ double sum_bracket_ticks(const ClockSample& before, const ClockSample& after) {
 bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_reported,
                                 std::optional<std::uint32_t> max_slew_ppm) {
   DeclaredSample sample{clock_sample, max_slew_ppm.value_or(kUndeclared)};
-  sample.monotonic_time_ns += monotonic_offset_ns_;
+  sample.monotonic_time_ns = clamp_monotonic_time(sample.monotonic_time_ns + monotonic_offset_ns_);
   if (runs_.empty()) {
     runs_.push_back({sample.system_time_ns, sample.system_time_ns, {sample}});
     return false;
@@ -45,7 +50,10 @@ bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_re
   Run& run = runs_.back();
   const ClockSample& previous = run.samples.back();
   if (is_step_reported || is_stepped(previous, sample)) {
-    remove_namespace_offset(previous, sample);
+    if (const auto elapsed_ns = measure_namespace_change(previous, sample)) {
+      sample.monotonic_time_ns = clamp_monotonic_time(previous.monotonic_time_ns + *elapsed_ns);
+      monotonic_offset_ns_ = sample.monotonic_time_ns - clock_sample.monotonic_time_ns;
+    }
     // The step was at any time in between, so either run may extend over the whole interval.
     const std::int64_t interval_ns =
         std::abs(sample.monotonic_time_ns - previous.monotonic_time_ns);
@@ -72,8 +80,10 @@ bool SystemClockMap::add_sample(const ClockSample& clock_sample, bool is_step_re
 }
 
 /// If the system clock and the counter agree and CLOCK_MONOTONIC does not, `sample` was taken in
-/// another time namespace. Its offset is no elapsed time. A suspend only makes it advance less.
-void SystemClockMap::remove_namespace_offset(const ClockSample& previous, ClockSample& sample) {
+/// another time namespace, whose offset is no elapsed time. Returns the elapsed time in that case.
+/// A suspend only makes CLOCK_MONOTONIC advance less.
+std::optional<std::int64_t> SystemClockMap::measure_namespace_change(
+    const ClockSample& previous, const ClockSample& sample) const {
   const std::int64_t elapsed_ns = sample.system_time_ns - previous.system_time_ns;
   const std::int64_t monotonic_ns = sample.monotonic_time_ns - previous.monotonic_time_ns;
   const double counter_ns = get_elapsed_ticks(previous, sample) / nominal_ticks_per_ns_;
@@ -82,10 +92,9 @@ void SystemClockMap::remove_namespace_offset(const ClockSample& previous, ClockS
   if (std::abs(static_cast<double>(elapsed_ns) - counter_ns) <= tolerance_ns &&
       (monotonic_ns < 0 || static_cast<double>(monotonic_ns) > counter_ns + tolerance_ns)) {
     // A step may be hidden as well, so this is the longest time that the counter allows.
-    const std::int64_t correction_ns = std::llround(counter_ns + tolerance_ns) - monotonic_ns;
-    monotonic_offset_ns_ += correction_ns;
-    sample.monotonic_time_ns += correction_ns;
+    return std::llround(std::clamp(counter_ns + tolerance_ns, 0.0, 0x1p62));
   }
+  return std::nullopt;
 }
 
 void SystemClockMap::discard_before(std::int64_t monotonic_time_ns) {

@@ -110,7 +110,8 @@ class SystemClockMap {
     std::deque<DeclaredSample> samples;
   };
 
-  void remove_namespace_offset(const ClockSample& previous, ClockSample& sample);
+  [[nodiscard]] std::optional<std::int64_t> measure_namespace_change(
+      const ClockSample& previous, const ClockSample& sample) const;
   [[nodiscard]] bool is_stepped(const ClockSample& before, const ClockSample& after) const;
   [[nodiscard]] SampleInterval make_interval(const Run& run, std::size_t after_index) const;
   [[nodiscard]] double measure_rate_variation(const Run& run, std::size_t after_index,

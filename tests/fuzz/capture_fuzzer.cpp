@@ -25,6 +25,10 @@ void check_round_trip(const CaptureInterface& interface, CapturedPacket packet) 
                     pcapng.data() + pcapng.size());
   std::string pcap = encode_pcap_header({&interface, 1});
   append_pcap_record(pcap, packet);
+  // The reader refuses a converted file, until its marker is cleared.
+  require_invariant(!open_capture_bytes(pcap, pcap.size()).read_packet());
+  constexpr std::size_t kMarkerOffset = 12;
+  pcap.replace(kMarkerOffset, sizeof kConvertedPcapMarker, sizeof kConvertedPcapMarker, '\0');
   for (const std::string& bytes : {pcapng, pcap}) {
     CaptureReader reader = open_capture_bytes(bytes, bytes.size());
     const std::optional<CapturedPacket> copy = reader.read_packet().value_or(std::nullopt);
