@@ -17,5 +17,5 @@ No release has written these files, so there is no cost.
 
 ## Tests
 
-`test_damaged_generation_does_not_win_a_founding` in `test_postgres_replay.py`, and
+`test_damaged_generation_does_not_win_a_founding` and `test_primary_with_a_damaged_generation_steps_down` in `test_postgres_replay.py`, and
 `test_damaged_number_counts_as_zero` and `test_damaged_history_raises_no_position` in `test_postgres_positions.py`.

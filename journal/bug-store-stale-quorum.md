@@ -54,7 +54,7 @@ A third stall was the tests' own: they killed the process group of a long-dead n
 `test_postgres_recovery.py` has the paused standby, the interrupted first start and the exit of Patroni.
 `test_postgres_overlapping_faults.py` injects 20 or more random faults under load: one node misses commits,
 the others are killed or paused, one disk becomes empty or old, and more kills fall inside the recovery. Those episodes passed on 0.4.0,
-so two more choose their nodes by role: an old disk and a stale standby get a whole election to themselves, and a former
+so two more, in `test_postgres_role_faults.py`, choose their nodes by role: an old disk and a stale standby get a whole election to themselves, and a former
 primary is killed while it rejoins.
 
 | Longer run | Faults | Acknowledged batches | Lost |

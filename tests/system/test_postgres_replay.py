@@ -19,6 +19,8 @@ from postgres_nodes import (
 )
 from programs import pause_processes, send_signal, wait_until
 
+IMMEDIATE_DEMOTION_MESSAGE = "Demoting self (immediate-nolock)"
+
 
 @pytest.fixture
 def cluster() -> Iterator[Cluster]:
@@ -40,7 +42,6 @@ def test_demoted_primary_does_not_lead_after_a_replay(cluster: Cluster, tmp_path
     cluster.wait_for_url()
     primary = cluster.find_primary()
     batches = record_batches_and_damage_log(cluster, tmp_path, primary)
-    log_offset = len(cluster.read_patroni_log(primary))
 
     def revoke_lease_before_renewal() -> bool:
         with pause_processes(cluster.pause_patroni_before_renewal(primary)):
@@ -50,11 +51,12 @@ def test_demoted_primary_does_not_lead_after_a_replay(cluster: Cluster, tmp_path
         return has_demoted()
 
     def has_demoted() -> bool:
-        return "Demoting self" in cluster.read_patroni_log(primary, log_offset)
+        return IMMEDIATE_DEMOTION_MESSAGE in cluster.read_patroni_log(primary)
 
     with pause_processes(cluster.find_patroni_ids(list_other_indexes(primary))):
         # A primary that reads etcd after the revocation takes the key again without a restart.
         wait_until(revoke_lease_before_renewal, "a failed renewal", timeout=300)
+        log_offset = cluster.read_patroni_log(primary).index(IMMEDIATE_DEMOTION_MESSAGE)
         check_leader_key_is_refused(cluster, primary, log_offset)
     check_batches_survive(cluster, batches)
 
@@ -89,3 +91,14 @@ def test_damaged_generation_does_not_win_a_founding(cluster: Cluster, tmp_path: 
         cluster.start_node(index)
     check_batches_survive(cluster, batches)
     assert cluster.find_primary() != stale_index
+
+
+def test_primary_with_a_damaged_generation_steps_down(cluster: Cluster, tmp_path: Path) -> None:
+    batches = record_batches(tmp_path, "first", cluster.wait_for_url())
+    primary = cluster.find_primary()
+    paths = [cluster.get_node_directory(i) / "postgresql/curlew-generation" for i in NODE_INDEXES]
+    expected_contents = paths[primary].read_bytes()
+    flip_bit(paths[primary], 0, mask=8)
+    wait_until(lambda: any(map(cluster.is_primary, list_other_indexes(primary))), "a failover", 300)
+    check_batches_survive(cluster, batches)
+    assert [path.read_bytes() for path in paths] == [expected_contents] * len(paths)
