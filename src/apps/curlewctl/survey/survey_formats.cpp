@@ -27,6 +27,9 @@ std::string format_other_keys(const ServerConfig& server) {
   if (!server.group.empty()) {
     text += format_key("group", server.group);
   }
+  if (server.is_pool) {
+    text += format_key("pool", true);
+  }
   if (server.association.key) {
     text += format_key("key", server.association.key->id);
   }
