@@ -1,19 +1,40 @@
 # The transmit timestamp of a queued copy was paired with the reply to a faster one
 
 The model tester of the network mirrored the host's requests to a second link while the first had a queue. Only the
-original has a transmit timestamp, and the copy was answered first. Most intervals excluded true time, by up to 177 us.
+original had a transmit timestamp, and the copy was answered first. Most intervals excluded true time, by up to 177 us.
 
-A second reply with another receive timestamp shows that the server saw the request twice; a duplicated reply has the
-same one. The association then ignores transmit timestamps, software and hardware, for 1,024 requests, and uses the
-reading before the send. The first exchange has been voted by then, so the host ends its answers and acquires a new bound when more servers
-than may lie are affected.
+## First fix
 
-One case stays open: the host cannot know of a copy until the duplicate arrives. That is the queue's delay when the
-copying starts, and forever if every original is lost after its timestamp. The host then sees the same packets and
-timestamps as on a single link with a shorter delay. Never using transmit timestamps would close it, and would add the
-host's send latency and queue to every bound, and end the use of NIC timestamps.
+A second reply with another receive timestamp shows that the server saw the request twice. The association then ignores
+transmit timestamps for 1,024 requests, and the host withdrew its bound when that affected more servers than may lie.
+The model tester of that fix found two faults, and one case was known to be open:
 
-The cost is a wider bound, by the send latency, on paths that duplicate requests.
+- One copied path beside the tolerated liars gave wrong answers, because the first false limit stayed.
+- Any network that duplicates packets withdrew the bound, which ends a `route_floors = true` host's answers in a detour.
+- A copy whose original is lost after its timestamp is never noticed.
 
-Tests: `DuplicatedRequestTest` and `RequestCopyTest.BoundFromLateTimestampsIsWithdrawn`. Expected failure:
-`RequestCopyTest.EveryTimestampedOriginalIsLost`.
+## Fix
+
+The software timestamp is now `SOF_TIMESTAMPING_TX_SCHED` of the first device, in place of the driver's. It precedes the copies of
+bonds, `tc` actions and queues, so they need not be noticed. `curlew-server` had the same fault in interleaved mode, and uses it too. For
+other servers, the client does not complete an exchange whose reply arrived twice.
+
+NIC timestamps, and copies by netfilter, still need the detection. Each detection now widens the bound to the one before that request
+(`BoundRollback`), and drops that server's limits. In a detour, that bound is nearly the same. Widening only the late end by the timestamp's error
+would be wrong: beside liars, a false limit can exclude the part of the bound that holds true time, and move both ends. A NIC timestamp also removes
+[no more than the usual latency](bug-undone-nic-step.md), which covers a queue that has just formed.
+
+## Cost
+
+The host's own egress queue and the server's now count as network delay. On loopback of a busy machine, the median of nine lowest round trips rose from 4.6 us to 5.7 us.
+A server that replies twice can widen the
+bound to that of a second earlier, once in 1,024 requests.
+
+## Open
+
+With `hardware_timestamps`, or netfilter's `dup`, a copy is unknown until its duplicate arrives, and forever if every original is lost after its timestamp. The
+host then sees the same packets and timestamps as on a single link with a shorter delay. Only giving up NIC transmit timestamps would close that.
+
+Tests: `test_packet_copies.py`, `DuplicatedRequestTest`, `RequestCopyTest`, `CopyBesideLiarsTest`,
+`InterleavedModeTest.DuplicatedReplyIsNotCompletedWithTheServersTimestamp` and `InterleavedTableTest.FirstKernelTimestampOfAReplyCounts`.
+Expected failure: `RequestCopyTest.EveryTimestampedOriginalIsLost`.

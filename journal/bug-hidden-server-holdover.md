@@ -7,13 +7,18 @@ grows.
 
 **Cause:** A root distance that was constant for 2.1 s counted as healthy, even without a reference timestamp.
 
-**Fix:** That now needs a reference timestamp. The rest is open, and no host can fix it: a healthy appliance and one in
+**Fix:** That now needs a reference timestamp, and not one in the future, which never ages. A second attempt removed two more
+observable parts. A reference timestamp is overdue at twice its usual age, and not only after 128 s, in which 1 ppm is 128 us. Another stratum
+or reference ID counts like another root distance. A new process needs one update to learn the usual age.
+
+The rest is open, and no host can fix it: a healthy appliance and one in
 holdover whose reference timestamp advances send the same headers. Take a world in which more than f such servers drift
 together at 1 ppm, and one in which they are right and the host's oscillator is 1 ppm slower. Every packet and counter
 value is the same in both. Refusing `max_error` for all constant root distances would remove its purpose.
 
 **Cost:** A server that sends a zero reference timestamp and a constant root distance above 30 us counts with that
-distance.
+distance. So does one with a constant root distance that ever names another source, until `max_error` is removed and added again.
 
-**Test:** `ServerErrorLimitTest.ConstantDistanceWithoutAReferenceTimestampIsNotHealthy`.
+**Test:** `ServerErrorLimitTest.ConstantDistanceWithoutAReferenceTimestampIsNotHealthy`, `ReferenceTimestampIsOverdueAfterTwiceItsUsualAge`,
+`AnotherSourceShowsAHoldoverWithConstantDistance` and `BasicModeTest.ReferenceTimestampInTheFutureCountsAsNone`.
 `HoldoverWithConstantDistanceAndAdvancingReferenceTimestamp` is the expected failure.

@@ -5,8 +5,13 @@ clock is stepped back by 100 us after the daemon's first read, a reply arrives a
 forward again before the second read. In the second, the clock is left alone, and the reply arrives at 400 us and waits
 100 us longer for its software timestamp. The kernel reports no adjustment of a NIC's clock.
 
-The observable parts are covered: a timestamp outside the software timestamps or the two reads is dropped, as is an
-exchange of over 100 ms. The error is therefore at most the latency that the hardware timestamp removes. More reads
-would only shorten the window, and the only full fix is to leave `hardware_timestamps` unset, which is the default.
+The observable parts are covered. A timestamp outside the software timestamps or the two reads is dropped, as is an
+exchange of over 100 ms. The second exchange above has an unusual latency, so a hardware timestamp now removes at most the
+median latency of the last 15 exchanges (`HostLatencyLimit`). With a steady latency, the step then has no effect. The cost is that the slower
+half of the exchanges keep their excess latency, and that the first exchange gains nothing.
 
-Expected failure: `NicClockMapTest.StepThatIsUndoneWithinAnExchange`.
+What remains is a step in an exchange whose true latency is below that median, and the error is at most the difference. A limit at the lowest
+latency would only shrink that, and would lose most of the gain under interrupt coalescing. Distrusting a clock after a visible step does not
+help, because the next read is too late to show a small one. The only full fix is to leave `hardware_timestamps` unset, which is the default.
+
+Test: `HostLatencyLimitTest`. Expected failure: `NicClockMapTest.StepThatIsUndoneWithinAnExchange`.

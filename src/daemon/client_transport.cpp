@@ -18,6 +18,7 @@ struct SentRequest {
   Bytes bytes;
   TransportSample sample_before_send;
   std::uint64_t counter_send = 0;
+  bool has_kernel_timestamp = false;
   HardwareTimestamper::Readings nic_readings_before_send;
   std::optional<HardwareTimestamp> hardware_time;
 };
@@ -77,6 +78,7 @@ class KernelTransport final : public ClientTransport {
     }
     request.sample_before_send = clocks_.take_sample();
     request.counter_send = request.sample_before_send.reading.counter.latest;
+    request.has_kernel_timestamp = false;
     if (send_batch.send_datagrams(socket_) != 0) {
       return false;
     }
@@ -122,9 +124,10 @@ class KernelTransport final : public ClientTransport {
         return request.hardware_time.has_value();
       });
     }
-    const ExchangeCounters counters =
-        apply_hardware_timestamps({request.counter_send, reply.counter_receive},
-                                  locate_timestamp(request.hardware_time), arrival);
+    const ExchangeCounters software{request.counter_send, reply.counter_receive};
+    const ExchangeCounters counters = timestamper.get_latency_limit().limit_counters(
+        software,
+        apply_hardware_timestamps(software, locate_timestamp(request.hardware_time), arrival));
     reply = {reply.bytes, counters.counter_receive, counters.counter_send,
              counters.has_hardware_send, counters.has_hardware_receive};
   }
@@ -146,8 +149,8 @@ class KernelTransport final : public ClientTransport {
       SentRequest* const request = find_request(datagram.bytes, is_frame_of);
       if (request != nullptr && datagram.hardware_time) {
         request->hardware_time = datagram.hardware_time;
-      } else if (request != nullptr) {
-        // Stacked devices can each report the request. The reply is later than all of them.
+      } else if (request != nullptr && !std::exchange(request->has_kernel_timestamp, true)) {
+        // Stacked devices each report the request, and only the first precedes every copy.
         request->counter_send =
             clocks_.locate_packet(datagram.kernel_time, request->sample_before_send).earliest;
       }

@@ -56,6 +56,8 @@ class HardwareTimestamper {
   /// once.
   void wait_for_timestamp(int descriptor, const std::function<bool()>& read_timestamp);
 
+  [[nodiscard]] HostLatencyLimit& get_latency_limit() { return latency_limit_; }
+
  private:
   struct Port {
     TimestampingNic nic;
@@ -64,6 +66,7 @@ class HardwareTimestamper {
 
   double ticks_per_second_;
   std::vector<std::shared_ptr<Port>> ports_;
+  HostLatencyLimit latency_limit_;
   std::chrono::steady_clock::time_point next_wait_time_;
 };
 

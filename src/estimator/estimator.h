@@ -112,6 +112,13 @@ class Estimator {
     return false;
   }
 
+  /// Undoes the effect on the bound of the server's exchanges from `counter` on. Returns false if
+  /// it cannot; the caller must then call handle_counter_discontinuity().
+  [[nodiscard]] virtual bool retract_exchanges(std::size_t /*server_index*/,
+                                               CounterTime /*counter*/, CounterTime /*now*/) {
+    return false;
+  }
+
   /// Unless there is a bound, the next one needs as many votes as after a contradiction.
   virtual void require_full_quorum() {}
 

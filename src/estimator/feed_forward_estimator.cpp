@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "estimator/bound/bound_estimator.h"
+#include "estimator/bound/bound_rollback.h"
 #include "estimator/point/point_estimator.h"
 #include "estimator/served_bound.h"
 
@@ -14,9 +15,7 @@ namespace {
 class FeedForwardEstimator final : public Estimator {
  public:
   FeedForwardEstimator(const EstimatorSettings& settings, const point::Parameters& parameters)
-      : uses_carried_interval_(settings.use_route_floors),
-        bound_estimator_(settings),
-        point_estimator_(settings, parameters) {}
+      : settings_(settings), bound_estimator_(settings), point_estimator_(settings, parameters) {}
 
   void add_exchange(const Exchange& exchange) override {
     bound_estimator_.add_exchange(exchange);
@@ -29,6 +28,7 @@ class FeedForwardEstimator final : public Estimator {
     const std::optional<Bound> bound = bound_estimator_.update_bound(
         now, bound_estimator_.needs_verification() ? point_estimator_.find_shortest_round_trips()
                                                    : std::vector<Duration>{});
+    rollback_.record_bound(bound);
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
       point_estimator_.handle_counter_discontinuity();
@@ -37,7 +37,7 @@ class FeedForwardEstimator final : public Estimator {
       return std::nullopt;
     }
     Estimate estimate = point_estimator_.update_estimate(*bound);
-    if (uses_carried_interval_) {
+    if (settings_.use_route_floors) {
       estimate.bound = select_served_bound(estimate, point_estimator_.get_carried_limits(),
                                            point_estimator_.is_declared());
     }
@@ -51,11 +51,12 @@ class FeedForwardEstimator final : public Estimator {
 
   void handle_counter_discontinuity() override {
     bound_estimator_.handle_counter_discontinuity();
+    rollback_ = {};
     point_estimator_.handle_counter_discontinuity();
   }
 
   bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
-    uses_carried_interval_ = settings.use_route_floors;
+    settings_ = settings;
     bound_estimator_.reconfigure(settings, state_indexes);
     point_estimator_.reconfigure(settings, state_indexes);
     return true;
@@ -69,6 +70,18 @@ class FeedForwardEstimator final : public Estimator {
            bound_estimator_.widen_bound(
                {-round_to_duration(1e3 * early_us), round_to_duration(1e3 * late_us)}, min_delays,
                now);
+  }
+
+  bool retract_exchanges(std::size_t server_index, CounterTime counter, CounterTime now) override {
+    const auto shifts = rollback_.roll_back_to(counter, settings_.envelope);
+    if (!shifts) {
+      return false;
+    }
+    point_estimator_.widen_limits_by(
+        {to_microseconds(shifts->high), -to_microseconds(shifts->low)});
+    std::vector<std::optional<MinDelays>> min_delays(settings_.server_count, MinDelays{});
+    min_delays[server_index].reset();
+    return bound_estimator_.widen_bound(*shifts, min_delays, now);
   }
 
   void require_full_quorum() override { bound_estimator_.require_full_quorum(); }
@@ -103,9 +116,10 @@ class FeedForwardEstimator final : public Estimator {
   }
 
  private:
-  bool uses_carried_interval_;
+  EstimatorSettings settings_;
   bool is_route_compensated_ = false;
   BoundEstimator bound_estimator_;
+  BoundRollback rollback_;
   point::PointEstimator point_estimator_;
   std::uint64_t contradiction_count_ = 0;
 };

@@ -32,7 +32,7 @@ inline constexpr ReferencedReply kUnknownReferencedReply{.stratum = 1};
 /// applies to all addresses of the machine.
 struct HoldoverEvidence {
   std::optional<ReferencedReply> referenced_reply;
-  /// Whether the root distance has ever changed.
+  /// Whether the root distance, the stratum or the reference ID has ever changed.
   bool has_varied = false;
 
   void merge_with(const HoldoverEvidence& other) {

@@ -11,14 +11,6 @@ int get_leap_direction(LeapIndicator leap) {
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
 }
 
-ServerMask find_duplicating_servers(ServerSet& servers) {
-  ServerMask mask;
-  for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
-    mask[index] = servers.get_server(index).association.has_duplicated_requests();
-  }
-  return mask;
-}
-
 }  // namespace
 
 void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
@@ -86,11 +78,11 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   const CounterTime counter_time = state.advance_counter(now);
   ServerState& server = state.servers.get_server(server_index);
   ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
-  // The errors of fewer servers are outvoted.
-  if (server.association.take_suspect_measurements() &&
-      state.identities.get_votes().count_votes(find_duplicating_servers(state.servers)) >
-          state.identities.get_votes().liar_count) [[unlikely]] {
-    state.timekeeper.withdraw_answers();
+  // Even one such server counts, because the liars may have used up the tolerance.
+  if (const auto suspect_counter = server.association.take_suspect_counter()) [[unlikely]] {
+    state.timekeeper.retract_exchanges(
+        server_index, state.timekeeper.get_scale().to_counter_time(*suspect_counter));
+    state.observe_timekeeper();
     state.save_scheduler.request_early_save();
   }
   state.servers.reject_timing_loop(server_index, reply, counter_time);

@@ -1,6 +1,7 @@
 #include "host/nic_clock_map.h"
 
 #include <algorithm>
+#include <span>
 
 #include "curlew/clock_page.h"
 
@@ -67,6 +68,29 @@ ExchangeCounters apply_hardware_timestamps(const ExchangeCounters& software,
       !(arrival && is_counter_before(software.counter_receive, arrival->earliest)) &&
       is_counter_before(counters.counter_send, counters.counter_receive);
   return is_possible ? counters : software;
+}
+
+std::uint64_t HostLatencyLimit::Latencies::limit_latency(std::uint64_t latency_ticks) {
+  auto sorted = ticks;
+  const std::size_t size = std::min(count, ticks.size());
+  std::ranges::sort(std::span(sorted).first(size));
+  ticks[count++ % ticks.size()] = latency_ticks;
+  return size == 0 ? 0 : std::min(latency_ticks, sorted[(size - 1) / 2]);
+}
+
+ExchangeCounters HostLatencyLimit::limit_counters(const ExchangeCounters& software,
+                                                  ExchangeCounters hardware) {
+  if (hardware.has_hardware_send) {
+    hardware.counter_send =
+        software.counter_send +
+        send_latencies_.limit_latency(hardware.counter_send - software.counter_send);
+  }
+  if (hardware.has_hardware_receive) {
+    hardware.counter_receive =
+        software.counter_receive -
+        receive_latencies_.limit_latency(software.counter_receive - hardware.counter_receive);
+  }
+  return hardware;
 }
 
 }  // namespace curlew

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 
@@ -57,5 +59,26 @@ struct ExchangeCounters {
 [[nodiscard]] ExchangeCounters apply_hardware_timestamps(const ExchangeCounters& software,
                                                          std::optional<CounterRange> departure,
                                                          std::optional<CounterRange> arrival);
+
+/// Limits the latency that a hardware timestamp removes to the median of recent exchanges. A longer
+/// one may be a step of the NIC's clock that was undone, or a queue that a copy has bypassed.
+class HostLatencyLimit {
+ public:
+  /// `hardware` is the result of apply_hardware_timestamps() for `software`.
+  [[nodiscard]] ExchangeCounters limit_counters(const ExchangeCounters& software,
+                                                ExchangeCounters hardware);
+
+ private:
+  struct Latencies {
+    std::array<std::uint64_t, 15> ticks{};
+    std::size_t count = 0;
+
+    /// Records `latency_ticks`, and returns the part of it that earlier exchanges support.
+    [[nodiscard]] std::uint64_t limit_latency(std::uint64_t latency_ticks);
+  };
+
+  Latencies send_latencies_;
+  Latencies receive_latencies_;
+};
 
 }  // namespace curlew

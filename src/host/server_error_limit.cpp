@@ -1,5 +1,6 @@
 #include "host/server_error_limit.h"
 
+#include <cmath>
 #include <span>
 #include <utility>
 
@@ -53,7 +54,11 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
                     kRootDistanceLimit - Duration{1});
   }
   Series& series = series_[measurement.has_fine_root_distance ? 1 : 0];
-  if (distance != series.last_distance.value_or(distance)) {
+  // An appliance with a constant root distance may show a holdover only by naming another source.
+  const std::uint64_t source = std::uint64_t{measurement.stratum} << 32 | measurement.reference_id;
+  const std::uint64_t last_source = has_reference ? std::exchange(source_, source) : 0;
+  if (distance != series.last_distance.value_or(distance) ||
+      (last_source != 0 && last_source != source)) {
     has_new_evidence_ |= !std::exchange(evidence_.has_varied, true);
   }
   // An overtaken reply is no decrease. The counter orders the replies after a step of the server.
@@ -65,14 +70,17 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   first_counter_ = first_counter_.value_or(now);
 
   // A root distance can stay constant in holdover, but the reference timestamp then ages.
-  const Duration overdue_growth = round_to_duration(
-      std::max(measurement.reference_age_s - kMaxHealthyReferenceAgeS, 0) * kDispersionRate.ppb);
+  record_reference(measurement);
+  const auto get_overdue_growth = [&measurement](std::int32_t max_age_s) {
+    return round_to_duration(std::max(measurement.reference_age_s - max_age_s, 0) *
+                             kDispersionRate.ppb);
+  };
   Duration excess = distance;
   if (healthy_distance_ && has_reference) {
-    excess = std::max(distance - get_healthy_peak(), overdue_growth);
+    excess = std::max(distance - get_healthy_peak(), get_overdue_growth(kMaxHealthyReferenceAgeS));
   } else if (!healthy_distance_ && !evidence_.has_varied && measurement.has_reference_timestamp &&
              now - *first_counter_ >= kMinConstantDuration) {
-    excess = overdue_growth;
+    excess = get_overdue_growth(get_max_reference_age_s());
   }
   const ReferencedReply reply{measurement.server_receive, distance, measurement.stratum,
                               std::min(excess, distance)};
@@ -84,6 +92,30 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
     referenced_reply = reply;
   }
   return error;
+}
+
+void ServerErrorLimit::record_reference(const Measurement& measurement) {
+  // Ages are whole seconds, so one reference timestamp gives times that differ by less than this.
+  constexpr Duration kMinUpdateInterval = std::chrono::milliseconds{1500};
+  const UnixTime time =
+      measurement.server_receive - std::chrono::seconds{measurement.reference_age_s};
+  if (!reference_time_ || time < *reference_time_ - kMinUpdateInterval) {
+    reference_time_ = time;
+  } else if (time >= *reference_time_ + kMinUpdateInterval) {
+    reference_ages_[reference_update_count_++ % kPeakCount] =
+        measurement.server_receive - *std::exchange(reference_time_, time);
+  }
+}
+
+std::int32_t ServerErrorLimit::get_max_reference_age_s() const {
+  if (reference_update_count_ == 0) {
+    return kMaxHealthyReferenceAgeS;
+  }
+  // One age may be the end of a holdover, so the lowest of several counts.
+  const Duration age = std::ranges::min(
+      std::span(reference_ages_).first(std::min(reference_update_count_, kPeakCount)));
+  return static_cast<std::int32_t>(
+      std::min<double>(std::ceil(2 * to_seconds(age)), kMaxHealthyReferenceAgeS));
 }
 
 void ServerErrorLimit::record_distance(Duration distance, Series& series, bool has_reference) {

@@ -65,6 +65,9 @@ class ServerErrorLimit {
 
   [[nodiscard]] Duration apply_max_error(const Measurement& measurement, Duration distance,
                                          Duration max_error, CounterTime now);
+  void record_reference(const Measurement& measurement);
+  /// Returns the age beyond which a server with a constant root distance has missed an update.
+  [[nodiscard]] std::int32_t get_max_reference_age_s() const;
   void record_distance(Duration distance, Series& series, bool has_reference);
   /// Returns the highest root distance of the healthy server. Requires `healthy_distance_`.
   [[nodiscard]] Duration get_healthy_peak() const;
@@ -77,6 +80,12 @@ class ServerErrorLimit {
   std::array<Duration, kPeakCount> peaks_{};
   std::array<Duration, kPeakCount> falls_{};
   std::size_t update_count_ = 0;
+  /// The reference timestamp at its last update, and a ring of the ages that updates have ended.
+  std::optional<UnixTime> reference_time_;
+  std::array<Duration, kPeakCount> reference_ages_{};
+  std::size_t reference_update_count_ = 0;
+  /// The stratum and the reference ID of the last reply with a reference; zero before the first.
+  std::uint64_t source_ = 0;
   std::optional<CounterTime> first_counter_;
   RecordedReply recorded_reply_;
   HoldoverEvidence evidence_;

@@ -60,11 +60,9 @@ class Timekeeper {
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
-  /// The same, and the answers end at once.
-  void withdraw_answers() {
-    withdraw_bound();
-    withhold_time(ServiceLimit::kNoQuorum);
-  }
+  /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
+  /// may rest on them. The page changes at once.
+  void retract_exchanges(std::size_t server_index, CounterTime counter);
   /// Widens the bound to what the servers other than `corrected_servers` support, or withdraws it
   /// if they support too little. The page's answers end as in withdraw_bound().
   void widen_bound(ServerMask corrected_servers);

@@ -60,6 +60,19 @@ void Timekeeper::withdraw_bound() {
   start_withdrawal();
 }
 
+void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter) {
+  declaration_monitor_.forget_proved_bound();
+  if (estimator_->retract_exchanges(server_index, counter, now_)) {
+    update_page();
+    return;
+  }
+  discard_bound();
+  if (published_estimate_) {
+    withhold_time(ServiceLimit::kNoQuorum);
+    exchange_deadline_ = now_;
+  }
+}
+
 void Timekeeper::widen_bound(ServerMask corrected_servers) {
   std::vector<std::optional<MinDelays>> min_delays(votes_.vote_indexes.size());
   for (std::size_t index = 0; index < min_delays.size(); ++index) {

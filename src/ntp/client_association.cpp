@@ -46,10 +46,12 @@ void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
   set_distance(from_ntp_short(header.root_delay), from_ntp_short(header.root_dispersion));
 }
 
-std::int32_t get_reference_age_s(const NtpHeader& header) {
-  // The difference wraps, so it is right across the end of an NTP era.
+/// Returns std::nullopt if the reference timestamp is zero or in the future, and so cannot age.
+std::optional<std::int32_t> get_reference_age_s(const NtpHeader& header) {
+  // The difference wraps, so it is right across the end of an NTP era. A server may read its
+  // reference timestamp just after the receive timestamp.
   const auto age_s = static_cast<std::int32_t>((header.receive - header.reference) >> 32);
-  return header.reference != 0 ? std::max(age_s, 0) : 0;
+  return header.reference != 0 && age_s >= -1 ? std::optional{std::max(age_s, 0)} : std::nullopt;
 }
 
 ReplyStatus classify_kiss_code(std::uint32_t reference_id) {
@@ -119,11 +121,20 @@ void ClientAssociation::discard_requests() {
   last_counter_receive_ = 0;
 }
 
-void ClientAssociation::handle_duplicated_request() {
+void ClientAssociation::handle_duplicate(const Request& request, NtpTimestamp server_receive) {
+  if (server_receive == request.server_receive) {
+    // If the server made the copy, an interleaved reply may give the departure of the later one.
+    if (previous_exchange_ && previous_exchange_->request_index == request.index) {
+      previous_exchange_.reset();
+    }
+    return;
+  }
   duplication_end_index_ = request_count_ + kDuplicationRequestCount;
-  if (std::exchange(has_used_transmit_timestamp_, false)) {
-    has_suspect_measurements_ = true;
-    previous_exchange_.reset();
+  for (Request& later : requests_) {
+    if (later.index >= request.index && std::exchange(later.has_used_transmit_timestamp, false)) {
+      suspect_counter_ = request.counter_send;
+      previous_exchange_.reset();
+    }
   }
 }
 
@@ -157,16 +168,14 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
     return ReplyStatus::kUnknownOrigin;
   }
   if (std::exchange(request->is_answered, true)) {
-    if (header->receive != request->server_receive) {
-      handle_duplicated_request();
-    }
+    handle_duplicate(*request, header->receive);
     return ReplyStatus::kDuplicate;
   }
   request->server_receive = header->receive;
   if (has_duplicated_requests()) {
     counter_send.reset();
   }
-  has_used_transmit_timestamp_ |= counter_send.has_value();
+  request->has_used_transmit_timestamp = counter_send.has_value();
   if (header->stratum == 0) {
     return classify_kiss_code(header->reference_id);
   }
@@ -174,14 +183,15 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
     return ReplyStatus::kUnsynchronized;
   }
 
+  const std::optional<std::int32_t> reference_age_s = get_reference_age_s(*header);
   // A later counter_receive only widens the exchange's interval.
   measurement = {.counter_send = counter_send.value_or(request->counter_send),
                  .server_receive = from_ntp_timestamp(header->receive),
                  .server_transmit = from_ntp_timestamp(header->transmit),
                  .counter_receive = std::max(counter_receive, last_counter_receive_),
                  .reference_id = header->reference_id,
-                 .reference_age_s = get_reference_age_s(*header),
-                 .has_reference_timestamp = header->reference != 0,
+                 .reference_age_s = reference_age_s.value_or(0),
+                 .has_reference_timestamp = reference_age_s.has_value(),
                  .leap = header->leap,
                  .stratum = header->stratum,
                  .request_index = request->index,

@@ -94,9 +94,9 @@ class ClientAssociation {
   [[nodiscard]] bool has_duplicated_requests() const {
     return request_count_ < duplication_end_index_;
   }
-  /// Returns, once, whether such a timestamp may be in an earlier measurement.
-  [[nodiscard]] bool take_suspect_measurements() {
-    return std::exchange(has_suspect_measurements_, false);
+  /// Returns, once, the counter value from which on requests may have measurements with one.
+  [[nodiscard]] std::optional<std::uint64_t> take_suspect_counter() {
+    return std::exchange(suspect_counter_, std::nullopt);
   }
 
   /// See is_fed_by_curlew().
@@ -118,6 +118,7 @@ class ClientAssociation {
     /// Of the first reply.
     NtpTimestamp server_receive = 0;
     bool is_answered = false;
+    bool has_used_transmit_timestamp = false;
   };
 
   /// The latest valid exchange, which an interleaved reply completes.
@@ -128,7 +129,7 @@ class ClientAssociation {
     bool is_reported = false;
   };
 
-  void handle_duplicated_request();
+  void handle_duplicate(const Request& request, NtpTimestamp server_receive);
   [[nodiscard]] Request* find_request(NtpTimestamp origin);
   [[nodiscard]] ReplyStatus measure_reply(ByteView bytes, std::uint64_t counter_receive,
                                           std::optional<std::uint64_t> counter_send,
@@ -145,8 +146,7 @@ class ClientAssociation {
   std::uint64_t request_count_ = 0;
   std::uint64_t last_counter_receive_ = 0;
   std::uint64_t duplication_end_index_ = 0;
-  bool has_used_transmit_timestamp_ = false;
-  bool has_suspect_measurements_ = false;
+  std::optional<std::uint64_t> suspect_counter_;
   ReplyCounts reply_counts_{};
   std::array<Request, kRequestWindowSize> requests_{};
   std::optional<PreviousExchange> previous_exchange_;

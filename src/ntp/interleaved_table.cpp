@@ -26,8 +26,9 @@ NtpTimestamp InterleavedTable::insert_reply(NtpTimestamp receive, NtpTimestamp t
 void InterleavedTable::update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit) {
   Bucket& bucket = get_bucket(receive);
   const std::unique_lock lock = lock_bucket(bucket);
-  if (Entry* const entry = bucket.find_entry(receive); entry != nullptr) {
-    entry->transmit = transmit;
+  if (Entry* const entry = bucket.find_entry(receive);
+      entry != nullptr && entry->receive == receive) {
+    *entry = {receive & ~kStoredBit, transmit};
   }
 }
 
@@ -45,7 +46,8 @@ std::optional<NtpTimestamp> InterleavedTable::take_transmit_timestamp(NtpTimesta
 
 InterleavedTable::Entry* InterleavedTable::Bucket::find_entry(NtpTimestamp receive) {
   const std::span stored = std::span(entries).first(size);
-  const auto match = std::ranges::find(stored, receive, &Entry::receive);
+  const auto match = std::ranges::find(
+      stored, receive, [](const Entry& entry) { return entry.receive | kStoredBit; });
   return match != stored.end() ? &*match : nullptr;
 }
 

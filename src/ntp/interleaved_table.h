@@ -26,7 +26,8 @@ class InterleavedTable {
   /// Stores a reply and returns its receive timestamp: the first unused value from `receive` on.
   [[nodiscard]] NtpTimestamp insert_reply(NtpTimestamp receive, NtpTimestamp transmit);
 
-  /// Replaces a stored reply's transmit timestamp with the kernel's.
+  /// Replaces a stored reply's transmit timestamp with the kernel's first. Each stacked device
+  /// reports one, and a later one may follow the departure of a copy.
   void update_transmit_timestamp(NtpTimestamp receive, NtpTimestamp transmit);
 
   /// Returns a stored reply's transmit timestamp, at most once.
@@ -37,6 +38,7 @@ class InterleavedTable {
   static constexpr std::size_t kMaxBucketSize = 16;
 
   struct Entry {
+    /// Without kStoredBit once `transmit` is the kernel's.
     NtpTimestamp receive = 0;
     NtpTimestamp transmit = 0;
   };

@@ -149,6 +149,21 @@ TEST(ApplyHardwareTimestampsTest, RejectsBothIfOneIsImpossible) {
   EXPECT_EQ(apply_hardware_timestamps(software, {{7'000, 7'100}}, {{2'000, 2'100}}), software);
 }
 
+TEST(HostLatencyLimitTest, UndoneStepRemovesNoMoreThanTheUsualLatency) {
+  const ExchangeCounters software{1'000, 900'000};
+  const ExchangeCounters usual{3'000, 890'000, true, true};
+  HostLatencyLimit limit;
+  EXPECT_EQ(limit.limit_counters(software, usual), (ExchangeCounters{1'000, 900'000, true, true}));
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(limit.limit_counters(software, usual), usual);
+    EXPECT_EQ(limit.limit_counters(software, {103'000, 790'000, true, true}), usual);
+    const ExchangeCounters fast{2'000, 895'000, true, true};
+    EXPECT_EQ(limit.limit_counters(software, usual), usual);
+    EXPECT_EQ(limit.limit_counters(software, fast), fast);
+    EXPECT_EQ(limit.limit_counters(software, software), software);
+  }
+}
+
 TEST_F(NicClockMapTest, StepThatIsUndoneWithinAnExchange) {
   const ClockReading before = read_clock();
   step_ns -= 100'000;

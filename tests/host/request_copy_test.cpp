@@ -1,4 +1,4 @@
-// The host sends each request twice, and only the later copy has a transmit timestamp.
+// The host sends each request twice, and only the later copy has a NIC transmit timestamp.
 
 #include "host/world/host_fixture.h"
 #include "support/known_failure.h"
@@ -16,11 +16,13 @@ class RequestCopyTest : public HostFixture {
   };
 
   void send_packet(std::size_t server_index, FlowId /*flow_id*/, ByteView packet) override {
-    const Duration queue_delay = has_copy ? 180us : 0us;
+    const TestServer& server = servers[server_index];
+    const Duration queue_delay = has_copy && server_index < copied_server_count ? 180us : 0us;
     for (const Duration departure : {Duration{}, queue_delay}) {
-      const UnixTime server_time = true_time + departure + 100us;
+      const Duration arrival = departure + server.forward_delay;
+      const UnixTime server_time = true_time + arrival + server.server_error;
       PendingReply reply{server_index, read_counter() + queue_delay.count(),
-                         read_counter() + (departure + 201us).count()};
+                         read_counter() + (arrival + server.reverse_delay + 1us).count()};
       ASSERT_TRUE(is_answered(responder.answer_request(
           packet, {.receive = server_time, .transmit = server_time}, reply.packet)));
       if (departure == Duration{} || !is_original_lost) {
@@ -39,6 +41,7 @@ class RequestCopyTest : public HostFixture {
   }
 
   bool has_copy = false;
+  std::size_t copied_server_count = kMaxServerCount;
   bool is_original_lost = false;
   ServerResponder responder;
   std::deque<PendingReply> pending_replies;
@@ -51,6 +54,39 @@ TEST_F(RequestCopyTest, BoundFromLateTimestampsIsWithdrawn) {
   unanswered_probe_count = 0;
   run_for(2min);
   EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+class CopyBesideLiarsTest : public RequestCopyTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(LieMicroseconds, CopyBesideLiarsTest,
+                         testing::Values(-190, -150, 150, 190));
+
+TEST_P(CopyBesideLiarsTest, OneCopiedPathMakesNoAnswerWrong) {
+  servers[4].server_error = servers[5].server_error = GetParam() * 1us;
+  synchronize_host();
+  has_copy = true;
+  copied_server_count = 1;
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
+  settings.use_route_floors = true;
+  synchronize_host();
+  run_for(20min);
+  for (TestServer& server : servers) {
+    server.forward_delay += 3ms;
+  }
+  run_for(5min);
+  ASSERT_TRUE(read_clock().route_compensated);
+  has_copy = true;
+  run_for(10min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(RequestCopyTest, CopiesFromTheStartMakeNoAnswerWrong) {
+  has_copy = true;
+  synchronize_host();
 }
 
 TEST_F(RequestCopyTest, EveryTimestampedOriginalIsLost) {

@@ -127,6 +127,34 @@ TEST_F(ServerErrorLimitTest, ConstantDistanceWithoutAReferenceTimestampIsNotHeal
   EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us, 400us}), Each(400us));
 }
 
+TEST_F(ServerErrorLimitTest, ReferenceTimestampIsOverdueAfterTwiceItsUsualAge) {
+  for (const int interval_s : {1, 16}) {
+    limit = ServerErrorLimit();
+    for (int second = 0; second <= 64; ++second) {
+      reply.reference_age_s = second % interval_s;
+      EXPECT_EQ(limit_error(400us), second < 3 ? 400us : 5us);
+    }
+    const int max_age_s = 2 * std::max(interval_s, 2);
+    for (reply.reference_age_s = 1; reply.reference_age_s < 50; ++reply.reference_age_s) {
+      const Duration growth = std::max(reply.reference_age_s - max_age_s, 0) * 15us;
+      EXPECT_EQ(limit_error(400us), std::min<Duration>(5us + growth, 400us));
+    }
+  }
+}
+
+TEST_F(ServerErrorLimitTest, AnotherSourceShowsAHoldoverWithConstantDistance) {
+  for (const bool is_stratum_changed : {false, true}) {
+    limit = ServerErrorLimit();
+    EXPECT_EQ(limit_errors({400us, 400us, 400us, 400us}).back(), 5us);
+    if (is_stratum_changed) {
+      ++reply.stratum;
+    } else {
+      reply.reference_id = make_reference_id("HOLD");
+    }
+    EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us}), Each(400us));
+  }
+}
+
 TEST_F(ServerErrorLimitTest, HoldoverWithConstantDistanceAndAdvancingReferenceTimestamp) {
   // The server has lost its reference, and drifts at 1 ppm.
   const std::vector<Duration> errors = limit_errors(std::vector<Duration>(100, 400us));

@@ -46,6 +46,15 @@ TEST_F(BasicModeTest, ReferenceAgeIsZeroUnlessTheReferenceTimestampIsInThePast) 
   EXPECT_EQ(measure_age_s(0), 0);
 }
 
+TEST_F(BasicModeTest, ReferenceTimestampInTheFutureCountsAsNone) {
+  for (const Duration lead : {Duration{500ms}, Duration{1h}}) {
+    const NtpPacket reply = edit_packet(answer_request(make_request()), [lead](NtpHeader& header) {
+      header.reference = to_ntp_timestamp(kStartTime + lead);
+    });
+    EXPECT_EQ(deliver_reply(reply).measurement.has_reference_timestamp, lead < 1s);
+  }
+}
+
 TEST_F(BasicModeTest, UsesTheActualTransmitCounter) {
   const NtpPacket first_reply = answer_request(make_request());
   EXPECT_EQ(client.process_reply(first_reply.get_bytes(), 4'000, 1'100).measurement.counter_send,

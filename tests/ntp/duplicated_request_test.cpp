@@ -23,7 +23,7 @@ class DuplicatedRequestTest : public ExchangeFixture {
 TEST_F(DuplicatedRequestTest, CopyOfAReplyChangesNothing) {
   EXPECT_TRUE(is_timestamp_used());
   EXPECT_EQ(deliver_reply(reply).status, ReplyStatus::kDuplicate);
-  EXPECT_FALSE(client.take_suspect_measurements());
+  EXPECT_FALSE(client.take_suspect_counter());
   EXPECT_TRUE(is_timestamp_used());
 }
 
@@ -31,7 +31,7 @@ TEST_F(DuplicatedRequestTest, CopyOfARequestSuspendsTransmitTimestamps) {
   for (const bool is_first : {true, false}) {
     EXPECT_EQ(is_timestamp_used(), is_first);
     EXPECT_EQ(deliver_reply(answer_request(request)).status, ReplyStatus::kDuplicate);
-    EXPECT_EQ(client.take_suspect_measurements(), is_first);
+    EXPECT_EQ(client.take_suspect_counter().has_value(), is_first);
   }
   for (std::uint64_t count = 1; count < ClientAssociation::kDuplicationRequestCount; ++count) {
     ASSERT_FALSE(is_timestamp_used());

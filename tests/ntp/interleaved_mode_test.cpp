@@ -167,5 +167,23 @@ TEST(InterleavedTableTest, QuarterFullTableKeepsSlowClientsBesideFastOnes) {
   }
 }
 
+TEST_F(InterleavedModeTest, DuplicatedReplyIsNotCompletedWithTheServersTimestamp) {
+  enter_interleaved_mode();
+  const NtpPacket reply = answer_and_timestamp(make_request());
+  ASSERT_EQ(deliver_reply(reply).status, kMeasured);
+  ASSERT_EQ(deliver_reply(reply).status, kDuplicate);
+  const Measurement measurement = poll_server().measurement;
+  EXPECT_EQ(measurement.server_transmit, reading.transmit);
+}
+
+TEST(InterleavedTableTest, FirstKernelTimestampOfAReplyCounts) {
+  InterleavedTable table(16);
+  const NtpTimestamp receive = table.insert_reply(100, 200);
+  table.update_transmit_timestamp(receive, 300);
+  table.update_transmit_timestamp(receive, 400);
+  EXPECT_NE(table.insert_reply(100, 500), receive);
+  EXPECT_EQ(table.take_transmit_timestamp(receive), 300U);
+}
+
 }  // namespace
 }  // namespace curlew

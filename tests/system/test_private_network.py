@@ -16,7 +16,7 @@ from programs import wait_until
 from scripted_server import ScriptedServer
 
 EXPEDITED_FORWARDING = 46
-# Kernel transmit timestamps exclude the sending device's queue, so this one is on its own device.
+# The queue is on a device of its own, as that of a switch is.
 PRIORITY_QUEUE = f"""
 ip link set lo up
 ip link add ifb0 up type ifb

@@ -138,9 +138,16 @@ OffsetLimits PointEstimator::widen_limits(std::span<const std::optional<MinDelay
     margins_us[end] = std::max(0.0, limits_us[end] - supported_limits_us_[end]);
     supported_limits_us_[end] += margins_us[end];
   }
+  widen_limits_by(margins_us);
+  return margins_us;
+}
+
+void PointEstimator::widen_limits_by(const OffsetLimits& margins_us) {
+  for (FirstExchange& first : first_exchanges_) {
+    first.bound.reset();
+  }
   range_ = {range_.min_us - margins_us[kReverse], range_.max_us + margins_us[kForward]};
   carried_.widen_limits(margins_us);
-  return margins_us;
 }
 
 }  // namespace curlew::point

@@ -171,7 +171,9 @@ void SendBatch::add_datagram(ByteView bytes, const SocketAddress& peer_address,
     append_source_address(header, *options.source);
   }
   if (options.request_timestamp) {
-    std::uint32_t flags = SOF_TIMESTAMPING_TX_SOFTWARE;
+    // A bond, a mirror or a queue can copy the packet, and the copy can leave before the driver
+    // timestamps the original. See journal/bug-duplicated-request-timestamp.md.
+    std::uint32_t flags = SOF_TIMESTAMPING_TX_SCHED;
     if (options.request_hardware_timestamp) {
       flags |= SOF_TIMESTAMPING_TX_HARDWARE;
     }

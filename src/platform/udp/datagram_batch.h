@@ -47,8 +47,9 @@ class ReceiveBatch {
 
   [[nodiscard]] std::span<const ReceivedDatagram> receive_datagrams(const UdpSocket& socket);
 
-  /// Returns the datagrams sent with `request_timestamp` that have left since the last call. Their
-  /// `bytes` have link, IP and UDP headers before the payload. Pending ones raise POLLERR.
+  /// Returns the datagrams sent with `request_timestamp` that have entered a device since the last
+  /// call, once for each stacked device. Their `bytes` have link, IP and UDP headers before the
+  /// payload. Pending ones raise POLLERR.
   [[nodiscard]] std::span<const ReceivedDatagram> receive_transmit_timestamps(
       const UdpSocket& socket);
 

@@ -89,7 +89,7 @@ Value* find_control_data(msghdr& header, int level, int type) {
 /// mock presents them as the software and the hardware timestamp.
 void add_second_timestamp(unsigned& flags) {
   if ((flags & SOF_TIMESTAMPING_TX_HARDWARE) != 0) {
-    flags |= SOF_TIMESTAMPING_TX_SCHED;
+    flags |= SOF_TIMESTAMPING_TX_SCHED | SOF_TIMESTAMPING_TX_SOFTWARE;
   }
 }
 
@@ -305,6 +305,10 @@ class MockKernel {
     }
     const unsigned flags = get_timestamping_flags(descriptor);
     if (std::exchange(error->ee_info, SCM_TSTAMP_SND) == SCM_TSTAMP_SCHED) {
+      if ((flags & SOF_TIMESTAMPING_RAW_HARDWARE) == 0) {
+        times.ts[0] = to_timespec(true_ns - kHostLatencyNs);
+        return true;
+      }
       hardware_due_ns_[descriptor] =
           true_ns + (draw_fault(0.2) ? std::llround(2e6 * draw_uniform()) : 0);
       times.ts[0] = to_timespec(true_ns - kHostLatencyNs);
