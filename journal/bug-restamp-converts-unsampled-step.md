@@ -11,14 +11,29 @@ the bounded time of the earlier instant with that timestamp.
 `unknown` if `ClockStepIndex` has a reported step, a restart or a reboot after that one, or the capture has reached the
 end of the history. A step that the samples show is exempt, because the conversion already knows its times.
 
-**Cost:** Captures that were joined out of order may need `reordercap`. `test_torn_capture_keeps_every_complete_packet`
+The same order shows a step forward, once the clock is right again. `restamp` reads its whole input first, so
+`CaptureReversals` also makes a packet `unknown` that is over 100 ms later than one after it, if such an interval
+precedes that one.
+
+**Cost:** Captures that were joined out of order may need `reordercap`. Each row takes 8 more bytes in `TMPDIR`. `test_torn_capture_keeps_every_complete_packet`
 had this very order, a packet after the end of the history and then an earlier one, and expected a time for the second.
 Its unrecorded packet now precedes the history.
 
-**Still open:** A CSV row, a capture's first packet, a packet after an idle time longer than the step, or one from an
-unsampled step forward has the same history and the same input as a packet from the instant that its timestamp names.
-Refusing all timestamps that such an interval could have shown would refuse the whole history of every host that has
-ever restarted.
+**Still open:** `merge` has written a packet from a step forward before it reads the one that shows the step. A fix would
+read each capture twice, which a pipe does not allow.
 
-**Test:** `test_packets_after_an_unsampled_step_back_are_unknown` in `tests/system/test_restamp_steps.py`. The expected
-failure there is `test_first_packet_from_an_unsampled_step_back_is_unknown`.
+No fix is possible for a CSV row, a capture's first or last packets, or a packet after an idle time longer than the step.
+With the daemon stopped from 100 s to 110 s, these two worlds have the same history and the same input:
+
+| | System clock | The event happens at | Its timestamp |
+| --- | --- | --- | --- |
+| 1 | Set back by 65 s at 104 s, and forward again at 106 s | 105 s | 40 s |
+| 2 | Never stepped | 40 s | 40 s |
+
+The kernel keeps no count of steps that a later daemon could read. Refusing every timestamp that such an interval could
+have shown would refuse the whole history of every host that has ever restarted. Rows of a CSV file may have any order,
+so theirs is no evidence.
+
+**Test:** `test_packets_after_an_unsampled_step_back_are_unknown` and
+`test_packets_from_an_unsampled_step_forward_are_unknown` in `tests/system/test_restamp_steps.py`. The expected failures
+there are the latter with `merge`, and `test_first_packet_from_an_unsampled_step_back_is_unknown`.

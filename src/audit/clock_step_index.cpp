@@ -23,6 +23,7 @@ void ClockStepIndex::add_block(const HistoryBlock& block) {
                     (!block.spans.empty() && block.spans.front().begin_counter != end_counter_);
   end_counter_ = block.end_counter;
   for (const ClockSample& sample : block.clock_samples) {
+    const bool is_first = !last_sample_;
     const ClockSample previous = std::exchange(last_sample_, sample).value_or(sample);
     const std::int64_t elapsed_ns =
         std::max<std::int64_t>(sample.monotonic_time_ns - previous.monotonic_time_ns, 0);
@@ -34,6 +35,10 @@ void ClockStepIndex::add_block(const HistoryBlock& block) {
     // Two equal samples are the kernel's report of a step.
     if (std::exchange(is_interrupted_, false) || is_backward || sample == previous) {
       unobserved_end_ns_ = std::max({unobserved_end_ns_, from_ns, sample.system_time_ns});
+      if (!is_first) {
+        unobserved_begin_ns_ =
+            std::min({unobserved_begin_ns_, previous.system_time_ns, sample.system_time_ns});
+      }
     }
   }
 }
@@ -44,11 +49,40 @@ bool ClockStepIndex::may_hide_backward_step(std::int64_t preceding_ns, std::int6
   }
   const std::int64_t lead_ns = preceding_ns - last_sample_->system_time_ns;
   const bool may_follow_history = lead_ns >= -kMaxIdleNs && lead_ns <= kMaxLeadNs;
-  // SystemClockMap has the times that the clock showed after a step that lasted until a sample.
   return (may_follow_history || preceding_ns - kMaxPacketDisorderNs <= unobserved_end_ns_) &&
-         std::ranges::none_of(backward_steps_, [&](const BackwardStep& step) {
-           return preceding_ns - kMaxPacketDisorderNs <= step.from_ns && step.to_ns <= time_ns;
-         });
+         !is_sampled_step(preceding_ns, time_ns);
+}
+
+bool ClockStepIndex::may_hide_forward_step(std::int64_t time_ns, std::int64_t following_ns) const {
+  return time_ns - kMaxPacketDisorderNs > following_ns && unobserved_begin_ns_ <= following_ns &&
+         !is_sampled_step(time_ns, following_ns);
+}
+
+bool ClockStepIndex::is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const {
+  return std::ranges::any_of(backward_steps_, [&](const BackwardStep& step) {
+    return from_ns - kMaxPacketDisorderNs <= step.from_ns && step.to_ns <= to_ns;
+  });
+}
+
+void CaptureReversals::add_packet(std::size_t packet_index, std::size_t interface_index,
+                                  std::int64_t time_ns) {
+  interfaces_.resize(std::max(interfaces_.size(), interface_index + 1));
+  auto& [last_time_ns, reversals] = interfaces_[interface_index];
+  if (std::exchange(last_time_ns, time_ns) - time_ns > kMaxPacketDisorderNs) {
+    reversals.erase(std::ranges::lower_bound(reversals, time_ns, {}, &Reversal::time_ns),
+                    reversals.end());
+    reversals.push_back({packet_index, time_ns});
+  }
+}
+
+std::int64_t CaptureReversals::find_following_time(std::size_t packet_index,
+                                                   std::size_t interface_index) const {
+  if (interface_index >= interfaces_.size()) {
+    return INT64_MAX;
+  }
+  const std::vector<Reversal>& reversals = interfaces_[interface_index].reversals;
+  const auto next = std::ranges::upper_bound(reversals, packet_index, {}, &Reversal::packet_index);
+  return next == reversals.end() ? INT64_MAX : next->time_ns;
 }
 
 }  // namespace curlew

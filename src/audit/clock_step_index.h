@@ -21,7 +21,14 @@ class ClockStepIndex {
   /// then has only the earlier instant with that timestamp.
   [[nodiscard]] bool may_hide_backward_step(std::int64_t preceding_ns, std::int64_t time_ns) const;
 
+  /// For a packet that was captured before one with `following_ns`, returns whether the clock may
+  /// have been set forward to a time that no sample shows.
+  [[nodiscard]] bool may_hide_forward_step(std::int64_t time_ns, std::int64_t following_ns) const;
+
  private:
+  /// SystemClockMap has the times that the clock showed around a step that lasted until a sample.
+  [[nodiscard]] bool is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const;
+
   /// The samples show that the clock went from at most `from_ns` to at least `to_ns`.
   struct BackwardStep {
     std::int64_t from_ns = 0;
@@ -31,6 +38,8 @@ class ClockStepIndex {
   std::vector<BackwardStep> backward_steps_;
   /// The latest system time at which an unobserved interval between two samples may have ended.
   std::int64_t unobserved_end_ns_ = INT64_MIN;
+  /// The earliest at which one may have begun.
+  std::int64_t unobserved_begin_ns_ = INT64_MAX;
   std::string boot_id_;
   CounterTicks end_counter_ = 0;
   std::optional<ClockSample> last_sample_;
@@ -52,6 +61,31 @@ class CaptureProgress {
 
  private:
   std::vector<std::int64_t> latest_times_ns_;
+};
+
+/// Keeps the packets of a capture that are much earlier than their predecessor on the interface.
+class CaptureReversals {
+ public:
+  /// `packet_index` must increase with each call.
+  void add_packet(std::size_t packet_index, std::size_t interface_index, std::int64_t time_ns);
+
+  /// Returns the earliest timestamp of such a packet after `packet_index`, or INT64_MAX.
+  [[nodiscard]] std::int64_t find_following_time(std::size_t packet_index,
+                                                 std::size_t interface_index) const;
+
+ private:
+  struct Reversal {
+    std::size_t packet_index = 0;
+    std::int64_t time_ns = 0;
+  };
+
+  struct Interface {
+    std::int64_t last_time_ns = 0;
+    /// Only those that no later one is below, so both fields ascend.
+    std::vector<Reversal> reversals;
+  };
+
+  std::vector<Interface> interfaces_;
 };
 
 }  // namespace curlew

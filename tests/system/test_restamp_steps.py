@@ -1,4 +1,4 @@
-"""Tests `restamp` and `merge` on packets from a moment in which the system clock was set back."""
+"""Tests `restamp` and `merge` on packets from a moment in which the system clock was stepped."""
 
 import csv
 from pathlib import Path
@@ -38,6 +38,29 @@ def test_packets_after_an_unsampled_step_back_are_unknown(
     write_history(tmp_path, *HISTORIES[history])
     converted = find_converted(tmp_path, command, [20, 98.5, 40, 41, 150])
     assert converted == [True, True, False, False, history != "stopped"]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "restamp",
+        pytest.param(
+            "merge",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-restamp-converts-unsampled-step.md",
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("history", ["undone_step", "downtime"])
+def test_packets_from_an_unsampled_step_forward_are_unknown(
+    tmp_path: Path, command: str, history: str
+) -> None:
+    write_history(tmp_path, *HISTORIES[history])
+    converted = find_converted(tmp_path, command, [20, 150, 150.5, 112, 160])
+    assert converted == [True, False, False, True, True]
 
 
 def test_disorder_that_no_step_can_explain_is_converted(tmp_path: Path) -> None:

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "audit/clock_step_index.h"
 #include "common/text.h"
 #include "platform/output_file.h"
 #include "stream/capture_encoding.h"
@@ -63,13 +62,11 @@ Result<> CaptureFile::read_timestamps(RestampTable& table) {
     }
     return size;
   });
-  CaptureProgress progress;
   Result<std::optional<CapturedPacket>> packet = reader.read_packet();
   for (; packet && *packet; packet = reader.read_packet()) {
     const std::int64_t time_ns = (*packet)->time_ns;
-    table.add_row({time_ns, (*packet)->resolution_ns,
-                   progress.add_packet((*packet)->interface_index, time_ns)},
-                  fmt::format(FMT_COMPILE(",{},{}"), ++packet_count_, time_ns));
+    table.add_packet({time_ns, (*packet)->resolution_ns, (*packet)->interface_index},
+                     fmt::format(FMT_COMPILE(",{},{}"), ++packet_count_, time_ns));
   }
   interfaces_ = reader.get_interfaces();
   return packet.map([](const auto&) {});
@@ -92,8 +89,7 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
   for (std::size_t index = 0; index < packet_count_; ++index) {
     constexpr std::size_t kBatchLength = BatchRestamper::kBatchLength;
     if (index % kBatchLength == 0) {
-      CURLEW_ASSIGN_OR_RETURN(readings, restamper.convert_values(
-                                            table.get_values().read_elements(index, kBatchLength)));
+      CURLEW_ASSIGN_OR_RETURN(readings, restamper.convert_values(table.read_batch(index)));
     }
     CURLEW_ASSIGN_OR_RETURN(std::optional<CapturedPacket> packet, reader.read_packet());
     if (!packet) {

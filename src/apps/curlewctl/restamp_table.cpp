@@ -72,6 +72,22 @@ void RestampTable::add_row(RestampValue value, std::string_view carried_fields) 
   carried_ends_.push_back(carried_text_.size());
 }
 
+void RestampTable::add_packet(RestampValue value, std::string_view carried_fields) {
+  value.preceding_ns = progress_.add_packet(value.interface_index, value.value);
+  reversals_.add_packet(values_.size(), value.interface_index, value.value);
+  add_row(value, carried_fields);
+}
+
+std::vector<RestampValue> RestampTable::read_batch(std::size_t first_index) const {
+  std::vector<RestampValue> values =
+      values_.read_elements(first_index, BatchRestamper::kBatchLength);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values[index].following_ns =
+        reversals_.find_following_time(first_index + index, values[index].interface_index);
+  }
+  return values;
+}
+
 std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const RestampValue> values,
                                       std::span<const Reading> readings, std::string& text) const {
   const std::vector<std::size_t> ends = carried_ends_.read_elements(first_index, values.size());
@@ -100,8 +116,7 @@ Result<std::size_t> RestampTable::print_rows(BatchRestamper& restamper) const {
   print_reading_header(carried_header_);
   for (std::size_t batch_index = 0; batch_index < values_.size();
        batch_index += BatchRestamper::kBatchLength) {
-    const std::vector<RestampValue> values =
-        values_.read_elements(batch_index, BatchRestamper::kBatchLength);
+    const std::vector<RestampValue> values = read_batch(batch_index);
     CURLEW_ASSIGN_OR_RETURN(const std::span<const Reading> readings,
                             restamper.convert_values(values));
     for (std::size_t first = 0; first < values.size(); first += texts.size() * kChunkLength) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "audit/batch_restamper.h"
+#include "audit/clock_step_index.h"
 #include "audit/spill_vector.h"
 #include "common/csv.h"
 #include "curlew/reading.h"
@@ -24,6 +25,8 @@ class RestampTable {
                                                      std::string_view value_column);
 
   void add_row(RestampValue value, std::string_view carried_fields);
+  /// As add_row(), and keeps what the order of the packets shows about steps of the system clock.
+  void add_packet(RestampValue value, std::string_view carried_fields);
 
   /// Prints the header and the rows. Returns the number of rows with the status kUnknown.
   [[nodiscard]] Result<std::size_t> print_rows(BatchRestamper& restamper) const;
@@ -31,7 +34,8 @@ class RestampTable {
   /// Returns an error if read_csv() left out a row.
   [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
-  [[nodiscard]] const SpillVector<RestampValue>& get_values() const { return values_; }
+  /// Returns up to BatchRestamper::kBatchLength values.
+  [[nodiscard]] std::vector<RestampValue> read_batch(std::size_t first_index) const;
 
  private:
   /// Appends the rows from `first_index` to `text`, and returns as print_rows() does.
@@ -40,6 +44,8 @@ class RestampTable {
 
   std::string carried_header_;
   Result<> truncation_error_;
+  CaptureProgress progress_;
+  CaptureReversals reversals_;
   SpillVector<RestampValue> values_;
   SpillVector<std::size_t> carried_ends_;  ///< The end of each row's part of `carried_text_`.
   SpillVector<char> carried_text_;
