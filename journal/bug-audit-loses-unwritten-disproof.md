@@ -10,15 +10,27 @@ stopped, edited and rebooted.
 
 **Fix:** Version 4 of the history has each server's lowest round trip. After any interruption of the records, the audit
 compares the first 20 s of round trips with the declarations that ended at the interruption, and treats a shorter one as
-a disproof. Doubting every declaration that changes at a reboot was rejected: it would fail weeks of right answers after
-an ordinary edit.
+a disproof.
 
-**Cost:** A format version, and 9 bytes for each server and block. A host that is moved to shorter routes and gets new
-declarations in the same reboot now has its earlier answers contradicted, as it had with unchanged declarations.
-Removing them by a reload first avoids that.
+That missed a route that was long again, and a disproof in one direction. So each block also says whether the daemon
+went on after it. If what followed is lost, each declaration that was lowered or removed meanwhile counts as disproved.
+An ordinary edit is not affected, because a reload, an orderly stop and a crash that keeps the clock page lose no records.
 
-**Still open:** If the round trips are long again after the reboot, or the disproof rested on one direction only, the
-files are those of a host with true declarations. No reader can tell the two apart.
+**Cost:** A format version, 9 bytes for each server and block, and 1 for each block. Earlier answers are contradicted if
+a host is moved to shorter routes and gets new declarations in the same reboot, or if an edit that lowers declarations
+first takes effect after a power loss. Applying it by a reload avoids both.
 
-**Test:** `LateEvidenceTest.RoundTripsAfterARebootReplaceALostDisproof`. The expected failure is
-`LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheReboot`.
+**Still open:** Nobody edits the declarations, and the round trips are long again. These two worlds leave the same files,
+and get the same packets after the boot:
+
+| | After the last write | Then | Earlier answers |
+| --- | --- | --- | --- |
+| 1 | The disk is read-only. A queue drains for a minute, and the host disproves its declarations. | A reboot | Wrong |
+| 2 | The power fails. | A boot at the same time | Right |
+
+Doubting the second would fail all earlier answers of every host with declarations at each power loss. The next disproof
+contradicts the answers of the first world.
+
+**Test:** `LateEvidenceTest.RoundTripsAfterARebootReplaceALostDisproof` and
+`LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheReboot`. The expected failure is
+`LostDisproofCountsAlthoughTheRouteAndTheDeclarationsAreUnchanged`.

@@ -7,10 +7,25 @@ seconds after the step, and passes the earlier answers, which were 40 us wrong i
 
 **Cause:** The host sees a step to a round trip below the declared one, and dates the disproof from it.
 
-**Fix:** None found. Take declared delays of 145 us. In one world the delays are 100 us and 200 us, and then 100 us
-each. In the other they are 150 us each, true time is 50 us earlier, and a new route then has 150 us and 50 us. Every
-timestamp is the same, and only in the first world were the earlier answers wrong. Contradicting the whole use at every
-step was rejected: each shortened route would fail weeks of right answers, which
-`RouteThatGetsShorterKeepsTheEarlierAnswers` forbids.
+**Fix:** The host dates a shorter round trip only if the earlier answers were right under both explanations. It takes the
+midpoint of the short exchange, with the declared difference between the directions. If the path's earlier limits exclude
+that time, a queue may have shifted them, so the disproof has no date and the audit contradicts the whole use.
 
-**Test:** The expected failure `LateEvidenceTest.QueueThatDrainsAtOnceContradictsTheDeclarationsThatItHid`.
+**Cost:** A new route that shortens mainly one direction, on more paths than may lie, now contradicts all earlier answers
+on those declarations. So can queueing in the one exchange that disproves each. With six paths that went from 400 us to
+200 us each way, and 380 us declared, that happened in 0 of 30 runs at mean queues of 0, 5 and 20 us, and in 2 of 30 at
+50 us. A disproof that an earlier release dated keeps its date.
+
+**Still open:** Queues that drain equally in both directions, on a path whose declared difference is false too. With
+145 us declared each way, these two worlds have the same timestamps:
+
+| | Delays before | Delays after | True time | Earlier answers |
+| --- | --- | --- | --- | --- |
+| 1 | 100 us and 200 us | 50 us and 150 us | 50 us after the host's | Wrong |
+| 2 | 150 us each | 100 us each | The host's | Right |
+
+The step says nothing about the split, so this is the [false declaration that no host sees](bug-small-false-declaration.md).
+The second world is any shortened route, whose earlier answers `RouteThatGetsShorterKeepsTheEarlierAnswers` protects.
+
+**Test:** `LateEvidenceTest.QueueThatDrainsAtOnceContradictsTheDeclarationsThatItHid`. The expected failure is
+`QueuesThatDrainEquallyInBothDirectionsContradictAFalseSplit`.

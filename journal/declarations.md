@@ -37,7 +37,7 @@ direction that did not change was already too fast.
 ## What remains
 
 - A split that becomes false by less than the bound, or over minutes, is not detected.
-- A drained queue looks like a shorter route. If it hid a false direction, the audit keeps those answers.
+- Queues that [drain equally in both directions](bug-audit-takes-drained-queue-for-new-route.md) look like a shorter route.
 
 [The first has no fix](bug-small-false-declaration.md). Two later fixes changed [what restores a declaration](bug-false-declarations-restored.md)
 and [what disproves one](bug-overstated-residence-time.md).

@@ -104,7 +104,10 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   host.machine_id = block.counter_identity.machine_id;
   host.host_name = block.host_name;
   if (const Period part = requested_period_.intersect_with(
-          traceability_tracker_.add_block(block, transition, block_period).value_or(Period{}));
+          traceability_tracker_
+              .add_block(block, transition, block_period,
+                         contradiction_finder_.get_holdover_tracker())
+              .value_or(Period{}));
       !part.is_empty()) {
     host.untraceable_period = host.untraceable_period.value_or(part).extend_over(part);
   }

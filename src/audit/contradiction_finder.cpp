@@ -53,14 +53,14 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   }
   if (transition >= BlockTransition::kCounterRestart) {
     last_answering_segment_ = last_fresh_segment_ = {};
-    boot_counter_ = transition == BlockTransition::kReboot && !block.spans.empty()
-                        ? std::optional{block.spans.front().begin_counter}
-                        : std::nullopt;
+    boot_counter_ =
+        !block.spans.empty() ? std::optional{block.spans.front().begin_counter} : std::nullopt;
     was_behind_served_time_ = false;
     contradicted_segment_.reset();
     last_fresh_time_.reset();
     max_fresh_ticks_ = 0;
   }
+  holdover_tracker_.start_block(block, transition);
   const Period block_period = dater_.visit_records(
       block, [this](const ServedSpan& span) { add_span(span); },
       [this](const AlarmRecord& record) {
@@ -76,11 +76,31 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
         }
       });
   // A run without an estimate gave no answer, and the system clock must not extend a use.
-  const Period use_period = dater_.has_estimate() || !last_answer_period_
-                                ? block_period
-                                : Period{last_answer_period_->end, last_answer_period_->end};
-  for (const Period& period : declaration_tracker_.add_block(block, transition, use_period)) {
-    periods_by_cause_[FailureCause::kFalseDeclarations].add_period(period);
+  check_declarations(block, transition,
+                     dater_.has_estimate() || !last_answer_period_
+                         ? holdover_tracker_.include_recovered_answers(block_period)
+                         : Period{last_answer_period_->end, last_answer_period_->end});
+}
+
+/// A contradicted period that reaches into a holdover lasts until its end. Either can be the first
+/// that the history shows.
+void ContradictionFinder::check_declarations(const HistoryBlock& block, BlockTransition transition,
+                                             const Period& period) {
+  const std::vector<Period> overlaps = declaration_tracker_.add_block(block, transition, period);
+  if (!declaration_tracker_.has_use()) {
+    return;
+  }
+  PeriodSet& contradicted_periods = periods_by_cause_[FailureCause::kFalseDeclarations];
+  for (const Period& holdover : holdover_tracker_.get_block_holdovers()) {
+    holdovers_.add_period(holdover);
+    if (const auto contradicted = contradicted_periods.find_next_period(holdover.begin)) {
+      contradicted_periods.add_period({contradicted->begin, holdover.end});
+    }
+  }
+  for (const Period& overlap : overlaps) {
+    const std::optional<Period> holdover = holdovers_.find_next_period(overlap.end);
+    contradicted_periods.add_period(
+        {overlap.begin, holdover && holdover->begin <= overlap.end ? holdover->end : overlap.end});
   }
 }
 
@@ -103,6 +123,7 @@ void ContradictionFinder::visit_periods(
 
 [[gnu::always_inline]] inline void ContradictionFinder::add_span(const ServedSpan& span) {
   if (const Segment& segment = span.segment; segment.span_ticks != 0) {
+    holdover_tracker_.add_span(span, dater_);
     // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
     if (are_disjoint(evaluate_recorded_segment(last_answering_segment_, span.begin_counter),
                      evaluate_recorded_segment(segment, span.begin_counter))) {
@@ -202,13 +223,15 @@ bool ContradictionFinder::check_time_step(const Segment& previous, const Segment
 /// The downtime is unknown, so a step shows only if the boot began before the last one ended.
 void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
   constexpr double kMaxRateError = 1e-3;
-  constexpr double kLeapSecondAndBoundsNs = 1e9 + 2 * kMaxBoundNs;
   const CounterTicks boot_counter = *std::exchange(boot_counter_, std::nullopt);
   const double elapsed_ns =
       static_cast<double>(segment.start_counter - std::min(boot_counter, segment.start_counter)) *
       get_ns_per_tick(segment);
-  const UnixTime latest_boot_time = add_to_time(
-      segment.target_time_ns, kLeapSecondAndBoundsNs - elapsed_ns * (1 - kMaxRateError));
+  UnixTime latest_boot_time =
+      add_to_time(segment.target_time_ns, 2 * kMaxBoundNs - elapsed_ns * (1 - kMaxRateError));
+  if (may_hold_leap_second({latest_boot_time, add_to_time(segment.target_time_ns, 0)})) {
+    latest_boot_time += std::chrono::seconds{1};
+  }
   // A restored backup can put earlier boots after the first files of a later one.
   if (last_answer_period_ && latest_boot_time < last_answer_period_->begin &&
       (was_behind_served_time_ || latest_boot_time >= first_answer_time_)) {

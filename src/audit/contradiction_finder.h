@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "audit/declaration_tracker.h"
+#include "audit/holdover_tracker.h"
 #include "audit/period_set.h"
 #include "audit/span_dater.h"
 
@@ -29,6 +30,9 @@ class ContradictionFinder {
   /// The periods of each cause come in ascending order.
   void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
 
+  /// As of the last block.
+  [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
+
  private:
   /// A change of time between two estimates that no oscillator explains.
   struct TimeStep {
@@ -41,6 +45,8 @@ class ContradictionFinder {
   };
 
   void add_span(const ServedSpan& span);
+  void check_declarations(const HistoryBlock& block, BlockTransition transition,
+                          const Period& period);
   void mark_contradiction(FailureCause cause);
   void check_time_steps(const Segment& segment);
   /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
@@ -50,7 +56,10 @@ class ContradictionFinder {
   [[nodiscard]] Period get_stepped_period() const;
 
   SpanDater dater_;
+  HoldoverTracker holdover_tracker_;
   DeclarationTracker declaration_tracker_;
+  /// Those since the first use of a declaration.
+  PeriodSet holdovers_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps_;

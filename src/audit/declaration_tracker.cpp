@@ -25,16 +25,25 @@ Duration get_declared_round_trip(const ServerRecord& server) {
   return server.declarations.min_delays.forward + server.declarations.min_delays.reverse;
 }
 
+/// The margin covers the error of the counter's frequency.
+bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord& server) {
+  const Duration declared_round_trip = get_declared_round_trip(server);
+  return round_trip && *round_trip < declared_round_trip - declared_round_trip / 1000;
+}
+
 }  // namespace
 
 std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
                                                   BlockTransition transition,
                                                   const Period& period) {
   std::vector<Period> overlaps;
+  const bool was_continued = std::exchange(is_last_block_continued_, block.is_continued);
   if (transition != BlockTransition::kContinuation) {
+    const bool is_recovered =
+        transition == BlockTransition::kDaemonRestart && !block.spans.front().is_start_of_page();
     for (const std::size_t use_index : std::exchange(trusted_use_indexes_, {})) {
       if (std::ranges::count(interrupted_uses_, use_index, &InterruptedUse::use_index) == 0) {
-        interrupted_uses_.push_back({use_index});
+        interrupted_uses_.push_back({use_index, was_continued && !is_recovered});
       }
     }
   }
@@ -53,18 +62,16 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     };
     // A disproof starts a block, and is written with the block before it. In the first block of a
     // history it is therefore older than every answer.
-    const bool was_disproved = std::ranges::any_of(previous_servers, is_same) ||
-                               (block_count_ == 1 && server.is_declaration_disproved);
-    if (was_disproved || server.is_declaration_disproved) {
+    if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
-    }
-    if (was_disproved) {
-      continue;
+      if (block_count_ == 1 || std::ranges::any_of(previous_servers, is_same)) {
+        continue;
+      }
     }
     const std::size_t use_index =
         record_use(server, period, block.declarations->tolerated_liar_count);
     if (server.is_declaration_disproved) {
-      add_disproof(use_index, server.route_change_time, overlaps);
+      add_disproof(use_index, server.route_change_time, server.min_round_trip, overlaps);
     } else {
       trusted_use_indexes_.push_back(use_index);
     }
@@ -102,7 +109,17 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
                                                const HistoryBlock& block, const Period& period,
                                                std::vector<Period>& overlaps) {
   const Use& use = uses_[interrupted.use_index];
-  const Duration declared_round_trip = get_declared_round_trip(use.server);
+  const auto keeps_declaration = [&use](const ServerRecord& candidate) {
+    const MinDelays& delays = candidate.declarations.min_delays;
+    return is_same_path(candidate, use.server) &&
+           delays.forward >= use.server.declarations.min_delays.forward &&
+           delays.reverse >= use.server.declarations.min_delays.reverse;
+  };
+  if (std::exchange(interrupted.has_lost_records, false) &&
+      std::ranges::none_of(block.servers, keeps_declaration)) {
+    add_disproof(interrupted.use_index, std::nullopt, std::nullopt, overlaps);
+    return true;
+  }
   const auto server = std::ranges::find_if(block.servers, [&use](const ServerRecord& candidate) {
     return use.addresses.contains(candidate.address) ||
            (candidate.address.empty() && candidate.name == use.server.name);
@@ -116,16 +133,16 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
     return false;
   }
   interrupted.deadline = interrupted.deadline.value_or(period.end + kRoundTripSettlingDuration);
-  // The margin covers the error of the counter's frequency.
-  if (*server->min_round_trip >= declared_round_trip - declared_round_trip / 1000) {
+  if (!is_below_declaration(server->min_round_trip, use.server)) {
     return false;
   }
-  add_disproof(interrupted.use_index, std::nullopt, overlaps);
+  add_disproof(interrupted.use_index, std::nullopt, server->min_round_trip, overlaps);
   return true;
 }
 
 void DeclarationTracker::add_disproof(std::size_t use_index,
                                       std::optional<UnixTime> route_change_time,
+                                      std::optional<Duration> round_trip,
                                       std::vector<Period>& overlaps) {
   const ServerRecord& server = uses_[use_index].server;
   const std::set<std::string>& addresses = uses_[use_index].addresses;
@@ -136,7 +153,8 @@ void DeclarationTracker::add_disproof(std::size_t use_index,
         addresses.empty() || use.addresses.empty()
             ? use.server.name == server.name
             : std::ranges::find_first_of(addresses, use.addresses) != addresses.end();
-    if (!has_same_path || get_declared_round_trip(use.server) < get_declared_round_trip(server)) {
+    if (!has_same_path || (get_declared_round_trip(use.server) < get_declared_round_trip(server) &&
+                           !is_below_declaration(round_trip, use.server))) {
       continue;
     }
     // The change of route also answers any later disproof of this use.

@@ -16,15 +16,20 @@ namespace curlew {
 
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
 ///
-/// A disproof applies to every declaration of its path that was at least as large. It reaches back
-/// to the change of route that caused it, or without one to the first use. A disproof may be in
-/// records that were never written, so the first round trips after an interruption also count
-/// against the declarations from before it.
+/// A disproof applies to every declaration of its path that was at least as large, or larger than
+/// the round trip at the disproof. It reaches back to the change of route that caused it, or
+/// without one to the first use.
+///
+/// A disproof may be in records that were never written. So the first round trips after an
+/// interruption also count against the declarations from before it, and a declaration that was
+/// withdrawn while records were lost counts as disproved.
 class DeclarationTracker {
  public:
   /// Returns the periods that the disproofs in `block` put in doubt. `period` is that of the block.
   [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, BlockTransition transition,
                                               const Period& period);
+
+  [[nodiscard]] bool has_use() const { return !uses_.empty(); }
 
  private:
   /// Consecutive blocks with one declaration.
@@ -40,6 +45,8 @@ class DeclarationTracker {
   /// A use that was in effect when the records were interrupted.
   struct InterruptedUse {
     std::size_t use_index = 0;
+    /// Whether the daemon went on after the last block, and the next one recovered nothing of that.
+    bool has_lost_records = false;
     /// Set at the first round trip after the interruption.
     std::optional<UnixTime> deadline;
   };
@@ -51,11 +58,12 @@ class DeclarationTracker {
   bool check_interrupted_use(InterruptedUse& interrupted, const HistoryBlock& block,
                              const Period& period, std::vector<Period>& overlaps);
   void add_disproof(std::size_t use_index, std::optional<UnixTime> route_change_time,
-                    std::vector<Period>& overlaps);
+                    std::optional<Duration> round_trip, std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
 
   std::uint64_t block_count_ = 0;
+  bool is_last_block_continued_ = false;
   std::vector<Use> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
   /// Those of the last block.

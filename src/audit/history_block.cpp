@@ -132,11 +132,13 @@ void write_version_4_fields(ByteWriter& writer, const HistoryBlock& block) {
   write_list(writer, block.stalled_commits, [&](const CounterRange& range) {
     FieldEncoder{writer}(range.earliest, range.latest);
   });
+  FieldEncoder{writer}(block.is_continued);
 }
 
 /// `block` may hold the fields of an earlier block.
 void read_version_4_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
   block.stalled_commits.clear();
+  block.is_continued = false;
   for (ServerRecord& server : block.servers) {
     server.min_round_trip.reset();
     if (version >= 4) {
@@ -148,6 +150,7 @@ void read_version_4_fields(ByteReader& reader, std::uint32_t version, HistoryBlo
       FieldDecoder{reader}(range.earliest, range.latest);
       reader.require_valid(range.earliest <= range.latest);
     });
+    FieldDecoder{reader}(block.is_continued);
   }
 }
 

@@ -121,6 +121,9 @@ struct HistoryBlock {
   std::optional<std::uint32_t> max_slew_ppm;
   /// Where an unfinished commit kept the spans' answers from readers; from version 4.
   std::vector<CounterRange> stalled_commits;
+  /// Whether the daemon went on after the block; from version 4. If the block that continues it is
+  /// missing, what the daemon found meanwhile is lost.
+  bool is_continued = false;
 
   bool operator==(const HistoryBlock&) const = default;
 };

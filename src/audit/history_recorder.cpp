@@ -23,13 +23,25 @@ bool is_same_configuration(const ServerRecord& left, const ServerRecord& right) 
          (left.address.empty() || left.address == right.address);
 }
 
+std::size_t count_local_references(std::span<const ServerRecord> servers) {
+  return std::ranges::count_if(servers, [](const ServerRecord& server) {
+    return is_local_reference(server.stratum, server.reference_id);
+  });
+}
+
+bool has_declared_delays(const ServerRecord& server) {
+  return server.declarations.min_delays != MinDelays{};
+}
+
 }  // namespace
 
 HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& settings,
                                  std::string host_name)
     : page_(page),
       settings_(settings),
-      block_{.counter_identity = settings.counter_identity, .host_name = std::move(host_name)},
+      block_{.counter_identity = settings.counter_identity,
+             .host_name = std::move(host_name),
+             .is_continued = true},
       last_flush_counter_(page.publish_counter) {
   start_run();
 }
@@ -89,7 +101,7 @@ bool HistoryRecorder::is_flush_due(CounterTicks now, Duration max_call_interval)
   const auto interval_ticks = static_cast<CounterTicks>(
       to_seconds(kFlushInterval - max_call_interval) * static_cast<double>(page_.ticks_per_second));
   return now - last_flush_counter_ >= interval_ticks || !block_.alarms.empty() ||
-         !closed_blocks_.empty() || is_ring_half_unwritten();
+         !closed_blocks_.empty() || has_unwritten_assumption_ || is_ring_half_unwritten();
 }
 
 Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {
@@ -102,6 +114,7 @@ Bytes HistoryRecorder::take_blocks(CounterTicks now, UnixTime system_time) {
     append_history_block(block, bytes);
   }
   closed_blocks_.clear();
+  has_unwritten_assumption_ = false;
   return bytes;
 }
 
@@ -142,6 +155,9 @@ void HistoryRecorder::record_servers(const HostStatus& status,
       servers[index].reference_id = earlier.reference_id;
     }
   }
+  has_unwritten_assumption_ |=
+      (!block_.declarations && std::ranges::any_of(servers, has_declared_delays)) ||
+      count_local_references(servers) > std::max(closed_local_count_, status.tolerated_liar_count);
   block_.declarations = declarations;
   block_.servers = std::move(servers);
 }
@@ -166,6 +182,7 @@ void HistoryRecorder::close_block() {
   // No later segment can start before a counter value that has already passed.
   close_span(block_.end_counter);
   closed_blocks_.push_back(block_);
+  closed_local_count_ = count_local_references(block_.servers);
   block_.spans.clear();
   block_.alarms.clear();
   block_.clock_samples.clear();

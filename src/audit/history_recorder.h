@@ -32,9 +32,12 @@ class HistoryRecorder {
   void record_alarm(const Alarm& alarm, CounterTicks now);
   /// `range` is as from PageWriter::take_stalled_commit().
   void record_stalled_commit(const CounterRange& range) { block_.stalled_commits.push_back(range); }
+  /// Call before the daemon's last take_blocks().
+  void record_stop() { block_.is_continued = false; }
 
   /// Returns whether take_blocks() should be called: at least every 10 s, if the next call comes
-  /// within `max_call_interval`, after an alarm, and whenever is_ring_half_unwritten().
+  /// within `max_call_interval`, after an alarm, whenever is_ring_half_unwritten(), and when the
+  /// answers newly rest on declared delays or on local clocks.
   [[nodiscard]] bool is_flush_due(CounterTicks now, Duration max_call_interval = {}) const;
   /// Once the ring has overwritten a segment that was not taken, a crash loses it.
   [[nodiscard]] bool is_ring_half_unwritten() const {
@@ -59,6 +62,10 @@ class HistoryRecorder {
   ServedSpan open_span_;
   std::uint64_t open_sequence_ = 0;
   CounterTicks last_flush_counter_ = 0;
+  /// The servers with a local reference in the last closed block.
+  std::size_t closed_local_count_ = 0;
+  /// The page does not show what its answers rest on, so a crash would lose that.
+  bool has_unwritten_assumption_ = false;
   /// Blocks that a restart of the counter or a change of configuration closed early.
   std::vector<HistoryBlock> closed_blocks_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "audit/timeline.h"
 
@@ -24,6 +25,13 @@ class PeriodSet {
   [[nodiscard]] bool contains(UnixTime time) const {
     const auto entry = begins_by_end_.upper_bound(time);
     return entry != begins_by_end_.end() && entry->second <= time;
+  }
+
+  /// Returns the earliest of the disjoint periods that ends after `time`.
+  [[nodiscard]] std::optional<Period> find_next_period(UnixTime time) const {
+    const auto entry = begins_by_end_.upper_bound(time);
+    return entry == begins_by_end_.end() ? std::nullopt
+                                         : std::optional{Period{entry->second, entry->first}};
   }
 
   /// Calls `handle_period` for each of the disjoint periods, in ascending order.

@@ -32,14 +32,27 @@ bool has_reply(const HistoryBlock& block, std::size_t server_index) {
 
 std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
                                                      BlockTransition transition,
-                                                     const Period& period) {
+                                                     const Period& period,
+                                                     const HoldoverTracker& holdovers) {
   if (transition >= BlockTransition::kReboot) {
     is_local_by_name_.clear();
-    unattributed_period_.reset();
+    untraceable_end_.reset();
   }
-  if (!block.declarations) {
-    return std::nullopt;
+  if (block.declarations && update_references(block, transition)) {
+    untraceable_end_ = period.end;
+    return holdovers.include_recovered_answers(period);
   }
+  std::optional<Period> inherited_period;
+  for (const Period& holdover : holdovers.get_block_holdovers()) {
+    if (untraceable_end_ >= holdover.begin && untraceable_end_ < holdover.end) {
+      inherited_period = {period.begin, holdover.end};
+      untraceable_end_ = holdover.end;
+    }
+  }
+  return inherited_period;
+}
+
+bool TraceabilityTracker::update_references(const HistoryBlock& block, BlockTransition transition) {
   std::set<std::pair<std::string_view, std::string_view>> local_votes;
   for (std::size_t index = 0; index < block.servers.size(); ++index) {
     const ServerRecord& server = block.servers[index];
@@ -56,18 +69,8 @@ std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
       local_votes.emplace(server.group, server.group.empty() ? server.name : std::string_view());
     }
   }
-  const Period total_period = unattributed_period_.value_or(period).extend_over(period);
-  const bool has_answer = std::ranges::any_of(
-      block.spans, [](const ServedSpan& span) { return span.segment.span_ticks != 0; });
-  // The references may have changed after the last block of the crashed daemon.
-  if (std::ranges::none_of(block.servers, &ServerRecord::stratum)) {
-    unattributed_period_ = has_answer ? total_period : unattributed_period_;
-  } else {
-    unattributed_period_.reset();
-  }
   // As many such servers as may lie are outvoted like any other liars.
-  return local_votes.size() > block.declarations->tolerated_liar_count ? std::optional{total_period}
-                                                                       : std::nullopt;
+  return local_votes.size() > block.declarations->tolerated_liar_count;
 }
 
 }  // namespace curlew

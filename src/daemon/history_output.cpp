@@ -50,6 +50,7 @@ void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
 
 bool HistoryOutput::finish_writing(SteadyTime deadline) {
   record_clock_sample();
+  recorder_.record_stop();
   flush_blocks();
   return storage_.get_worker().wait_until_idle(deadline);
 }

@@ -148,21 +148,18 @@ bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration r
       distance <= Duration::zero() &&
       (max_forward_delay < path.min_delays.forward || max_reverse_delay < path.min_delays.reverse);
   if (path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
-    // If the earlier limits exclude this exchange, the declaration was false before any step.
-    if (const bool is_consistent = update_declared_limits(exchange);
-        !is_consistent || distance > Duration::zero()) {
-      path.step.reset();
-      path.exchange_count = 0;
-    } else if (path.exchange_count >= kMinRouteExchangeCount &&
-               (has_conflict || round_trip <= path.min_round_trip - kMinRouteStep) &&
-               !(path.step && is_recent(path.step->counter, now))) {
-      path.step = {now, get_proved_interval(path.last_counter).low};
+    update_route_step(exchange, round_trip, has_conflict);
+    if (distance > Duration::zero()) {
+      path.forget_route();
     }
   }
   return has_conflict;
 }
 
-bool DeclarationMonitor::update_declared_limits(const Exchange& exchange) {
+/// A step excuses the earlier answers in the audit, so it must be a change of this path, and must
+/// not itself put them in doubt.
+void DeclarationMonitor::update_route_step(const Exchange& exchange, Duration round_trip,
+                                           bool has_conflict) {
   Path& path = paths_[exchange.server_index];
   const CounterTime counter = exchange.counter_send;
   const TimeInterval measured =
@@ -175,13 +172,25 @@ bool DeclarationMonitor::update_declared_limits(const Exchange& exchange) {
   const std::optional<TimeInterval> previous = std::exchange(path.declared_limits, declared);
   if (!previous || std::chrono::abs(counter - path.last_counter) > kMaxProvedBoundAge) {
     path.exchange_count = 0;
-    return true;
+    return;
   }
   const TimeInterval current = previous->advance_by(get_true_elapsed(path.last_counter, counter));
   if (current.overlaps_with(declared)) {
     path.declared_limits = current.intersect_with(declared);
   }
-  return current.low <= measured.high && measured.low <= current.high;
+  const bool is_shorter = round_trip <= path.min_round_trip - kMinRouteStep;
+  const bool is_too_short = round_trip < path.min_delays.forward + path.min_delays.reverse;
+  // A queue that has drained looks like a shorter route. If it had shifted the earlier limits, they
+  // exclude the midpoint of this exchange.
+  if (is_shorter || is_too_short
+          ? !current.contains(declared.low + (declared.high - declared.low) / 2)
+          : !current.overlaps_with(measured)) {
+    path.forget_route();
+  } else if (path.exchange_count >= kMinRouteExchangeCount &&
+             (is_shorter || (has_conflict && !current.overlaps_with(declared))) &&
+             !(path.step && is_recent(path.step->counter, exchange.counter_receive))) {
+    path.step = {exchange.counter_receive, get_proved_interval(path.last_counter).low};
+  }
 }
 
 void DeclarationMonitor::handle_contradiction(CounterTime now) {

@@ -108,6 +108,12 @@ class DeclarationMonitor {
     std::optional<CounterTime> disproof_counter;
     /// The last exchange that was further from the proved bound than its own round trip.
     std::optional<CounterTime> jump_counter;
+
+    /// Call when the declaration may have been false before any step.
+    void forget_route() {
+      step.reset();
+      exchange_count = 0;
+    }
   };
 
   /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
@@ -122,9 +128,8 @@ class DeclarationMonitor {
   [[nodiscard]] DeclarationAction handle_short_round_trip(const Exchange& exchange);
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
-  /// Returns false if the path's earlier limits exclude `exchange` even without its declared
-  /// delays.
-  bool update_declared_limits(const Exchange& exchange);
+  /// Sets or clears the path's step. `has_conflict` is the result of compare_with_bound().
+  void update_route_step(const Exchange& exchange, Duration round_trip, bool has_conflict);
   void set_state(Path& path, DeclarationState state);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
   [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;

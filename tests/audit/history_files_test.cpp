@@ -86,10 +86,11 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   HistoryBlock block = version_3_block;
   block.servers[1].min_round_trip = 160us;
   block.stalled_commits = {{3'000'000'000, 4'000'000'000}};
+  block.is_continued = true;
   Bytes bytes;
   append_history_block(block, bytes);
   EXPECT_EQ(decode_last_history_block(bytes), block);
-  for (const char* version : {"v3", "v2", "v1"}) {
+  for (const char* version : {"v4", "v3", "v2", "v1"}) {
     const auto fixture = MappedFile::map_for_reading(
         std::filesystem::path(CURLEW_SOURCE_DIRECTORY "/tests/audit/fixtures") / version /
         "history/0000000001.history");
@@ -100,8 +101,8 @@ TEST_F(HistoryFilesTest, ReadsBlocksOfEveryVersionFromOneFile) {
   std::vector<HistoryBlock> blocks;
   const auto add_block = [&blocks](const HistoryBlock& decoded) { blocks.push_back(decoded); };
   EXPECT_THAT(decode_history_blocks(bytes, add_block), testing::IsEmpty());
-  EXPECT_THAT(blocks, ElementsAre(block, version_3_block, block, version_2_block, block,
-                                  make_block(1), block));
+  EXPECT_THAT(blocks, ElementsAre(block, block, block, version_3_block, block, version_2_block,
+                                  block, make_block(1), block));
   bytes.pop_back();
   EXPECT_EQ(decode_last_history_block(bytes), make_block(1));
 }

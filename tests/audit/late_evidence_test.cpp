@@ -17,6 +17,7 @@ class LateEvidenceTest : public RecordedHistoryTest {
   }
 
   void reboot_host(Duration downtime = 1min) {
+    get_recorder().record_stop();
     flush_history();
     reboot_machine(downtime);
     start_host();
@@ -56,18 +57,20 @@ class LateEvidenceTest : public RecordedHistoryTest {
     ASSERT_THAT(wrong_times, testing::Not(testing::IsEmpty()));
   }
 
-  /// The host disproves the declarations while it cannot write, and reboots without them.
-  void lose_disproof(Duration later_reverse_delay) {
+  /// The host disproves the declarations while it cannot write, and reboots.
+  void lose_disproof(Duration later_reverse_delay, Duration later_declared_delay = 0us) {
     flush_history();
     const std::size_t written_count = blocks.size();
     set_one_way_delay(100us);
     run_for(1min);
     ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-    declare_delays(0us);
+    declare_delays(later_declared_delay);
     for (TestServer& server : servers) {
       server.reverse_delay = later_reverse_delay;
     }
-    reboot_host();
+    reboot_machine(1min);
+    disk = {};
+    start_host();
     blocks.resize(written_count);
     run_for(1min);
   }
@@ -144,6 +147,26 @@ TEST_F(LateEvidenceTest, ServersThatStepBackByMoreThanTheDowntimeContradictEarli
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(LateEvidenceTest, StepBackJustAboveTheDowntimeContradictsEarlierBoots) {
+  set_server_errors(6, 60s + 990ms);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  reboot_host(1min);
+  run_for(3min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, StepBackAtARestartOfTheCounterContradictsEarlierAnswers) {
+  set_server_errors(6, 10s);
+  record_audited_minute();
+  set_server_errors(6, 0s);
+  counter_origin -= 1'000'000'000'000;
+  // The time resumes at the start of the last segment.
+  last_served_time_ns = 0;
+  run_for(3min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
 TEST_F(LateEvidenceTest, ServersThatStepBackByLessThanTheDowntimeContradictEarlierBoots) {
   set_server_errors(6, 20ms);
   record_audited_minute();
@@ -173,13 +196,48 @@ TEST_F(LateEvidenceTest, RoundTripsAfterARebootReplaceALostDisproof) {
 TEST_F(LateEvidenceTest, LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheReboot) {
   record_false_declarations();
   lose_disproof(200us);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, LostDisproofCountsAlthoughTheRouteAndTheDeclarationsAreUnchanged) {
+  record_false_declarations();
+  lose_disproof(200us, 145us);
   EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
                        "journal/bug-audit-loses-unwritten-disproof.md");
+}
+
+TEST_F(LateEvidenceTest, PowerLossWithUnchangedDeclarationsContradictsNothing) {
+  declare_delays(95us);
+  record_audited_minute();
+  reboot_machine(1min);
+  start_host();
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, TrueDeclarationsThatAreRemovedAtACrashContradictNothing) {
+  declare_delays(95us);
+  record_audited_minute();
+  kill_host();
+  declare_delays(0us);
+  start_host();
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
 TEST_F(LateEvidenceTest, QueueThatDrainsAtOnceContradictsTheDeclarationsThatItHid) {
   record_false_declarations();
   set_one_way_delay(100us);
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, QueuesThatDrainEquallyInBothDirectionsContradictAFalseSplit) {
+  record_false_declarations();
+  for (TestServer& server : servers) {
+    server.forward_delay -= 50us;
+    server.reverse_delay -= 50us;
+  }
   run_for(1min);
   EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
                        "journal/bug-audit-takes-drained-queue-for-new-route.md");
@@ -225,6 +283,131 @@ TEST_F(LateEvidenceTest, OldestRemainingBlockIsNotTakenForAnExpiredDisproof) {
   ASSERT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
   blocks.erase(blocks.begin(), blocks.end() - 6);
   EXPECT_EQ(get_duration(audit_history({}), Grade::kContradicted), 0s);
+}
+
+/// The host gives wrong answers on false declarations, which are disproved after the test's events.
+class InheritedDeclarationTest : public LateEvidenceTest {
+ public:
+  void SetUp() override {
+    LateEvidenceTest::SetUp();
+    expected_error.reset();
+    declare_delays(495us);
+    restore_servers();
+    reboot_host();
+    run_for(5min);
+  }
+
+  void restore_servers() {
+    servers.assign(6, {});
+    for (TestServer& server : servers) {
+      server.reverse_delay = 900us;
+    }
+  }
+
+  /// Returns whether the clock gave a wrong answer in the last second of `duration`.
+  bool run_with_wrong_answers(Duration duration) {
+    run_for(duration - 1s);
+    const std::size_t wrong_count = wrong_times.size();
+    run_for(1s);
+    return wrong_times.size() > wrong_count;
+  }
+
+  /// Expects the audit to contradict every wrong answer, and no answer of the next minutes.
+  void disprove_and_audit() {
+    restore_servers();
+    declare_delays(0us);
+    host->reconfigure(settings, read_counter());
+    run_for(10s);
+    const UnixTime begin = true_time;
+    run_for(1min);
+    const UnixTime end = true_time - 15s;
+    set_one_way_delay(100us);
+    declare_delays(495us);
+    host->reconfigure(settings, read_counter());
+    run_for(1min);
+    audit_wrong_answers();
+    EXPECT_EQ(
+        get_duration(audit_history({.begin = begin, .end = end, .tolerance = 1ms}), Grade::kProved),
+        end - begin);
+  }
+};
+
+TEST_F(InheritedDeclarationTest, DowntimeBeforeARestartWithoutThemIsContradicted) {
+  kill_host();
+  ASSERT_TRUE(run_with_wrong_answers(20s));
+  declare_delays(0us);
+  start_host();
+  disprove_and_audit();
+}
+
+TEST_F(InheritedDeclarationTest, DowntimeAfterAReloadThatRemovesThemIsContradicted) {
+  stop_servers(6);
+  run_for(1s);
+  declare_delays(0us);
+  host->reconfigure(settings, read_counter());
+  run_for(200ms);
+  flush_history();
+  kill_host();
+  ASSERT_TRUE(run_with_wrong_answers(20s));
+  // The daemon's record of the page's settings is empty until the reload's first publication.
+  settings.page_settings_counter = std::numeric_limits<CounterTicks>::max();
+  start_host();
+  disprove_and_audit();
+}
+
+TEST_F(InheritedDeclarationTest, AnswersOfAShortRunThatAddedThemAreContradicted) {
+  declare_delays(0us);
+  reboot_host();
+  run_for(2min);
+  wrong_times.clear();
+  flush_history();
+  kill_host();
+  declare_delays(495us);
+  start_host();
+  run_for(5s);
+  kill_host();
+  ASSERT_TRUE(run_with_wrong_answers(10s));
+  declare_delays(0us);
+  start_host();
+  disprove_and_audit();
+}
+
+TEST_F(InheritedDeclarationTest, SmallerDeclarationsAboveTheDisprovingRoundTripAreContradicted) {
+  set_one_way_delay(100us);
+  declare_delays(600us);
+  host->reconfigure(settings, read_counter());
+  run_for(1min);
+  audit_wrong_answers();
+}
+
+TEST_F(InheritedDeclarationTest, ChangeOfAnotherPathDoesNotDateTheirDisproof) {
+  for (const std::size_t index : {3, 4, 5}) {
+    settings.servers[index].min_delays = {};
+  }
+  host->reconfigure(settings, read_counter());
+  ASSERT_TRUE(run_with_wrong_answers(5min));
+  // The third of these paths narrows the bound until it excludes the declared paths 1 and 2.
+  for (const std::size_t index : {5, 0, 4}) {
+    servers[index].reverse_delay = 100us;
+    run_for(1min);
+  }
+  set_one_way_delay(100us);
+  run_for(1min);
+  audit_wrong_answers();
+}
+
+TEST_F(InheritedDeclarationTest, UseAfterTheHostHasLostTheirDisproofIsContradicted) {
+  set_one_way_delay(100us);
+  run_for(5min);
+  restore_servers();
+  flush_history();
+  reboot_machine(1min);
+  disk = {};
+  start_host();
+  ASSERT_TRUE(run_with_wrong_answers(5min));
+  set_one_way_delay(100us);
+  run_for(1min);
+  audit_wrong_answers();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/recorded_history_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -122,6 +123,72 @@ TEST_F(TraceabilityTest, RecoveredAnswersAlsoGetTheReferencesAfterTheRestart) {
   servers.assign(6, {});
   run_for(30s);
   EXPECT_FALSE(is_traceable(begin, end));
+}
+
+TEST_F(TraceabilityTest, DowntimeBeforeARestartOnTraceableServersIsUntraceable) {
+  for (const bool has_block_without_status : {false, true}) {
+    servers.assign(6, {});
+    run_for(1min);
+    kill_host();
+    run_for(12s);
+    const UnixTime end = true_time;
+    set_references(6, "GPS");
+    start_host();
+    if (has_block_without_status) {
+      flush_history();
+    }
+    run_for(30s);
+    EXPECT_FALSE(is_traceable(end - 2s, end)) << has_block_without_status;
+    EXPECT_TRUE(is_traceable(end + 2s, true_time)) << has_block_without_status;
+  }
+}
+
+TEST_F(TraceabilityTest, DowntimeAfterAReloadThatReplacesTheServersIsUntraceable) {
+  stop_servers(6);
+  for (ServerSettings& server : settings.servers) {
+    server.name += "-renamed";
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(200ms);
+  kill_host();
+  run_for(20s);
+  ASSERT_TRUE(read_clock().has_time());
+  const UnixTime end = true_time;
+  start_host();
+  run_for(10s);
+  EXPECT_FALSE(is_traceable(end - 2s, end));
+}
+
+TEST_F(TraceabilityTest, LocalClocksJustBeforeACrashAreWritten) {
+  set_references(6, "GPS");
+  run_for(1min);
+  flush_history();
+  servers.assign(6, {});
+  run_for(4s);
+  kill_host();
+  run_for(12s);
+  const UnixTime end = true_time;
+  set_references(6, "GPS");
+  start_host();
+  run_for(30s);
+  EXPECT_FALSE(is_traceable(end - 2s, end));
+}
+
+TEST_F(TraceabilityTest, LocalClocksDuringADiskFaultThatEndsInACrashAreUntraceable) {
+  set_references(6, "GPS");
+  run_for(1min);
+  flush_history();
+  const std::size_t written_count = blocks.size();
+  servers.assign(6, {});
+  run_for(20s);
+  const UnixTime end = true_time;
+  kill_host();
+  blocks.resize(written_count);
+  set_references(6, "GPS");
+  start_host();
+  run_for(30s);
+  EXPECT_KNOWN_FAILURE(!is_traceable(end - 2s, end),
+                       "journal/bug-audit-passes-untraceable-downtime.md");
 }
 
 TEST_F(TraceabilityTest, LocalClocksBetweenTwoWritesAreRecorded) {

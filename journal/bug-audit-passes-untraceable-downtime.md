@@ -1,0 +1,27 @@
+# The downtime after untraceable servers passed the audit
+
+**Found by:** the model tester who checked the fixes of the audit.
+
+**Symptom:** A host ran on servers that named `LOCL`, was stopped, and started again on traceable ones. The answers that
+the page had given meanwhile passed `--fail-on-violation`.
+
+**Cause:** The new daemon's first replies, or its other server names, replaced the references for the whole block that
+held the recovered answers. A block that was written before the first status had no servers, and always passed. A
+change to local clocks in the 10 s before a crash was never written.
+
+**Fix:** A [holdover](bug-audit-passes-holdover-on-false-declarations.md) that begins in an untraceable period is
+untraceable to its end. The daemon writes a block at once when more servers name a local clock than may lie, and than
+in its last block.
+
+**Cost:** Up to a second after a restart on traceable servers is still untraceable. A server that keeps changing its
+reference can at most double the number of blocks.
+
+**Still open:** References reach the history with the status, once a second. Local clocks leave no record if they are used
+only in the last second before a crash, or only during a disk fault that ends in a crash, and are gone
+at the restart. The files and the page then equal those of a host whose servers never changed. A flag in each segment of
+the page would close this, and was not tried. Doubting all recovered answers would fail every host after a crash.
+
+**Test:** `TraceabilityTest.DowntimeBeforeARestartOnTraceableServersIsUntraceable`,
+`DowntimeAfterAReloadThatReplacesTheServersIsUntraceable` and `LocalClocksJustBeforeACrashAreWritten`, and
+`test_downtime_after_local_clocks_is_untraceable` in `tests/system/test_audit_downtime.py`. The expected failure is
+`LocalClocksDuringADiskFaultThatEndsInACrashAreUntraceable`.

@@ -1,0 +1,110 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "audit/recorded_history_fixture.h"
+
+namespace curlew {
+namespace {
+
+/// Adds and removes false declarations by reloads and restarts, among outages and crashes.
+class RandomDeclarationsTest : public RecordedHistoryTest, public testing::WithParamInterface<int> {
+ public:
+  void handle_publication(const Segment& segment) override {
+    RecordedHistoryTest::handle_publication(segment);
+    settings_counter_ = settings_counter_.value_or(segment.start_counter);
+  }
+
+  /// Applies the declarations as the daemon does, with its record of the page's settings.
+  void apply_declarations(std::bitset<6> mask) {
+    const bool has_changed = std::exchange(declared_servers_, mask) != mask;
+    for (std::size_t index = 0; index < mask.size(); ++index) {
+      settings.servers[index].min_delays = mask[index] ? MinDelays{495us, 495us} : MinDelays{};
+    }
+    settings.page_settings_counter.reset();
+    if (has_changed || !settings_counter_) {
+      settings.page_settings_counter =
+          std::exchange(settings_counter_, std::nullopt).value_or(UINT64_MAX);
+    }
+    if (host) {
+      host->reconfigure(settings, read_counter());
+    } else {
+      start_host();
+    }
+    get_recorder().record_status(get_status(), addresses, read_counter());
+    if (get_recorder().is_flush_due(read_counter())) {
+      // A block of no duration counts as a repetition.
+      run_for(1us);
+      flush_history();
+    }
+  }
+
+  void restore_servers() {
+    servers.assign(6, {});
+    for (TestServer& server : servers) {
+      server.reverse_delay = 900us;
+    }
+  }
+
+  void run_random_event() {
+    switch (random_() % 7) {
+      case 0:
+        apply_declarations(random_() % 2 == 0 ? 0 : 0x3f);
+        break;
+      case 1:
+        apply_declarations(declared_servers_.to_ulong() ^ (1U << random_() % 6));
+        break;
+      case 2:
+        apply_declarations(random_());
+        break;
+      case 3:
+        kill_host();
+        break;
+      case 4:
+        stop_servers(3 + random_() % 4);
+        break;
+      case 5:
+        servers[random_() % 6].reverse_delay = 100us;
+        break;
+      default:
+        restore_servers();
+    }
+    constexpr auto kDurations = std::to_array<Duration>({200ms, 1s, 5s, 20s, 1min, 170s});
+    run_for(kDurations[random_() % kDurations.size()]);
+  }
+
+ protected:
+  std::bitset<6> declared_servers_;
+
+ private:
+  std::mt19937 random_{static_cast<unsigned>(GetParam())};
+  std::optional<CounterTicks> settings_counter_ = 0;
+};
+
+TEST_P(RandomDeclarationsTest, DisproofContradictsEveryWrongAnswer) {
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    addresses[index] = fmt::format("192.0.2.{}:123", index);
+  }
+  expected_error.reset();
+  restore_servers();
+  flush_history();
+  reboot_machine(1min);
+  apply_declarations(0x3f);
+  run_for(2min);
+  for (int event_count = 0; event_count < 12; ++event_count) {
+    run_random_event();
+  }
+  restore_servers();
+  apply_declarations(0);
+  run_for(10s);
+  set_one_way_delay(100us);
+  apply_declarations(0x3f);
+  run_for(1min);
+  audit_wrong_answers();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDeclarationsTest, testing::Range(0, 100));
+
+}  // namespace
+}  // namespace curlew
