@@ -28,8 +28,11 @@ constexpr Duration kMaxTightCarriedWidth = 100us;
 constexpr Duration kRoundingTolerance = 1us;
 /// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;
-/// Timestamps that shift by more, at the lowest round trip, look like the end of a lie.
+/// Timestamps that shift by more, at the route's lowest round trip, look like the end of a lie.
 constexpr Duration kMaxShift = 20us;
+/// A longer route has replaced the shortest once so many of the latest exchanges agree on it.
+constexpr std::ptrdiff_t kMinSteadyCount = 12;
+constexpr std::size_t kRouteExchangeCount = 16;
 
 /// Returns how much longer the forward and the reverse delay of `later` are than those of
 /// `earlier`.
@@ -64,7 +67,15 @@ HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
 void HonestBound::handle_shift(Server& server, const Exchange& exchange,
                                sim::ScenarioTime time) const {
   const Duration width = exchange.get_round_trip() + 2 * exchange.root_distance;
-  server.min_width = std::min(server.min_width, width);
+  server.widths.push_back(width);
+  if (server.widths.size() > kRouteExchangeCount) {
+    server.widths.pop_front();
+  }
+  const Duration recent_width = std::ranges::min(server.widths);
+  const auto is_fast = [&](Duration other) { return other - recent_width <= kMaxShift; };
+  server.min_width = std::ranges::count_if(server.widths, is_fast) >= kMinSteadyCount
+                         ? recent_width
+                         : std::min(server.min_width, width);
   if (width - server.min_width > kMaxShift) {
     return;
   }

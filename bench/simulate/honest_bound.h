@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -58,7 +59,9 @@ class HonestBound {
     std::optional<Sample> published;
     std::optional<Sample> pending;
     std::size_t sample_count = 0;
+    /// Of the current route, and of the latest exchanges.
     Duration min_width = Duration::max();
+    std::deque<Duration> widths;
     Shifts shifts;
   };
 

@@ -26,11 +26,12 @@ class AlternatingLiarTest : public testing::TestWithParam<int>, public BoundDriv
   Duration draw_duration(Duration low, Duration high) {
     return Duration{std::uniform_int_distribution(low.count(), high.count())(random)};
   }
+
+  /// Two of the four distant servers lie at a time, in turns whose length GetParam() selects.
+  void run_alternating_lies();
 };
 
-TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
-  random.seed(GetParam());
-  run_for(2min);
+void AlternatingLiarTest::run_alternating_lies() {
   const Duration error = (GetParam() % 2 == 0 ? 1 : -1) * draw_duration(250us, 600us);
   const Duration max_turn = std::array<Duration, 3>{1s, 20s, 400s}.at(GetParam() % 3);
   std::array<std::size_t, 4> indexes{2, 3, 4, 5};
@@ -47,6 +48,12 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
       advance_time(160ms);
     }
   }
+}
+
+TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
+  random.seed(GetParam());
+  run_for(2min);
+  run_alternating_lies();
   for (ScriptedPath& path : paths) {
     path.server_error = 0s;
   }
@@ -54,6 +61,30 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepNeverOutvoteTrueTime) {
   checks_coverage = true;
   run_for(10s);
   EXPECT_LT(get_max_error(), 250us);
+}
+
+TEST_P(AlternatingLiarTest, LiesThatStartWithAStepOnALongerRouteNeverOutvoteTrueTime) {
+  random.seed(GetParam());
+  run_for(2min);
+  // The larger detours keep a limit of the shorter route in the direction that the lies loosen.
+  const Duration detour = std::array{30us, 100us, 300us, 800us}.at(GetParam() / 2 % 4);
+  add_delay_to_all_paths(GetParam() % 2 == 0 ? detour : 0us, GetParam() % 2 == 0 ? 0us : detour);
+  run_for(20s);
+  run_alternating_lies();
+}
+
+TEST_F(AlternatingLiarTest, ShortFreezeOnALongerRouteIsDetectedAtOnce) {
+  for (const Duration queue_mean : {1us, 30us}) {
+    BoundDriver network({.server_count = 6});
+    network.set_on_all_paths(&ScriptedPath::queue_mean, queue_mean);
+    network.run_for(1min);
+    network.add_delay_to_all_paths(200us, 200us);
+    network.run_for(140s);
+    network.true_time += 600us;
+    network.checks_coverage = false;
+    network.run_for(1s);
+    EXPECT_TRUE(network.is_covered()) << queue_mean.count();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AlternatingLiarTest, testing::Range(0, 60));

@@ -1,31 +1,61 @@
 #include "estimator/bound/causal_source.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "estimator/bound/fault_model.h"
 
 namespace curlew {
 
-void CausalSource::copy_record(const CausalSource& other) {
-  const CausalSource own = std::exchange(*this, other);
-  normalized_limits_ = own.normalized_limits_;
-  low_origin_ = own.low_origin_;
-  high_origin_ = own.high_origin_;
-  low_expiry_ = own.low_expiry_;
-  high_expiry_ = own.high_expiry_;
+// Limits that are closer together than any round trip cannot both be current. If the exchange is
+// unqueued, the older one is no better evidence, and may be a lie that has ended or precede a
+// freeze of the counter.
+bool CausalSource::is_retraction(const TimeInterval& measured, const TimeInterval& earlier,
+                                 Duration floor) const {
+  const Duration excess_shift =
+      floor - kMinRetractedShift - floor / 8 - earlier.intersect_with(measured).get_width();
+  return excess_shift > Duration::zero() &&
+         (widths_.is_last_unqueued(floor) || widths_.exceeds_queueing(excess_shift, floor));
 }
 
-void CausalSource::record_width(Duration width) {
-  if (min_width_ - width >= kMinRetractedShift) {
-    fast_exchanges_.reset();
-    shifts_.remove_delay(min_width_ - width);
+bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime counter,
+                                  const DriftIntegrator& integrator) {
+  // Interleaved mode completes an exchange late. The stored limits hold from the integrator's
+  // counter value on; moved back to `counter`, they would narrow and could exclude true time.
+  const CounterTime now = std::max(counter, integrator.get_counter());
+  const Interval<Duration> integral =
+      now == counter ? integrator.get_integral(now) : integrator.get_integral();
+  const std::optional<TimeInterval> stored = get_interval(now, integral);
+  if (!stored) {
+    return false;
   }
-  min_width_ = std::min(min_width_, width);
-  fast_exchanges_ <<= 1;
-  fast_exchanges_[0] = width - min_width_ < kMinRetractedShift;
-  width_count_ = std::min(width_count_ + 1, kMeanWidthCount);
-  mean_width_ += (width - mean_width_) / width_count_;
+  const TimeInterval measured = normalized.advance_by(integral);
+  const Duration route_floor = widths_.get_floor();
+  const auto add_shift = [&](const TimeInterval& earlier) {
+    shifts_.add_shift((measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2,
+                      route_floor, counter);
+  };
+  if (!stored->overlaps_with(measured)) {
+    // The lie may be the older exchange, so the mark expires together with that exchange.
+    mark_expiry_ =
+        std::max(mark_expiry_, (measured.high < stored->low ? limits_.low : limits_.high).expiry);
+    add_shift(*stored);
+    return false;
+  }
+  // A stored limit can be from a shorter route, beside which a shift of the current one is small.
+  const Duration floor = std::min({route_floor, limits_.low.min_width, limits_.high.min_width});
+  if (is_retraction(measured, *stored, floor)) {
+    if (widths_.is_steady(route_floor)) {
+      add_shift(*stored);
+    }
+  } else if (const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
+             widths_.is_steady(route_floor) &&
+             is_retraction(measured, last_fast, std::min(route_floor, limits_.last_fast_width))) {
+    add_shift(last_fast);
+  } else {
+    return true;
+  }
+  retraction_expiry_ = counter + kRetractionWindow;
+  return false;
 }
 
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
@@ -54,46 +84,29 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     return;
   }
 
-  // Interleaved mode completes an exchange late. The stored limits hold from the integrator's
-  // counter value on; moved back to `counter`, they would narrow and could exclude true time.
-  const CounterTime now = std::max(counter, integrator.get_counter());
-  const Interval<Duration> current_integral = now == counter ? integral : integrator.get_integral();
-  const TimeInterval measured = normalized.advance_by(current_integral);
-  const std::optional<TimeInterval> stored = get_interval(now, current_integral);
-  const bool is_consistent = stored && stored->overlaps_with(measured);
-  if (stored && !is_consistent) {
-    // The lie may be the older exchange, so the mark expires together with that exchange.
-    mark_expiry_ = std::max(mark_expiry_, measured.high < stored->low ? low_expiry_ : high_expiry_);
+  const Duration width = received.get_width();
+  widths_.add_width(width);
+  shifts_.add_width(width);
+  const bool is_consistent = compare_limits(normalized, counter, integrator);
+  if (!is_consistent) {
+    limits_ = {};
   }
-  // Limits that are closer together than any round trip cannot both be current. If the exchange is
-  // unqueued, the older one is no better evidence, and may be a lie that has ended or precede a
-  // freeze of the counter.
-  record_width(received.get_width());
-  const Duration max_shifted_width = min_width_ - kMinRetractedShift - min_width_ / 8;
-  const Duration common_width =
-      is_consistent ? stored->intersect_with(measured).get_width() : Duration::max();
-  const bool is_retracted =
-      common_width < max_shifted_width &&
-      (is_last_exchange_unqueued() || exceeds_queueing(max_shifted_width - common_width));
-  if (is_retracted) {
-    retraction_expiry_ = counter + kRetractionWindow;
+  const auto update_record = [&](LimitRecord& record, bool is_tighter) {
+    const bool is_replaced = is_tighter || expiry - record.expiry > kLimitReplacementAge;
+    record = is_replaced
+                 ? LimitRecord{origin, expiry, width}
+                 : LimitRecord{record.origin, record.expiry, std::min(record.min_width, width)};
+    return is_replaced;
+  };
+  if (update_record(limits_.low, normalized.low >= limits_.normalized.low)) {
+    limits_.normalized.low = normalized.low;
   }
-  const bool is_replaced = !is_consistent || is_retracted;
-  if (stored && (!is_consistent || (is_retracted && is_path_steady()))) {
-    shifts_.add_shift((measured.low - stored->low) / 2 + (measured.high - stored->high) / 2,
-                      counter);
+  if (update_record(limits_.high, normalized.high <= limits_.normalized.high)) {
+    limits_.normalized.high = normalized.high;
   }
-  if (is_replaced || normalized.low >= normalized_limits_.low ||
-      expiry - low_expiry_ > kLimitReplacementAge) {
-    normalized_limits_.low = normalized.low;
-    low_origin_ = origin;
-    low_expiry_ = expiry;
-  }
-  if (is_replaced || normalized.high <= normalized_limits_.high ||
-      expiry - high_expiry_ > kLimitReplacementAge) {
-    normalized_limits_.high = normalized.high;
-    high_origin_ = origin;
-    high_expiry_ = expiry;
+  if (!is_consistent || widths_.is_last_fast(widths_.get_floor())) {
+    limits_.last_fast = normalized;
+    limits_.last_fast_width = width;
   }
 }
 

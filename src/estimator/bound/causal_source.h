@@ -1,9 +1,10 @@
 #pragma once
 
-#include <bitset>
 #include <optional>
+#include <utility>
 
 #include "estimator/bound/drift_integrator.h"
+#include "estimator/bound/recent_widths.h"
 #include "estimator/bound/shift_history.h"
 #include "estimator/exchange.h"
 
@@ -19,15 +20,15 @@ class CausalSource {
   /// An exchange that contradicts the stored limits replaces them and marks the server.
   void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator);
 
-  void discard_limits() { low_expiry_ = high_expiry_ = CounterTime{}; }
+  void discard_limits() { limits_ = {}; }
 
   void widen_limits(const Interval<Duration>& shifts) {
-    normalized_limits_ = normalized_limits_.advance_by(shifts);
+    limits_.normalized = limits_.normalized.advance_by(shifts);
   }
 
   /// Copies all that `other` knows of the same server except its limits, so `other` may have
   /// another integrator.
-  void copy_record(const CausalSource& other);
+  void copy_record(const CausalSource& other) { limits_ = std::exchange(*this, other).limits_; }
 
   /// The exchange behind one stored limit.
   struct LimitOrigin {
@@ -36,17 +37,17 @@ class CausalSource {
     Duration integral_width{};
   };
 
-  [[nodiscard]] const LimitOrigin& get_low_origin() const { return low_origin_; }
-  [[nodiscard]] const LimitOrigin& get_high_origin() const { return high_origin_; }
+  [[nodiscard]] const LimitOrigin& get_low_origin() const { return limits_.low.origin; }
+  [[nodiscard]] const LimitOrigin& get_high_origin() const { return limits_.high.origin; }
 
   /// Returns the limits at `counter`, where the integrals are `integral`, or std::nullopt if the
   /// server is silent. `counter` does not precede any added exchange.
   [[nodiscard]] std::optional<TimeInterval> get_interval(CounterTime counter,
                                                          const Interval<Duration>& integral) const {
-    if (counter >= std::min(low_expiry_, high_expiry_)) {
+    if (counter >= std::min(limits_.low.expiry, limits_.high.expiry)) {
       return std::nullopt;
     }
-    return normalized_limits_.advance_by(integral);
+    return limits_.normalized.advance_by(integral);
   }
 
   /// As get_interval(), but widened by the server's recent shifts, because either side of a shift
@@ -83,41 +84,38 @@ class CausalSource {
  private:
   static constexpr int kFreshPollCount = 4;
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
-  static constexpr int kMeanWidthCount = 16;
 
-  void record_width(Duration width);
+  struct LimitRecord {
+    LimitOrigin origin;
+    CounterTime expiry;
+    /// Of any one exchange since the origin, including it.
+    Duration min_width = Duration::max();
+  };
 
-  /// On a path that is always queued, the lowest width is rare and may include queueing itself.
-  [[nodiscard]] bool is_last_exchange_unqueued() const {
-    constexpr std::size_t kMinFastExchangeCount = 3;
-    return fast_exchanges_[0] && fast_exchanges_.count() >= kMinFastExchangeCount;
-  }
+  /// Everything that depends on the integrator.
+  struct Limits {
+    TimeInterval normalized;
+    LimitRecord low;
+    LimitRecord high;
+    /// The normalized limits and the width of the last fast exchange.
+    TimeInterval last_fast;
+    Duration last_fast_width{};
+  };
 
-  /// Returns whether `shift` is too large for a queue that is hidden in the lowest width.
-  [[nodiscard]] bool exceeds_queueing(Duration shift) const {
-    return width_count_ == kMeanWidthCount && shift > mean_width_ - min_width_;
-  }
+  /// Returns whether the last exchange, whose limits are `measured`, takes back `earlier` limits
+  /// that overlap them. No exchange since those has been narrower than `floor`.
+  [[nodiscard]] bool is_retraction(const TimeInterval& measured, const TimeInterval& earlier,
+                                   Duration floor) const;
 
-  /// On any other path, a shift is more often a queue that has moved than a lie.
-  [[nodiscard]] bool is_path_steady() const {
-    return 4 * fast_exchanges_.count() >= 3 * fast_exchanges_.size();
-  }
+  /// Notes a mark, a retraction and a shift. Returns whether the stored limits are still valid.
+  bool compare_limits(const TimeInterval& normalized, CounterTime counter,
+                      const DriftIntegrator& integrator);
 
-  TimeInterval normalized_limits_;
+  Limits limits_;
   ShiftHistory shifts_;
-  LimitOrigin low_origin_;
-  LimitOrigin high_origin_;
-  CounterTime low_expiry_;
-  CounterTime high_expiry_;
+  RecentWidths widths_;
   CounterTime mark_expiry_;
   CounterTime retraction_expiry_;
-  /// Of any one exchange.
-  Duration min_width_ = Duration::max();
-  /// An exponential mean over about `width_count_` exchanges.
-  Duration mean_width_{};
-  int width_count_ = 0;
-  /// Which of the latest exchanges, newest first, were near `min_width_`.
-  std::bitset<16> fast_exchanges_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "estimator/bound/fault_model.h"
 #include "estimator/bound/interval.h"
 
@@ -9,7 +11,9 @@ namespace curlew {
 /// A shift counts for one to two kLiarWindows, so that errors in its size do not add up.
 class ShiftHistory {
  public:
-  void add_shift(Duration shift, CounterTime counter) {
+  /// `min_width` is the lowest width of an exchange on the route that has shifted.
+  void add_shift(Duration shift, Duration min_width, CounterTime counter) {
+    min_width_ = has_shifts(counter) ? std::min(min_width_, min_width) : min_width;
     if (counter >= period_end_) {
       previous_offsets_ = has_shifts(counter) ? offsets_ : Interval<Duration>{};
       offsets_ = {};
@@ -21,11 +25,14 @@ class ShiftHistory {
     expiry_ = counter + kLiarWindow;
   }
 
-  /// The lowest round trip fell by `decrease`. That much of each shift was a delay, not a lie.
-  void remove_delay(Duration decrease) {
-    for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
-      *offsets = offsets->widen_by(-decrease).extend_to(Duration{});
+  /// If the round trip falls below that of every shift, so much of each was a delay, not a lie.
+  void add_width(Duration width) {
+    if (const Duration decrease = min_width_ - width; decrease >= kMinRetractedShift) {
+      for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
+        *offsets = offsets->widen_by(-decrease).extend_to(Duration{});
+      }
     }
+    min_width_ = std::min(min_width_, width);
   }
 
   [[nodiscard]] bool has_shifts(CounterTime counter) const { return counter < expiry_; }
@@ -38,6 +45,7 @@ class ShiftHistory {
  private:
   Interval<Duration> offsets_;
   Interval<Duration> previous_offsets_;
+  Duration min_width_{};
   CounterTime period_end_;
   CounterTime expiry_;
 };

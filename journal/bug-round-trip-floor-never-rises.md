@@ -1,0 +1,16 @@
+# After a route became longer, the host saw no shift of its timestamps
+
+- **Found by** the second model tester of the core, on the real daemon with default settings.
+- **Showed as** proved answers up to 165 us outside when liars took turns after each path had gained 15 us each way, and up to 300 us outside for 23 s
+  after a freeze of 700 us on paths that had gained 200 us.
+- **Cause.** A shift is measured against the lowest round trip, which was the lowest since the start. On a longer route, every exchange counted as queued for good.
+- **Fix.** `RecentWidths` follows the route: the floor is the lowest of 16 exchanges once 12 of them agree, and otherwise of the last 64 to 128. A stored limit keeps the
+  floor of its own time, or each detour would retract it. While such a limit remains, each exchange is also compared with the last unqueued one.
+- **Cost.** A detour that swaps its direction at the same round trip now widens the bound, as a swap on the shortest route already did.
+- **Tests.** `LiesThatStartWithAStepOnALongerRouteNeverOutvoteTrueTime`, of which 40 of 60 seeds fail without the fix, and `ShortFreezeOnALongerRouteIsDetectedAtOnce`.
+
+A floor from 16 exchanges on every path was tried first. Queued paths then retracted limits by chance, and `BoundIsNoWiderThanWithTheLiarsSilent` failed by 51 us.
+
+The scorer's honest bound allowed for shifts at the lowest round trip ever, so it had the same fault, and now follows a steady route too.
+
+A shift in the first 16 exchanges of a new route is still not recorded, because the path is not yet known to be steady. It belongs to [the lies whose start is unseen](bug-liars-take-turns.md#open).
