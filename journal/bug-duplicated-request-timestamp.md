@@ -24,9 +24,13 @@ NIC timestamps, and copies by netfilter, still need the detection. Each detectio
 would be wrong: beside liars, a false limit can exclude the part of the bound that holds true time, and move both ends. A NIC timestamp also removes
 [no more than the usual latency](bug-undone-nic-step.md), which covers a queue that has just formed.
 
+On the real daemon, with one mirrored path and two liars at -550 us, 173,338 of 1.4 million intervals excluded true time before, and none
+after. With every request mirrored in a 3 ms detour, `route_floors = true` answered nothing before, and every read after.
+
 ## Cost
 
 The host's own egress queue and the server's now count as network delay. On loopback of a busy machine, the median of nine lowest round trips rose from 4.6 us to 5.7 us.
+With two liars, 600 us round trips and a standing queue in the host's own device, 65% to 95% of the reads were answered, in place of all.
 A server that replies twice can widen the
 bound to that of a second earlier, once in 1,024 requests.
 
