@@ -11,7 +11,7 @@
 
 A directory that is moved to another parent, whose parent is renamed, or that a daemon of 0.4.0 or earlier locked last, is not found.
 `test_page_moved_to_another_parent_stops_before_a_new_one_starts` is the expected failure. The lock on the path also does not
-reach a daemon in another PID namespace, or one whose runtime directory is a mount of its own, as under systemd.
+reach a daemon in another PID namespace, or one that has another directory mounted on its runtime path.
 
 | Option | Why not |
 | --- | --- |

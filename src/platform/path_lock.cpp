@@ -1,13 +1,40 @@
 #include "platform/path_lock.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 
 namespace curlew {
+namespace {
+
+/// Returns whether the mount at `path` shows the directory that it covers, as the writable
+/// directories of a systemd unit with ProtectSystem=strict do. Outside that mount namespace, such a
+/// directory can be deleted or renamed.
+bool is_mounted_on_itself(const std::filesystem::path& path) {
+  struct stat attributes {};
+  struct stat parent_attributes {};
+  if (!path.has_relative_path() || ::stat(path.c_str(), &attributes) != 0 ||
+      ::stat(path.parent_path().c_str(), &parent_attributes) != 0 ||
+      attributes.st_dev != parent_attributes.st_dev) {
+    return false;
+  }
+  // A directory entry has the inode of the covered directory.
+  const std::unique_ptr<DIR, int (*)(DIR*)> parent(::opendir(path.parent_path().c_str()),
+                                                   &::closedir);
+  while (const dirent* entry = parent ? ::readdir(parent.get()) : nullptr) {
+    if (path.filename() == entry->d_name) {
+      return entry->d_ino == attributes.st_ino;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 bool is_mount_root(const std::filesystem::path& path) {
   struct statx attributes {};
@@ -21,7 +48,7 @@ PathLock::PathLock(const std::filesystem::path& directory, std::string_view purp
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(directory, error);
   std::filesystem::path root = path;
-  while (!is_mount_root(root)) {
+  while (!is_mount_root(root) || is_mounted_on_itself(root)) {
     root = root.parent_path();
   }
   mount_root_ = open_file(root, O_RDONLY | O_DIRECTORY).value_or(FileDescriptor());

@@ -15,8 +15,9 @@ namespace curlew {
 /// Marks a path as in use, whatever happens to the directory that it names.
 ///
 /// The mark is a POSIX read lock on one byte of the mount's root, which cannot be deleted or
-/// renamed. The offset is a hash of the rest of the path. It needs no write access and no shared
-/// network namespace. Closing any descriptor of that root in the same descriptor table removes it.
+/// renamed. A directory that is mounted on itself does not count as a mount. The offset is a hash
+/// of the rest of the path. It needs no write access and no shared network namespace. Closing any
+/// descriptor of that root in the same descriptor table removes it.
 class PathLock {
  public:
   /// `directory` must exist. Locks with different `purpose`s do not conflict.
