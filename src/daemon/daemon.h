@@ -91,7 +91,7 @@ class Daemon final : private HostActions {
   TransportClocks clocks_;
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};
-  DistrustFile distrust_file_{config_.runtime_directory};
+  DistrustFile distrust_file_{config_};
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;

@@ -2,17 +2,47 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <system_error>
 
+#include "daemon/status_file.h"
 #include "host/calibration.h"
 #include "platform/file_descriptor.h"
 
 namespace curlew {
+namespace {
 
-DistrustFile::DistrustFile(const std::filesystem::path& runtime_directory)
-    : path_(runtime_directory / "distrust") {
+/// Until then, a healthy server with a constant root distance still counts with that distance.
+constexpr Duration kMinUptime = std::chrono::seconds{3};
+
+/// A status does not say why a server's error exceeded its `max_error`, so all reasons apply.
+Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config) {
+  Calibration record{.is_contradicted =
+                         std::ranges::count(status.host.active_alarms, AlarmKind::kContradiction,
+                                            &Alarm::kind) != 0};
+  if (status.update_time - status.start_time < kMinUptime) {
+    return record;
+  }
+  for (std::size_t index = 0; index < status.host.servers.size(); ++index) {
+    const ServerStatus& server = status.host.servers[index];
+    const auto entry = std::ranges::find(config.servers, server.name, &ServerConfig::name);
+    if (entry != config.servers.end() && entry->max_error &&
+        server.root_distance > entry->max_error) {
+      record.servers.push_back({.identity = {.address = status.links[index].address},
+                                .holdover_evidence = {kUnknownReferencedReply, true}});
+    }
+  }
+  return record;
+}
+
+}  // namespace
+
+DistrustFile::DistrustFile(const DaemonConfig& config)
+    : path_(config.runtime_directory / "distrust") {
   if (const Result<FileDescriptor> file = open_file(path_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK)) {
     record_ = read_prefix(*file, kMaxCalibrationSize, path_).value_or(Bytes{});
+  } else if (const Result<DaemonReport> report = read_daemon_status(config.runtime_directory)) {
+    encode_calibration(derive_record(report->status, config), record_);
   }
 }
 

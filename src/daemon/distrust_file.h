@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "common/byte_stream.h"
+#include "daemon/daemon_config.h"
 
 namespace curlew {
 
@@ -11,8 +12,9 @@ namespace curlew {
 /// outlasts the process.
 class DistrustFile {
  public:
-  /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
-  explicit DistrustFile(const std::filesystem::path& runtime_directory);
+  /// Reads the record of the previous daemon. Without the file, as after release 0.4.0, it derives
+  /// one from that daemon's status.
+  explicit DistrustFile(const DaemonConfig& config);
 
   [[nodiscard]] const Bytes& get_record() const { return record_; }
 
