@@ -96,19 +96,34 @@ bool has_alarm_record(ByteView blocks) {
 }  // namespace
 
 Result<> HistoryWriter::append_blocks(ByteView blocks, std::chrono::steady_clock::time_point now) {
-  unwritten_appends_.push_back({Bytes(blocks.begin(), blocks.end()), now});
-  unwritten_size_ += blocks.size();
+  push_append(blocks, now);
   Result<> result;
   while (result && !unwritten_appends_.empty()) {
     result = write_blocks();
   }
   if (result) {
     late_alarm_size_ = 0;
-  } else if (!reserve_retry_space()) {
-    unwritten_appends_.pop_back();
-    unwritten_size_ -= blocks.size();
+  } else {
+    limit_backlog();
   }
   return result;
+}
+
+void HistoryWriter::defer_blocks(ByteView blocks, std::chrono::steady_clock::time_point now) {
+  push_append(blocks, now);
+  limit_backlog();
+}
+
+void HistoryWriter::push_append(ByteView blocks, std::chrono::steady_clock::time_point now) {
+  unwritten_appends_.push_back({Bytes(blocks.begin(), blocks.end()), now});
+  unwritten_size_ += blocks.size();
+}
+
+void HistoryWriter::limit_backlog() {
+  if (!reserve_retry_space()) {
+    unwritten_size_ -= unwritten_appends_.back().blocks.size();
+    unwritten_appends_.pop_back();
+  }
 }
 
 bool HistoryWriter::reserve_retry_space() {

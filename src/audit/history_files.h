@@ -35,12 +35,19 @@ class HistoryWriter {
   [[nodiscard]] Result<> append_blocks(ByteView blocks, std::chrono::steady_clock::time_point now =
                                                             std::chrono::steady_clock::now());
 
+  /// Keeps `blocks` as a failed append_blocks() does, without any I/O.
+  void defer_blocks(ByteView blocks,
+                    std::chrono::steady_clock::time_point now = std::chrono::steady_clock::now());
+
  private:
   struct UnwrittenAppend {
     Bytes blocks;
     std::chrono::steady_clock::time_point time;
   };
 
+  void push_append(ByteView blocks, std::chrono::steady_clock::time_point now);
+  /// Drops the newest element of `unwritten_appends_` unless it may stay.
+  void limit_backlog();
   /// Returns whether the newest element of `unwritten_appends_` may stay.
   [[nodiscard]] bool reserve_retry_space();
   /// Writes and removes the oldest elements of `unwritten_appends_` that fit one file.

@@ -74,9 +74,9 @@ void HistoryOutput::flush_blocks() {
                           std::chrono::steady_clock::now());
   if (take_batch) {
     start_write(storage_.get_worker(), completions_,
-                storage_.guard_write([writer = writer_, take_batch = std::move(take_batch)] {
-                  return writer->append_blocks(take_batch());
-                }));
+                storage_.guard_write(
+                    [writer = writer_, take_batch] { return writer->append_blocks(take_batch()); },
+                    [writer = writer_, take_batch] { writer->defer_blocks(take_batch()); }));
   }
 }
 

@@ -39,7 +39,8 @@ LoadedCalibrations StateStorage::load_calibrations(SteadyTime deadline,
                             : std::vector{fmt::format(
                                   "reading the state directory exceeded the timeout of {}",
                                   format_duration(kLoadTimeout))},
-          .has_unread_calibration = has_calibration_file_};
+          .has_unread_calibration = has_calibration_file_,
+          .is_pending = true};
 }
 
 void StateStorage::retry_load() {
@@ -93,11 +94,15 @@ void StateStorage::start_save(ByteView encoded_calibration,
   }
 }
 
-StateStorage::Write StateStorage::guard_write(Write write) {
-  return [this, write = std::move(write)] {
+StateStorage::Write StateStorage::guard_write(Write write, std::function<void()> handle_refusal) {
+  return [this, write = std::move(write), handle_refusal = std::move(handle_refusal)] {
     // `write` meets a disk fault by itself, and may keep its data for the next attempt.
-    const Result<> locked = lock_.acquire_lock();
-    return locked || is_disk_fault(errno) ? write() : locked;
+    Result<> locked = lock_.acquire_lock();
+    if (locked || is_disk_fault(errno)) {
+      return write();
+    }
+    handle_refusal();
+    return locked;
   };
 }
 

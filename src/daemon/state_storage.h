@@ -40,8 +40,10 @@ class StateStorage {
   void start_save(ByteView encoded_calibration,
                   const std::function<void(const Result<>&)>& handle_result);
 
-  /// Returns a task for the worker that calls `write`, unless the directory is another daemon's.
-  [[nodiscard]] Write guard_write(Write write);
+  /// Returns a task for the worker that calls `write`, or `handle_refusal` if the directory is
+  /// another daemon's or is not protected.
+  [[nodiscard]] Write guard_write(
+      Write write, std::function<void()> handle_refusal = [] {});
 
   [[nodiscard]] Worker& get_worker() { return worker_; }
 

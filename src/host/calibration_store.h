@@ -21,6 +21,8 @@ struct LoadedCalibrations {
   int read_error_number = 0;
   /// Whether a file exists whose read has not ended. Another host must replace this one after it.
   bool has_unread_calibration = false;
+  /// Whether `errors` describes a load that has not ended, and no file has been rejected.
+  bool is_pending = false;
 };
 
 /// Keeps the two latest calibrations in a state directory. Not thread-safe.
