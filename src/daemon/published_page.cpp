@@ -46,10 +46,17 @@ void lock_page_file(const FileDescriptor& file) {
   ::fcntl(file.get(), F_OFD_SETLK, &lock);
 }
 
+std::filesystem::path get_new_path(const PublishedPage& page) {
+  return page.path.string() + ".new";
+}
+
 /// Both files give the same answers until the old one gives none, so a kill at any step is safe.
 Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
-  const std::filesystem::path new_path = page.path.string() + ".new";
-  CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, recreate_file(new_path));
+  const std::filesystem::path new_path = get_new_path(page);
+  if (page.reserved_file.get() < 0) {
+    CURLEW_RETURN_IF_ERROR(page.reserve_file());
+  }
+  FileDescriptor file = std::exchange(page.reserved_file, {});
   ClockPage copy = page.get_page();
   copy.writer_state = kWriterExitedFlag;
   CURLEW_RETURN_IF_ERROR(
@@ -68,6 +75,13 @@ Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
   }
   page.file = std::move(file);
   return {};
+}
+
+/// Returns whether there has been no answer since a consent to a backward jump.
+bool has_forgotten_served_time(const PageWriter& writer) {
+  const auto has_served_time = [](const Segment& segment) { return segment.start_time_ns > 0; };
+  return !has_served_time(writer.get_newest_segment()) &&
+         writer.find_newest_segment(has_served_time) != nullptr;
 }
 
 /// A container that has mounted a runtime directory keeps reading it after a rename.
@@ -117,9 +131,26 @@ void PageReleaser::operator()(ClockPage* page) const noexcept {
   futex_list.list.next = &futex_list.list;
 }
 
+Result<> PublishedPage::reserve_file() {
+  const std::filesystem::path new_path = get_new_path(*this);
+  CURLEW_ASSIGN_OR_RETURN(FileDescriptor new_file, recreate_file(new_path));
+  errno = ::posix_fallocate(new_file.get(), 0, sizeof(ClockPage));
+  if (errno != 0) {
+    return make_errno_failure("cannot allocate {}", new_path.string());
+  }
+  reserved_file = std::move(new_file);
+  return {};
+}
+
 Result<> PublishedPage::claim_file(PageWriter& writer) {
+  // The previous daemon may have been killed between a consent and the new file.
+  needs_new_file = needs_new_file || (!ownership && has_forgotten_served_time(writer));
   if (needs_new_file || !is_descriptor_at_path(file, path)) {
-    CURLEW_RETURN_IF_ERROR(replace_page_file(*this, writer));
+    const Result<> result = replace_page_file(*this, writer);
+    if (!result && needs_new_file) {
+      throw std::runtime_error(result.error().message);
+    }
+    CURLEW_RETURN_IF_ERROR(result);
     needs_new_file = false;
     ownership.reset();
   }

@@ -20,12 +20,17 @@ struct PublishedPage {
   FileDescriptor file;
   MappedFile mapping;
   std::unique_ptr<ClockPage, PageReleaser> ownership;
-  /// Makes claim_file() treat the file as deleted.
+  /// Makes claim_file() treat the file as deleted, and throw if it cannot replace it: the next
+  /// answer would put a backward jump into the old file.
   bool needs_new_file = false;
+  FileDescriptor reserved_file;
 
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());
   }
+
+  /// Allocates the file for the next replacement, which a full file system then cannot prevent.
+  [[nodiscard]] Result<> reserve_file();
 
   /// Shows readers that the calling thread writes the page, until it exits or destroys this object.
   /// First replaces a deleted file with a copy at the same address, to which readers move.

@@ -49,6 +49,7 @@ constexpr std::uint64_t kMagic = 0x4c43'5745'4c52'5543;  // "CURLEWCL"
 constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
 constexpr std::uint8_t kContradictedFlag = 4;
+constexpr std::uint8_t kAccurateSystemClockFlag = 8;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -119,6 +120,7 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
     calibration.anchor = anchor;
   }
   calibration.is_contradicted = (flags & kContradictedFlag) != 0;
+  calibration.has_accurate_system_clock = (flags & kAccurateSystemClockFlag) != 0;
   calibration.servers.resize(reader.read_number<std::uint8_t>());
   reader.require_valid(calibration.servers.size() <= kMaxServerCount);
   for (std::size_t index = 0; index < calibration.servers.size(); ++index) {
@@ -131,6 +133,9 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
     FieldDecoder{reader}(calibration.tolerated_liar_count, calibration.envelope);
   }
   FieldDecoder{reader}(calibration.counter_identity);
+  if (version >= 4) {
+    calibration.disputed_jump = read_time<Duration>(reader);
+  }
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -157,9 +162,11 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   writer.write_number(static_cast<std::int16_t>(calibration.leap_state.direction));
   writer.write_number(static_cast<std::uint8_t>(
       (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
-      (calibration.is_contradicted ? kContradictedFlag : 0)));
+      (calibration.is_contradicted ? kContradictedFlag : 0) |
+      (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
+  writer.write_number(calibration.disputed_jump.count());
   if (estimator != nullptr) {
     append_sized_state(*estimator, output);
   } else {

@@ -96,6 +96,7 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
     state_->progress.loaded_calibration = {plan.calibration->sequence, plan.calibration->rate};
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
+  state_->is_load_pending = calibrations.is_pending;
   if (settings.page_settings_counter &&
       (!plan.is_same_counter_run || *settings.page_settings_counter > now ||
        plan.calibration->saved_counter <

@@ -20,8 +20,9 @@ void Host::State::record_distrust() {
 }
 
 bool Host::State::start_save() {
-  // Until the first publication, the stored calibration is at least as good as a new one.
-  if (save_scheduler.is_saving() || !progress.first_published_rate) {
+  // Until the page answers, the stored calibration is at least as good as a new one.
+  if (save_scheduler.is_saving() ||
+      !(progress.first_published_rate || timekeeper.is_serving_inherited_segment())) {
     return false;
   }
   save_scheduler.record_save_start(timekeeper.get_counter_time());
@@ -64,7 +65,10 @@ void Host::handle_save_result(const Result<>& result, CounterTicks now) {
   state.progress.saved_calibration = {state.calibration.sequence, state.calibration.rate};
   state.last_save_end = counter_time;
   state.alarms.clear_alarm(AlarmKind::kSaveFailed);
-  state.alarms.clear_alarm(AlarmKind::kCalibrationRejected);
+  // The first answer causes an extra save, and an operator must have time to see a rejection.
+  if (!state.save_scheduler.is_extra_save() || state.is_load_pending) {
+    state.alarms.clear_alarm(AlarmKind::kCalibrationRejected);
+  }
 }
 
 bool Host::request_save(CounterTicks now) {

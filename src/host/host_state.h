@@ -33,9 +33,7 @@ struct Host::State {
   /// Call after each event that may have published an estimate.
   void observe_timekeeper() {
     progress.first_published_rate = timekeeper.get_first_published_rate();
-    // A save ends the alarm for a rejected calibration, which an operator must have time to see.
-    if (timekeeper.take_save_request() && !alarms.is_active(AlarmKind::kCalibrationRejected))
-        [[unlikely]] {
+    if (timekeeper.take_save_request()) [[unlikely]] {
       save_scheduler.request_immediate_save(timekeeper.get_counter_time());
     }
     if (timekeeper.get_declaration_monitor().take_state_change()) [[unlikely]] {
@@ -95,6 +93,7 @@ struct Host::State {
   CounterTime next_review;
   /// Raised by the first timer, because the constructor calls no action.
   std::string pending_rejection_message;
+  bool is_load_pending = false;
   HostProgress progress;
   AlarmSet alarms;
   Timekeeper timekeeper;

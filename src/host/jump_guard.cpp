@@ -18,6 +18,11 @@ constexpr std::int64_t kMaxDriftDivisor = 2000;
 constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
 /// A page without a daemon stops answering within this time.
 constexpr Duration kMaxUnattendedHoldover = std::chrono::minutes{10};
+/// A real-time clock is set and read in whole seconds, and a reboot takes longer than this.
+constexpr Duration kSystemClockTolerance = std::chrono::seconds{2};
+/// A system clock that is further ahead of the ceiling may be set to a time zone, and each reboot
+/// would then wait for that offset.
+constexpr Duration kMaxCeilingExtension = std::chrono::minutes{10};
 
 /// Saturates, so that no sequence of events overflows an anchor.
 UnixTime advance_time(UnixTime time, Duration duration) {
@@ -35,6 +40,8 @@ UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) {
 void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
   ceiling_ = saved_ceiling_ = calibration.ceiling;
+  has_accurate_system_clock_ = calibration.has_accurate_system_clock;
+  disputed_jump_ = std::min(calibration.disputed_jump, kMaxForwardJump);
   // Up to version 3, the saved anchor could be an allowance.
   const std::optional<TimeAnchor> last_answer =
       calibration.format_version > 3 ? calibration.anchor : std::nullopt;
@@ -68,6 +75,8 @@ void JumpGuard::save_state(Calibration& calibration, CounterTime now) {
   calibration.anchor = anchor_;
   calibration.ceiling = saved_ceiling_;
   calibration.inherited_ceiling = inherited_ceiling_;
+  calibration.has_accurate_system_clock = has_accurate_system_clock_;
+  calibration.disputed_jump = disputed_jump_;
 }
 
 void JumpGuard::record_answer(const TimeAnchor& answer) {
@@ -75,12 +84,25 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
   if (answer.time <= inherited_ceiling_) {
     return;
   }
+  if (const std::optional<TimeAnchor> clock = std::exchange(system_clock_, std::nullopt)) {
+    has_accurate_system_clock_ =
+        std::chrono::abs(answer.time - extrapolate_with_drift(*clock, answer.counter)) <=
+        kSystemClockTolerance;
+  }
+  disputed_jump_ =
+      std::min(disputed_jump_ + measure_jump(answer.time, answer.counter), kMaxForwardJump);
   anchor_ = answer;
   allowance_.reset();
   ceiling_ = advance_time(answer.time, kCeilingLead);
   needs_save_ = std::chrono::abs(ceiling_ - saved_ceiling_) > kCeilingLead / 2;
   // From here on, the page keeps time monotonic.
   inherited_ceiling_ = {};
+}
+
+void JumpGuard::check_saved_ceiling(CounterTime now) {
+  needs_save_ =
+      needs_save_ ||
+      (anchor_ && extrapolate_with_drift(*anchor_, now) + kCeilingLead / 2 > saved_ceiling_);
 }
 
 void JumpGuard::record_past_time(UnixTime time, CounterTime now) {
@@ -105,6 +127,31 @@ void JumpGuard::permit_time(UnixTime time, CounterTime now) {
   }
 }
 
+void JumpGuard::extend_ceiling(UnixTime system_time) {
+  if (has_accurate_system_clock_ && system_time <= inherited_ceiling_ + kMaxCeilingExtension) {
+    inherited_ceiling_ = std::max(inherited_ceiling_, system_time - kSystemClockTolerance);
+  }
+}
+
+void JumpGuard::review_disputed_jump(std::span<const SourceDiagnostics> sources, CounterTime now) {
+  if (!anchor_) {
+    return;
+  }
+  // The sum omits the drift that each jump was permitted.
+  const Duration max_lag = disputed_jump_ + disputed_jump_ / 100 + std::chrono::seconds{1};
+  Duration disputed_jump{};
+  for (const SourceDiagnostics& source : sources) {
+    if (source.latest) {
+      const Duration lag = advance_time(anchor_->time, now - anchor_->counter) - *source.latest;
+      // A server that is further behind has never had the host's time.
+      if (lag > kMaxAnswerDifference && lag <= max_lag) {
+        disputed_jump = std::max(disputed_jump, lag);
+      }
+    }
+  }
+  disputed_jump_ = std::min(disputed_jump_, disputed_jump);
+}
+
 void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
   inherited_ceiling_ = {};
   record_answer(estimate);
@@ -123,8 +170,13 @@ void JumpGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTi
 }
 
 std::optional<Duration> JumpGuard::find_refused_jump(UnixTime time, CounterTime now) const {
-  const Duration jump = time - find_permitted_time(now).value_or(time);
+  const Duration jump = measure_jump(time, now) + disputed_jump_;
   return jump > kMaxForwardJump ? std::optional{jump} : std::nullopt;
+}
+
+Duration JumpGuard::measure_jump(UnixTime time, CounterTime now) const {
+  const Duration jump = time - find_permitted_time(now).value_or(time);
+  return jump > kMaxAnswerDifference ? jump : Duration{};
 }
 
 std::optional<Duration> JumpGuard::find_ceiling_wait(UnixTime time) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "host/resume_plan.h"
@@ -13,6 +14,7 @@ namespace curlew {
 ///   orders its own answers, so this matters only if it has not seen that time.
 /// - No answer is over 1,000 s ahead of the host's own time, which is its last answer plus the
 ///   counter's advance, or of an allowance. Each allowance ends at the next answer.
+/// - Smaller jumps add up for as long as a server stays with an earlier time of the host.
 class JumpGuard {
  public:
   /// `plan` must have a calibration. `page_time` is the latest time that the page has served.
@@ -23,6 +25,9 @@ class JumpGuard {
 
   /// Returns true once after each answer that the last saved ceiling does not fit.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
+
+  /// Requests a save if holdover since the last answer has brought the saved ceiling near.
+  void check_saved_ceiling(CounterTime now);
 
   /// Records that readers get `answer.time` at `answer.counter`.
   void record_answer(const TimeAnchor& answer);
@@ -39,6 +44,18 @@ class JumpGuard {
   /// Permits one forward jump to `time`, for which there is evidence or consent at `now`.
   void permit_time(UnixTime time, CounterTime now);
 
+  /// Raises the ceiling of an earlier boot, which answers after its last save may have passed, to
+  /// `system_time`. Has no effect if the system clock was wrong then, or is far ahead now.
+  void extend_ceiling(UnixTime system_time);
+
+  /// Records the system clock at the start, for a comparison with the next answer.
+  void record_system_clock(const TimeAnchor& system_clock) { system_clock_ = system_clock; }
+
+  [[nodiscard]] bool has_disputed_jump() const { return disputed_jump_ > Duration::zero(); }
+
+  /// Forgets the jumps that all of `sources` have made. Silent ones do not count.
+  void review_disputed_jump(std::span<const SourceDiagnostics> sources, CounterTime now);
+
   /// Records the operator's consent to go back to `estimate`, and no further.
   void accept_backward_jump(const TimeAnchor& estimate);
 
@@ -46,8 +63,8 @@ class JumpGuard {
   void handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
                                     Duration suspended_duration);
 
-  /// Returns how far `time` is ahead of the host's own time and any allowance, if that exceeds the
-  /// limit.
+  /// Returns how far `time` is ahead of the host's own time and any allowance, plus the disputed
+  /// jumps, if that exceeds the limit.
   [[nodiscard]] std::optional<Duration> find_refused_jump(UnixTime time, CounterTime now) const;
 
   /// Returns the time until `time` passes the ceiling of an earlier page, unless it has.
@@ -57,6 +74,9 @@ class JumpGuard {
   /// Returns the latest time that needs no jump, unless the host has never had a time.
   [[nodiscard]] std::optional<UnixTime> find_permitted_time(CounterTime now) const;
 
+  /// Returns how far `time` is ahead of find_permitted_time(), or zero if that is no jump.
+  [[nodiscard]] Duration measure_jump(UnixTime time, CounterTime now) const;
+
   /// The last answer on this counter.
   std::optional<TimeAnchor> anchor_;
   std::optional<TimeAnchor> allowance_;
@@ -65,6 +85,11 @@ class JumpGuard {
   /// Of the last save that started.
   UnixTime saved_ceiling_;
   bool needs_save_ = false;
+  /// Set from the start until the first answer.
+  std::optional<TimeAnchor> system_clock_;
+  /// As in Calibration.
+  bool has_accurate_system_clock_ = false;
+  Duration disputed_jump_{};
 };
 
 /// The ceiling is this far ahead of served time: three save intervals, so two saves may fail.

@@ -23,6 +23,8 @@ class SaveScheduler {
   /// Returns when the next save is due. A save that is still in progress then has stalled.
   [[nodiscard]] CounterTime get_deadline() const { return deadline_; }
   [[nodiscard]] bool is_saving() const { return is_saving_; }
+  /// Whether the latest save to start was due only to request_immediate_save().
+  [[nodiscard]] bool is_extra_save() const { return is_extra_save_; }
 
   /// Starts a new interval at `now`, which may have any value.
   void restart_interval(CounterTime now) {
@@ -33,6 +35,7 @@ class SaveScheduler {
   void record_save_start(CounterTime now) {
     restart_interval(now);
     is_saving_ = true;
+    is_extra_save_ = std::exchange(is_next_save_extra_, false);
     next_interval_ = std::exchange(interval_after_next_save_, kSaveInterval);
   }
 
@@ -56,6 +59,7 @@ class SaveScheduler {
     } else if (deadline_ > now) {
       interval_after_next_save_ = std::max(deadline_ - now, kMinSaveSpacing);
       deadline_ = now;
+      is_next_save_extra_ = true;
     }
   }
 
@@ -71,6 +75,8 @@ class SaveScheduler {
   Duration next_interval_ = kSaveInterval;
   Duration interval_after_next_save_ = kSaveInterval;
   bool is_saving_ = false;
+  bool is_extra_save_ = false;
+  bool is_next_save_extra_ = false;
 };
 
 }  // namespace curlew

@@ -83,6 +83,12 @@ class Timekeeper {
   /// Also encodes `calibration` with the estimator's state into `output`.
   void save_state(Calibration& calibration, Bytes& output);
 
+  /// Whether the page answers from an earlier process's segment that is not being withdrawn.
+  [[nodiscard]] bool is_serving_inherited_segment() const {
+    return has_inherited_segment_ && !withdrawal_deadline_ &&
+           publisher_.predict_reading(now_ticks_).has_time();
+  }
+
   /// As JumpGuard::take_save_request().
   [[nodiscard]] bool take_save_request() { return jump_guard_.take_save_request(); }
 

@@ -1,5 +1,7 @@
 // The members of Timekeeper that limit jumps of served time.
 
+#include <algorithm>
+
 #include "common/duration_text.h"
 #include "host/timekeeper.h"
 
@@ -19,9 +21,14 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
   });
   if (last_answer != nullptr && answers_at_start(*last_answer)) {
     record_segment(*last_answer);
+    if (is_serving_inherited_segment()) {
+      jump_guard_.check_saved_ceiling(now_);
+    }
   } else if (plan.has_unread_calibration && publisher_.is_page_new()) {
     is_ceiling_unread_ = true;
     jump_guard_.refuse_all_times();
+  } else if (!plan.is_same_boot && settings.system_time) {
+    jump_guard_.extend_ceiling(*settings.system_time + leap_tracker_.get_state().offset);
   }
   jump_guard_.record_past_time(page_time, now_);
   // Within a boot, the system clock has run all the time.
@@ -30,6 +37,8 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
   }
   if (settings.system_time) {
     jump_guard_.permit_time(*settings.system_time, now_);
+    jump_guard_.record_system_clock(
+        {now_, *settings.system_time + leap_tracker_.get_state().offset});
   }
 }
 
@@ -47,6 +56,15 @@ void Timekeeper::record_segment(const Segment& segment) {
 /// Returns whether `time` may be served, and otherwise withholds it.
 bool Timekeeper::apply_guards(UnixTime time) {
   last_estimate_ = {now_, time};
+  if (jump_guard_.has_disputed_jump()) [[unlikely]] {
+    // The servers that made a jump may be the first to answer after its contradiction.
+    const std::vector<SourceDiagnostics> sources = get_sources();
+    if ((published_estimate_ && now_ >= acquisition_end_) ||
+        std::ranges::all_of(sources,
+                            [](const auto& source) { return source.latest.has_value(); })) {
+      jump_guard_.review_disputed_jump(sources, now_);
+    }
+  }
   if (const std::optional<Duration> jump = jump_guard_.find_refused_jump(time, now_)) {
     withhold_time(ServiceLimit::kForwardJump);
     alarms_.raise_alarm(AlarmKind::kForwardJump,

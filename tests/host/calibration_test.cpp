@@ -56,7 +56,8 @@ TEST(CalibrationTest, DecodesWhatItEncodes) {
 
 TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
   Calibration calibration = make_calibration(7);
-  calibration.is_contradicted = true;
+  calibration.is_contradicted = calibration.has_accurate_system_clock = true;
+  calibration.disputed_jump = 900s;
   calibration.servers[0].holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2},
                                               true};
   Bytes bytes;

@@ -185,6 +185,24 @@ TEST_F(JumpInvariantTest, CeilingCoversTheHoldoverOfAnInheritedSegment) {
   EXPECT_GT(saved.ceiling, true_time);
 }
 
+TEST_F(JumpInvariantTest, CeilingCoversTheHoldoverAfterARestartIntoAnOutage) {
+  for (const Duration run_duration : {25'000ms, 500ms}) {
+    set_reachability(true);
+    run_for(2min);
+    run_until_save();
+    run_for(7s);
+    set_reachability(false);
+    for (Duration elapsed{}; elapsed < 50s; elapsed += run_duration) {
+      restart_host();
+      run_for(run_duration);
+      ASSERT_TRUE(read_clock().has_time());
+      const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+      ASSERT_GT(saved.ceiling, true_time);
+      ASSERT_NEAR(saved.rate.value().ppb, kTrueRatePpb, 100);
+    }
+  }
+}
+
 TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARebootAndAfterAStep) {
   for (const bool is_reboot : {true, false}) {
     expected_error.reset();
@@ -201,6 +219,20 @@ TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARebootAndAfterAStep)
     const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
     EXPECT_GT(saved.ceiling.time_since_epoch().count(), last_served_time_ns) << is_reboot;
   }
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARejectedCalibration) {
+  reboot_machine(1h);
+  disk.restore_image({{"calibration", {1, 2, 3}}});
+  start_host();
+  run_until_answer();
+  run_for(100ms);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kCalibrationRejected));
+  reboot_machine(1s);
+  set_server_errors(6, -5s);
+  expected_error = -5s;
+  start_host();
+  EXPECT_LT(run_until_answer(), 40s);
 }
 
 TEST_F(JumpInvariantTest, BackwardConsentCoversNoOtherJump) {
@@ -246,10 +278,69 @@ TEST_F(JumpInvariantTest, OrderSurvivesARebootAfterTheDiskHasFailed) {
                        "journal/bug-ceiling-without-a-disk.md");
 }
 
+TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
+  for (const bool is_daemon_dead : {false, true}) {
+    set_server_errors(6, 0s);
+    disk.set_fault_mode(std::nullopt);
+    settings.system_time = true_time;
+    restart_host();
+    run_for(2min);
+    is_daemon_dead ? kill_host() : disk.set_fault_mode(sim::DiskFaultMode::kFull);
+    run_for(70s);
+    ASSERT_TRUE(read_clock().has_time());
+    reboot_machine(10s);
+    set_server_errors(6, -30s);
+    expected_error.reset();
+    settings.system_time = true_time;
+    start_host();
+    EXPECT_LT(run_until_answer(), 30s);
+  }
+}
+
+TEST_F(JumpInvariantTest, WrongSystemClockDoesNotDelayTheAnswersAfterAReboot) {
+  // An error of 5 minutes is small enough to count, but follows a boot with a wrong system clock.
+  for (const Duration error : {0min, 30min, 5min, 5min, 0min, 0min}) {
+    reboot_machine(1min);
+    settings.system_time = true_time + error;
+    start_host();
+    EXPECT_LT(run_until_answer(), 100ms);
+    run_for(20s);
+  }
+}
+
 TEST_F(JumpInvariantTest, LyingMajorityCannotAdvanceTheHostInSmallSteps) {
   expected_error.reset();
-  for (const Duration error : {900s, 1800s}) {
+  for (const Duration error : {300s, 600s, 900s}) {
     set_server_errors(4, error);
+    run_for(10min);
+    ASSERT_TRUE(read_clock().has_time());
+    restart_host();
+  }
+  set_server_errors(4, 1200s);
+  expect_limit(ServiceLimit::kForwardJump);
+  restart_host();
+  expect_limit(ServiceLimit::kForwardJump);
+  ASSERT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+  EXPECT_LT(run_until_answer(), 1s);
+}
+
+TEST_F(JumpInvariantTest, RepeatedFreezesNeedNoConsentBesideASilentServerAndALiar) {
+  servers[4].is_reachable = false;
+  servers[5].server_error = -kMonth;
+  for (int freeze_count = 0; freeze_count < 4; ++freeze_count) {
+    expected_error.reset();
+    freeze_machine(900s);
+    run_for(10s);
+    expected_error = 0s;
+    run_for(30s);
+    EXPECT_TRUE(read_clock().has_time());
+  }
+}
+
+TEST_F(JumpInvariantTest, AllServersCannotAdvanceTheHostInSmallSteps) {
+  expected_error.reset();
+  for (const Duration error : {900s, 1800s}) {
+    set_server_errors(6, error);
     run_for(20s);
   }
   EXPECT_KNOWN_FAILURE(!read_clock().has_time(), "journal/bug-majority-advances-in-steps.md");

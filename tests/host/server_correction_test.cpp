@@ -251,7 +251,8 @@ TEST_P(ServerCorrectionTest, RemovalOfAnHonestServerInAShortDetourKeepsTheAnswer
       for (const Duration delay : {1s, 20s, 60s}) {
         reboot_machine(1min);
         disk.restore_image({});
-        settings.servers = all_servers;
+        // One server less than five lowers the liar count, which discards the stored limits.
+        settings.servers.assign(all_servers.begin(), all_servers.end() - (delay == 20s ? 1 : 0));
         settings.use_route_floors = use_route_floors;
         set_one_way_delay(100us);
         synchronize_host();

@@ -178,6 +178,49 @@ def test_paused_daemon_keeps_the_paths_of_its_deleted_directories(
         wait_until((host.state_directory / "calibration").exists, "a new calibration")
 
 
+@requires_mount_namespace
+def test_sandboxed_daemon_keeps_the_paths_of_its_deleted_directories(
+    host: Host, tmp_path: Path
+) -> None:
+    # ProtectSystem=strict mounts each writable directory onto itself.
+    script = """
+        mkdir -m 750 "$1" "$2"; mount --bind "$1" "$1"; mount --bind "$2" "$2"
+        shift 2; exec "$@"
+    """
+    with start_program(
+        *("/usr/bin/unshare", "--mount", "sh", "-ec", script, "sh"),
+        *(host.runtime_directory, host.state_directory),
+        *build_command("curlewd", "--config", host.config_path),
+    ) as daemon:
+        host.wait_for_quorum()
+        with pause_processes([daemon.pid]):
+            os.waitpid(daemon.pid, os.WUNTRACED)
+            shutil.rmtree(host.runtime_directory)
+            shutil.rmtree(host.state_directory)
+            assert f"{host.runtime_directory} is in use" in run_second_daemon(host)
+            message = run_second_daemon(host, "--runtime-dir", tmp_path / "other")
+            assert f"{host.state_directory} is in use" in message
+
+
+@requires_mount_namespace
+def test_daemons_with_different_directories_mounted_on_one_path_both_run(
+    host: Host, tmp_path: Path
+) -> None:
+    script = 'mount --bind "$1/run" run; mount --bind "$1/state" state; shift; exec "$@"'
+    (tmp_path / "other").mkdir()
+    other = Host(tmp_path / "other", [])
+    other.runtime_directory.mkdir(mode=0o755)
+    other.state_directory.mkdir(mode=0o750)
+    with host.start_daemon():
+        host.wait_for_quorum()
+        with start_program(
+            *("/usr/bin/unshare", "--mount", "sh", "-ec", script, "sh", tmp_path / "other"),
+            *build_command("curlewd", "--config", host.config_path),
+            cwd=tmp_path,
+        ):
+            other.wait_for_quorum()
+
+
 def stop_in_holdover(host: Host) -> None:
     with host.start_daemon() as daemon:
         host.wait_for_sync()
@@ -278,3 +321,76 @@ def test_backward_consent_moves_readers_to_a_new_page_file(tmp_path: Path, delet
             assert stamp is not None
             assert stamp.time_ns < stamp_before.time_ns
             assert page_path.stat().st_ino != inode_before
+
+
+@requires_mount_namespace
+def test_backward_consent_is_refused_without_space_for_a_new_page_file(tmp_path: Path) -> None:
+    script = 'mkdir run; mount -t tmpfs -o size=1m,mode=755 none run; exec "$@"'
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        with start_program(
+            *("/usr/bin/unshare", "--mount", "sh", "-ec", script, "sh"),
+            *build_command("curlewd", "--config", host.config_path),
+            cwd=tmp_path,
+        ) as daemon:
+            host.runtime_directory = Path(f"/proc/{daemon.pid}/root{host.runtime_directory}")
+            host.wait_for_quorum()
+            for server in servers:
+                server.offset_ns = -3600 * 10**9
+            host.wait_for_status(limit="behind_served_time")
+            inode_before = (host.runtime_directory / "clock").stat().st_ino
+            filler_path = host.runtime_directory / "filler"
+            with pytest.raises(OSError, match="No space"):
+                filler_path.write_bytes(bytes(2**21))
+            assert host.run_control("accept-jump").returncode == 1
+            assert host.query_json("now")["time_ns"] is None
+            filler_path.unlink()
+            assert host.run_control("accept-jump").returncode == 0
+            host.wait_for_sync()
+            assert (host.runtime_directory / "clock").stat().st_ino != inode_before
+
+
+def test_kill_during_a_backward_consent_still_gives_a_new_page_file(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        page_path = host.runtime_directory / "clock"
+        with start_with_injection(
+            host, host.runtime_directory / "clock.new", "/^rename:signal=SIGKILL"
+        ) as daemon:
+            host.wait_for_quorum()
+            for server in servers:
+                server.offset_ns = -3600 * 10**9
+            host.wait_for_status(limit="behind_served_time")
+            inode_before = page_path.stat().st_ino
+            with start_program("curlewctl", "--runtime-dir", host.runtime_directory, "accept-jump"):
+                assert daemon.wait(60) == -signal.SIGKILL
+        shutil.rmtree(host.state_directory)
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid, state="serving")
+            assert page_path.stat().st_ino != inode_before
+
+
+def test_history_waits_for_a_state_directory_that_cannot_be_locked(
+    host: Host, tmp_path: Path
+) -> None:
+    log_path = tmp_path / "log"
+    with log_path.open("w") as log, host.start_daemon(stderr=log) as daemon:
+        host.wait_for_quorum()
+        with pause_processes([daemon.pid]):
+            os.waitpid(daemon.pid, os.WUNTRACED)
+            host.state_directory.rename(tmp_path / "moved")
+            host.state_directory.mkdir()
+            host.state_directory.chmod(0o777)
+            counter = host.query_json("now")["counter"]
+        message = f"history: {host.state_directory}: writable by other users"
+        wait_until(lambda: message in log_path.read_text(), "a refused write")
+        with pause_processes([daemon.pid]):
+            os.waitpid(daemon.pid, os.WUNTRACED)
+            shutil.rmtree(host.state_directory)
+            (tmp_path / "moved").rename(host.state_directory)
+        daemon.terminate()
+        daemon.wait(60)
+    arguments = ["restamp", "--state-dir", host.state_directory, "-"]
+    result = run_program("curlewctl", *arguments, input=f"counter\n{counter}\n")
+    assert result.returncode == 0, result.stderr
+    assert "unknown" not in result.stdout

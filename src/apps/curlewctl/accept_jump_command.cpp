@@ -22,7 +22,7 @@ Result<> wait_for_confirmation(const std::filesystem::path& runtime_directory) {
       return {};
     }
   }
-  return make_failure("the consent was sent, but curlewd still refuses the jump");
+  return make_failure("the consent was sent, but curlewd still refuses the jump; see its log");
 }
 
 Result<int> accept_jump(const GlobalOptions& global) {
