@@ -65,6 +65,19 @@ TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
   EXPECT_EQ(decode_calibration(bytes).value(), calibration);
 }
 
+TEST(CalibrationTest, ReadsTheVersion4Fixture) {
+  Calibration expected = make_calibration(7);
+  expected.format_version = 4;
+  expected.is_contradicted = expected.has_accurate_system_clock = true;
+  expected.disputed_jump = 900s;
+  SavedServer& server = expected.servers[0];
+  server.holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2, 7us}, true};
+  server.identity.former_addresses = {"192.0.2.3:123"};
+  server.identity.lookup.possible_aliases = {"192.0.2.4:123"};
+  server.identity.lookup.other_family_aliases = {"[2001:db8::1]:123"};
+  EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v4")).value(), expected);
+}
+
 TEST(CalibrationTest, ReadsTheVersion3Fixture) {
   Calibration expected = make_calibration(7);
   expected.format_version = 3;

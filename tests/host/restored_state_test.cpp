@@ -23,6 +23,22 @@ class RestoredStateTest : public HostFixture {
     };
   }
 
+  /// The fixture is the last save of synchronize_host().
+  void expect_resumed_bound(const std::string& fixture_name, std::uint32_t version) {
+    const Bytes bytes = read_fixture(fixture_name);
+    const Calibration saved = decode_calibration(bytes).value();
+    ASSERT_EQ(saved.format_version, version);
+    synchronize_host();
+    kill_host();
+    disk.restore_image({{"calibration", bytes}});
+    stop_servers(6);
+    start_host();
+    run_for(11s);
+    EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
+    EXPECT_TRUE(get_status().bound_terms);
+    EXPECT_EQ(unanswered_probe_count, 0);
+  }
+
   [[nodiscard]] Duration get_first_error() const {
     return get_status().servers[0].root_distance.value();
   }
@@ -55,18 +71,26 @@ TEST_F(RestoredStateTest, FrequentRestartsKeepTheAnswersThroughADetour) {
 }
 
 TEST_F(RestoredStateTest, Version3CalibrationResumesTheBoundInItsBoot) {
-  const Bytes bytes = read_fixture("host/fixtures/calibration-v3-six-servers");
-  const Calibration saved = decode_calibration(bytes).value();
-  ASSERT_EQ(saved.format_version, 3U);
-  synchronize_host();
-  kill_host();
-  disk.restore_image({{"calibration", bytes}});
-  stop_servers(6);
-  start_host();
-  run_for(11s);
-  EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
-  EXPECT_TRUE(get_status().bound_terms);
-  EXPECT_EQ(unanswered_probe_count, 0);
+  expect_resumed_bound("host/fixtures/calibration-v3-six-servers", 3);
+}
+
+TEST_F(RestoredStateTest, Version4CalibrationResumesTheBoundInItsBoot) {
+  expect_resumed_bound("host/fixtures/calibration-v4-six-servers", 4);
+}
+
+TEST_F(RestoredStateTest, Version4EstimatorStateIsReadToItsEnd) {
+  const Calibration saved =
+      decode_calibration(read_fixture("host/fixtures/calibration-v4-six-servers")).value();
+  const auto estimator = make_feed_forward_estimator({.server_count = 6});
+  ByteReader reader(saved.estimator_state);
+  ASSERT_TRUE(estimator->restore_state(reader, {.is_same_boot = true,
+                                                .now = saved.saved_counter,
+                                                .saved_server_indexes = {0, 1, 2, 3, 4, 5},
+                                                .format_version = 4}));
+  EXPECT_EQ(reader.get_remaining_size(), 0U);
+  const EstimatorDiagnostics diagnostics = estimator->get_diagnostics(saved.saved_counter);
+  EXPECT_EQ(diagnostics.acquisition_state, AcquisitionState::kAcquired);
+  EXPECT_NEAR(diagnostics.baseline_rate.value().ppb, kTrueRatePpb, 10);
 }
 
 TEST_F(RestoredStateTest, ContradictionBeforeTheFirstAnswerOutlastsAKill) {
