@@ -8,26 +8,71 @@
 namespace curlew {
 namespace {
 
+/// Returns the bound's larger error after an honest route has changed. From 10 s before that, two
+/// servers lie by `error` for `lie_duration`. Without `error`, they are always silent.
+Duration measure_error_after_route_change(std::optional<Duration> error,
+                                          Duration lie_duration = 10s) {
+  BoundDriver network({.server_count = 6});
+  network.set_on_all_paths(&ScriptedPath::queue_mean, 1us);
+  network.paths[0].is_reachable = network.paths[1].is_reachable = error.has_value();
+  network.paths[2].forward_delay = network.paths[3].forward_delay = 20us;
+  network.paths[4].forward_delay = 50us;
+  network.paths[4].reverse_delay = 750us;
+  network.paths[5].forward_delay = 400us;
+  network.run_for(1min);
+  network.paths[0].server_error = network.paths[1].server_error = error.value_or(0s);
+  network.run_for(lie_duration);
+  if (lie_duration < 10s) {
+    network.set_on_all_paths(&ScriptedPath::server_error, 0s);
+    network.run_for(10s - lie_duration);
+  }
+  network.paths[4].forward_delay = network.paths[4].reverse_delay = 400us;
+  network.run_for(3s);
+  return network.get_max_error();
+}
+
 TEST(SuccessiveLiarsTest, LiarsAndOneChangedRouteDoNotWidenTheBound) {
-  const auto measure_error = [](bool are_liars_silent) {
-    BoundDriver network({.server_count = 6});
-    network.set_on_all_paths(&ScriptedPath::queue_mean, 1us);
-    network.paths[0].is_reachable = network.paths[1].is_reachable = !are_liars_silent;
-    network.paths[2].forward_delay = network.paths[3].forward_delay = 20us;
-    network.paths[4].forward_delay = 50us;
-    network.paths[4].reverse_delay = 750us;
-    network.paths[5].forward_delay = 400us;
-    network.run_for(1min);
-    network.paths[0].server_error = network.paths[1].server_error = 1s;
-    network.run_for(10s);
-    network.paths[4].forward_delay = network.paths[4].reverse_delay = 400us;
-    network.run_for(3s);
-    return network.get_max_error();
-  };
-  const Duration error = measure_error(false);
+  const Duration max_error = measure_error_after_route_change(std::nullopt) + 5us;
+  EXPECT_LE(measure_error_after_route_change(1s), max_error);
+  EXPECT_LE(measure_error_after_route_change(1s, 5s), max_error) << "the lie has ended";
+}
+
+TEST(SuccessiveLiarsTest, LiarsInsideTheBoundAndOneChangedRouteDoNotWidenIt) {
+  const Duration error = measure_error_after_route_change(250us);
   // The honest servers' current exchanges support 400 us, plus their root distance and the drift.
   EXPECT_LT(error, 450us);
-  EXPECT_KNOWN_FAILURE(error <= measure_error(true) + 5us, "journal/bug-liars-discard-prior.md");
+  EXPECT_KNOWN_FAILURE(error <= measure_error_after_route_change(std::nullopt) + 5us,
+                       "journal/bug-liars-discard-prior.md");
+}
+
+TEST(SuccessiveLiarsTest, LargeLiesOfOneServerAtATimeAreNoContradiction) {
+  for (const Duration detour : {0ms, 3ms}) {
+    BoundDriver network({.server_count = 6, .use_route_floors = detour > 0ms});
+    network.run_for(1min);
+    network.add_delay_to_all_paths(detour, 0ms);
+    for (const std::size_t index : {0, 2, 4}) {
+      network.paths[index].server_error = 200ms;
+      EXPECT_EQ(network.run_for(5s), 0);
+      network.paths[index].server_error = 0ms;
+      EXPECT_EQ(network.run_for(15s), 0);
+    }
+    EXPECT_EQ(network.run_for(5min), 0);
+    EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
+  }
+}
+
+TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
+  BoundDriver network({.server_count = 6});
+  network.run_for(1min);
+  int unanswered_count = 0;
+  for (const std::size_t index : {0, 1, 2, 3}) {
+    network.paths[index].server_error = 200ms;
+    unanswered_count += network.run_for(5s);
+    network.paths[index].server_error = 0ms;
+    unanswered_count += network.run_for(15s);
+  }
+  EXPECT_LE(unanswered_count, 4);
+  EXPECT_KNOWN_FAILURE(unanswered_count == 0, "journal/bug-successive-lies-end-answers.md");
 }
 
 // The check for a clock that follows a queue spans 400 s, so it can count both pairs.

@@ -75,8 +75,23 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
   const CounterTime now = std::max(exchange.counter_receive, get_counter());
   CausalSource& source = sources_[exchange.server_index];
   source.add_exchange(exchange, integrator_);
-  return !source.is_marked(now) ||
-         !votes_.has_quorum([&](std::size_t index) { return sources_[index].is_marked(now); });
+  if (time_ && verdicts_[exchange.server_index] == SourceVerdict::kFalseticker) [[unlikely]] {
+    if (const auto interval = get_source_interval(exchange.server_index, now);
+        interval && interval->overlaps_with(time_->advance_by(integrator_.get_increment(now)))) {
+      source.explain_mark();
+    }
+  }
+  return !source.is_marked(now) || !has_too_many_marks(now);
+}
+
+// Marked servers vote with limits that their shifts have widened, so the others must be a quorum.
+bool CausalBound::has_too_many_marks(CounterTime now) const {
+  const auto is_marked = [&](std::size_t index) { return sources_[index].is_marked(now); };
+  return votes_.has_quorum(is_marked) && (votes_.has_quorum([&](std::size_t index) {
+           return sources_[index].has_unexplained_mark(now);
+         }) || !votes_.has_quorum([&](std::size_t index) {
+           return !is_marked(index) && now < sources_[index].get_fresh_until();
+         }));
 }
 
 IntervalVote<UnixTime> CausalBound::collect_votes(const auto& get_interval) const {
@@ -98,15 +113,29 @@ IntervalVote<UnixTime> CausalBound::collect_votes(const auto& get_interval) cons
   return vote;
 }
 
+bool CausalBound::has_retracting_quorum(const IntervalVote<UnixTime>& vote) const {
+  const auto has_retracted = [this](std::size_t index) {
+    return sources_[index].has_retracted(get_counter());
+  };
+  if (!votes_.has_quorum(has_retracted) ||
+      vote.count_max_agreement() < votes_.get_vote_count() - votes_.get_liar_count()) {
+    return false;
+  }
+  // A server that the current limits outvote has started a lie, on which no earlier bound rests.
+  const TimeInterval hull = vote.find_hull(kUnboundedTime).value_or(kUnboundedTime);
+  return votes_.has_quorum([&](std::size_t index) {
+    return has_retracted(index) &&
+           get_source_interval(index, get_counter()).value_or(hull).overlaps_with(hull);
+  });
+}
+
 bool CausalBound::update_limits(CounterTime now) {
   const TimeInterval prior =
       time_ ? time_->advance_by(integrator_.get_increment(now)) : kUnboundedTime;
   integrator_.advance_to(now);
 
   const IntervalVote<UnixTime> vote = collect_votes(&CausalSource::get_interval);
-  const bool is_prior_in_doubt = votes_.has_quorum([&](std::size_t index) {
-    return sources_[index].has_retracted(now);
-  }) && vote.count_max_agreement() >= votes_.get_vote_count() - votes_.get_liar_count();
+  const bool is_prior_in_doubt = has_retracting_quorum(vote);
   if (is_prior_in_doubt) {
     std::ranges::for_each(sources_, &CausalSource::clear_retraction);
   }

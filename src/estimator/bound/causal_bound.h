@@ -42,7 +42,8 @@ class CausalBound {
   /// Returns, for each server, the counter value until which it is marked.
   [[nodiscard]] std::vector<CounterTime> get_mark_expiries() const;
 
-  /// Returns false if more servers have contradicted themselves than may lie.
+  /// Returns false if more servers have contradicted themselves than may lie, unless their lies
+  /// were outvoted and a quorum of other servers remains.
   [[nodiscard]] bool add_exchange(const Exchange& exchange);
 
   void discard_source_limits(std::size_t server_index) { sources_[server_index].discard_limits(); }
@@ -88,6 +89,9 @@ class CausalBound {
   /// `get_interval` is a member of CausalSource. A group whose servers have no time in common has
   /// lied, and is silent.
   [[nodiscard]] IntervalVote<UnixTime> collect_votes(const auto& get_interval) const;
+  /// Returns whether the previous bound may rest on limits that their servers have taken back.
+  [[nodiscard]] bool has_retracting_quorum(const IntervalVote<UnixTime>& vote) const;
+  [[nodiscard]] bool has_too_many_marks(CounterTime now) const;
   void update_verdicts(const TimeInterval& bound);
   [[nodiscard]] std::size_t get_acquisition_quorum() const;
 

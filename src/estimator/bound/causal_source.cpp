@@ -38,6 +38,7 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
     // The lie may be the older exchange, so the mark expires together with that exchange.
     mark_expiry_ =
         std::max(mark_expiry_, (measured.high < stored->low ? limits_.low : limits_.high).expiry);
+    is_mark_explained_ = false;
     add_shift(*stored);
     return false;
   }
@@ -80,6 +81,7 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   const CounterTime expiry = exchange.counter_send + kLiarWindow;
   if (received.is_empty()) {
     mark_expiry_ = expiry;
+    is_mark_explained_ = false;
     discard_limits();
     return;
   }

@@ -69,9 +69,17 @@ class CausalSource {
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
   [[nodiscard]] CounterTime get_mark_expiry() const { return mark_expiry_; }
 
+  /// Whether it is marked, other than by a lie that the vote excluded and that has ended.
+  [[nodiscard]] bool has_unexplained_mark(CounterTime counter) const {
+    return is_marked(counter) && !is_mark_explained_;
+  }
+
+  /// Call when a server that the bound excluded agrees with it again. A new mark undoes this.
+  void explain_mark() { is_mark_explained_ = true; }
+
   /// Whether the server has recently withdrawn a limit, or contradicted one.
   [[nodiscard]] bool has_retracted(CounterTime counter) const {
-    return counter < retraction_expiry_ || is_marked(counter);
+    return counter < retraction_expiry_ || has_unexplained_mark(counter);
   }
 
   void clear_retraction() { retraction_expiry_ = {}; }
@@ -115,6 +123,7 @@ class CausalSource {
   ShiftHistory shifts_;
   RecentWidths widths_;
   CounterTime mark_expiry_;
+  bool is_mark_explained_ = false;
   CounterTime retraction_expiry_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;

@@ -1,0 +1,18 @@
+# Large lies of one server at a time ended the answers
+
+**Fixed** while f + 1 servers have not lied for 3 minutes. **Open** beyond that. No answer is wrong.
+
+- **Found by** the second model tester of the core, on the real daemon.
+- **Showed as** a contradiction after three servers each stepped by 200 ms for 5 s, 20 s apart: 2 to 3 s without answers, or, with `route_floors = true`
+  in a detour, none until the detour ended. With those servers silent there was no gap.
+- **Cause.** More than f servers that had contradicted themselves within 3 minutes counted as a jump of the counter.
+- **Fix.** A server that the bound excluded and that agrees with it again no longer counts. After a jump, none returns to the old bound.
+- **Test.** `LargeLiesOfOneServerAtATimeAreNoContradiction` in `tests/bound/successive_liars_test.cpp`.
+
+## Open
+
+A returned server's limits are widened by its shift for 3 minutes, because its return may be [a smaller lie](bug-liars-take-turns.md). With four such servers of six, no quorum
+is left for that end. Without the contradiction, a host then gave no answer for 180 s in place of 2 s, so the contradiction stays for that case.
+Dropping the margin would let a large lie hide the start of a small one, which gives wrong answers.
+
+The expected failure is `LargeLiesOfFourServersInTurnAreNoContradiction`.
