@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <tuple>
 #include <vector>
 
 namespace curlew::point {
@@ -44,6 +45,28 @@ TEST(OffsetVoteTest, ForgetsWhichOfTwoNearServersWonFirst) {
     return offset_us;
   };
   EXPECT_NEAR(find_offset_after_start_us(-16), find_offset_after_start_us(0), 1);
+}
+
+TEST(OffsetVoteTest, PreciseOffsetReplacesTheHistoryOfAHoldover) {
+  std::vector<PathOffset> paths(
+      6, {.current_us = {{0, 12}}, .accepted_us = {{0, 12}}, .accepted_duration_s = 1e4});
+  paths[0].current_us.error = 2;
+  paths[0].accepted_us = {-60, 60};
+  std::ignore = vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 7, kDefaultParameters);
+  EXPECT_NEAR(paths[0].accepted_us->value, 0, 2);
+}
+
+TEST(OffsetVoteTest, NearServerWithAConstantOffsetStaysARivalButACreepingOneDoesNot) {
+  for (const bool is_creeping : {false, true}) {
+    std::vector<PathOffset> paths(
+        6, {.current_us = {{0, 12}}, .accepted_us = {{0, 12}}, .accepted_duration_s = 1e4});
+    paths[0].current_us = {{0, 2}};
+    paths[0].accepted_us = {0, 2};
+    paths[1].current_us = {{25, 2}};
+    paths[1].accepted_us = {is_creeping ? 0.0 : 25.0, 2};
+    std::ignore = vote_on_offset(paths, VoteMap({.server_count = 6}), {}, 0, 7, kDefaultParameters);
+    EXPECT_EQ(paths[1].is_outlier, is_creeping);
+  }
 }
 
 }  // namespace

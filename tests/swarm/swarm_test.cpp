@@ -61,10 +61,9 @@ TEST(RecoveryCheckTest, ReportsHostThatStaysDifferentFromItsFaultFreeRun) {
               testing::Optional(testing::HasSubstr("host 3 ")));
 }
 
-TEST(RecoveryCheckTest, HostRecoversAfterAHoldoverOfAllServers) {
+TEST(RecoveryCheckTest, HostRecoversBetweenTwoNearServersThatDisagree) {
   const sim::Scenario scenario =
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
-                         "/scenarios/open-bugs/slow-recovery-after-holdover.toml")
+      sim::load_scenario(CURLEW_SOURCE_DIRECTORY "/scenarios/open-bugs/near-servers-disagree.toml")
           .value();
   EXPECT_KNOWN_FAILURE(!check_recovery(scenario), "journal/bug-estimate-recovers-slowly.md");
 }

@@ -23,6 +23,16 @@ UncertainValue get_earlier_offset_us(const PathOffset& path, double drift_varian
   return {accepted_us.value, std::sqrt(square(accepted_us.error) + drift_us2)};
 }
 
+/// The average takes the error of the most precise offset, so its value must not remain from far
+/// worse ones, as of a holdover or a detour. A better one is kept, because it exposes a creep.
+void discard_imprecise_history(PathOffset& path, double honest_error_us) {
+  constexpr double kMaxErrorRatio = 1.5;
+  if (path.accepted_us && path.accepted_us->error >
+                              select_max(kMaxErrorRatio * path.current_us.error, honest_error_us)) {
+    path.accepted_us.reset();
+  }
+}
+
 /// The average is as long as the local clock permits, so that a creeping server departs from it.
 void accept_offset(PathOffset& path, double drift_variance_us2, double elapsed_s,
                    const Parameters& parameters) {
@@ -70,6 +80,13 @@ void follow_local_clock(std::span<PathOffset> paths, const VoteMap& votes,
   }
 }
 
+/// Returns whether the current offset has departed from a long history of accepted ones.
+bool may_be_creeping(const PathOffset& path) {
+  return path.accepted_duration_s >= kRivalHistoryS &&
+         !(std::abs(path.current_us.value - path.accepted_us.value_or(UncertainValue{}).value) <
+           Consensus::kRivalErrorCount * path.current_us.error);
+}
+
 /// Returns whether no other path with the same vote is more precise.
 bool is_best_of_group(std::span<const PathOffset> paths, const VoteMap& votes, std::size_t index) {
   for (std::size_t other = 0; other < paths.size() && votes.has_shared_vote(); ++other) {
@@ -107,12 +124,13 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);
   for (PathOffset& path : paths) {
-    // A rival that the others cannot refute must gain a history, or the first winner would stay.
-    const bool is_new = path.accepted_duration_s < kRivalHistoryS && honest_error_us < kInfinity;
+    // A rival that the others cannot refute must keep a history, or the first winner would stay.
+    const bool is_rival = honest_error_us < kInfinity && !may_be_creeping(path);
     path.is_outlier = !(std::abs(path.current_us.value - offset_us.value) <
                         select_max(parameters.agreement_factor * path.current_us.error,
-                                   is_new ? Consensus::kRivalErrorCount * honest_error_us : 0));
+                                   is_rival ? Consensus::kRivalErrorCount * honest_error_us : 0));
     if (path.current_us.is_known() && !path.is_outlier && !path.is_distrusted && elapsed_s > 0) {
+      discard_imprecise_history(path, honest_error_us);
       accept_offset(path, drift_variance_us2, elapsed_s, parameters);
     }
   }
