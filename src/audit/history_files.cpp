@@ -7,6 +7,7 @@
 #include <charconv>
 #include <utility>
 
+#include "audit/span_dater.h"
 #include "common/text.h"
 #include "platform/file_descriptor.h"
 
@@ -24,6 +25,8 @@ constexpr std::size_t kMinRetrySize = std::size_t{256} << 10;
 constexpr std::size_t kMaxLateAlarmSize = std::size_t{1} << 20;
 /// The part of a file that is read for its first or last few minutes.
 constexpr std::uint64_t kEndSize = std::uint64_t{64} << 10;
+/// The part of a file that is read for one of its first blocks.
+constexpr std::uint64_t kHeadSize = std::uint64_t{32} << 10;
 
 struct HistoryFile {
   std::uint64_t number = 0;
@@ -33,7 +36,7 @@ struct HistoryFile {
 
 std::string format_file_name(std::uint64_t number) { return fmt::format("{:010}.history", number); }
 
-/// Returns the files that have a history file's name, oldest first.
+/// Returns the files that have a history file's name, in the order of their numbers.
 Result<std::vector<HistoryFile>> list_history_files(const std::filesystem::path& directory) {
   std::vector<HistoryFile> files;
   std::error_code error;
@@ -63,6 +66,96 @@ Result<Bytes> read_file_range(const std::filesystem::path& path, std::uint64_t o
     return make_errno_failure("cannot seek in {}", path.string());
   }
   return read_prefix(file, max_size, path);
+}
+
+/// Returns the last intact block in a range of `file`.
+std::optional<HistoryBlock> read_block(const HistoryFile& file, std::uint64_t offset,
+                                       std::uint64_t size) {
+  return decode_last_history_block(read_file_range(file.path, offset, size).value_or(Bytes()));
+}
+
+/// The first block of a start may have no estimate, and so only the system clock as its date.
+std::optional<HistoryBlock> read_early_block(const HistoryFile& file) {
+  return read_block(file, 0, std::min(kHeadSize, file.size));
+}
+
+std::optional<HistoryBlock> read_last_block(const HistoryFile& file) {
+  const std::uint64_t size = std::min(kEndSize, file.size);
+  const std::optional<HistoryBlock> block = read_block(file, file.size - size, size);
+  return block ? block : read_block(file, 0, file.size);
+}
+
+bool is_same_counter_run(const HistoryBlock& left, const HistoryBlock& right) {
+  return left.counter_identity.boot_id == right.counter_identity.boot_id &&
+         left.run_id == right.run_id;
+}
+
+/// Returns false if either block is missing.
+bool is_older(const std::optional<HistoryBlock>& left, const std::optional<HistoryBlock>& right) {
+  const auto estimate_end = [](const HistoryBlock& block) {
+    SpanDater dater;
+    std::ignore = dater.start_block(block, {});
+    return dater.estimate_time(block.end_counter);
+  };
+  return left && right &&
+         (is_same_counter_run(*left, *right) ? left->end_counter < right->end_counter
+                                             : estimate_end(*left) < estimate_end(*right));
+}
+
+/// A daemon that has lost its state numbers its files from 1, and a backup that is restored later
+/// follows them. Moves such a backup to the front, and returns whether there was one.
+///
+/// A step back of the servers also gives later files earlier times. So the backup must end before
+/// the first file, and either the counter shows that, or the first files are continued after it:
+/// by another file, or by `next_block`.
+bool move_backup_to_front(std::span<HistoryFile> files,
+                          const std::optional<HistoryBlock>& next_block) {
+  std::optional<HistoryBlock> first_block;
+  auto backup_begin = files.end();
+  auto backup_end = files.end();
+  std::optional<HistoryBlock> following_block;
+  for (auto file = files.begin(); file != files.end(); ++file) {
+    std::optional<HistoryBlock> block = read_early_block(*file);
+    if (!first_block) {
+      first_block = std::move(block);
+    } else if (is_older(block, first_block)) {
+      backup_begin = std::min(backup_begin, file);
+      backup_end = file + 1;
+      following_block.reset();
+    } else if (!following_block) {
+      following_block = std::move(block);
+    }
+  }
+  if (backup_begin == files.end()) {
+    return false;
+  }
+  std::optional<HistoryBlock> preceding_block;
+  for (auto file = backup_begin; !preceding_block && file != files.begin();) {
+    preceding_block = read_last_block(*--file);
+  }
+  const std::optional<HistoryBlock> last_block = read_last_block(backup_end[-1]);
+  if (!is_older(last_block, first_block) ||
+      !(is_same_counter_run(*last_block, *first_block) ||
+        is_older(preceding_block, following_block ? following_block : next_block))) {
+    return false;
+  }
+  std::rotate(files.begin(), backup_begin, backup_end);
+  return true;
+}
+
+/// `files` must be in the order of their numbers. `next_block` is about to be written after them.
+void sort_by_age(std::span<HistoryFile> files, const std::optional<HistoryBlock>& next_block = {}) {
+  // A backup may itself hold a restored one.
+  std::size_t move_count = 0;
+  while (move_count < files.size() && move_backup_to_front(files, next_block)) {
+    ++move_count;
+  }
+}
+
+Result<std::vector<HistoryFile>> list_files_by_age(const std::filesystem::path& directory) {
+  CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files, list_history_files(directory));
+  sort_by_age(files);
+  return files;
 }
 
 /// The file is beside the directory, so that it stays when an operator archives the directory.
@@ -213,9 +306,12 @@ Result<> HistoryWriter::select_file() {
       {read_last_file_number(directory_), file_number_, files.empty() ? 0 : files.back().number});
   // Readers skip a torn block, so it is safe to append after one.
   if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
-      !has_space_after(files.back().size)) {
+      !has_space_after(files.back().size) ||
+      is_older(read_last_block(files.back()), read_early_block(files.front()))) {
     files.push_back({last_number + 1, directory_ / format_file_name(last_number + 1)});
   }
+  sort_by_age(std::span(files).first(files.size() - 1),
+              decode_last_history_block(unwritten_appends_.front().blocks));
   std::uint64_t total_size = get_max_file_size();
   for (auto file = files.rbegin() + 1; file != files.rend(); ++file) {
     total_size += file->size;
@@ -246,7 +342,7 @@ Result<std::vector<std::string>> read_located_history(
     const std::filesystem::path& directory,
     const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block,
     const std::stop_token& stop_token) {
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_history_files(directory));
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_files_by_age(directory));
   std::vector<std::string> defects;
   bool has_block = false;
   for (const HistoryFile& file : files) {
@@ -287,7 +383,7 @@ Result<> read_history_extent(const std::filesystem::path& directory, const Histo
 }
 
 void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block) {
-  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
   for (std::size_t index = 0; index < files.size(); ++index) {
     // The last file may have no block yet.
     const bool is_last = index + 2 >= files.size();
@@ -313,20 +409,17 @@ void read_history_ends(const std::filesystem::path& directory, const BlockHandle
 }
 
 bool has_expired_files(const std::filesystem::path& directory) {
-  const auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
   // The limit keeps about kMinFileCount files or more. Fewer remain after a loss or an archiving.
   return files.size() >= kMinFileCount / 2 && files.front().number > 1;
 }
 
 std::string find_newest_machine_id(const std::filesystem::path& directory) {
-  auto files = list_history_files(directory).value_or(std::vector<HistoryFile>());
+  auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
   std::ranges::reverse(files);
   for (const HistoryFile& file : files) {
-    for (const std::uint64_t size : {std::min(kEndSize, file.size), file.size}) {
-      if (const auto block = decode_last_history_block(
-              read_file_range(file.path, file.size - size, size).value_or(Bytes()))) {
-        return block->counter_identity.machine_id;
-      }
+    if (const std::optional<HistoryBlock> block = read_last_block(file)) {
+      return block->counter_identity.machine_id;
     }
   }
   return {};

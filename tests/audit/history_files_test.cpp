@@ -253,6 +253,87 @@ TEST_F(HistoryFilesTest, DoesNotOverwriteABackupThatIsRestoredWhileItRuns) {
   EXPECT_THAT(read_run_ids(), ElementsAre(1, 2, 11, 3, 12));
 }
 
+/// Each file holds two blocks, one second apart. Each block has its own boot unless `is_same_boot`.
+class LateRestoreTest : public HistoryFilesTest {
+ public:
+  [[nodiscard]] Bytes encode_second(std::uint64_t second) const {
+    HistoryBlock block = make_block(0);
+    block.counter_identity.boot_id = fmt::format("{:04}", is_same_boot ? 0 : second);
+    block.end_counter += second * 1'000'000'000;
+    Bytes bytes;
+    append_history_block(block, bytes);
+    return bytes;
+  }
+
+  void write_seconds(HistoryWriter& writer, std::uint64_t begin, std::uint64_t end) const {
+    for (std::uint64_t second = begin; second < end; ++second) {
+      ASSERT_TRUE(writer.append_blocks(encode_second(second)));
+    }
+  }
+
+  /// Copies in the files 7 to 22, with the seconds 0 to 30.
+  void restore_backup() {
+    for (std::uint64_t index = 0; index < 16; ++index) {
+      Bytes bytes = encode_second(2 * index);
+      ByteWriter(bytes).write_bytes(index < 15 ? encode_second(2 * index + 1) : Bytes());
+      std::ignore = state_directory.write_file(fmt::format("history/{:010}.history", 7 + index),
+                                               view_as_text(bytes));
+    }
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> read_seconds() const {
+    std::vector<std::uint64_t> seconds;
+    EXPECT_TRUE(read_history(history_directory, [&](const HistoryBlock& block) {
+      seconds.push_back((block.end_counter - make_block(0).end_counter) / 1'000'000'000);
+    }));
+    return seconds;
+  }
+
+  [[nodiscard]] HistoryWriter make_writer() const {
+    return {history_directory, 32 * encode_second(0).size()};
+  }
+
+  bool is_same_boot = false;
+};
+
+TEST_F(LateRestoreTest, SizeLimitDeletesTheOldestRecordsAndReadersKeepTheirOrder) {
+  for (const int variant : {0, 1, 2, 3}) {
+    SCOPED_TRACE(variant);
+    is_same_boot = variant % 2 == 1;
+    std::filesystem::remove_all(history_directory);
+    std::filesystem::remove(state_directory.get_path() / kHistoryNumberFileName);
+    HistoryWriter writer = make_writer();
+    write_seconds(writer, 100, 108);
+    restore_backup();
+    if (variant >= 2) {
+      writer = make_writer();
+    }
+    write_seconds(writer, 108, 112);
+    std::vector<std::uint64_t> expected_seconds(19 + 12);
+    std::iota(expected_seconds.begin(), expected_seconds.begin() + 19, 12);
+    std::iota(expected_seconds.begin() + 19, expected_seconds.end(), 100);
+    EXPECT_EQ(read_seconds(), expected_seconds);
+  }
+}
+
+TEST_F(LateRestoreTest, CounterOrdersTheFilesBeforeTheDaemonHasContinued) {
+  is_same_boot = true;
+  HistoryWriter writer = make_writer();
+  write_seconds(writer, 100, 108);
+  restore_backup();
+  EXPECT_THAT(read_seconds(), testing::SizeIs(39));
+  EXPECT_TRUE(std::ranges::is_sorted(read_seconds()));
+}
+
+TEST_F(LateRestoreTest, FilesAfterAStepBackKeepTheirOrder) {
+  HistoryWriter writer = make_writer();
+  write_seconds(writer, 10, 14);
+  for (std::uint64_t second = 0; second < 20; ++second) {
+    write_seconds(writer, second, second + 1);
+    EXPECT_EQ(read_seconds().front(), 10U) << second;
+  }
+}
+
 TEST_F(HistoryFilesTest, StopRequestEndsReadingAtTheNextFile) {
   HistoryWriter writer(history_directory, 16 * encode_block(1).size());
   for (const std::uint64_t run_id : {1, 2, 3}) {
