@@ -1,6 +1,6 @@
 # A lie of more servers than are tolerated outlasted the liar window
 
-**Fixed** for proved answers. **Open** for carried ones, where no fix is possible. It needs more than f liars at once.
+**Fixed** for proved answers. **Open** for carried ones, where no complete fix is possible. It needs more than f liars at once.
 
 - **Found by** `search-bound.sh search --excess-lie`, which the test suite did not run.
 - **Showed as** proved answers up to 2.5 ms outside, as long as 15 minutes after the lie had ended.
@@ -17,13 +17,16 @@
 | Four generations | Not run | | About 20% more CPU time in `storm`. The holdover in `RemovalOfAnHonestServerInAShortDetourKeepsTheAnswers` ended too early. |
 | Six generations | 0 | 68.8% | |
 
+The mean availability of 400 swarm scenarios (seed 77301) fell from 81.3% to 80.6%, and from 85.4% to 84.8% with `route_floors = true`.
+
 The window costs little because the default envelope has no use for older exchanges. For a bound of w microseconds, the best span for the rate plus the
 holdover to 1 ms is sqrt(200 + w / 10) / 0.1 seconds: 155 s for 400 us. A steadier envelope has a longer holdover, which a window of 3 minutes
 would end, so its generations live as long as that oscillator needs to drift equally far. A lie can then last that long too, as it can through any holdover.
 
 ## Open: carried answers
 
-With `route_floors = true`, 3 of 600 seeds still have a wrong carried end until their detour ends. In one world the servers are honest, and at some time each request
+With `route_floors = true`, 3 of 600 seeds had a wrong carried end until their detour ended. [Widening it by a visible shift](bug-counter-jump.md) leaves one.
+In one world the servers are honest, and at some time each request
 starts to take d longer. In the other, all servers were d behind until that time, and each reply takes d longer from then on. Every timestamp is the same, and true time
 differs by d. A carried bound that is right in the second world after 3 minutes is the proved one, which is the default.
 

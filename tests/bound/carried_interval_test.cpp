@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -45,6 +46,31 @@ TEST_F(CarriedIntervalTest, DetourSwapsDirectionAtSameRoundTrip) {
   start_detour();
   add_delay_to_all_paths(-3ms, 3ms);
   EXPECT_EQ(run_for(10min), 0);
+}
+
+TEST(CarriedIntervalFreezeTest, FreezeThatADetourHidesWidensTheCarriedEnd) {
+  for (const Duration forward_detour : {0ms, 1ms}) {
+    for (const Duration freeze : {900us, 1500us, 2500us}) {
+      BoundDriver driver;
+      driver.run_for(5min);
+      driver.add_delay_to_all_paths(forward_detour, 3ms);
+      driver.run_for(5min);
+      driver.true_time += freeze;
+      driver.run_for(1min);
+      EXPECT_TRUE(driver.is_covered()) << forward_detour.count() << " " << freeze.count();
+    }
+  }
+}
+
+TEST(CarriedIntervalFreezeTest, FreezeAsLongAsAOneWayDetourWidensTheCarriedEnd) {
+  BoundDriver driver;
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(0ms, 3ms);
+  driver.run_for(5min);
+  driver.true_time += 3ms;
+  driver.checks_coverage = false;
+  driver.run_for(1min);
+  EXPECT_KNOWN_FAILURE(driver.is_covered(), "journal/bug-counter-jump.md");
 }
 
 TEST_F(CarriedIntervalTest, DetourSurvivesOutage) {

@@ -136,8 +136,12 @@ bool CausalBound::update_limits(CounterTime now) {
 
   const IntervalVote<UnixTime> vote = collect_votes(&CausalSource::get_interval);
   const bool is_prior_in_doubt = has_retracting_quorum(vote);
+  retracted_shifts_ = {};
   if (is_prior_in_doubt) {
-    std::ranges::for_each(sources_, &CausalSource::clear_retraction);
+    for (CausalSource& source : sources_) {
+      retracted_shifts_ = retracted_shifts_.extend_to(source.get_retracted_shifts(now));
+      source.clear_retraction();
+    }
   }
   const TimeInterval& trusted_prior = is_prior_in_doubt ? kUnboundedTime : prior;
   const std::optional<TimeInterval> hull = vote.find_hull(trusted_prior);

@@ -62,6 +62,10 @@ class CausalBound {
     return BoundSnapshot{integrator_.get_counter(), *time_, integrator_.get_drift()};
   }
 
+  /// Returns how far true time may have moved from all earlier bounds, because a quorum took back
+  /// its limits before the last update. Both ends are zero otherwise.
+  [[nodiscard]] const Interval<Duration>& get_retracted_shifts() const { return retracted_shifts_; }
+
   /// See CausalSource::is_marked().
   [[nodiscard]] bool is_marked(std::size_t server_index) const {
     return sources_[server_index].is_marked(get_counter());
@@ -105,6 +109,7 @@ class CausalBound {
   Duration full_quorum_timeout_;
   std::optional<CounterTime> first_exchange_counter_;
   BoundHistory history_;
+  Interval<Duration> retracted_shifts_;
 };
 
 }  // namespace curlew

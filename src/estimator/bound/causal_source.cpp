@@ -30,31 +30,34 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
   }
   const TimeInterval measured = normalized.advance_by(integral);
   const Duration route_floor = widths_.get_floor();
-  const auto add_shift = [&](const TimeInterval& earlier) {
-    shifts_.add_shift((measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2,
-                      route_floor, counter);
+  const auto measure_shift = [&](const TimeInterval& earlier) {
+    return (measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2;
   };
   if (!stored->overlaps_with(measured)) {
     // The lie may be the older exchange, so the mark expires together with that exchange.
     mark_expiry_ =
         std::max(mark_expiry_, (measured.high < stored->low ? limits_.low : limits_.high).expiry);
     is_mark_explained_ = false;
-    add_shift(*stored);
+    shifts_.add_shift(measure_shift(*stored), route_floor, counter);
     return false;
   }
   // A stored limit can be from a shorter route, beside which a shift of the current one is small.
   const Duration floor = std::min({route_floor, limits_.low.min_width, limits_.high.min_width});
+  const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
+  Duration shift{};
   if (is_retraction(measured, *stored, floor)) {
-    if (widths_.is_steady(route_floor)) {
-      add_shift(*stored);
-    }
-  } else if (const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
-             widths_.is_steady(route_floor) &&
+    shift = measure_shift(*stored);
+  } else if (widths_.is_steady(route_floor) &&
              is_retraction(measured, last_fast, std::min(route_floor, limits_.last_fast_width))) {
-    add_shift(last_fast);
+    shift = measure_shift(last_fast);
   } else {
     return true;
   }
+  if (widths_.is_steady(route_floor)) {
+    shifts_.add_shift(shift, route_floor, counter);
+  }
+  retracted_shifts_ =
+      get_retracted_shifts(counter).extend_to(widths_.is_detour_swap(shift) ? Duration{} : shift);
   retraction_expiry_ = counter + kRetractionWindow;
   return false;
 }

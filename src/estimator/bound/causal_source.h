@@ -82,6 +82,12 @@ class CausalSource {
     return counter < retraction_expiry_ || has_unexplained_mark(counter);
   }
 
+  /// Returns the hull of zero and of how far the timestamps have moved in the recent retractions,
+  /// except where a one-way detour has changed its direction.
+  [[nodiscard]] Interval<Duration> get_retracted_shifts(CounterTime counter) const {
+    return counter < retraction_expiry_ ? retracted_shifts_ : Interval<Duration>{};
+  }
+
   void clear_retraction() { retraction_expiry_ = {}; }
 
   /// Returns the counter value at which the server will have missed several polls in a row.
@@ -125,6 +131,7 @@ class CausalSource {
   CounterTime mark_expiry_;
   bool is_mark_explained_ = false;
   CounterTime retraction_expiry_;
+  Interval<Duration> retracted_shifts_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };
