@@ -8,6 +8,7 @@ batches that were not acknowledged. This module runs inside Patroni.
 import logging
 import os
 import secrets
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -15,8 +16,8 @@ from typing import Any
 
 from patroni import psycopg
 
-from .data_directory import has_data, rename_durably
-from .node import ClusterError
+from .data_directory import UNCOMPARED_FILE_NAME, rename_durably
+from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
 
 # It doubles each time that it expires.
@@ -24,9 +25,14 @@ REPLAY_TIMEOUT_SECONDS = 60
 RETRY_INTERVAL_SECONDS = 10
 CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
 TABLE = "public.curlew_batches"
+DATA_CORRUPTED_CODE = "XX001"
 READ_ERRORS = (ClusterError, OSError, psycopg.Error)
 
 logger = logging.getLogger(__name__)
+
+
+class DamagedCopyError(Exception):
+    """The primary's disk or this node's has damaged the copy."""
 
 
 def read_identifier(connection: Any) -> int:
@@ -69,24 +75,42 @@ class BatchRescue:
         self.delivery_threads: dict[str, threading.Thread] = {}
 
     def save_missing_batches(self, copy_directory: Path) -> bool:
-        """Returns whether the copy may replace the data directory. PostgreSQL must be stopped."""
+        """Returns whether the copy may replace the data directory. PostgreSQL must be stopped.
+
+        Raises DamagedCopyError only for damage that PostgreSQL has identified as such.
+        """
         try:
             with open_directory(self.postgresql, copy_directory, self.timeout_seconds) as copy:
                 identifier, copied_batches = read_identifier(copy), list_batches(copy)
+            self.verify_checksums(copy_directory)
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
+            if getattr(error, "pgcode", None) == DATA_CORRUPTED_CODE:
+                raise DamagedCopyError(error) from error
             return False
-        rows = []
-        # After a second failure, this disk counts as the faulty one.
-        for _ in range(2 if has_data(self.data_directory) else 0):
-            try:
-                rows = self.read_missing_rows(identifier, copied_batches)
-                break
-            except READ_ERRORS as error:
-                self.report_error("Cannot compare the copy with this node's data", error)
+        if not any(self.data_directory.glob("*")):
+            return True
+        marker_path = self.data_directory / UNCOMPARED_FILE_NAME
+        try:
+            rows = self.read_missing_rows(identifier, copied_batches)
+        except READ_ERRORS as error:
+            self.report_error(f"{self.data_directory} is not compared, and will be kept", error)
+            marker_path.touch()
+            synchronize_directory(self.data_directory)
+            return True
         if rows:
             self.write_rows(identifier, rows)
+        marker_path.unlink(missing_ok=True)
         return True
+
+    def verify_checksums(self, directory: Path) -> None:
+        """pg_basebackup skips each page whose LSN, which may be the damaged part, is recent."""
+        command = [self.postgresql.pgcommand("pg_checksums"), "--check", directory]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if "checksum verification failed" in result.stderr:
+            raise DamagedCopyError(result.stderr)
+        if result.returncode != 0:
+            raise ClusterError(result.stderr)
 
     def report_error(self, message: str, error: Exception) -> None:
         logger.error("%s: %s", message, error)
@@ -99,7 +123,7 @@ class BatchRescue:
         statement = f"SELECT to_json(batch)::text FROM {TABLE} batch WHERE ctid = %s"
         with open_directory(self.postgresql, self.data_directory, self.timeout_seconds) as own:
             if read_identifier(own) != identifier:
-                return []
+                raise ClusterError("it has the data of another cluster")
             return [
                 run_query(own, statement, tuple_id)[0][0]
                 for batch, tuple_id in list_batches(own).items()

@@ -17,6 +17,8 @@ GENERATION_FILE_NAME = "curlew-generation"
 BOOTSTRAP_FILE_NAME = "bootstrap"
 # A page or the generation of the data directory that contains this file has failed its checksum.
 DAMAGE_FILE_NAME = "curlew-damaged"
+# No copy was shown to have the batches of the data directory that contains this file.
+UNCOMPARED_FILE_NAME = "curlew-uncompared"
 SEGMENT_PATTERN = "[0-9A-F]" * 24
 TIMELINE_DIGIT_COUNT = 8
 
@@ -68,6 +70,9 @@ def parse_lsn(text: str) -> int:
 def prepare_replacement(data_directory: Path) -> Path:
     """Returns the path at which to create the next data directory."""
     resume_replacement(data_directory)
+    if (data_directory.with_suffix(".failed") / UNCOMPARED_FILE_NAME).exists():
+        kept_directory = data_directory.with_suffix(f".kept-{os.urandom(8).hex()}")
+        rename_durably(data_directory.with_suffix(".failed"), kept_directory)
     for suffix in (".copy", ".failed"):
         shutil.rmtree(data_directory.with_suffix(suffix), ignore_errors=True)
     return data_directory.with_suffix(".copy")

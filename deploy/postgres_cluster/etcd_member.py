@@ -108,6 +108,8 @@ class EtcdMember:
             "initial-cluster-state": "new" if founding_token else "existing",
             # The identities of a new cluster and of its members derive from the token.
             "initial-cluster-token": founding_token or CLUSTER_NAME,
+            # Old revisions would fill the quota within weeks, and etcd would then refuse writes.
+            "auto-compaction-retention": "1h",
             # A member that returns from a partition then forces no election.
             "pre-vote": "true",
             # The certificate authenticates a peer, whose source address may not be its own name's.

@@ -11,6 +11,7 @@ import json
 import logging
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -193,6 +194,7 @@ class FencedHa(patroni.ha.Ha):
         super().__init__(daemon)
         self.commit_gate = self.state_handler.sync_handler = CommitGate(self.state_handler)
         self.data_directory = Path(self.state_handler.data_dir)
+        self.offline_demotion_lock = threading.Lock()
         self.standby_repair = StandbyRepair(self.state_handler, self.dcs)
         self.dcs.read_own_position = lambda: self.build_position(
             self.state_handler.last_operation()
@@ -235,6 +237,8 @@ class FencedHa(patroni.ha.Ha):
 
     def get_effective_tags(self) -> Any:
         tags = super().get_effective_tags() | {"term": self.format_term()}
+        if self.standby_repair.damaged_term:
+            tags["damaged_term"] = self.standby_repair.damaged_term
         # The leader then removes this node from the sync key, and checks its LSN to add it again.
         return tags | {"nosync": True} if self.dcs.has_unverified_log else tags
 
@@ -255,6 +259,17 @@ class FencedHa(patroni.ha.Ha):
         if self.has_lock(False):  # A replay could end at a damaged record, before the last commit.
             self.exit_as_leader("PostgreSQL stopped")
         return super().recover()
+
+    def demote(self, mode: str) -> Any:
+        """Patroni repeats a slow offline demotion in a second thread, and both start PostgreSQL."""
+        if mode != "offline":
+            return super().demote(mode)
+        if not self.offline_demotion_lock.acquire(blocking=False):
+            return None
+        try:
+            return super().demote(mode)
+        finally:
+            self.offline_demotion_lock.release()
 
     def bootstrap(self) -> str:
         return "waiting for a primary to copy the data from"
@@ -313,7 +328,13 @@ class FencedHa(patroni.ha.Ha):
     def exit_if_damaged(self) -> None:
         """No node can copy a damaged primary. Its disk is the faulty one, so another takes over."""
         statement = "SELECT datid FROM pg_stat_database WHERE checksum_failures > 0"
-        if self.commit_gate.query_column(statement) or not read_generation(self.data_directory):
+        # One damaged copy may be the fault of the disk that received it.
+        damaged_terms = [member.tags.get("damaged_term") for member in self.cluster.members]
+        if (
+            self.commit_gate.query_column(statement)
+            or not read_generation(self.data_directory)
+            or damaged_terms.count(self.format_term()) > 1
+        ):
             self.state_handler.stop("immediate")
             (self.data_directory / DAMAGE_FILE_NAME).touch()
             self.exit_as_leader(f"a file in {self.data_directory} fails its checksum")

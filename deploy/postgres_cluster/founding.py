@@ -26,6 +26,7 @@ from .node import ETCD_CLIENT, PATRONI, Node
 OFFER_PATH = "/liveness"
 REQUEST_TIMEOUT_SECONDS = 2
 SHUTDOWN_POLL_SECONDS = 0.05
+ADVICE = 'keep every directory, and see "Failures" in bench/docs/results.md'
 
 
 @dataclass
@@ -77,18 +78,15 @@ def plan_founding(offers: dict[str, Offer]) -> Founding | str:
         if len(set(identifiers)) > 1 and identifiers.count(offers[name].system_identifier) == 1
     ]
     if len(foreign_names) > 1:
-        return (
-            f"the disks of {' and '.join(foreign_names)} to belong to one cluster; restart each"
-            " node that has the data of another cluster with an empty directory"
-        )
+        return f"the disks of {' and '.join(foreign_names)} to belong to one cluster; {ADVICE}"
     lost_names = [name for name in names if offers[name].is_disk_lost or name in foreign_names]
     if len(lost_names) > 1:
         return (
-            f"the disks of {' and '.join(lost_names)}, which have no usable data; to go on without"
-            " them, or to create a cluster, start these nodes empty and with --bootstrap"
+            f"the disks of {' and '.join(lost_names)}, which have no usable data; a first start"
+            f" needs --bootstrap; otherwise {ADVICE}"
         )
     if identifiers and not any(offer.position for offer in offers.values()):
-        return "a disk with intact data; to create a cluster, start all nodes empty"
+        return f"a disk with intact data; {ADVICE}"
     token = hashlib.sha256("".join(offers[name].nonce for name in names).encode()).hexdigest()
     if any(offer.token not in ("", token) for offer in offers.values()):
         return "another node's attempt to enter the cluster to end"

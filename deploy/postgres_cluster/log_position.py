@@ -5,6 +5,7 @@ A damaged record ends the replay, so a damaged log has the position of an old on
 
 import collections
 import re
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -23,6 +24,10 @@ from .node import POSTGRESQL_PROGRAMS, ClusterError, Node, assign_owner, synchro
 # The LSN with which the generation's first primary won. A shorter log is not of that generation.
 FOUNDING_LSN_FILE_NAME = "curlew-founding-lsn"
 LSN_PATTERN = "[0-9A-F]+/[0-9A-F]+"
+# The segment size in the header of a segment's first page.
+SEGMENT_HEADER = struct.Struct("=32xI")
+# pg_waldump's messages for the end of the valid records. Any other one says nothing about the log.
+END_OF_LOG_PATTERN = "error in WAL record at|could not find (a valid record|any WAL file|file)"
 
 
 def read_control_data(node: Node) -> dict[str, str]:
@@ -30,7 +35,7 @@ def read_control_data(node: Node) -> dict[str, str]:
     if not has_data(node.data_directory):
         return {}
     result = node.run_tool(f"{POSTGRESQL_PROGRAMS}/pg_controldata", node.data_directory)
-    if result.returncode not in (0, 1):
+    if result.returncode != 0 and not re.search(r"read \d+ of \d+", result.stderr):
         raise ClusterError(f"pg_controldata ended with status {result.returncode}: {result.stderr}")
     if result.returncode != 0 or "WARNING" in result.stdout:
         return {}
@@ -53,6 +58,13 @@ def read_timeline_starts(log_directory: Path, timeline: int) -> dict[int, int]:
     return dict(zip(timelines, [0, *(parse_lsn(lsn) for _, lsn in switches)], strict=True))
 
 
+def has_header(path: Path, segment_size: int) -> bool:
+    if path.stat().st_size != segment_size:
+        return False
+    with path.open("rb") as file:
+        return SEGMENT_HEADER.unpack(file.read(SEGMENT_HEADER.size)) == (segment_size,)
+
+
 def select_segments(
     log_directory: Path, timeline_starts: dict[int, int], segment_size: int
 ) -> dict[str, Path]:
@@ -63,7 +75,8 @@ def select_segments(
         end_lsn = (high_bits << 32) + (index + 1) * segment_size
         if timeline_starts.get(timeline, end_lsn) < end_lsn:
             segments[path.name[TIMELINE_DIGIT_COUNT:]] = path
-    return segments
+    # pg_waldump takes the segment size from any one file, and a preallocated one has only zeros.
+    return {name: path for name, path in segments.items() if has_header(path, segment_size)}
 
 
 def find_last_record(node: Node, segments: dict[str, Path], start_lsn_text: str) -> int:
@@ -78,12 +91,13 @@ def find_last_record(node: Node, segments: dict[str, Path], start_lsn_text: str)
             f"{POSTGRESQL_PROGRAMS}/pg_waldump", f"--path={directory}", f"--start={start_lsn_text}"
         )
         with subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, errors="replace"
+            command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, errors="replace"
         ) as process:
             pattern = re.compile(f", lsn: ({LSN_PATTERN}), prev ")
             matches = collections.deque(filter(None, map(pattern.search, process.stdout or ())), 1)
-    if process.returncode not in (0, 1):
-        raise ClusterError(f"pg_waldump ended with status {process.returncode}")
+            message = "".join(process.stderr or ())
+    if process.returncode != 0 and not re.search(END_OF_LOG_PATTERN, message):
+        raise ClusterError(f"pg_waldump ended with status {process.returncode}: {message}")
     return parse_lsn(matches[0][1]) if matches else 0
 
 

@@ -81,6 +81,8 @@ def open_directory(postgresql: Any, directory: Path, timeout_seconds: float) -> 
             while not run_query(connection, SELECT_END_OF_REPLAY):
                 wait_for_next_poll()
             yield connection
+        server.send_signal(signal.SIGINT)  # pg_checksums requires an orderly shutdown.
+        server.wait()
     finally:
         server.send_signal(signal.SIGQUIT)
         server.wait()

@@ -1,15 +1,18 @@
 """Replaces a standby's data with a copy of the primary's. It runs inside Patroni."""
 
+import logging
 import time
 from pathlib import Path
 from typing import Any
 
 from patroni.postgresql.rewind import Rewind
 
-from .batch_rescue import BatchRescue
+from .batch_rescue import BatchRescue, DamagedCopyError
 from .data_directory import commit_replacement, prepare_replacement, read_generation
 
 STREAMING_TIMEOUT_SECONDS = 20
+
+logger = logging.getLogger(__name__)
 
 
 class StandbyRepair:
@@ -23,6 +26,8 @@ class StandbyRepair:
         self.leader_revision: str | None = None
         self.stall_start_time = time.monotonic()
         self.is_copying = False
+        # The term of the primary whose last copy was damaged.
+        self.damaged_term: str | None = None
 
     def is_streaming(self) -> bool:
         if self.postgresql.state != "running" or not self.postgresql.is_running():
@@ -66,6 +71,16 @@ class StandbyRepair:
         finally:
             self.is_copying = False
 
+    def check_copy(self, leader: Any, copy_directory: Path) -> bool:
+        try:
+            is_usable = self.batch_rescue.save_missing_batches(copy_directory)
+        except DamagedCopyError as error:
+            logger.error("The copy of the data of %s is damaged: %s", leader.name, error)
+            self.damaged_term = leader.member.tags.get("term")
+            return False
+        self.damaged_term = None
+        return is_usable
+
     def replace_data(self, leader: Any) -> bool | None:
         """Keeps the old data until the copy is complete and has every acknowledged commit.
 
@@ -75,12 +90,13 @@ class StandbyRepair:
         if self.postgresql.role != "uninitialized":
             self.postgresql.set_role("replica")  # Patroni would otherwise start a demotion.
         copy_directory = prepare_replacement(data_directory)
+        self.postgresql._postmaster_proc = None  # Stop the server that has the lock file.
         # A stopped standby confirms nothing that the copy would lack.
         if not (
             self.postgresql.stop("immediate")
             and self.copy_data(leader, copy_directory)
             and read_generation(copy_directory)
-            and self.batch_rescue.save_missing_batches(copy_directory)
+            and self.check_copy(leader, copy_directory)
             and self.is_same_leader(self.dcs.get_cluster().leader)
         ):
             return None

@@ -41,6 +41,11 @@ def truncate_table(_data_directory: Path, table_path: Path, _transaction_id: int
     os.truncate(table_path, 0)
 
 
+def damage_page_lsn(_data_directory: Path, table_path: Path, _transaction_id: int) -> None:
+    # pg_basebackup then skips the checksum, and no query reads this page of template0.
+    flip_bit(table_path.parents[1] / "4/2609", 1)
+
+
 def damage_catalog_map(_data_directory: Path, table_path: Path, _transaction_id: int) -> None:
     flip_bit(table_path.with_name("pg_filenode.map"), 12)
 
@@ -80,6 +85,14 @@ def test_batches_that_a_copy_lacks_are_committed_again(
     wait_until(lambda: not any(cluster.directory.glob("store?/rescued-*")), "the delivery")
     statement = "SET enable_seqscan = off; SELECT count(*) FROM curlew_batches WHERE run_id > ''"
     assert cluster.query_node(primary, statement)[-1] == (str(len(batches)),)
+
+
+def test_primary_steps_down_when_both_copies_fail_a_checksum(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary, batches = restart_with_damaged_primary(cluster, tmp_path, damage_page_lsn)
+    check_batches_survive(cluster, batches)
+    assert cluster.find_primary() != primary
 
 
 def test_unreadable_copy_replaces_no_data(cluster: Cluster, tmp_path: Path) -> None:

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from postgres_cluster.node import POSTGRESQL_PROGRAMS, Address, Node
+from postgres_cluster.founding import create_offer
+from postgres_cluster.node import POSTGRESQL_PROGRAMS, Address, ClusterError, Node, assign_owner
 from postgres_nodes import NODE_INDEXES, PSQL, SCRIPT, run_query, start_cluster
 from programs import run_program, wait_until
 from recorded_runs import (
@@ -23,19 +24,45 @@ ELECTION_SECONDS = 32
 
 
 @pytest.fixture
-def server_url() -> Iterator[str]:
-    """Runs a single PostgreSQL, because the nodes of the replicated store ignore `fsync = off`."""
+def node() -> Iterator[Node]:
+    """Has a new data directory, and runs nothing."""
     run_program(SCRIPT, "--help").check_returncode()  # Unpacks the packages once.
     with tempfile.TemporaryDirectory(prefix="curlew-") as name:
         node = Node("single", Address("127.0.0.1", 0), {}, Path(name))
         node.create_directory()
         options = ("--username=postgres", "--auth=trust", "--no-sync", node.data_directory)
         node.run_tool(f"{POSTGRESQL_PROGRAMS}/initdb", *options).check_returncode()
-        url = f"postgresql://postgres@/postgres?host={name}"
-        options = ("-D", node.data_directory, "--listen_addresses=", "--jit=off", "-k", name)
-        with node.start_service("postgres", f"{POSTGRESQL_PROGRAMS}/postgres", *options):
-            wait_until(lambda: run_program(PSQL, url, "--list").returncode == 0, "the server")
-            yield url
+        yield node
+
+
+@pytest.fixture
+def server_url(node: Node) -> Iterator[str]:
+    """Runs a single PostgreSQL, because the nodes of the replicated store ignore `fsync = off`."""
+    url = f"postgresql://postgres@/postgres?host={node.directory}"
+    options = ("-D", node.data_directory, "--listen_addresses=", "--jit=off", "-k", node.directory)
+    with node.start_service("postgres", f"{POSTGRESQL_PROGRAMS}/postgres", *options):
+        wait_until(lambda: run_program(PSQL, url, "--list").returncode == 0, "the server")
+        yield url
+
+
+@pytest.mark.parametrize("file_size", [0, 2**24])
+def test_unused_segments_do_not_change_the_position(node: Node, file_size: int) -> None:
+    expected_position = create_offer(node).position
+    assert expected_position
+    # The file system decides which one pg_waldump finds first.
+    for index in range(2, 256):
+        path = node.data_directory / "pg_wal" / f"{1:08X}{index:016X}"
+        with path.open("wb") as file:
+            file.truncate(file_size)
+        assign_owner(path)
+    assert create_offer(node).position == expected_position
+
+
+@pytest.mark.parametrize("name", ["global/pg_control", "pg_wal/000000010000000000000001"])
+def test_failed_check_is_an_error_and_no_lost_disk(node: Node, name: str) -> None:
+    (node.data_directory / name).chmod(0)
+    with pytest.raises((ClusterError, PermissionError), match="Permission denied"):
+        create_offer(node)
 
 
 def test_stale_standby_is_not_promoted(tmp_path: Path) -> None:

@@ -85,6 +85,17 @@ def test_damaged_history_raises_no_position(
     assert log_position.read_log_position(node, control_data) == expected_position
 
 
+def test_uncompared_data_is_never_deleted(tmp_path: Path) -> None:
+    path = tmp_path / "postgresql"
+    path.mkdir()
+    (path / data_directory.UNCOMPARED_FILE_NAME).touch()
+    for _ in range(3):
+        data_directory.prepare_replacement(path).mkdir()
+        data_directory.commit_replacement(path)
+    assert [marker.name for marker in tmp_path.glob("postgresql.kept-*/*")] == ["curlew-uncompared"]
+    assert len(list(tmp_path.glob("postgresql.kept-*"))) == 1
+
+
 def test_nonce_enters_one_cluster() -> None:
     offers = make_offers(*[[1, 2, 3]] * 3)
     founding = plan_founding(offers)

@@ -14,7 +14,7 @@ from postgres_nodes import (
     record_batches,
     start_cluster,
 )
-from programs import run_program, send_signal, wait_until
+from programs import SOURCE_DIRECTORY, run_program, send_signal, wait_until
 from recorded_runs import run_bench
 
 # The leader's lease, and several rounds of Patroni's election.
@@ -103,12 +103,20 @@ def test_backup_restores_a_cluster_that_lost_its_disks(cluster: Cluster, tmp_pat
     """Follows "Backup and restore" of bench/docs/results.md."""
     url = cluster.wait_for_url()
     primary_url, dump_path = f"{url}&target_session_attrs=primary", tmp_path / "results.dump"
+    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+    commands = manual.partition("# PostgreSQL\n")[2].partition("# Restore")[0]
+    script = f"url='{url}'\n" + commands.replace("/backup", str(tmp_path))
+
+    def run_backup() -> int:
+        return run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode
+
     batches = record_batches(tmp_path, "dumped", url)
-    run_program(PSQL.with_name("pg_dump"), "-Fc", "-f", dump_path, primary_url).check_returncode()
+    assert run_backup() == 0
     batches |= record_batches(tmp_path, "later", url, "--outbox-dir", tmp_path)
     for index in NODE_INDEXES:
         cluster.kill_node(index)
         cluster.replace_disk(index)
+    assert run_backup() != 0  # A scheduled backup meets no cluster, and later an empty one.
     for index in NODE_INDEXES:
         cluster.start_node(index)
     log_path = cluster.get_node_directory(0) / "patroni.log"
@@ -118,6 +126,7 @@ def test_backup_restores_a_cluster_that_lost_its_disks(cluster: Cluster, tmp_pat
         cluster.start_node(index, "--bootstrap")
 
     assert cluster.wait_for_url() == url
+    assert run_backup() != 0
     restore_options = ("--no-owner", "--single-transaction", "-d", primary_url, dump_path)
     run_program(PSQL.with_name("pg_restore"), *restore_options).check_returncode()
     run_bench(

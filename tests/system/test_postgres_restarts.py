@@ -2,13 +2,14 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from postgres_nodes import NODE_INDEXES, list_other_indexes, start_cluster
-from programs import start_program, wait_until
+from programs import send_signal, start_program, wait_until
 from recorded_runs import start_recording
 
 # The leader's lease, and several rounds of Patroni's election.
@@ -67,3 +68,22 @@ def test_commits_resume_after_the_standby_restarts_without_the_third_node(tmp_pa
                 lambda: len(recording.get_acknowledgements()) > 1, "a commit", ELECTION_SECONDS
             )
         assert len(recording.get_acknowledgements()) > 1
+
+
+def test_slow_demotion_is_not_repeated_in_a_second_thread() -> None:
+    with start_cluster() as cluster:
+        cluster.wait_for_url()
+        primary = cluster.find_primary()
+        cluster.find_standby("async")
+        # The primary loses its quorum, and its shutdown waits for the paused standbys.
+        paused_ids = set().union(*map(cluster.pause_node, list_other_indexes(primary)))
+        error_text = "Error communicating with DCS"
+        error_count = cluster.read_patroni_log(primary).count(error_text)
+        wait_until(
+            lambda: cluster.read_patroni_log(primary).count(error_text) >= error_count + 3,
+            "three cycles without a quorum",
+            timeout=300,
+        )
+        assert cluster.read_patroni_log(primary).count("Demoting self (offline)") == 1
+        send_signal(paused_ids, signal.SIGCONT)
+        cluster.wait_for_url()

@@ -14,7 +14,9 @@ from pathlib import Path
 import pytest
 from postgres_nodes import (
     Cluster,
+    find_child_ids,
     list_other_indexes,
+    read_command_line,
     start_cluster,
     wait_for_batches_on_every_node,
 )
@@ -63,6 +65,13 @@ def test_no_node_can_turn_off_fsync(cluster: Cluster) -> None:
         cluster.query_node(index, "SELECT pg_reload_conf()")
         rows = wait_until(functools.partial(cluster.query_node, index, statement), "the reload")
         assert rows == [("on", "on")]
+
+
+def test_etcd_compacts_its_history(cluster: Cluster) -> None:
+    cluster.wait_for_url()
+    child_ids = find_child_ids({process.pid for process in cluster.processes.values()})
+    commands = [text for text in map(read_command_line, child_ids) if b"--data-dir" in text]
+    assert [b"--auto-compaction-retention=1h" in text for text in commands] == [True] * 3
 
 
 def test_every_port_requires_credentials(cluster: Cluster, tmp_path: Path) -> None:
@@ -221,6 +230,7 @@ def test_standby_that_cannot_start_is_copied_again(cluster: Cluster) -> None:
     (data_directory / "backup_label").write_text("invalid\n")
     os.kill(int((data_directory / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
     wait_until(data_directory.with_suffix(".failed").exists, "the renamed data directory")
+    assert (data_directory.with_suffix(".failed") / "curlew-uncompared").exists()
     assert cluster.find_standby("async") == standby
 
 
