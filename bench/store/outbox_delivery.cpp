@@ -35,6 +35,9 @@ class OutboxDelivery {
     for (const std::string& run_id : *run_ids) {
       CURLEW_RETURN_IF_ERROR(deliver_run(*store, run_id));
     }
+    if (const Result<> integrity = store->check_integrity(); !integrity) {
+      report_.errors.push_back(integrity.error());
+    }
     return report_;
   }
 

@@ -151,6 +151,16 @@ Result<std::vector<BatchKey>> ResultStore::list_batch_keys(const std::string& ru
   return keys;
 }
 
+Result<> ResultStore::check_integrity() {
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
+                          execute_statement("PRAGMA integrity_check(1)"));
+  if (rows.at(0).at(0) != "ok") {
+    return make_input_error("{}: the file is damaged, which can hide batches: {}", name_,
+                            rows[0][0]);
+  }
+  return {};
+}
+
 Result<std::size_t> ResultStore::count_finished_shards(const std::string& run_id) {
   return execute_statement("SELECT shard FROM curlew_batches WHERE run_id = $1 AND is_last = 1",
                            {run_id})

@@ -34,6 +34,9 @@ class ResultStore {
 
   [[nodiscard]] Result<std::size_t> count_finished_shards(const std::string& run_id);
 
+  /// Fails if the file's structure is damaged, so that the lists may omit batches. SQLite only.
+  [[nodiscard]] Result<> check_integrity();
+
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:

@@ -168,7 +168,12 @@ def test_reader_without_write_permission_leaves_no_file(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "url", ["postgresql://user:private-word@host/runs", "postgres://host?password=private-word"]
+    "url",
+    [
+        "postgresql://user:private-word@host/runs",
+        "postgres://host?password=private-word",
+        "host=name password=private-word",
+    ],
 )
 def test_misplaced_url_does_not_reveal_its_password(tmp_path: Path, url: str) -> None:
     record_run(tmp_path, "run")
@@ -180,6 +185,21 @@ def test_misplaced_url_does_not_reveal_its_password(tmp_path: Path, url: str) ->
         ["report", url],
     ):
         assert "private-word" not in run_bench(tmp_path, *arguments, exit_code=2)
+
+
+@pytest.mark.parametrize("page_offset", [4, 4000, 4060])
+def test_damaged_index_fails_the_delivery(tmp_path: Path, page_offset: int) -> None:
+    run_bench(tmp_path, *SIMULATE)
+    path = tmp_path / "curlew-results.db"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        (page_number,) = database.execute(
+            "SELECT rootpage FROM sqlite_schema WHERE name = 'sqlite_autoindex_curlew_batches_1'"
+        ).fetchone()
+    contents = bytearray(path.read_bytes())
+    contents[(page_number - 1) * 4096 + page_offset] ^= 2
+    path.write_bytes(contents)
+    arguments = ("results", "deliver", path, "--results", "backup.db")
+    assert "not delivered" in run_bench(tmp_path, *arguments, exit_code=2)
 
 
 def test_backup_and_retained_outboxes_restore_a_lost_store(tmp_path: Path) -> None:

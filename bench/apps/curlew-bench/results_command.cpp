@@ -69,8 +69,8 @@ Result<int> deliver_outboxes(const ResultsOptions& options) {
   std::int64_t total_count = 0;
   std::int64_t error_count = 0;
   for (const std::filesystem::path& path : options.outbox_paths) {
-    if (path.native().find("://") != std::string::npos) {
-      return make_input_error("deliver reads SQLite files, got the URL {}", path.native());
+    if (const auto source = StoreLocation::parse_location(path); !source || source->is_remote()) {
+      return make_input_error("deliver reads SQLite files, got \"{}\"", path.native());
     }
   }
   for (const std::filesystem::path& path : options.outbox_paths) {
