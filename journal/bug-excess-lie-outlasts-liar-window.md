@@ -15,7 +15,7 @@
 | 0.4.0 | 8 | | |
 | The baseline's limits widen in each liar window | 4 | 69.1% | Removed again, because generations cover it |
 | Four generations | Not run | | About 20% more CPU time in `storm`. The holdover in `RemovalOfAnHonestServerInAShortDetourKeepsTheAnswers` ended too early. |
-| Six generations | 0 | 68.8% | |
+| Six generations | 0 | 68.8% | Together with [the route's floor](bug-round-trip-floor-never-rises.md), 80% more CPU time in `storm` and 50% in `storm-realistic`, whose scores are unchanged |
 
 The mean availability of 400 swarm scenarios (seed 77301) fell from 81.3% to 80.6%, and from 85.4% to 84.8% with `route_floors = true`.
 

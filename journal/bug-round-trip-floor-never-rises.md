@@ -14,3 +14,11 @@ A floor from 16 exchanges on every path was tried first. Queued paths then retra
 The scorer's honest bound allowed for shifts at the lowest round trip ever, so it had the same fault, and now follows a steady route too.
 
 A shift in the first 16 exchanges of a new route is still not recorded, because the path is not yet known to be steady. It belongs to [the lies whose start is unseen](bug-liars-take-turns.md#open).
+
+## Open: the scorer misses some shifts
+
+In 1 of 1,000 swarm scenarios (number 800 of `--seed 77402 --hosts 8`), the `liars` rule now fails although the extra width comes from an honest server. Its multipath route
+rehashes every two minutes. The host records shifts of 40 us that add up to a margin of 227 us. The scorer misses one of them, so its own margin expires.
+No answer is wrong. Letting the scorer count a shift whose first exchange is queued left 26 of the 47 answers too wide, and was not kept.
+
+The expected failure is `HonestWidthAllowsForEveryShiftOfAMultipathRoute`.

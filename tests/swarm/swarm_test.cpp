@@ -78,6 +78,15 @@ TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {
               testing::Contains(failure.violations.at(0)));
 }
 
+TEST(SwarmTest, HonestWidthAllowsForEveryShiftOfAMultipathRoute) {
+  const sim::Scenario scenario =
+      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
+                         "/scenarios/open-bugs/multipath-shifts-add-up.toml")
+          .value();
+  EXPECT_KNOWN_FAILURE(list_violations(score_simulation(scenario, {})).empty(),
+                       "journal/bug-round-trip-floor-never-rises.md");
+}
+
 TEST(SwarmTest, OneWrongAnswerIsAViolation) {
   Score score;
   score.worst_host_coverage = score.worst_host_rate_coverage = 1;
