@@ -343,6 +343,23 @@ TEST_F(PointEstimatorTest, AdoptsANewCounterFrequencyAfterAReboot) {
   EXPECT_NEAR(get_diagnostics().baseline_rate.value().ppb, rate.ppb, 50);
 }
 
+TEST_F(PointEstimatorTest, KeepsTheBaselineWhenOneDirectionChangesAfterAReboot) {
+  const std::vector<std::function<double(int)>> get_delay_functions{
+      [](int age_s) { return age_s > 8 ? 3000 : 0; },
+      [](int age_s) { return std::min(500, 30 * age_s); },
+      [](int age_s) { return std::max(0, 500 - 30 * age_s); }};
+  run_for(1h);
+  const Bytes state = save_state();
+  for (const auto& get_delay_us : get_delay_functions) {
+    restart_from(state, false);
+    for (int age_s = 0; age_s < 300; ++age_s) {
+      run_with_queues(1s, [&] { return std::array{get_delay_us(age_s), 0.0}; });
+    }
+    EXPECT_GT(get_diagnostics().baseline_span, 50min);
+    EXPECT_NEAR(get_diagnostics().baseline_rate.value().ppb, rate.ppb, 50);
+  }
+}
+
 TEST_F(PointEstimatorTest, KeepsADayOfExchangesInBoundedState) {
   poll_interval = 16s;
   run_for(60h);

@@ -43,14 +43,27 @@ UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double
   return best;
 }
 
-UncertainValue fit_slope(std::span<const PathHistory> histories,
-                         std::span<const double> server_errors_us, double start_s) {
-  Consensus consensus(kOutlierDensityPerPpm);
+using PathSlopes = std::array<UncertainValue, kMaxServerCount>;
+
+PathSlopes fit_path_slopes(std::span<const PathHistory> histories,
+                           std::span<const double> server_errors_us, double start_s,
+                           OffsetGetter get_offset_us) {
+  PathSlopes slopes;
   for (std::size_t index = 0; index < histories.size(); ++index) {
-    consensus.add_voter(fit_path_slope(histories[index].get_store(), start_s,
-                                       server_errors_us[index], get_counter_offset_us));
+    slopes[index] = fit_path_slope(histories[index].get_store(), start_s, server_errors_us[index],
+                                   get_offset_us);
   }
-  return consensus.find_value();
+  return slopes;
+}
+
+// A shared queue or detour moves all paths alike, so their errors do not average out.
+bool is_slope_refuted(double slope_ppm, double tolerance_ppm, const PathSlopes& slopes,
+                      const VoteMap& votes) {
+  return std::ranges::any_of(kDirectionSigns, [&](double sign) {
+    return votes.has_quorum([&](std::size_t index) {
+      return sign * (slopes[index].value - slope_ppm) > tolerance_ppm + slopes[index].error;
+    });
+  });
 }
 
 }  // namespace
@@ -58,7 +71,7 @@ UncertainValue fit_slope(std::span<const PathHistory> histories,
 std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                         std::span<const PathHistory> histories,
                                         std::span<const double> server_errors_us,
-                                        double run_start_s) {
+                                        double run_start_s, const VoteMap& votes) {
   double span_s = 0;
   for (const PathHistory& history : histories) {
     const ExchangeStore& store = history.get_store();
@@ -68,10 +81,16 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
           std::max(span_s, blocks.back().time_s - std::max(blocks.front().start_s, run_start_s));
     }
   }
-  const UncertainValue slope = fit_slope(histories, server_errors_us, run_start_s);
+  const PathSlopes slopes =
+      fit_path_slopes(histories, server_errors_us, run_start_s, get_counter_offset_us);
+  Consensus consensus(kOutlierDensityPerPpm);
+  for (const UncertainValue& path_slope : std::span(slopes).first(histories.size())) {
+    consensus.add_voter(path_slope);
+  }
+  const UncertainValue slope = consensus.find_value();
   const bool keeps_previous =
       previous && span_s < previous->span_s / 2 &&
-      std::abs(slope.value - previous->slope_ppm) < kMaxThermalDifferencePpm + slope.error;
+      !is_slope_refuted(previous->slope_ppm, kMaxThermalDifferencePpm, slopes, votes);
   return !slope.is_known() || keeps_previous ? previous : Baseline{slope.value, span_s};
 }
 
@@ -85,16 +104,9 @@ double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope
 bool is_clock_following_queue(std::span<const PathHistory> histories,
                               std::span<const double> server_errors_us, double start_s,
                               const VoteMap& votes) {
-  std::array<double, kMaxServerCount> proved_drifts_ppm{};
-  for (std::size_t index = 0; index < histories.size(); ++index) {
-    const auto [drift_ppm, error_ppm] = fit_path_slope(
-        histories[index].get_store(), start_s, server_errors_us[index], get_clock_offset_us);
-    proved_drifts_ppm[index] = drift_ppm - std::clamp(drift_ppm, -error_ppm, error_ppm);
-  }
-  return std::ranges::any_of(kDirectionSigns, [&](double sign) {
-    return votes.has_quorum(
-        [&](std::size_t index) { return sign * proved_drifts_ppm[index] > kMaxClockDriftPpm; });
-  });
+  return is_slope_refuted(
+      0, kMaxClockDriftPpm,
+      fit_path_slopes(histories, server_errors_us, start_s, get_clock_offset_us), votes);
 }
 
 }  // namespace curlew::point

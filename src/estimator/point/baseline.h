@@ -27,11 +27,11 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
 
 /// Fits the baseline to each path's best pair of low-delay exchanges since `run_start_s`, when the
 /// counter was last interrupted, and lets the paths vote. Returns `previous` while that has a much
-/// longer span and the fit does not contradict it.
+/// longer span and no quorum of paths contradicts it.
 [[nodiscard]] std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                                       std::span<const PathHistory> histories,
                                                       std::span<const double> server_errors_us,
-                                                      double run_start_s);
+                                                      double run_start_s, const VoteMap& votes);
 
 /// Returns how far to move the local `slope_ppm` toward the baseline: by less than its error, and
 /// hardly at all if it is precise enough to show a change of temperature.

@@ -203,7 +203,7 @@ void PointEstimator::review_history() {
   next_review_time_s_ = block_end_s_ + kReviewIntervalS;
   const std::vector<double>& server_errors_us = server_errors_.get_errors_us();
   discard_ended_shortcuts(histories_, offsets_, votes_, block_end_s_, *parameters_);
-  baseline_ = update_baseline(baseline_, histories_, server_errors_us, run_start_s_);
+  baseline_ = update_baseline(baseline_, histories_, server_errors_us, run_start_s_, votes_);
   if (baseline_ && block_end_s_ > run_start_s_ + kReviewIntervalS &&
       is_clock_following_queue(histories_, server_errors_us,
                                std::max(run_start_s_, block_end_s_ - kRateCheckSpanS), votes_)) {
