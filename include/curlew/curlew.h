@@ -136,6 +136,10 @@ CURLEW_EXPORT int curlew_append_stamp(curlew_stamp_file* file, const curlew_stam
 /* Writes the buffered events, so that they survive a crash of the process. */
 CURLEW_EXPORT int curlew_flush_stamp_file(curlew_stamp_file* file);
 
+/* Does what exit() does for `file`, for a process that ends with _exit(): writes the buffered
+ * events, and waits until the rotated files are on disk. `file` stays usable. */
+CURLEW_EXPORT int curlew_prepare_exit(curlew_stamp_file* file);
+
 /* Marks the file as complete and syncs it to disk. Frees `file`, also on failure. Returns ENOBUFS
  * if the file is complete except for refused events. */
 CURLEW_EXPORT int curlew_close_stamp_file(curlew_stamp_file* file);

@@ -82,4 +82,8 @@ declare_function(
 )
 declare_function("curlew_append_stamp", c_int, c_void_p, POINTER(CStamp), c_uint64)
 declare_function("curlew_flush_stamp_file", c_int, c_void_p)
+# The library of release 0.4.0 lacks this function.
+if not hasattr(library, "curlew_prepare_exit"):
+    vars(library)["curlew_prepare_exit"] = library.curlew_flush_stamp_file
+declare_function("curlew_prepare_exit", c_int, c_void_p)
 declare_function("curlew_close_stamp_file", c_int, c_void_p)

@@ -38,7 +38,9 @@ class StampWriter:
         self._check_result(
             library.curlew_create_stamp_writer(encode_path(path), options, self._handle)
         )
-        weakref.finalize(self._owner, close_handle, self._handle, self._lock)
+        # The finalizer can run before an exit handler or a __del__() that calls close().
+        self._close_results: list[int] = []
+        weakref.finalize(self._owner, close_handle, self._handle, self._lock, self._close_results)
         writer_handles.add(weakref.ref(self._owner, writer_handles.discard))
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
@@ -59,7 +61,10 @@ class StampWriter:
 
     def close(self) -> None:
         """Marks the file as complete and syncs it to disk. Later calls do nothing."""
-        self._check_result(close_handle(self._handle, self._lock))
+        with self._lock.get_lock():
+            close_handle(self._handle, self._lock, self._close_results)
+            if self._close_results:
+                self._check_result(self._close_results.pop())
 
     def __enter__(self) -> Self:
         return self
@@ -85,18 +90,20 @@ def encode_stamp(stamp: Stamp) -> CStamp:
     return CStamp(time_ns, earliest_ns, latest_ns)
 
 
-def close_handle(handle: ctypes.c_void_p, lock: ProcessLock) -> int:
+def close_handle(handle: ctypes.c_void_p, lock: ProcessLock, results: list[int]) -> None:
+    """Appends the error number, or 0, to `results` unless `handle` is already closed."""
     with lock.get_lock():
         # Python runs no signal handler between the exchange and the call.
         address, handle.value = handle.value, None
-        return 0 if address is None else int(library.curlew_close_stamp_file(address))
+        if address is not None:
+            results.append(library.curlew_close_stamp_file(address))
 
 
 def flush_writers() -> None:
     for reference in writer_handles.copy():
         if handle := reference():
             with handle.lock.get_lock():
-                library.curlew_flush_stamp_file(handle.pointer)
+                library.curlew_prepare_exit(handle.pointer)
 
 
 def join_threads_and_flush() -> None:

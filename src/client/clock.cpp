@@ -48,7 +48,8 @@ struct Attachment {
 std::uint32_t compute_page_id(const ReadOnlyMapping& mapping) {
   constexpr std::uint64_t kHashMultiplier = 0x9e37'79b9'7f4a'7c15;
   const auto& [device, inode] = mapping.file;
-  return static_cast<std::uint32_t>((device * kHashMultiplier + inode) * kHashMultiplier >> 32);
+  const std::uint64_t hash = (device * kHashMultiplier + inode) * kHashMultiplier;
+  return static_cast<std::uint32_t>((hash + mapping.generation) * kHashMultiplier >> 32);
 }
 
 bool is_usable(const Attachment* attachment) {

@@ -1,7 +1,9 @@
 #include "client/read_only_mapping.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -38,6 +40,19 @@ WriterLock find_writer_lock(int descriptor) {
              : WriterLock::kUnknown;
 }
 
+/// tmpfs and overlayfs report no inode generation, and some file systems no birth time.
+std::uint64_t read_generation(int descriptor) {
+  std::uint64_t generation = 0;
+  ::ioctl(descriptor, FS_IOC_GETVERSION, &generation);
+  struct statx status {};
+  if (::statx(descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &status) == 0 &&
+      (status.stx_mask & STATX_BTIME) != 0) {
+    generation +=
+        (static_cast<std::uint64_t>(status.stx_btime.tv_sec) << 32) + status.stx_btime.tv_nsec;
+  }
+  return generation;
+}
+
 }  // namespace
 
 bool is_file_at_path(FileIdentity file, const std::filesystem::path& path) noexcept {
@@ -61,6 +76,7 @@ ReadOnlyMapping map_read_only(const std::filesystem::path& path) {
       has_bytes ? ::mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor, 0) : MAP_FAILED;
   const int error_number = has_bytes ? errno : 0;
   const WriterLock writer_lock = find_writer_lock(descriptor);
+  const std::uint64_t generation = has_bytes ? read_generation(descriptor) : 0;
   ::close(descriptor);
   if (address == MAP_FAILED) {
     return {.error_number = error_number};
@@ -68,6 +84,7 @@ ReadOnlyMapping map_read_only(const std::filesystem::path& path) {
   return {.address = {address, [byte_count](void* start) { ::munmap(start, byte_count); }},
           .byte_count = byte_count,
           .file = {status.st_dev, status.st_ino},
+          .generation = generation,
           .writer_lock = writer_lock};
 }
 

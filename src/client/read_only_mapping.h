@@ -28,6 +28,8 @@ struct ReadOnlyMapping {
   std::shared_ptr<const void> address;  ///< Null on failure and for an empty file.
   std::size_t byte_count = 0;
   FileIdentity file;
+  /// Differs between files that had the same `file` one after another. 0 if unknown.
+  std::uint64_t generation = 0;
   /// At the time of the mapping.
   WriterLock writer_lock = WriterLock::kUnknown;
   int error_number = 0;

@@ -6,14 +6,14 @@
 
 #include <atomic>
 #include <cerrno>
-#include <csignal>
-#include <cstring>
 #include <limits>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <utility>
 
+#include "client/background_thread.h"
 #include "client/counter_source.h"
 #include "client/stamp_file_sequence.h"
 #include "curlew/clock.h"
@@ -46,24 +46,6 @@ int catch_error_number(const auto& action) {
     return error.code().value();
   } catch (const std::bad_alloc&) {
     return ENOMEM;
-  }
-}
-
-/// Keeps `thread` from competing with a caller that is real-time or pinned to one processor.
-void isolate_from_caller(pthread_t thread) {
-  const sched_param default_priority{};
-  ::pthread_setschedparam(thread, SCHED_OTHER, &default_priority);
-  cpu_set_t processors;
-  // The affinity of process 1 excludes the processors that the operator has isolated.
-  if (::sched_getaffinity(0, sizeof processors, &processors) == 0 && CPU_COUNT(&processors) == 1 &&
-      ::sched_getaffinity(1, sizeof processors, &processors) == 0) {
-    CPU_CLR(::sched_getcpu(), &processors);
-    if (CPU_COUNT(&processors) == 0) {
-      // In a container, process 1 may be the caller. The kernel limits the set to the cpuset.
-      std::memset(&processors, UINT8_MAX, sizeof processors);
-      CPU_CLR(::sched_getcpu(), &processors);
-    }
-    ::pthread_setaffinity_np(thread, sizeof processors, &processors);
   }
 }
 
@@ -135,7 +117,7 @@ struct curlew_stamp_file {
   }
 
   int close_file() {
-    if (!thread_) {
+    if (!thread_.is_joinable()) {
       // A forked child that appended nothing leaves the file to any other process that has it.
       return run_unless_failed([this] { files_.finish_abandoned_series(); });
     }
@@ -160,7 +142,7 @@ struct curlew_stamp_file {
   void resume_in_parent() { files_mutex_.unlock(); }
 
   void resume_in_child() {
-    thread_.reset();
+    thread_.discard_thread();
     appended_count_ = written_count_.load();
     append_limit_ = 0;
     write_index_ = appended_count_ % ring_.size();
@@ -218,7 +200,7 @@ struct curlew_stamp_file {
 
   /// Raises `append_limit_`, or refuses `record`.
   [[gnu::noinline]] int reserve_space(StampRecord record) {
-    if (!thread_ && continue_in_child() != 0) {
+    if (!thread_.is_joinable() && continue_in_child() != 0) {
       return error_number_;
     }
     if (waits_when_full_ && appended_count_ - written_count_ == ring_.size() && flush_file() != 0) {
@@ -282,30 +264,13 @@ struct curlew_stamp_file {
 
   int start_thread() {
     ::sem_init(&stop_request_, 0, 0);
-    // The thread inherits this mask, so it never receives the application's signals.
-    sigset_t all_signals;
-    sigset_t previous_signals;
-    ::sigfillset(&all_signals);
-    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    const auto run = [](void* file) -> void* {
-      static_cast<curlew_stamp_file*>(file)->run_thread();
-      return nullptr;
-    };
-    pthread_t thread{};
-    const int error_number = ::pthread_create(&thread, nullptr, run, this);
-    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-    if (error_number == 0) {
-      thread_ = thread;
-      isolate_from_caller(thread);
-      ::pthread_setname_np(thread, "curlew-stamps");
-    }
-    return record_error(error_number);
+    return record_error(thread_.start_thread([this] { run_thread(); }));
   }
 
   void stop_thread() {
-    if (const auto thread = std::exchange(thread_, {})) {
+    if (thread_.is_joinable()) {
       ::sem_post(&stop_request_);
-      ::pthread_join(*thread, nullptr);
+      thread_.join_thread();
     }
   }
 
@@ -325,7 +290,7 @@ struct curlew_stamp_file {
   bool has_stamp_ = false;
   std::optional<StampRecord> refused_record_;  ///< Not yet counted: the caller may retry it.
   std::atomic<std::uint64_t> refused_count_ = 0;
-  std::optional<pthread_t> thread_;  ///< Not std::thread, which a forked child cannot discard.
+  curlew::BackgroundThread thread_;
   sem_t stop_request_{};
 
   // The mutex guards the members after it.
@@ -421,6 +386,10 @@ int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp, uint
 
 int curlew_flush_stamp_file(curlew_stamp_file* file) {
   return file != nullptr ? file->flush_file() : EBADF;
+}
+
+int curlew_prepare_exit(curlew_stamp_file* file) {
+  return file != nullptr ? file->prepare_exit() : EBADF;
 }
 
 int curlew_close_stamp_file(curlew_stamp_file* file) {

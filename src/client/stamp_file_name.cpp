@@ -11,6 +11,7 @@
 #include <charconv>
 #include <string>
 #include <system_error>
+#include <tuple>
 
 namespace curlew {
 namespace {
@@ -33,6 +34,47 @@ std::uint64_t read_number_attribute(const std::filesystem::path& writer_path) {
 
 /// The largest number has 20 digits, and a line feed follows.
 using NumberText = std::array<char, 21>;
+
+/// The number file has a line for each writer that records a number at the same time, and its value
+/// is the maximum. The lines fit in one sector.
+constexpr std::size_t kMaxLineCount = 24;
+
+std::uint64_t read_number_file(int descriptor) {
+  std::array<NumberText, kMaxLineCount> lines{};
+  std::ignore = ::pread(descriptor, lines.data(), sizeof lines, 0);
+  std::uint64_t max_number = 0;
+  for (const NumberText& line : lines) {
+    std::uint64_t number = 0;
+    std::from_chars(line.begin(), line.end(), number);
+    max_number = std::max(max_number, number);
+  }
+  return max_number;
+}
+
+/// Writes the first line that no other writer has locked. Returns 0 or an error number.
+int raise_number_file(int descriptor, std::uint64_t file_number) {
+  for (std::size_t index = 0; index < kMaxLineCount; ++index) {
+    struct flock line {};
+    line.l_type = F_WRLCK;
+    line.l_start = static_cast<off_t>(index * sizeof(NumberText));
+    line.l_len = sizeof(NumberText);
+    if (::fcntl(descriptor, F_OFD_SETLK, &line) != 0 && (errno == EAGAIN || errno == EACCES)) {
+      continue;
+    }
+    std::string text = std::to_string(std::max(file_number, read_number_file(descriptor))) + '\n';
+    text.insert(0, sizeof(NumberText) - text.size(), '0');
+    // A write in place, within one sector, leaves the old or the new number after a power loss.
+    errno = EIO;  // For a short write.
+    if (TEMP_FAILURE_RETRY(::pwrite(descriptor, text.data(), text.size(), line.l_start)) !=
+        line.l_len) {
+      return errno;
+    }
+    line.l_type = F_UNLCK;
+    ::fcntl(descriptor, F_OFD_SETLK, &line);
+    return 0;
+  }
+  return EBUSY;
+}
 
 /// Gives the file to the users who can create files in `directory`, as far as the caller may.
 void copy_directory_permissions(int descriptor, const std::filesystem::path& directory) {
@@ -101,31 +143,26 @@ std::uint64_t read_next_file_number(const std::filesystem::path& writer_path) {
   const int descriptor =
       ::open(get_number_path(writer_path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor >= 0) {
-    if (NumberText text{}; ::read(descriptor, text.data(), text.size()) > 0) {
-      std::from_chars(text.begin(), text.end(), file_number);
-    }
+    file_number = read_number_file(descriptor);
     ::close(descriptor);
   }
   return std::max(file_number, read_number_attribute(writer_path));
 }
 
-int record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number) {
-  ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
-             &file_number, sizeof file_number, 0);
-  // Without read permission on the directory, the attribute can be set but not read.
-  if (read_number_attribute(writer_path) == file_number) {
-    return -1;
+int record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number,
+                            bool has_lock) {
+  if (has_lock) {
+    ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
+               &file_number, sizeof file_number, 0);
+    if (read_number_attribute(writer_path) == file_number) {
+      return -1;
+    }
   }
-  std::string text = std::to_string(file_number) + '\n';
-  text.insert(0, sizeof(NumberText) - text.size(), '0');
-  // A write in place, within one sector, leaves the old or the new number after a power loss.
   const int descriptor = open_number_file(writer_path);
   if (descriptor < 0) {
     throw std::system_error(errno, std::generic_category());
   }
-  errno = EIO;  // For a short write.
-  if (TEMP_FAILURE_RETRY(::pwrite(descriptor, text.data(), text.size(), 0)) != std::ssize(text)) {
-    const int error_number = errno;
+  if (const int error_number = raise_number_file(descriptor, file_number); error_number != 0) {
     ::close(descriptor);
     throw std::system_error(error_number, std::generic_category());
   }

@@ -25,8 +25,10 @@ struct RotatedFileName {
 [[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
 
 /// Returns the descriptor of ".NAME.next", which the caller must sync and close, or -1 if the
-/// attribute has the number. Throws std::system_error if neither can be written.
+/// attribute has the number. Throws std::system_error if neither can be written. The result of
+/// read_next_file_number() never decreases, because only a caller that excludes the other writers
+/// (`has_lock`) and has read no higher number sets the attribute.
 [[nodiscard]] int record_next_file_number(const std::filesystem::path& writer_path,
-                                          std::uint64_t file_number);
+                                          std::uint64_t file_number, bool has_lock);
 
 }  // namespace curlew

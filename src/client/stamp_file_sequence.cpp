@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <functional>
@@ -57,7 +58,13 @@ StampFileMetadata describe_host() {
   return metadata;
 }
 
-void sync_and_close(int file_descriptor, int directory_descriptor) {
+void check_error_number(int error_number) {
+  errno = error_number;
+  check_call(error_number == 0);
+}
+
+/// Returns 0, or the first error number.
+int sync_and_close(int file_descriptor, int directory_descriptor) {
   int error_number = 0;
   for (const int descriptor : {file_descriptor, directory_descriptor}) {
     for (const auto call : {::fsync, ::close}) {
@@ -66,8 +73,7 @@ void sync_and_close(int file_descriptor, int directory_descriptor) {
       }
     }
   }
-  errno = error_number;
-  check_call(error_number == 0);
+  return error_number;
 }
 
 /// Keeps the writers of one path from choosing their next numbers at the same time. It locks a byte
@@ -113,10 +119,8 @@ class NumberLock {
   off_t offset_;
 };
 
-void wait_for_task(std::future<void>& task) {
-  if (task.valid()) {
-    task.get();
-  }
+int create_file(const std::filesystem::path& path) {
+  return ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
 }
 
 void write_metadata(int descriptor, const StampFileMetadata& metadata) {
@@ -131,6 +135,20 @@ StampFileMetadata mark_series_end(StampFileMetadata metadata) {
 }
 
 }  // namespace
+
+void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
+  const auto sync = [=, this] {
+    error_number_ = sync_and_close(file_descriptor, directory_descriptor);
+  };
+  if (thread_.start_thread(sync) != 0) {
+    sync();
+  }
+}
+
+int SyncTask::wait_for_result() {
+  thread_.join_thread();
+  return std::exchange(error_number_, 0);
+}
 
 StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_options& options)
     : path_(path), options_(options), writer_id_(draw_writer_id()) {
@@ -154,6 +172,27 @@ bool StampFileSequence::is_rotating() const {
   return options_.max_file_size != 0 || options_.max_file_age_ns != 0;
 }
 
+std::filesystem::path StampFileSequence::create_rotated_file() {
+  while (true) {
+    // During a restart, the old and the new process may write at the same time.
+    const std::uint64_t file_number = std::max(next_file_number_, read_next_file_number(path_));
+    next_file_number_ = file_number + 1;
+    std::filesystem::path path = format_rotated_path({path_, file_number});
+    descriptor_ = create_file(path);
+    if (descriptor_ < 0) {
+      check_call(errno == EEXIST);
+      continue;
+    }
+    // A writer without the lock may have used the number meanwhile. It recorded a higher one before
+    // its file could be finished and archived.
+    if (read_next_file_number(path_) <= file_number) {
+      return path;
+    }
+    ::unlink(path.c_str());
+    ::close(std::exchange(descriptor_, -1));
+  }
+}
+
 void StampFileSequence::open_file() {
   metadata_ = describe_host();
   if (is_rotating()) {
@@ -162,20 +201,17 @@ void StampFileSequence::open_file() {
   // A directory without read permission cannot be synced.
   directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
   check_call(directory_descriptor_ >= 0 || errno == EACCES);
-  wait_for_task(pending_number_sync_);
+  check_error_number(pending_number_sync_.wait_for_result());
   NumberLock lock(is_rotating() ? directory_descriptor_ : -1, path_);
   // A stopped writer can hold the lock for long, and must not delay every rotation.
   has_lock_timed_out_ = !lock.try_acquire(std::chrono::seconds{has_lock_timed_out_ ? 0 : 1});
+  std::filesystem::path path = path_;
   if (is_rotating()) {
-    // During a restart, the old and the new process may write at the same time.
-    next_file_number_ = std::max(next_file_number_, read_next_file_number(path_));
+    path = create_rotated_file();
+  } else {
+    descriptor_ = create_file(path);
+    check_call(descriptor_ >= 0);
   }
-  std::filesystem::path path;
-  do {
-    path = is_rotating() ? format_rotated_path({path_, next_file_number_++}) : path_;
-    descriptor_ = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
-  } while (descriptor_ < 0 && errno == EEXIST && is_rotating());
-  check_call(descriptor_ >= 0);
   event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
@@ -186,9 +222,10 @@ void StampFileSequence::open_file() {
   try {
     write_bytes(std::as_bytes(std::span(&prefix, 1)));
     if (is_rotating()) {
-      if (const int descriptor = record_next_file_number(path_, next_file_number_);
+      const bool has_lock = directory_descriptor_ >= 0 && !has_lock_timed_out_;
+      if (const int descriptor = record_next_file_number(path_, next_file_number_, has_lock);
           descriptor >= 0) {
-        pending_number_sync_ = std::async(sync_and_close, descriptor, -1);
+        pending_number_sync_.start_sync(descriptor, -1);
       }
     }
   } catch (const std::system_error&) {
@@ -330,9 +367,9 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
   const StampRecord end = make_end_record();
   write_bytes(std::as_bytes(std::span(&end, 1)));
   lock.reset();
-  wait_for_task(pending_sync_);
+  check_error_number(pending_sync_.wait_for_result());
   // fsync(2) can take seconds, during which new events must still reach the next file.
-  pending_sync_ = std::async(sync_and_close, descriptor_, directory_descriptor_);
+  pending_sync_.start_sync(descriptor_, directory_descriptor_);
   descriptor_ = directory_descriptor_ = -1;
   return true;
 }
@@ -359,15 +396,17 @@ void StampFileSequence::rewrite_finished_metadata(const StampFileMetadata& metad
       ::pread(descriptor, &stored, sizeof stored, sizeof(StampFileHeader)) == sizeof stored &&
       stored != metadata) {
     std::ignore = ::pwrite(descriptor, &metadata, sizeof metadata, sizeof(StampFileHeader));
-    sync_and_close(descriptor, -1);
+    check_error_number(sync_and_close(descriptor, -1));
   } else {
     ::close(descriptor);
   }
 }
 
 void StampFileSequence::wait_for_sync() {
-  wait_for_task(pending_number_sync_);
-  wait_for_task(pending_sync_);
+  // Both threads must have ended before fork(), also after a failure.
+  const std::array error_numbers{pending_number_sync_.wait_for_result(),
+                                 pending_sync_.wait_for_result()};
+  std::ranges::for_each(error_numbers, check_error_number);
 }
 
 void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {

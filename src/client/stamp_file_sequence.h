@@ -4,14 +4,28 @@
 
 #include <chrono>
 #include <filesystem>
-#include <future>
 #include <span>
 
+#include "client/background_thread.h"
 #include "client/fork_arbiter.h"
 #include "client/stamp_file_format.h"
 #include "curlew/curlew.h"
 
 namespace curlew {
+
+/// Syncs and closes descriptors in another thread, or in the caller's if none can be created.
+class SyncTask {
+ public:
+  /// Takes the descriptors, which may be -1. The previous task must have been waited for.
+  void start_sync(int file_descriptor, int directory_descriptor);
+
+  /// Returns 0, or the first error number since the previous call.
+  [[nodiscard]] int wait_for_result();
+
+ private:
+  int error_number_ = 0;
+  BackgroundThread thread_;
+};
 
 /// The stamp files of one writer: a single file, or numbered ones if `options` asks for rotation.
 /// Every function may block, and throws std::system_error on a failure. Not thread-safe.
@@ -61,6 +75,8 @@ class StampFileSequence {
 
  private:
   [[nodiscard]] bool is_rotating() const;
+  /// Opens a file under a number that no writer has used, and returns its path.
+  std::filesystem::path create_rotated_file();
   void write_bytes(std::span<const std::byte> bytes);
   void update_metadata(const StampFileMetadata& metadata);
   /// Undoes what another process wrote to end the file or the series.
@@ -82,8 +98,8 @@ class StampFileSequence {
   std::uint64_t writer_id_;
   std::uint64_t next_file_number_ = 0;
   ForkArbiter arbiter_;
-  std::future<void> pending_sync_;
-  std::future<void> pending_number_sync_;
+  SyncTask pending_sync_;
+  SyncTask pending_number_sync_;
   std::uint64_t total_event_count_ = 0;
   bool has_lock_timed_out_ = false;
   bool is_first_write_after_fork_ = false;

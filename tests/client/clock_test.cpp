@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstring>
+#include <set>
 #include <thread>
 
 #include "bench/emulation/counter_table.h"
@@ -58,6 +59,21 @@ TEST_F(ClockTest, FollowsAReplacedPageFile) {
   std::filesystem::remove(path / kClockPageFileName);
   TestPage{path}.publish_time();
   EXPECT_TRUE(wait_for_time(clock));
+}
+
+TEST_F(ClockTest, PagesThatReuseAnInodeHaveDifferentIdentifiers) {
+  std::set<std::uint32_t> page_ids;
+  for (int index = 0; index < 5; ++index) {
+    std::filesystem::remove(path / kClockPageFileName);
+    // A file's birth time advances in ticks of up to 10 ms.
+    std::this_thread::sleep_for(std::chrono::milliseconds{20});
+    TestPage page(path);
+    const Clock clock(path);
+    while (!clock.now()) {
+      page.publish_time();
+    }
+    EXPECT_TRUE(page_ids.insert(thread_last_read.page_id).second);
+  }
 }
 
 TEST_F(ClockTest, InlineCodeOfTheFirstReleaseFallsBackToTheLibrary) {
