@@ -90,11 +90,16 @@ class ForkArbiter {
     return std::unique_ptr<pthread_mutex_t, decltype(unlock)>(&shared_->mutex, unlock);
   }
 
+  /// The AccessMonitor watch that was set before the end record. Needs lock_file_end().
+  [[nodiscard]] int get_watch_id() const { return shared_->watch_id; }
+  void set_watch_id(int watch_id) { shared_->watch_id = watch_id; }
+
  private:
   struct SharedState {
     std::atomic<std::uint64_t> generation = 0;
     std::atomic<std::uint64_t> announcement_count = 0;
     pthread_mutex_t mutex{};
+    int watch_id = -1;
   };
 
   Claim advance_generation(std::uint64_t next_generation) {

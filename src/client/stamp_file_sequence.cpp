@@ -234,6 +234,13 @@ void StampFileSequence::open_file() {
   }
 }
 
+void StampFileSequence::prepare_fork() {
+  arbiter_.track_processes();
+  if (!is_rotating()) {
+    access_monitor_.open_instance();
+  }
+}
+
 void StampFileSequence::prepare_write() {
   const ForkArbiter::Claim claim = arbiter_.claim_write();
   if (claim == ForkArbiter::Claim::kFileFinished) {
@@ -264,8 +271,19 @@ void StampFileSequence::resume_finished_file() {
   }
   has_resumed_file_ = true;
   check_resumed_file();
+  // An archiver that has read the end record takes its copy for complete, and deletes the file.
+  check_error_number(is_end_unread() ? 0 : EBUSY);
   check_call(TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
              ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0);
+  if (!is_end_unread()) {
+    write_end_record();
+    check_error_number(EBUSY);
+  }
+}
+
+bool StampFileSequence::is_end_unread() const {
+  const int watch_id = arbiter_.get_watch_id();
+  return watch_id >= 0 && access_monitor_.watch_file(descriptor_) == watch_id;
 }
 
 void StampFileSequence::check_resumed_file() const {
@@ -351,6 +369,11 @@ StampRecord StampFileSequence::make_end_record() const {
           .event_id = event_count_};
 }
 
+void StampFileSequence::write_end_record() {
+  const StampRecord end = make_end_record();
+  write_bytes(std::as_bytes(std::span(&end, 1)));
+}
+
 bool StampFileSequence::try_finish_file(bool ends_series) {
   if (descriptor_ < 0) {
     return true;
@@ -364,8 +387,8 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
   if (ends_series && is_rotating()) {
     write_metadata(descriptor_, mark_series_end(metadata_));
   }
-  const StampRecord end = make_end_record();
-  write_bytes(std::as_bytes(std::span(&end, 1)));
+  arbiter_.set_watch_id(access_monitor_.watch_file(descriptor_));
+  write_end_record();
   lock.reset();
   check_error_number(pending_sync_.wait_for_result());
   // fsync(2) can take seconds, during which new events must still reach the next file.

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <span>
 
+#include "client/access_monitor.h"
 #include "client/background_thread.h"
 #include "client/fork_arbiter.h"
 #include "client/stamp_file_format.h"
@@ -46,7 +47,7 @@ class StampFileSequence {
   /// Ensures that a file is open and that no other process continues it.
   void prepare_write();
 
-  void prepare_fork() { arbiter_.track_processes(); }
+  void prepare_fork();
 
   /// Follows the last write before fork().
   void share_files() { is_first_write_after_fork_ = true; }
@@ -89,6 +90,9 @@ class StampFileSequence {
   void rewrite_finished_metadata(const StampFileMetadata& metadata);
   /// The process that finished a resumed file may delete it, for example after compressing it.
   void check_resumed_file() const;
+  /// Returns false if another process may have read the end record of the open file.
+  [[nodiscard]] bool is_end_unread() const;
+  void write_end_record();
   [[nodiscard]] StampRecord make_end_record() const;
   [[nodiscard]] off_t get_end_offset() const;
   void close_descriptors();
@@ -98,6 +102,7 @@ class StampFileSequence {
   std::uint64_t writer_id_;
   std::uint64_t next_file_number_ = 0;
   ForkArbiter arbiter_;
+  AccessMonitor access_monitor_;
   SyncTask pending_sync_;
   SyncTask pending_number_sync_;
   std::uint64_t total_event_count_ = 0;

@@ -81,6 +81,7 @@ if os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 os.read(read_end, 1)
 """
+CLOSE_WITHOUT_COPY = CLOSE_IN_PARENT.replace('shutil.copy(path, "copy")', "pass")
 
 
 @pytest.mark.parametrize("option", ["max_file_size=168", "max_file_age_ns=200_000_000"])
@@ -93,7 +94,12 @@ def test_child_restores_the_continuation_mark(tmp_path: Path, option: str) -> No
 
 def test_merge_refuses_a_copy_from_before_a_child_continued(tmp_path: Path) -> None:
     start = "writer = curlew.StampWriter('feed'); append_event(1)"
-    run_script(tmp_path, start + CLOSE_IN_PARENT + "append_event(2)")
+    run_script(tmp_path, start + CLOSE_WITHOUT_COPY + "append_event(2)")
+    # The copy of a file system snapshot: one event, and an end record with that count.
+    contents = (tmp_path / "feed").read_bytes()
+    (tmp_path / "copy/feed").write_bytes(
+        contents[:144] + contents[-24:-8] + (1).to_bytes(8, "little")
+    )
     result = run_program("curlewctl", "merge", "copy/feed", "feed", cwd=tmp_path)
     assert (result.returncode, result.stdout) == (2, "")
     assert "copy/feed: the file is a copy of the input feed" in result.stderr
@@ -109,7 +115,21 @@ except OSError as error:
     sys.exit(error.errno != errno.EBUSY)
 sys.exit("close() succeeded")
 """
-    run_script(tmp_path, "writer = curlew.StampWriter('feed')" + CLOSE_IN_PARENT + script)
+    run_script(tmp_path, "writer = curlew.StampWriter('feed')" + CLOSE_WITHOUT_COPY + script)
+
+
+def test_child_does_not_resume_a_file_that_an_archiver_has_read(tmp_path: Path) -> None:
+    script = """
+try:
+    append_event(2)
+except OSError as error:
+    sys.exit(error.errno != errno.EBUSY)
+sys.exit("append_stamp() succeeded")
+"""
+    start = "writer = curlew.StampWriter('feed'); append_event(1)"
+    run_script(tmp_path, start + CLOSE_IN_PARENT + script)
+    assert (tmp_path / "feed").read_bytes() == (tmp_path / "copy/feed").read_bytes()
+    assert merge_event_ids(tmp_path / "feed") == ([1], True)
 
 
 def test_idle_child_does_not_finish_a_file_that_lacks_events(tmp_path: Path) -> None:

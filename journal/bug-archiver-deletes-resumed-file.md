@@ -1,0 +1,22 @@
+# An archiver deleted the events of a child that had resumed the file
+
+**Found by:** the review of the documentation, which only warned of it.
+
+**Symptom:** The parent closed a non-rotating file, and an archiver copied it. The child then resumed the file and
+confirmed more events, and the archiver deleted it. The copy looked complete.
+
+**Cause:** The child removed an end record that another process had already seen.
+
+**Fix:** After a `fork`, the process that finishes the file first sets an inotify watch on it. If the file was opened
+or read since, or there is no watch, the other process gets `EBUSY` from its first append, and the file stays as it
+is. A copy that starts after the file was resumed lacks the end record until it has every event, so the merge reports
+it as truncated.
+
+**Cost:** One inotify instance in a process that forks with a non-rotating writer. Resuming a finished file needs it,
+and `/proc`. Any reader of the finished file prevents it.
+
+**Remaining:** inotify does not see a file system snapshot, or a reader on another host of a network file system.
+
+**Rejected:** Never resuming, or continuing under another name. Both break `if os.fork(): sys.exit()`.
+
+**Test:** `test_child_does_not_resume_a_file_that_an_archiver_has_read` in `test_stamp_writer_interference.py`.

@@ -1,0 +1,44 @@
+#include "client/access_monitor.h"
+
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include <string>
+
+namespace curlew {
+
+struct AccessMonitor::Instance {
+  Instance() = default;
+  Instance(const Instance&) = delete;
+  Instance& operator=(const Instance&) = delete;
+  ~Instance() {
+    if (descriptor >= 0) {
+      ::close(descriptor);
+    }
+  }
+
+  int descriptor = ::inotify_init1(IN_CLOEXEC);
+};
+
+void AccessMonitor::open_instance() {
+  // Is never destroyed, because an exit handler may still fork.
+  static auto* const process_instance = new std::weak_ptr<const Instance>;
+  if (!instance_) {
+    instance_ = process_instance->lock();
+  }
+  if (!instance_ || instance_->descriptor < 0) {
+    *process_instance = instance_ = std::make_shared<Instance>();
+  }
+}
+
+int AccessMonitor::watch_file(int descriptor) const {
+  if (!instance_) {
+    return -1;
+  }
+  // The first event removes the watch, so no process needs to read the events.
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
+  return ::inotify_add_watch(instance_->descriptor, path.c_str(),
+                             IN_OPEN | IN_ACCESS | IN_ONESHOT | IN_MASK_ADD);
+}
+
+}  // namespace curlew

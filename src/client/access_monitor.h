@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+namespace curlew {
+
+/// Detects whether any process of this host opens or reads a file. The processes of a fork() share
+/// their watches. All monitors of a process use one inotify instance, because a user has only 128.
+class AccessMonitor {
+ public:
+  /// Precedes fork(). The calls of all monitors must be serialized.
+  void open_instance();
+
+  /// Returns the identifier of a watch on the file of `descriptor`, or -1 on a failure. A later
+  /// call returns the same identifier only if the file has not been opened or read since.
+  [[nodiscard]] int watch_file(int descriptor) const;
+
+ private:
+  struct Instance;
+
+  std::shared_ptr<const Instance> instance_;
+};
+
+}  // namespace curlew
