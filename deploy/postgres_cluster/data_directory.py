@@ -6,21 +6,26 @@ the one with the greater position therefore has every acknowledged commit that t
 """
 
 import os
+import re
 import shutil
+import subprocess
 import zlib
 from pathlib import Path
 
-from .node import Node, synchronize_directory
+from .node import Node, build_privilege_command, synchronize_directory
 
 GENERATION_FILE_NAME = "curlew-generation"
 # The node was started with --bootstrap and has had no data since, so its disk is not a lost one.
 BOOTSTRAP_FILE_NAME = "bootstrap"
 # A page or the generation of the data directory that contains this file has failed its checksum.
 DAMAGE_FILE_NAME = "curlew-damaged"
+# This file names one that stopped a copy. The disk is faulty for as long as that one is unreadable.
+UNREADABLE_FILE_NAME = "curlew-unreadable"
 # No copy was shown to have the batches of the data directory that contains this file.
 UNCOMPARED_FILE_NAME = "curlew-uncompared"
 SEGMENT_PATTERN = "[0-9A-F]" * 24
 TIMELINE_DIGIT_COUNT = 8
+READ_ERROR_PATTERN = "Permission denied|Input/output error"
 
 
 def encode_number(number: int) -> bytes:
@@ -50,6 +55,13 @@ def has_data(data_directory: Path) -> bool:
     return (data_directory / "global" / "pg_control").exists()
 
 
+def is_unreadable(path: Path) -> bool:
+    """Reads the file or the directory as the node's user. No other error counts."""
+    command = [*build_privilege_command(), "env", "LC_ALL=C", "cat", str(path)]
+    result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, check=False)
+    return bool(re.search(READ_ERROR_PATTERN, result.stderr.decode(errors="replace")))
+
+
 def read_term(data_directory: Path) -> list[int]:
     """Returns the generation and the timeline, or [] without data."""
     if not has_data(data_directory):
@@ -70,11 +82,13 @@ def parse_lsn(text: str) -> int:
 def prepare_replacement(data_directory: Path) -> Path:
     """Returns the path at which to create the next data directory."""
     resume_replacement(data_directory)
-    if (data_directory.with_suffix(".failed") / UNCOMPARED_FILE_NAME).exists():
+    shutil.rmtree(data_directory.with_suffix(".copy"), ignore_errors=True)
+    previous_directory = data_directory.with_suffix(".failed")
+    if not (previous_directory / UNCOMPARED_FILE_NAME).exists():
+        shutil.rmtree(previous_directory, ignore_errors=True)
+    if previous_directory.exists():  # It may also hold files of another user.
         kept_directory = data_directory.with_suffix(f".kept-{os.urandom(8).hex()}")
-        rename_durably(data_directory.with_suffix(".failed"), kept_directory)
-    for suffix in (".copy", ".failed"):
-        shutil.rmtree(data_directory.with_suffix(suffix), ignore_errors=True)
+        rename_durably(previous_directory, kept_directory)
     return data_directory.with_suffix(".copy")
 
 

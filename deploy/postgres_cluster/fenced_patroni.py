@@ -24,7 +24,14 @@ from patroni.dcs import etcd3
 from patroni.postgresql.postmaster import PostmasterProcess
 from patroni.version import __version__ as patroni_version
 
-from .data_directory import DAMAGE_FILE_NAME, parse_lsn, read_generation, read_term
+from .data_directory import (
+    DAMAGE_FILE_NAME,
+    UNREADABLE_FILE_NAME,
+    is_unreadable,
+    parse_lsn,
+    read_generation,
+    read_term,
+)
 from .node import DURABILITY_SETTINGS
 from .standby_repair import StandbyRepair
 
@@ -239,6 +246,8 @@ class FencedHa(patroni.ha.Ha):
         tags = super().get_effective_tags() | {"term": self.format_term()}
         if self.standby_repair.damaged_term:
             tags["damaged_term"] = self.standby_repair.damaged_term
+        if self.standby_repair.unreadable_name:
+            tags["unreadable_name"] = self.standby_repair.unreadable_name
         # The leader then removes this node from the sync key, and checks its LSN to add it again.
         return tags | {"nosync": True} if self.dcs.has_unverified_log else tags
 
@@ -338,6 +347,12 @@ class FencedHa(patroni.ha.Ha):
             self.state_handler.stop("immediate")
             (self.data_directory / DAMAGE_FILE_NAME).touch()
             self.exit_as_leader(f"a file in {self.data_directory} fails its checksum")
+        for member in self.cluster.members:
+            name = member.tags.get("unreadable_name")
+            if name and is_unreadable(self.data_directory / name):
+                self.state_handler.stop("immediate")
+                (self.data_directory / UNREADABLE_FILE_NAME).write_text(name)
+                self.exit_as_leader(f"{self.data_directory / name} is unreadable")
 
     def process_sync_replication(self) -> None:
         if not self.state_handler.is_leader():  # The promotion is still in progress.

@@ -18,8 +18,15 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from .credentials import Credentials
-from .data_directory import BOOTSTRAP_FILE_NAME, DAMAGE_FILE_NAME, has_data, read_generation
-from .log_position import read_control_data, read_log_position
+from .data_directory import (
+    BOOTSTRAP_FILE_NAME,
+    DAMAGE_FILE_NAME,
+    UNREADABLE_FILE_NAME,
+    has_data,
+    is_unreadable,
+    read_generation,
+)
+from .log_position import read_control_data, read_log_position, read_optional_text
 from .node import ETCD_CLIENT, PATRONI, Node
 
 # A node serves its offer on Patroni's port. A running Patroni answers this path with an empty body.
@@ -53,6 +60,12 @@ class Founding:
 def create_offer(node: Node) -> Offer:
     control_data = read_control_data(node)
     is_damaged = (node.data_directory / DAMAGE_FILE_NAME).exists()
+    name = read_optional_text(node.data_directory / UNREADABLE_FILE_NAME)
+    if name and is_unreadable(node.data_directory / name):
+        node.log_message(
+            f"no node can copy this one while {node.data_directory / name} is unreadable"
+        )
+        is_damaged = True
     position = [] if is_damaged else read_log_position(node, control_data)
     if has_data(node.data_directory):
         if not position:

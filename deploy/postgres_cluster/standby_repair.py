@@ -1,6 +1,7 @@
 """Replaces a standby's data with a copy of the primary's. It runs inside Patroni."""
 
 import logging
+import re
 import time
 from pathlib import Path
 from typing import Any
@@ -8,7 +9,12 @@ from typing import Any
 from patroni.postgresql.rewind import Rewind
 
 from .batch_rescue import BatchRescue, DamagedCopyError
-from .data_directory import commit_replacement, prepare_replacement, read_generation
+from .data_directory import (
+    READ_ERROR_PATTERN,
+    commit_replacement,
+    prepare_replacement,
+    read_generation,
+)
 
 STREAMING_TIMEOUT_SECONDS = 20
 
@@ -28,6 +34,8 @@ class StandbyRepair:
         self.is_copying = False
         # The term of the primary whose last copy was damaged.
         self.damaged_term: str | None = None
+        # The file that the primary could not read during the last copy.
+        self.unreadable_name: str | None = None
 
     def is_streaming(self) -> bool:
         if self.postgresql.state != "running" or not self.postgresql.is_running():
@@ -66,10 +74,17 @@ class StandbyRepair:
         ]
         environment = self.postgresql.config.write_pgpass(login)
         self.is_copying = True
+        output: dict[str, bytes] = {}
         try:
-            return bool(self.postgresql.cancellable.call(command, env=environment) == 0)
+            status = self.postgresql.cancellable.call(command, env=environment, communicate=output)
         finally:
             self.is_copying = False
+        message = output.get("stderr", b"").decode(errors="replace")
+        if message:
+            logger.warning("%s", message.strip())
+        match = re.search(rf'ERROR: .*?"(.+)".*: ({READ_ERROR_PATTERN})', message)
+        self.unreadable_name = match[1] if match else None
+        return bool(status == 0)
 
     def check_copy(self, leader: Any, copy_directory: Path) -> bool:
         try:

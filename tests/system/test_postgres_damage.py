@@ -90,3 +90,16 @@ def test_disk_of_a_previous_cluster_is_replaced(cluster: Cluster, tmp_path: Path
         for index in indexes:
             cluster.start_node(index)
         check_batches_survive(cluster, batches)
+
+
+def test_primary_with_an_unreadable_file_is_replaced(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    primary, standby = cluster.find_primary(), cluster.find_standby("sync")
+    batches = record_batches(tmp_path, "first", url)
+    (cluster.get_node_directory(standby) / "postgresql/unreadable").touch(0)
+    cluster.kill_node(primary)
+    cluster.expire_leader_lease(primary, standby)
+    cluster.start_node(primary)
+    check_batches_survive(
+        cluster, batches | record_batches(tmp_path, "second", cluster.wait_for_url())
+    )

@@ -65,6 +65,15 @@ def test_failed_check_is_an_error_and_no_lost_disk(node: Node, name: str) -> Non
         create_offer(node)
 
 
+def test_disk_counts_as_lost_only_while_the_reported_file_is_unreadable(node: Node) -> None:
+    (node.data_directory / "saved.conf").touch(0)
+    assert not create_offer(node).is_disk_lost
+    (node.data_directory / "curlew-unreadable").write_text("./saved.conf")
+    assert create_offer(node).is_disk_lost
+    (node.data_directory / "saved.conf").unlink()
+    assert not create_offer(node).is_disk_lost
+
+
 def test_stale_standby_is_not_promoted(tmp_path: Path) -> None:
     record_run(tmp_path, "copied")
     expected_batches = read_sqlite_batches(tmp_path / "curlew-results.db")
