@@ -8,12 +8,13 @@ copy from before a child continued the file.
 **Cause:** The identifier at the end of a pipe was never compared, and the fingerprint included the event count.
 
 **Fix:** The fingerprint has no count, and the error names the shorter file as the copy. The identifiers of pipes are
-compared once they are read.
+compared once they are read. A pipe without a time in its first 1 KiB is also
+[compared in full](bug-merge-doubles-unsynchronized-copy.md), which refuses a whole or truncated copy before any output.
 
-**Cost:** Such a pipe gives exit code 2 only after the output has its events.
+**Open:** A piped copy is reported only after the output has its events (exit code 2) if it has no synchronized event, or
+starts without one and ends where a child later continued the original. Only its end record shows these. Reading that first
+would store every such pipe whole. `test_refuses_a_piped_copy_without_any_time_before_the_output` is the expected failure.
 
-**Open:** If it also lacks its end record, the merge reports it as truncated (exit code 2), but not as a copy.
-`test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events` is the expected failure.
-
-**Test:** `test_reports_a_copy_that_starts_with_unsynchronized_events` in `test_merge_pipes.py`, and
+**Test:** `test_reports_a_copy_that_starts_with_unsynchronized_events` and
+`test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events` in `test_merge_pipes.py`, and
 `test_merge_refuses_a_copy_from_before_a_child_continued` in `test_stamp_writer_interference.py`.

@@ -11,18 +11,17 @@ the bounded time of the earlier instant with that timestamp.
 `unknown` if `ClockStepIndex` has a reported step, a restart or a reboot after that one, or the capture has reached the
 end of the history. A step that the samples show is exempt, because the conversion already knows its times.
 
-The same order shows a step forward, once the clock is right again. `restamp` reads its whole input first, so
-`CaptureReversals` also makes a packet `unknown` that is over 100 ms later than one after it, if such an interval
-precedes that one.
+The same order shows a step forward, once the clock is right again. `restamp` reads its whole input first, and so
+does `merge` if the history has such an interval. `CaptureReversals` also makes a packet `unknown` that is over 100 ms
+later than one after it, if the interval precedes that one. Both commands call `ClockStepIndex::may_hide_step`.
 
-**Cost:** Captures that were joined out of order may need `reordercap`. Each row takes 8 more bytes in `TMPDIR`. `test_torn_capture_keeps_every_complete_packet`
+**Cost:** Captures that were joined out of order may need `reordercap`. Each row takes 8 more bytes in `TMPDIR`.
+After any restart in the history, `merge` reads a capture twice, also for a slice, and stores a piped one in `TMPDIR`.
+`test_torn_capture_keeps_every_complete_packet`
 had this very order, a packet after the end of the history and then an earlier one, and expected a time for the second.
 Its unrecorded packet now precedes the history.
 
-**Still open:** `merge` has written a packet from a step forward before it reads the one that shows the step. A fix would
-read each capture twice, which a pipe does not allow.
-
-No fix is possible for a CSV row, a capture's first or last packets, or a packet after an idle time longer than the step.
+**Still open:** No fix is possible for a CSV row, a capture's first or last packets, or a packet after an idle time longer than the step.
 With the daemon stopped from 100 s to 110 s, these two worlds have the same history and the same input:
 
 | | System clock | The event happens at | Its timestamp |
@@ -35,5 +34,5 @@ have shown would refuse the whole history of every host that has ever restarted.
 so theirs is no evidence.
 
 **Test:** `test_packets_after_an_unsampled_step_back_are_unknown` and
-`test_packets_from_an_unsampled_step_forward_are_unknown` in `tests/system/test_restamp_steps.py`. The expected failures
-there are the latter with `merge`, and `test_first_packet_from_an_unsampled_step_back_is_unknown`.
+`test_packets_from_an_unsampled_step_forward_are_unknown` in `tests/system/test_restamp_steps.py`, with
+`test_merge_finds_a_step_forward_in_a_long_pipe`. The expected failure there is `test_first_packet_from_an_unsampled_step_back_is_unknown`.

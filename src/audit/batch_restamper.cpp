@@ -79,9 +79,8 @@ Result<> BatchRestamper::convert_part(std::span<const RestampValue> values, Part
                           history_.load_system_times(part.range));
   convert_all(SystemTimeRestamper::Cursor{},
               [&](RestampValue time, SystemTimeRestamper::Cursor& cursor) {
-                if (const ClockStepIndex& steps = history_.get_clock_steps();
-                    steps.may_hide_backward_step(time.preceding_ns, time.value) ||
-                    steps.may_hide_forward_step(time.value, time.following_ns)) {
+                if (history_.get_clock_steps().may_hide_step(time.preceding_ns, time.value,
+                                                             time.following_ns)) {
                   return Reading{.status = ClockStatus::kUnknown};
                 }
                 return restamper.convert_system_time(UnixTime{Duration{time.value}},

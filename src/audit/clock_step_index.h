@@ -16,6 +16,17 @@ class ClockStepIndex {
   /// Blocks of any boots of one machine are added in the order of the history.
   void add_block(const HistoryBlock& block);
 
+  /// Returns whether a packet's timestamp `time_ns` may be from a step that no sample shows.
+  /// `preceding_ns` is from CaptureProgress, and `following_ns` from CaptureReversals.
+  [[nodiscard]] bool may_hide_step(std::int64_t preceding_ns, std::int64_t time_ns,
+                                   std::int64_t following_ns) const {
+    return may_hide_backward_step(preceding_ns, time_ns) ||
+           may_hide_forward_step(time_ns, following_ns);
+  }
+
+  /// If this returns false, `following_ns` does not affect may_hide_step().
+  [[nodiscard]] bool has_unobserved_interval() const { return unobserved_begin_ns_ != INT64_MAX; }
+
   /// For a packet with the timestamp `time_ns` that was captured after one with `preceding_ns`,
   /// returns whether the clock may have been set back to a time that no sample shows. The history
   /// then has only the earlier instant with that timestamp.

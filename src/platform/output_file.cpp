@@ -1,13 +1,42 @@
 #include "platform/output_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <random>
 
+#include "common/text.h"
+
 namespace curlew {
+namespace {
+
+/// Returns whether the symbolic link `link` names an open descriptor, as /dev/stdout's target does.
+bool is_descriptor_link(const std::filesystem::path& link) {
+  struct statfs status {};
+  return ::statfs((link.parent_path() / ".").c_str(), &status) == 0 &&
+         status.f_type == PROC_SUPER_MAGIC;
+}
+
+/// The duplicate shares the offset and O_APPEND, which opening `link` would discard.
+Result<FileDescriptor> duplicate_linked_descriptor(const std::filesystem::path& link) {
+  const auto number = parse_integer<int>(link.filename().string());
+  std::error_code error;
+  if (!number || !equivalent(link.parent_path() / ".", "/proc/self/fd", error)) {
+    return make_input_error("{} is not a descriptor in /proc/self/fd; give the path of its file",
+                            link.string());
+  }
+  FileDescriptor descriptor(::fcntl(*number, F_DUPFD_CLOEXEC, 0));
+  if (!descriptor.is_open()) {
+    return make_errno_failure("cannot write {}", link.string());
+  }
+  return descriptor;
+}
+
+}  // namespace
 
 Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, OutputKind kind) {
   OutputFile output(path, kind);
@@ -26,6 +55,11 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
   }
   // stat(2) has excluded a cycle. The final target need not exist.
   for (std::error_code error; std::filesystem::is_symlink(output.path_, error);) {
+    if (is_descriptor_link(output.path_)) {
+      CURLEW_RETURN_IF_ERROR(check_replaceable(read_symlink(output.path_, error), kind));
+      CURLEW_ASSIGN_OR_RETURN(output.descriptor_, duplicate_linked_descriptor(output.path_));
+      return output;
+    }
     output.path_ = output.path_.parent_path() / std::filesystem::read_symlink(output.path_, error);
   }
   CURLEW_RETURN_IF_ERROR(check_replaceable(output.path_, kind));
@@ -60,6 +94,19 @@ Result<> OutputFile::write_text(std::string_view text) {
   }
   dirty_size_ += text.size();
   return write_all(descriptor_, view_as_bytes(text), path_);
+}
+
+bool OutputFile::can_rewrite_prefix() const {
+  return (::fcntl(descriptor_.get(), F_GETFL) & O_APPEND) == 0 &&
+         ::lseek(descriptor_.get(), 0, SEEK_CUR) == 0;
+}
+
+Result<> OutputFile::rewrite_prefix(std::string_view text) {
+  errno = EIO;  // For a short write.
+  if (::pwrite(descriptor_.get(), text.data(), text.size(), 0) != std::ssize(text)) {
+    return make_errno_failure("cannot write the header of {}", path_.string());
+  }
+  return {};
 }
 
 Result<> OutputFile::commit_file() {

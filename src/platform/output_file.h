@@ -12,7 +12,8 @@ namespace curlew {
 
 /// A command's output file, which keeps its previous contents until commit_file() succeeds. The
 /// data goes to a temporary file in the same directory, which is removed on a failure. Permissions
-/// and symbolic links are preserved. A character device or pipe is written directly.
+/// and symbolic links are preserved. A character device, a pipe or a descriptor such as /dev/stdout
+/// is written directly.
 class OutputFile {
  public:
   /// Fails if `path` is not safe to replace; see check_replaceable().
@@ -24,10 +25,13 @@ class OutputFile {
 
   [[nodiscard]] Result<> write_text(std::string_view text);
 
+  /// Returns whether the output starts at offset 0 of a file that permits rewrite_prefix(). Call it
+  /// before the first write.
+  [[nodiscard]] bool can_rewrite_prefix() const;
+  [[nodiscard]] Result<> rewrite_prefix(std::string_view text);
+
   /// Syncs the data and renames it to the output's path. Call it once.
   [[nodiscard]] Result<> commit_file();
-
-  [[nodiscard]] const FileDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
   OutputFile(std::filesystem::path path, OutputKind kind) : path_(std::move(path)), kind_(kind) {}

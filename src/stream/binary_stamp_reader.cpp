@@ -16,6 +16,20 @@ namespace {
 /// What a slice assumes of a version 1 file, which does not declare its disorder.
 constexpr Duration kAssumedMaxDisorder = std::chrono::milliseconds{1};
 
+bool contains_timed_record(const ContentSample::ReadFunction& read_bytes) {
+  std::array<StampRecord, 512> records;
+  const std::span buffer(reinterpret_cast<char*>(records.data()), sizeof records);
+  while (const std::size_t count = read_bytes(buffer).value_or(0) / sizeof(StampRecord)) {
+    if (std::ranges::any_of(std::span(records).first(count), [](const StampRecord& record) {
+          return record.earliest_distance_ns <= StampRecord::kMaxDistanceNs &&
+                 record != StampRecord{};
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 class BinaryStampReader final : public StampReader {
  public:
   BinaryStampReader(InputFile file, std::uint32_t version, std::size_t event_id_column)
@@ -24,7 +38,7 @@ class BinaryStampReader final : public StampReader {
   void apply_metadata(const StampFileMetadata& metadata) {
     declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
     SourceSummary& summary = get_summary();
-    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
+    apply_completeness(metadata);
     const auto name = std::span(metadata.host_name)
                           .first(metadata.host_name.size() - (is_series_continued_ ? 1 : 0));
     summary.host_name = {name.begin(), std::ranges::find(name, '\0')};
@@ -32,15 +46,16 @@ class BinaryStampReader final : public StampReader {
       summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
       summary.page_id = metadata.page_id;
     }
-    summary.refused_event_count = metadata.refused_event_count;
   }
 
   Result<InputOrigin> read_origin() override {
     ContentSample sample = read_sample();
     CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
+    CURLEW_RETURN_IF_ERROR(reload_completeness());
     InputOrigin origin = identify_by_end(end);
     const bool has_id = !origin.fingerprint.empty();
-    origin.is_provisional = !sample.is_reopenable && sample.bytes.size() == ContentSample::kMaxSize;
+    origin.is_provisional = sample.is_reopenable ? end.earliest_distance_ns != StampRecord::kEnd
+                                                 : sample.bytes.size() == ContentSample::kMaxSize;
     // A finished file without an identifier is from release 0.2.0 or earlier.
     sample.refuses_copy = has_id || (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd);
     origin.sample = std::move(sample);
@@ -48,7 +63,7 @@ class BinaryStampReader final : public StampReader {
   }
 
   [[nodiscard]] std::optional<InputOrigin> get_final_origin() const override {
-    return final_origin_;
+    return final_end_ ? std::optional{identify_by_end(*final_end_)} : std::nullopt;
   }
 
   Result<> seek_slice(const MergeOptions& options) override {
@@ -80,10 +95,16 @@ class BinaryStampReader final : public StampReader {
       has_more =
           read_records(batch, (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1);
     }
-    if (has_more != true && seek_limits_) {
+    if (has_more == true) {
+      return true;
+    }
+    if (seek_limits_) {
       check_seek_limits(*seek_limits_);
     }
-    return has_more;
+    const Result<> reload_result = reload_completeness();
+    CURLEW_RETURN_IF_ERROR(has_more);
+    CURLEW_RETURN_IF_ERROR(reload_result);
+    return false;
   }
 
   [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
@@ -99,9 +120,30 @@ class BinaryStampReader final : public StampReader {
   }
 
  private:
-  std::string get_host_key() { return get_summary().boot_id + get_summary().host_name; }
+  /// Applies the fields that tell which events the output lacks.
+  void apply_completeness(const StampFileMetadata& metadata) {
+    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
+    get_summary().refused_event_count = metadata.refused_event_count;
+  }
 
-  InputOrigin identify_by_end(const StampRecord& end) {
+  /// The writer changes the header until it writes the end record.
+  Result<> reload_completeness() {
+    if (version_ > 1 && file_.is_seekable()) {
+      std::array<char, sizeof(StampFileMetadata)> bytes;
+      CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
+                              file_.read_at_offset(sizeof(StampFileHeader), bytes));
+      if (size == bytes.size()) {
+        apply_completeness(std::bit_cast<StampFileMetadata>(bytes));
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::string get_host_key() const {
+    return get_summary().boot_id + get_summary().host_name;
+  }
+
+  [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
     if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
       return infer_stamp_file_origin(file_.get_path());
@@ -117,13 +159,7 @@ class BinaryStampReader final : public StampReader {
   ContentSample read_sample() {
     ContentSample sample = ContentSample::peek_file(file_, get_record_offset(version_, 0));
     sample.host_key = get_host_key();
-    StampRecord record;
-    for (std::size_t offset = 0; offset + sizeof record <= sample.bytes.size();
-         offset += sizeof record) {
-      std::memcpy(&record, &sample.bytes[offset], sizeof record);
-      sample.has_time |=
-          record.earliest_distance_ns <= StampRecord::kMaxDistanceNs && record != StampRecord{};
-    }
+    sample.set_time_predicate(contains_timed_record);
     return sample;
   }
 
@@ -258,7 +294,7 @@ class BinaryStampReader final : public StampReader {
     if (has_buffered_bytes || !next_bytes.empty()) {
       return make_record_error("data follows the end record");
     }
-    final_origin_ = identify_by_end(end);
+    final_end_ = end;
     return false;
   }
 
@@ -281,7 +317,7 @@ class BinaryStampReader final : public StampReader {
   std::uint32_t version_;
   std::size_t event_id_column_;
   bool is_series_continued_ = false;
-  std::optional<InputOrigin> final_origin_;
+  std::optional<StampRecord> final_end_;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

@@ -178,7 +178,6 @@ Result<> CaptureReader::parse_section_header(std::string_view body) {
       parse_options(body.substr(kFixedSize), [&](PcapngOption code, std::string_view value) {
         is_converted |=
             code == PcapngOption::kApplication && value.starts_with(kConverterApplicationName);
-        is_joined_ |= code == PcapngOption::kApplication && value.starts_with("Mergecap");
       }));
   return is_converted ? make_packet_error(kConvertedFileCause) : Result<>{};
 }

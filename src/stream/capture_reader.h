@@ -38,10 +38,6 @@ class CaptureReader {
   /// Returns the distinct interfaces read so far, by CapturedPacket::interface_index.
   [[nodiscard]] const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
-  /// Returns whether mergecap may have written the file, which only pcapng records. It gives
-  /// similar interfaces of its inputs one index.
-  [[nodiscard]] bool may_be_joined() const { return is_joined_ || format_ == Format::kPcap; }
-
  private:
   enum class Format { kUnread, kPcap, kPcapng };
 
@@ -80,7 +76,6 @@ class CaptureReader {
   std::size_t end_index_ = 0;
   Format format_ = Format::kUnread;
   bool is_big_endian_ = false;
-  bool is_joined_ = false;
   std::size_t pcap_record_header_size_ = 0;
   std::uint64_t packet_count_ = 0;
   std::vector<CaptureInterface> interfaces_;

@@ -30,6 +30,9 @@ class CaptureStampReader final : public StampReader {
     const bool has_packet = next_packet_ && *next_packet_;
     const std::int64_t time_ns = has_packet ? (*next_packet_)->time_ns : 0;
     CURLEW_RETURN_IF_ERROR(history_.load_window(time_ns, catalog_.get_window_duration()));
+    if (history_.get_clock_steps().has_unobserved_interval()) {
+      CURLEW_RETURN_IF_ERROR(find_reversals());
+    }
     get_summary().host_name = history_.get_host_name();
     get_summary().warnings = history_.take_defects();
     sample_.host_key = fmt::format("{} {}", history_.get_host_name(), time_ns);
@@ -54,9 +57,6 @@ class CaptureStampReader final : public StampReader {
       }
       append_packet(batch, packet, *window, cursor);
       next_packet_ = read_packet();
-      batch.events.back().is_uncertain |= std::exchange(is_tied_, false);
-      is_tied_ = is_tied_with_next(packet);
-      batch.events.back().is_uncertain |= is_tied_;
     }
     add_warnings();
     CURLEW_RETURN_IF_ERROR(next_packet_);
@@ -71,6 +71,10 @@ class CaptureStampReader final : public StampReader {
     return interface_indices_.size() > 1 ? kInterleavingDisorder : Duration{};
   }
 
+  /// mergecap orders packets with the same timestamp arbitrarily and hides their interfaces, and a
+  /// conversion of its output leaves no record of that.
+  [[nodiscard]] bool has_ordered_ties() const override { return false; }
+
  private:
   Result<std::optional<CapturedPacket>> read_packet() {
     auto packet = capture_.read_packet();
@@ -81,10 +85,22 @@ class CaptureStampReader final : public StampReader {
     return packet;
   }
 
-  /// mergecap orders packets with the same timestamp arbitrarily, and hides their interfaces.
-  [[nodiscard]] bool is_tied_with_next(const CapturedPacket& packet) const {
-    return capture_.may_be_joined() && next_packet_ && *next_packet_ &&
-           (*next_packet_)->time_ns == packet.time_ns;
+  /// Reads the whole capture, because only a later packet shows a step forward.
+  Result<> find_reversals() {
+    CURLEW_ASSIGN_OR_RETURN(InputFile file, sample_.reopen_input());
+    Result<std::size_t> read_result;
+    CaptureReader capture(file.get_path(), [&](std::span<char> buffer) {
+      return read_result = file.read_bytes(buffer);
+    });
+    // read_events() stops at the same defect, and reports it.
+    for (std::size_t number = 1; const auto packet = capture.read_packet().value_or(std::nullopt);
+         ++number) {
+      reversals_.add_packet(number, packet->interface_index, packet->time_ns);
+    }
+    if (!read_result && read_result.error().kind == ErrorKind::kFailure) {
+      return tl::unexpected(read_result.error());
+    }
+    return {};
   }
 
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
@@ -92,8 +108,11 @@ class CaptureStampReader final : public StampReader {
     ++packet_count_;
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const std::int64_t preceding_ns = progress_.add_packet(packet.interface_index, packet.time_ns);
+    const std::int64_t following_ns =
+        reversals_.find_following_time(packet_count_, packet.interface_index);
+    const ClockStepIndex& steps = history_.get_clock_steps();
     const Reading reading =
-        history_.get_clock_steps().may_hide_backward_step(preceding_ns, packet.time_ns)
+        steps.may_hide_step(preceding_ns, packet.time_ns, following_ns)
             ? Reading{.status = ClockStatus::kUnknown}
             : window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
     if (const auto stamp = reading.get_stamp();
@@ -106,7 +125,10 @@ class CaptureStampReader final : public StampReader {
       if (packet.time_ns >= correction_end_ns_) {
         find_next_correction(packet.time_ns, window);
       }
-      append_unsynchronized(batch, std::max(get_last_time_ns(), packet.time_ns + correction_ns_),
+      // A packet from a step forward stays before the packets that follow it.
+      const std::int64_t system_time_ns =
+          steps.may_hide_forward_step(packet.time_ns, following_ns) ? following_ns : packet.time_ns;
+      append_unsynchronized(batch, std::max(get_last_time_ns(), system_time_ns + correction_ns_),
                             payload);
     }
     static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
@@ -171,7 +193,7 @@ class CaptureStampReader final : public StampReader {
   std::vector<std::uint32_t> interface_indices_;  ///< Maps those of the file to the catalog's.
   Result<std::optional<CapturedPacket>> next_packet_;
   CaptureProgress progress_;
-  bool is_tied_ = false;  ///< `next_packet_` has no known order with the previous packet.
+  CaptureReversals reversals_;
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;
   std::optional<std::string_view> slew_warning_;

@@ -17,8 +17,8 @@ ContentOrder compare_bytes(std::string_view left, std::string_view right) {
   return {left.compare(right), left.starts_with(right) || right.starts_with(left)};
 }
 
-/// Reads the contents of an input again, in chunks. Those of a pipe end with its sample, and those
-/// of a file at a defect.
+/// Reads the contents of an input again, in chunks. They end at a defect, and those of a pipe with
+/// its sample if that has a time.
 class ContentReader {
  public:
   explicit ContentReader(const IdentifiedInput& input) : input_(input) {}
@@ -27,17 +27,19 @@ class ContentReader {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
   std::string read_chunk() {
-    constexpr std::size_t kChunkSize = std::size_t{64} << 10;
+    // Below the capacity of a pipe, because one process may feed both compared inputs.
+    constexpr std::size_t kChunkSize = std::size_t{16} << 10;
     const ContentSample& sample = input_.origin.sample;
     if (has_ended_) {
       return {};
     }
     if (!std::exchange(has_read_sample_, true)) {
-      has_ended_ = !sample.is_reopenable || sample.bytes.size() < ContentSample::kMaxSize;
+      has_ended_ = (!sample.is_reopenable && sample.has_time) ||
+                   sample.bytes.size() < ContentSample::kMaxSize;
       return sample.bytes;
     }
     if (!file_) {
-      file_.emplace(InputFile::open_input(input_.get_path()));
+      file_.emplace(sample.reopen_input());
       read_file(sample.offset + sample.bytes.size());
     }
     return read_file(kChunkSize);
@@ -72,6 +74,18 @@ ContentOrder compare_contents(const IdentifiedInput& left, const IdentifiedInput
   return order;
 }
 
+/// Reads past the sample if that has no time.
+bool has_timed_event(const IdentifiedInput& input) {
+  const ContentSample& sample = input.origin.sample;
+  if (sample.has_time) {
+    return true;
+  }
+  Result<InputFile> file = sample.reopen_input();
+  std::string header(sample.offset, '\0');
+  return file && file->read_bytes(header) &&
+         sample.contains_time([&file](std::span<char> buffer) { return file->read_bytes(buffer); });
+}
+
 tl::unexpected<Error> make_copy_error(const IdentifiedInput& copy,
                                       const IdentifiedInput& original) {
   return make_input_error("{}: the file is a copy of the input {}", copy.get_path(),
@@ -91,8 +105,9 @@ Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& se
   const IdentifiedInput& original = order.sign == 0 ? first : second;
   const ContentSample& sample = first.origin.sample;
   // A few equal events at the start of a longer file are no proof.
-  if (sample.refuses_copy && second.origin.sample.refuses_copy && sample.has_time &&
-      (order.sign == 0 || sample.bytes.size() == ContentSample::kMaxSize)) {
+  if (sample.refuses_copy && second.origin.sample.refuses_copy &&
+      (order.sign == 0 || sample.bytes.size() == ContentSample::kMaxSize) &&
+      has_timed_event(first)) {
     return make_copy_error(copy, original);
   }
   copy.add_warning(fmt::format(
@@ -143,8 +158,7 @@ Result<> check_copies(std::span<const IdentifiedInput> inputs) {
   for (const IdentifiedInput& input : inputs) {
     identified_count += input.origin.fingerprint.empty() ? 0 : 1;
     if (const ContentSample& sample = input.origin.sample;
-        sample.has_time ||
-        (sample.is_reopenable && sample.bytes.size() == ContentSample::kMaxSize)) {
+        sample.has_time || sample.bytes.size() == ContentSample::kMaxSize) {
       candidates.push_back(&input);
     }
   }

@@ -49,12 +49,16 @@ class CsvStampReader final : public StampReader {
   }
 
   Result<InputOrigin> read_origin() override {
-    Result<CsvReader> rows = CsvReader::open_text("", sample_.bytes, ContentSample::kMaxSize);
-    while (rows && !sample_.has_time && rows->read_row().value_or(false)) {
-      sample_.has_time = rows->has_line_terminator() &&
-                         rows->get_fields().size() > stamp_columns_[0] &&
-                         !trim_whitespace(rows->get_fields()[stamp_columns_[0]]).empty();
-    }
+    sample_.set_time_predicate([column = stamp_columns_[0]](const auto& read_bytes) {
+      Result<CsvReader> rows = CsvReader::open_stream("", read_bytes, kReadBufferSize);
+      while (rows && rows->read_row().value_or(false)) {
+        if (rows->has_line_terminator() && rows->get_fields().size() > column &&
+            !trim_whitespace(rows->get_fields()[column]).empty()) {
+          return true;
+        }
+      }
+      return false;
+    });
     sample_.refuses_copy = true;
     return InputOrigin{.source = get_summary().name, .sample = std::move(sample_)};
   }

@@ -16,12 +16,34 @@ Result<InputFile> InputFile::open_input(const std::string& path) {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   file.closes_between_reads_ =
       file.is_reopenable_ && file.descriptor_.get() + kReservedDescriptorCount > limit.rlim_cur;
-  CURLEW_ASSIGN_OR_RETURN(const std::string magic, file.peek_bytes(GzipDecoder::kMagic.size()));
-  if (magic == GzipDecoder::kMagic) {
-    file.peeked_bytes_.clear();
-    file.decoder_ = std::make_unique<GzipDecoder>(path);
+  if (!file.is_reopenable_) {
+    file.pipe_ = std::make_shared<SharedPipe>(path, std::move(file.descriptor_));
   }
+  CURLEW_RETURN_IF_ERROR(file.detect_compression());
   return file;
+}
+
+InputFile::Opener InputFile::take_opener() {
+  has_given_opener_ = true;
+  return [path = path_, identity = identity_, pipe = pipe_,
+          closes_between_reads = closes_between_reads_]() -> Result<InputFile> {
+    InputFile file(path);
+    file.identity_ = identity;
+    file.pipe_ = pipe;
+    file.is_reopenable_ = !pipe;
+    file.closes_between_reads_ = closes_between_reads;
+    CURLEW_RETURN_IF_ERROR(file.detect_compression());
+    return file;
+  };
+}
+
+Result<> InputFile::detect_compression() {
+  CURLEW_ASSIGN_OR_RETURN(const std::string magic, peek_bytes(GzipDecoder::kMagic.size()));
+  if (magic == GzipDecoder::kMagic) {
+    peeked_bytes_.clear();
+    decoder_ = std::make_unique<GzipDecoder>(path_);
+  }
+  return {};
 }
 
 Result<> InputFile::open_descriptor() {
@@ -72,29 +94,42 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
   return size.map([peeked_size](std::size_t read_size) { return peeked_size + read_size; });
 }
 
-Result<std::size_t> InputFile::read_descriptor(std::span<char> buffer) {
+Result<std::size_t> InputFile::read_once(std::span<char> buffer) {
+  if (pipe_) {
+    return pipe_->read_bytes(offset_, buffer, !has_given_opener_ || pipe_.use_count() > 1);
+  }
   if (!descriptor_.is_open()) {
     CURLEW_RETURN_IF_ERROR(open_descriptor());
   }
+  const ssize_t size =
+      TEMP_FAILURE_RETRY(::pread(descriptor_.get(), buffer.data(), buffer.size(), offset_));
+  if (size < 0) {
+    return make_read_error(path_);
+  }
+  return size;
+}
+
+Result<std::size_t> InputFile::read_descriptor(std::span<char> buffer) {
   std::span<char> rest = buffer;
   while (!rest.empty()) {
-    const ssize_t byte_count = is_reopenable_
-                                   ? ::pread(descriptor_.get(), rest.data(), rest.size(), offset_)
-                                   : ::read(descriptor_.get(), rest.data(), rest.size());
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t byte_count, read_once(rest));
     if (byte_count == 0) {
       break;
     }
-    if (byte_count > 0) {
-      rest = rest.subspan(byte_count);
-      offset_ += byte_count;
-    } else if (errno != EINTR) {
-      return make_read_error(path_);
-    }
+    rest = rest.subspan(byte_count);
+    offset_ += static_cast<off_t>(byte_count);
   }
   if (closes_between_reads_) {
     descriptor_.reset();
   }
   return buffer.size() - rest.size();
+}
+
+Result<std::size_t> InputFile::read_at_offset(std::uint64_t offset, std::span<char> buffer) {
+  const off_t previous_offset = std::exchange(offset_, static_cast<off_t>(offset));
+  Result<std::size_t> size = read_descriptor(buffer);
+  offset_ = previous_offset;
+  return size;
 }
 
 Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
@@ -119,9 +154,7 @@ Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
     return suffix;
   }
   std::string bytes(std::min(byte_count, size_), '\0');
-  const off_t previous_offset = std::exchange(offset_, static_cast<off_t>(size_ - bytes.size()));
-  const Result<std::size_t> size = read_descriptor(bytes);
-  offset_ = previous_offset;
+  const Result<std::size_t> size = read_at_offset(size_ - bytes.size(), bytes);
   return size.map([&](std::size_t read_size) { return bytes.substr(0, read_size); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,6 +12,7 @@
 #include "common/result.h"
 #include "platform/file_descriptor.h"
 #include "stream/gzip_decoder.h"
+#include "stream/shared_pipe.h"
 
 namespace curlew {
 
@@ -19,9 +21,15 @@ namespace curlew {
 class InputFile {
  public:
   using Identity = std::pair<dev_t, ino_t>;
+  using Opener = std::function<Result<InputFile>()>;
 
   /// The path "-" is standard input.
   [[nodiscard]] static Result<InputFile> open_input(const std::string& path);
+
+  /// Returns a function that opens the input again at its start. A pipe stores what is read, in
+  /// TMPDIR past 1 MiB, until this has been called and every copy of the result is destroyed. Call
+  /// it only once.
+  [[nodiscard]] Opener take_opener();
 
   /// Returns the number of bytes read, which is less than the buffer's size only at the end.
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer);
@@ -37,6 +45,9 @@ class InputFile {
     offset_ = static_cast<off_t>(offset);
     peeked_bytes_.clear();
   }
+
+  /// Reads at `offset` without changing the current one. Requires is_seekable().
+  [[nodiscard]] Result<std::size_t> read_at_offset(std::uint64_t offset, std::span<char> buffer);
 
   /// Replaces the kernel's readahead, which can far exceed a slice, by prefetch_bytes().
   void disable_readahead();
@@ -62,10 +73,14 @@ class InputFile {
   explicit InputFile(std::string path) : path_(std::move(path)) {}
 
   Result<> open_descriptor();
+  Result<> detect_compression();
+  Result<std::size_t> read_once(std::span<char> buffer);
   Result<std::size_t> read_descriptor(std::span<char> buffer);
 
   std::string path_;
   FileDescriptor descriptor_;
+  std::shared_ptr<SharedPipe> pipe_;  ///< Replaces `descriptor_` unless `is_reopenable_`.
+  bool has_given_opener_ = false;
   std::optional<Identity> identity_;
   bool is_reopenable_ = false;
   bool closes_between_reads_ = false;

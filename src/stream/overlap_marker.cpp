@@ -17,19 +17,30 @@ constexpr bool kIsLatest = std::is_same_v<Ends, LatestEnds>;
 
 }  // namespace
 
-OverlapMarker::OverlapMarker(std::vector<std::uint32_t> clock_indices, std::size_t max_byte_count)
-    : clock_indices_(std::move(clock_indices)),
-      has_shared_clock_(std::set(clock_indices_.begin(), clock_indices_.end()).size() <
-                        clock_indices_.size()),
-      queued_batches_(max_byte_count) {}
+OverlapMarker::OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count)
+    : sources_(std::move(sources)), queued_batches_(max_byte_count) {
+  std::set<std::uint32_t> clock_indices;
+  for (const SourceOrder& source : sources_) {
+    checks_ties_ |= !clock_indices.insert(source.clock_index).second || !source.has_ordered_ties;
+  }
+}
+
+template <typename Ends>
+std::uint32_t OverlapMarker::get_tie_group(std::uint32_t source_index) const {
+  // These two groups match neither a source index nor each other.
+  constexpr std::uint32_t kUnorderedGroup =
+      StampedEvent::kMaxSourceCount * StampedEvent::kMaxInterfaceCount + (kIsLatest<Ends> ? 0 : 1);
+  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_ties ? source_index
+                                                                                 : kUnorderedGroup;
+}
 
 template <typename Ends>
 [[gnu::always_inline]] inline void OverlapMarker::add_event(Frontier<Ends>& frontier,
                                                             const StampedEvent& event) const {
   frontier.intervals.add_end(kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns,
                              get_clock_index(event.source_index));
-  if (has_shared_clock_) {
-    frontier.times.add_end(event.stamp.time_ns, event.source_index);
+  if (checks_ties_) {
+    frontier.times.add_end(event.stamp.time_ns, get_tie_group<Ends>(event.source_index));
   }
 }
 

@@ -13,8 +13,8 @@
 namespace curlew {
 
 /// Sets `is_uncertain` on a stream of events in time order. Two events conflict if they come from
-/// different clocks or interfaces and their intervals overlap, or from different sources and their
-/// times are equal. A batch is held back while a future event could conflict with one of its
+/// different clocks or interfaces and their intervals overlap, or if their times are equal and no
+/// source orders them. A batch is held back while a future event could conflict with one of its
 /// unmarked events.
 class OverlapMarker {
  public:
@@ -22,7 +22,7 @@ class OverlapMarker {
   template <typename Ends>
   struct Frontier {
     Ends intervals;  ///< Grouped by clock.
-    Ends times;      ///< Grouped by source. Empty unless some sources share a clock.
+    Ends times;      ///< Grouped by get_tie_group(). Empty unless `checks_ties_`.
 
     void add_frontier(const Frontier& other) {
       intervals.add_ends(other.intervals);
@@ -48,8 +48,12 @@ class OverlapMarker {
     bool has_interface_bits = false;
   };
 
-  /// `clock_indices` has the clock of each source.
-  OverlapMarker(std::vector<std::uint32_t> clock_indices, std::size_t max_byte_count);
+  struct SourceOrder {
+    std::uint32_t clock_index = 0;
+    bool has_ordered_ties = true;
+  };
+
+  OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count);
 
   /// `batch` is in time order. Thread-safe.
   [[nodiscard]] MarkedBatch mark_batch(EventBatch batch) const;
@@ -80,8 +84,11 @@ class OverlapMarker {
   /// Each interface of a capture counts as a clock.
   [[nodiscard]] std::uint32_t get_clock_index(std::uint32_t source_index) const {
     const std::uint32_t file_index = source_index % StampedEvent::kMaxSourceCount;
-    return source_index - file_index + clock_indices_[file_index];
+    return source_index - file_index + sources_[file_index].clock_index;
   }
+  /// Events with equal times conflict unless their groups are equal.
+  template <typename Ends>
+  [[nodiscard]] std::uint32_t get_tie_group(std::uint32_t source_index) const;
   template <typename Ends>
   void add_event(Frontier<Ends>& frontier, const StampedEvent& event) const;
   /// Scans away from `outside`, and marks each event that conflicts with it or with a scanned
@@ -94,8 +101,8 @@ class OverlapMarker {
   template <typename Ends>
   void mark_against(MarkedBatch& marked, const Frontier<Ends>& frontier) const;
 
-  std::vector<std::uint32_t> clock_indices_;
-  bool has_shared_clock_;
+  std::vector<SourceOrder> sources_;
+  bool checks_ties_ = false;  ///< Some sources share a clock, or one has unordered ties.
   std::deque<HeldBatch> held_batches_;
   BatchQueue queued_batches_;
   std::int64_t last_time_ns_ = 0;

@@ -16,19 +16,22 @@ namespace {
 struct SeriesPosition {
   std::string series_name;
   std::uint64_t index = 0;
+  std::string date;  ///< The local time in a name from dumpcap or editcap, or else empty.
 };
 
 /// tcpdump -C writes NAME, NAME1, NAME2 and so on; with -W it starts at NAME0 and pads the numbers.
 /// dumpcap and editcap write STEM_00001_DATE.EXTENSION or STEM_DATE_00001.EXTENSION.
 SeriesPosition parse_capture_name(const std::string& path) {
   static const std::regex tcpdump_pattern(R"((.*\D)(\d{1,7}))");
-  static const std::regex dumpcap_pattern(R"((.*)_(?:(\d{5})_\d{14}|\d{14}_(\d{5}))(\.[^.]*)?)");
+  static const std::regex dumpcap_pattern(
+      R"((.*)_(?:(\d{5})_(\d{14})|(\d{14})_(\d{5}))(\.[^.]*)?)");
   std::filesystem::path series_path = strip_compression_extension(path);
   const std::string name = series_path.filename();
   std::smatch match;
   if (std::regex_match(name, match, dumpcap_pattern)) {
-    const std::uint64_t number = std::stoull(match.str(2) + match.str(3));
-    return {series_path.replace_filename(match.str(1) + "_*" + match.str(4)), number};
+    const std::uint64_t number = std::stoull(match.str(2) + match.str(5));
+    return {series_path.replace_filename(match.str(1) + "_*" + match.str(6)), number,
+            match.str(3) + match.str(4)};
   }
   if (std::regex_match(name, match, tcpdump_pattern)) {
     const auto first_path = std::filesystem::path(series_path).replace_filename(match.str(1));
@@ -50,11 +53,19 @@ std::optional<SeriesPosition> parse_stamp_name(const std::string& path) {
                             : std::nullopt;
 }
 
-/// Finds the last file of each series in the inputs' directories, which it lists only once.
+/// Finds the files of each series in the inputs' directories, which it lists only once.
 class DirectoryIndex {
  public:
-  /// Returns the index after that of the last file of `series_name`, which is a path.
-  std::uint64_t find_end_index(const std::string& series_name, bool is_capture) {
+  /// Returns the index after that of the last stamp file of `series_name`, which is a path.
+  std::uint64_t find_end_index(const std::string& series_name) {
+    std::uint64_t end_index = 0;
+    for (const SeriesPosition& position : list_files(series_name, false)) {
+      end_index = std::max(end_index, position.index + 1);
+    }
+    return end_index;
+  }
+
+  const std::vector<SeriesPosition>& list_files(const std::string& series_name, bool is_capture) {
     const std::filesystem::path directory = std::filesystem::path(series_name).parent_path();
     if (listed_directories_.emplace(directory, is_capture).second) {
       std::error_code error;
@@ -63,25 +74,61 @@ class DirectoryIndex {
         const std::string entry_path = directory / entry->path().filename();
         if (const auto position =
                 is_capture ? parse_capture_name(entry_path) : parse_stamp_name(entry_path)) {
-          std::uint64_t& end_index = end_indices_[{position->series_name, is_capture}];
-          end_index = std::max(end_index, position->index + 1);
+          files_[{position->series_name, is_capture}].push_back(*position);
         }
       }
     }
-    return end_indices_[{series_name, is_capture}];
+    return files_[{series_name, is_capture}];
   }
 
  private:
   using Key = std::pair<std::filesystem::path, bool>;
 
   std::set<Key> listed_directories_;
-  std::map<Key, std::uint64_t> end_indices_;
+  std::map<Key, std::vector<SeriesPosition>> files_;
 };
 
 struct NumberedInput {
   std::uint64_t index;
-  const IdentifiedInput* input;
+  const IdentifiedInput* input;  ///< Null for a capture that only lies beside the inputs.
+  std::string date;              ///< As in SeriesPosition.
 };
+
+/// The files from one start of a capture program, by ascending index.
+using CaptureRun = std::vector<NumberedInput>;
+
+/// Prefers the times of the first packets, because local time can go backward.
+bool is_created_before(const NumberedInput& left, const NumberedInput& right) {
+  const auto get_start_ns = [](const NumberedInput& file) {
+    return file.input != nullptr ? file.input->origin.capture_start_ns.value_or(0) : 0;
+  };
+  return get_start_ns(left) != 0 && get_start_ns(right) != 0
+             ? get_start_ns(left) < get_start_ns(right)
+             : left.date < right.date;
+}
+
+/// Each start of dumpcap counts from 1. A file belongs to the last run that started before it
+/// and has no other file with its index. Names without a date form one run.
+std::vector<CaptureRun> split_into_runs(std::vector<NumberedInput> files) {
+  std::ranges::stable_sort(
+      files, {}, [](const NumberedInput& file) { return std::tie(file.index, file.date); });
+  std::vector<CaptureRun> runs;
+  for (NumberedInput& file : files) {
+    CaptureRun* selected = nullptr;
+    for (CaptureRun& run : runs) {
+      if (file.date.empty() || (run.back().index == file.index && run.back().date == file.date)) {
+        selected = &run;
+        break;
+      }
+      if (run.back().index < file.index && !is_created_before(file, run.front()) &&
+          (selected == nullptr || is_created_before(selected->front(), run.front()))) {
+        selected = &run;
+      }
+    }
+    (selected != nullptr ? *selected : runs.emplace_back()).push_back(std::move(file));
+  }
+  return runs;
+}
 
 void check_file_number(const NumberedInput& previous, const NumberedInput& current) {
   if (current.index == previous.index) {
@@ -95,30 +142,57 @@ void check_file_number(const NumberedInput& previous, const NumberedInput& curre
   }
 }
 
-void check_series_end(const std::string& series_name, std::span<const NumberedInput> series,
-                      DirectoryIndex& directories) {
-  const IdentifiedInput& last = *series.back().input;
-  const std::uint64_t next_index = series.back().index + 1;
+/// `series` is sorted, and its files should have the indices in [start_index, end_index).
+void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t start_index,
+                        std::uint64_t end_index) {
+  if (series.front().index > start_index) {
+    series.front().input->add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) before this file",
+                    series.front().index - start_index));
+  }
+  for (std::size_t index = 1; index < series.size(); ++index) {
+    check_file_number(series[index - 1], series[index]);
+  }
+  if (const std::uint64_t next_index = series.back().index + 1; end_index > next_index) {
+    series.back().input->add_warning(
+        fmt::format("the output lacks the events of {} rotated file(s) after this file",
+                    end_index - next_index));
+  }
+}
+
+void check_capture_series(const std::string& series_name, std::vector<NumberedInput> files,
+                          DirectoryIndex& directories) {
+  for (const SeriesPosition& position : directories.list_files(series_name, true)) {
+    files.push_back({position.index, nullptr, position.date});
+  }
+  for (CaptureRun& run : split_into_runs(std::move(files))) {
+    const std::uint64_t end_index = run.back().index + 1;
+    std::erase_if(run, [](const NumberedInput& file) { return file.input == nullptr; });
+    if (!run.empty()) {
+      // dumpcap counts from 1, and editcap from 0.
+      check_file_numbers(run, run.front().date.empty() ? 0 : 1, end_index);
+    }
+  }
+}
+
+void check_stamp_series(std::vector<NumberedInput> series, DirectoryIndex& directories) {
+  std::ranges::stable_sort(series, {}, &NumberedInput::index);
   std::uint64_t end_index = 0;
   std::uint64_t recorded_end_index = 0;
   std::set<std::string> writer_paths;
-  if (last.origin.capture_start_ns) {
-    end_index = directories.find_end_index(series_name, true);
-  } else {
-    for (const NumberedInput& numbered : series) {
-      const std::string writer_path = infer_stamp_file_origin(numbered.input->get_path()).source;
-      if (writer_paths.insert(writer_path).second) {
-        recorded_end_index = std::max(recorded_end_index, read_next_file_number(writer_path));
-        end_index = std::max(
-            {end_index, recorded_end_index, directories.find_end_index(writer_path, false)});
-      }
+  for (const NumberedInput& numbered : series) {
+    const std::string writer_path = infer_stamp_file_origin(numbered.input->get_path()).source;
+    if (writer_paths.insert(writer_path).second) {
+      recorded_end_index = std::max(recorded_end_index, read_next_file_number(writer_path));
+      end_index =
+          std::max({end_index, recorded_end_index, directories.find_end_index(writer_path)});
     }
   }
-  if (end_index > next_index) {
-    last.add_warning(
-        fmt::format("the output lacks the events of {} rotated file(s) after this file",
-                    end_index - next_index));
-  } else if (last.origin.is_series_continued && recorded_end_index != next_index) {
+  check_file_numbers(series, 0, end_index);
+  const IdentifiedInput& last = *series.back().input;
+  const std::uint64_t next_index = series.back().index + 1;
+  if (end_index <= next_index && last.origin.is_series_continued &&
+      recorded_end_index != next_index) {
     last.add_warning(
         "the writer was still running after this file, so the output lacks the events of any later "
         "rotated file");
@@ -141,27 +215,18 @@ void check_rotated_series(std::span<const IdentifiedInput> inputs) {
   for (const IdentifiedInput& input : inputs) {
     if (input.origin.capture_start_ns) {
       const SeriesPosition position = parse_capture_name(input.get_path());
-      all_series[position.series_name].push_back({position.index, &input});
+      all_series[position.series_name].push_back({position.index, &input, position.date});
     } else if (input.origin.file_number) {
       all_series[input.origin.source].push_back({*input.origin.file_number, &input});
     }
   }
   DirectoryIndex directories;
   for (auto& [series_name, series] : all_series) {
-    std::ranges::stable_sort(series, {}, &NumberedInput::index);
-    const auto& [first_index, first] = series.front();
-    // dumpcap counts from 1, and editcap from 0.
-    const std::uint64_t start_index =
-        first->origin.capture_start_ns && series_name.find("_*") != std::string::npos ? 1 : 0;
-    if (first_index > start_index) {
-      first->add_warning(
-          fmt::format("the output lacks the events of {} rotated file(s) before this file",
-                      first_index - start_index));
+    if (series.front().input->origin.capture_start_ns) {
+      check_capture_series(series_name, std::move(series), directories);
+    } else {
+      check_stamp_series(std::move(series), directories);
     }
-    for (std::size_t index = 1; index < series.size(); ++index) {
-      check_file_number(series[index - 1], series[index]);
-    }
-    check_series_end(series_name, series, directories);
   }
 }
 

@@ -10,18 +10,19 @@
 namespace curlew {
 namespace {
 
-/// Returns, for each source, the index of the first source with the same clock.
-std::vector<std::uint32_t> identify_clocks(std::span<const MergeSource> sources) {
+/// The index of a clock is that of its first source.
+std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSource> sources) {
   std::map<std::pair<std::string, std::uint32_t>, std::uint32_t> host_clocks;
-  std::vector<std::uint32_t> clock_indices(sources.size());
+  std::vector<OverlapMarker::SourceOrder> orders(sources.size());
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     const SourceSummary& source = sources[index].get_summary();
     // Clones of a running virtual machine share a boot identifier.
     const std::pair clock_key{source.boot_id + source.host_name, source.page_id};
-    clock_indices[index] =
+    orders[index].has_ordered_ties = sources[index].get_reader().has_ordered_ties();
+    orders[index].clock_index =
         source.page_id != 0 ? host_clocks.emplace(clock_key, index).first->second : index;
   }
-  return clock_indices;
+  return orders;
 }
 
 /// Events with text need about twice their size, because text grows geometrically and is copied.
@@ -128,8 +129,9 @@ MergeSummary StampMerger::get_summary() const {
   }
   std::vector<InputOrigin> origins = shared_->unchecked_origins;
   for (std::size_t index = 0; index < origins.size(); ++index) {
-    if (origins[index].is_provisional) {
-      origins[index] = sources_[index].get_final_origin().value_or(origins[index]);
+    if (auto origin = sources_[index].get_final_origin(); origin && origins[index].is_provisional) {
+      origin->source = origins[index].source;
+      origins[index] = std::move(*origin);
     }
   }
   check_final_origins(std::move(origins), summary.sources);

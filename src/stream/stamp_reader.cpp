@@ -71,7 +71,17 @@ std::string StampReader::describe_rejection(Stamp stamp) {
 
 ContentSample ContentSample::peek_file(InputFile& file, std::size_t offset) {
   // The next read reports a defect again.
-  return {file.peek_bytes(kMaxSize).value_or(""), offset, file.is_reopenable()};
+  return {file.peek_bytes(kMaxSize).value_or(""), offset, file.is_reopenable(), file.take_opener()};
+}
+
+void ContentSample::set_time_predicate(std::function<bool(const ReadFunction&)> predicate) {
+  contains_time = std::move(predicate);
+  std::string_view rest = bytes;
+  has_time = contains_time([&rest](std::span<char> buffer) {
+    const std::size_t size = rest.copy(buffer.data(), buffer.size());
+    rest.remove_prefix(size);
+    return size;
+  });
 }
 
 std::string strip_compression_extension(const std::string& path) {

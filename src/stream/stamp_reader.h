@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <string>
@@ -17,17 +18,26 @@ namespace curlew {
 
 /// The start of an input's decoded bytes, by which the merge finds copies.
 struct ContentSample {
+  /// Fills a prefix of its argument and returns the size, which is 0 only at the end.
+  using ReadFunction = std::function<Result<std::size_t>(std::span<char>)>;
+
   static constexpr std::size_t kMaxSize = 1024;
 
   /// Reads the sample of `file`, which is at `offset`, without consuming it.
   [[nodiscard]] static ContentSample peek_file(InputFile& file, std::size_t offset = 0);
 
+  /// Sets `contains_time` to `predicate`, and `has_time` to its result for `bytes`.
+  void set_time_predicate(std::function<bool(const ReadFunction&)> predicate);
+
   std::string bytes;
   std::size_t offset = 0;  ///< The bytes before the sample change while a file grows.
   bool is_reopenable = false;
-  std::string host_key;  ///< Inputs of different hosts are not copies.
+  InputFile::Opener reopen_input;  ///< Empty after the copy check.
+  std::string host_key;            ///< Inputs of different hosts are not copies.
   /// The sample has the time of an event. Without one, it can be equal for different writers.
   bool has_time = false;
+  /// Returns whether contents that start at `offset` have the time of an event.
+  std::function<bool(const ReadFunction&)> contains_time;
   /// A copy is an error, and not a warning.
   bool refuses_copy = false;
 };
@@ -40,7 +50,7 @@ struct InputOrigin {
   std::string fingerprint;  ///< Equal exactly for copies. Empty without a `writer_key`.
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
   std::uint64_t event_count = 0;  ///< Set with `fingerprint`. A child can continue a finished file.
-  bool is_provisional = false;    ///< The identifier is at the end of a pipe, and still unread.
+  bool is_provisional = false;    ///< The end record is still unread in a pipe, or unwritten.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
   ContentSample sample;
@@ -57,7 +67,7 @@ class StampReader {
   /// Precedes any seek or read. Readers may run it in parallel.
   [[nodiscard]] virtual Result<InputOrigin> read_origin() { return InputOrigin{summary_.name}; }
 
-  /// Returns what the end of a pipe told, if read_origin() gave a provisional result.
+  /// Returns what the end record told, if read_origin() gave a provisional result.
   [[nodiscard]] virtual std::optional<InputOrigin> get_final_origin() const { return {}; }
 
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
@@ -79,7 +89,11 @@ class StampReader {
   /// Returns the default of MergeOptions::max_disorder for an input that declares none.
   [[nodiscard]] virtual Duration get_expected_disorder() const { return {}; }
 
+  /// Returns whether the input has events with equal times in their true order.
+  [[nodiscard]] virtual bool has_ordered_ties() const { return true; }
+
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
+  [[nodiscard]] const SourceSummary& get_summary() const { return summary_; }
   /// These return the last and the largest time of the decoded events.
   [[nodiscard]] std::int64_t get_last_time_ns() const { return last_time_ns_; }
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }

@@ -206,7 +206,7 @@ def test_order_of_a_file_holds_only_within_one_interface(tmp_path: Path) -> None
     capture = PcapngEncoder()
     capture.add_interface()
     capture.add_interface()
-    for interface_index, time_us in [(0, 0), (1, 0), (1, 1000), (1, 1000), (0, 2000), (1, 2020)]:
+    for interface_index, time_us in [(0, 0), (1, 0), (1, 1000), (1, 1001), (0, 2000), (1, 2020)]:
         capture.add_packet(
             interface_index, EPOCH_NS + 5 * SECOND_NS + time_us * 1000, make_frame("")
         )
@@ -229,6 +229,74 @@ def test_ties_are_uncertain_after_mergecap_has_joined_interfaces(
         "/usr/bin/mergecap", "-F", file_format, "-w", "joined", "a", "b", cwd=tmp_path
     ).check_returncode()
     assert list_uncertain_flags(tmp_path, "joined") == "0110"
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        ["mergecap -a -w joined a b"],
+        ["mergecap -a -F pcap -w joined a b"],
+        ["mergecap -F pcap -w c a b", "editcap -F pcapng c joined"],
+    ],
+)
+def test_ties_are_uncertain_after_concatenation_or_conversion(
+    tmp_path: Path, commands: list[str]
+) -> None:
+    write_history(tmp_path, Block(0, 10))
+    for name, times_us in {"a": (0, 2000, 4000), "b": (1000, 2000, 3000)}.items():
+        packets = [(EPOCH_NS + 5 * SECOND_NS + us * 1000, make_frame(name)) for us in times_us]
+        (tmp_path / name).write_bytes(encode_pcap(packets, tick_ns=1000))
+    for command in commands:
+        run_program(*f"/usr/bin/{command}".split(), cwd=tmp_path).check_returncode()
+    assert list_uncertain_flags(tmp_path, "joined") == "001100"
+
+
+def test_ties_are_uncertain_across_batches(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    times_ns = [EPOCH_NS + 5 * SECOND_NS + index * 1000 for index in range(30_000)]
+    frame = make_frame("order")
+    (tmp_path / "feed").write_bytes(
+        encode_pcap((ns, frame) for ns in sorted(times_ns + times_ns[::2]))
+    )
+    assert list_uncertain_flags(tmp_path, "feed") == "110" * 15_000
+
+
+def write_dumpcap_files(directory: Path, files: list[tuple[int, str]]) -> list[str]:
+    """Each of `files`, in the order of creation, has a number and a local time as HHMMSS."""
+    write_history(directory, Block(0, 20))
+    names = [f"feed_{number:05}_20270115{local_time}.pcap" for number, local_time in files]
+    for index, name in enumerate(names):
+        packet = (EPOCH_NS + (index + 2) * SECOND_NS, make_frame(name))
+        (directory / name).write_bytes(encode_pcap([packet]))
+    return names
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("omitted_index", [None, *range(7)])
+def test_each_run_of_dumpcap_is_a_series(
+    tmp_path: Path, omitted_index: int | None, is_deleted: bool
+) -> None:
+    numbers = [1, 2, 3, 4, 1, 2, 3]
+    names = write_dumpcap_files(
+        tmp_path, [(number, f"08000{index}") for index, number in enumerate(numbers)]
+    )
+    expected = []
+    if omitted_index is not None:
+        omitted_name = names.pop(omitted_index)
+        expected = [
+            {0: "before", 3: "after", 4: "before", 6: "after"}.get(omitted_index, "between")
+        ]
+        if is_deleted:
+            (tmp_path / omitted_name).unlink()
+            expected = [] if expected == ["after"] else expected
+    errors = run_merge(tmp_path, *names).stderr
+    assert re.findall(r"1 rotated file\(s\) (\w+)", errors) == expected
+    assert errors.count("warning") == len(expected)
+
+
+def test_end_of_daylight_saving_time_starts_no_run(tmp_path: Path) -> None:
+    names = write_dumpcap_files(tmp_path, [(1, "015958"), (2, "015959"), (3, "010000")])
+    assert "warning" not in run_merge(tmp_path, *names).stderr
 
 
 def test_packet_that_a_power_loss_tore_is_omitted(tmp_path: Path) -> None:

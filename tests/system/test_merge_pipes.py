@@ -1,5 +1,6 @@
 """The merge of piped stamp files, whose identifiers it reads last."""
 
+import os
 import shlex
 import subprocess
 from pathlib import Path
@@ -52,11 +53,6 @@ for event_id in range(205):
     assert all(expected_warning in warning for warning in warnings)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-merge-misses-piped-and-continued-copies.md",
-)
 def test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events(tmp_path: Path) -> None:
     script = """
 writer = curlew.StampWriter("feed")
@@ -66,4 +62,70 @@ append_event(50)
 """
     run_script(tmp_path, script)
     (tmp_path / "copy").write_bytes((tmp_path / "feed").read_bytes()[:-24])
-    assert "copy of the input" in merge_pipes(tmp_path / "feed", tmp_path / "copy").stderr
+    result = merge_pipes(tmp_path / "feed", tmp_path / "copy")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "copy of the input" in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-merge-misses-piped-and-continued-copies.md",
+)
+def test_refuses_a_piped_copy_without_any_time_before_the_output(tmp_path: Path) -> None:
+    script = """
+writer = curlew.StampWriter("feed")
+for event_id in range(50):
+    writer.append_stamp(None, event_id)
+"""
+    run_script(tmp_path, script)
+    result = merge_pipes(tmp_path / "feed", tmp_path / "feed")
+    assert (result.returncode, result.stdout) == (2, "")
+
+
+def test_pipe_without_a_similar_input_needs_no_temporary_file(tmp_path: Path) -> None:
+    text = "time_ns,earliest_ns,latest_ns\n" + ",,\n" * 1000 + "5,5,5\n" * 400_000
+    environment = {**os.environ, "TMPDIR": str(tmp_path / "absent")}
+    result = run_program("curlewctl", "merge", "-", input=text, env=environment)
+    assert (result.returncode, result.stdout.count("\n")) == (0, 401_001)
+
+
+@pytest.mark.parametrize("unsynchronized_count", [100, 200_000])
+@pytest.mark.parametrize("is_piped", [False, True])
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_compares_csv_files_past_their_unsynchronized_rows(
+    tmp_path: Path, unsynchronized_count: int, is_piped: bool, is_copy: bool
+) -> None:
+    prefix = "time_ns,earliest_ns,latest_ns,order\n" + "".join(
+        f",,,order-{index}\n" for index in range(unsynchronized_count)
+    )
+    paths = [tmp_path / "a", tmp_path / "b"]
+    for path, time_ns in zip(paths, (5, 5 if is_copy else 6), strict=True):
+        path.write_text(prefix + f"{time_ns},0,9,order-last\n" * 10_000)
+    result = merge_pipes(*paths) if is_piped else run_program("curlewctl", "merge", *paths)
+    assert ("copy of the input" in result.stderr) == is_copy
+    expected = (2, 0) if is_copy else (0, 2 * (unsynchronized_count + 10_000))
+    assert (result.returncode, result.stdout.count("order-")) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-uses-stale-header.md"
+)
+def test_reports_events_that_are_refused_after_the_header_was_piped(tmp_path: Path) -> None:
+    script = """
+import contextlib, pathlib
+writer = curlew.StampWriter("feed", buffer_event_count=16, refuses_when_full=True)
+append_event(0)
+writer.flush()
+prefix = pathlib.Path("feed").read_bytes()
+with contextlib.suppress(OSError):
+    while True:
+        append_event(1)
+with contextlib.suppress(OSError):
+    writer.close()
+pathlib.Path("piped").write_bytes(prefix + pathlib.Path("feed").read_bytes()[len(prefix):])
+"""
+    run_script(tmp_path, script)
+    if "refused" not in merge_pipes(tmp_path / "feed").stderr:
+        pytest.fail("the finished file records no refused event")
+    assert "refused" in merge_pipes(tmp_path / "piped").stderr

@@ -1,12 +1,15 @@
 """Tests `restamp` and `merge` on packets from a moment in which the system clock was stepped."""
 
 import csv
+import gzip
+import os
+import subprocess
 from pathlib import Path
 
 import pytest
 from capture_files import encode_pcap, make_frame
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
-from programs import run_program
+from programs import build_command, run_program
 
 # In each, the history cannot exclude a step at 100 s.
 HISTORIES = {
@@ -40,20 +43,7 @@ def test_packets_after_an_unsampled_step_back_are_unknown(
     assert converted == [True, True, False, False, history != "stopped"]
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        "restamp",
-        pytest.param(
-            "merge",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-restamp-converts-unsampled-step.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("command", ["restamp", "merge"])
 @pytest.mark.parametrize("history", ["undone_step", "downtime"])
 def test_packets_from_an_unsampled_step_forward_are_unknown(
     tmp_path: Path, command: str, history: str
@@ -61,6 +51,31 @@ def test_packets_from_an_unsampled_step_forward_are_unknown(
     write_history(tmp_path, *HISTORIES[history])
     converted = find_converted(tmp_path, command, [20, 150, 150.5, 112, 160])
     assert converted == [True, False, False, True, True]
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_merge_finds_a_step_forward_in_a_long_pipe(tmp_path: Path, is_compressed: bool) -> None:
+    write_history(tmp_path, *HISTORIES["downtime"])
+    times_ns = [
+        EPOCH_NS + second * SECOND_NS + index * 1000
+        for second in (20, 150, 112)
+        for index in range(40_000)
+    ]
+    contents = encode_pcap((time_ns, make_frame("order")) for time_ns in times_ns)
+    contents = gzip.compress(contents, compresslevel=0) if is_compressed else contents
+    command = build_command("curlewctl", "merge", "--max-slew-ppm=10", "--state-dir", tmp_path, "-")
+    result = subprocess.run(command, input=contents, capture_output=True, check=True)
+    rows = list(csv.DictReader(result.stdout.decode().splitlines()))
+    assert [int(row["event_id"]) for row in rows] == list(range(1, 120_001))
+    assert [row["time_ns"] == "" for row in rows] == [
+        index // 40_000 == 1 for index in range(120_000)
+    ]
+    environment = {**os.environ, "TMPDIR": str(tmp_path / "absent")}
+    result = subprocess.run(
+        command, input=contents, capture_output=True, env=environment, check=False
+    )
+    assert (result.returncode, result.stdout) == (1, b"")
+    assert b"cannot create the temporary file" in result.stderr
 
 
 def test_disorder_that_no_step_can_explain_is_converted(tmp_path: Path) -> None:

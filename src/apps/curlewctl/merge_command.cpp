@@ -1,6 +1,5 @@
 #include <malloc.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -120,16 +119,19 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
     return file ? file->commit_file() : Result<>{};
   }
   const bool is_npy = arguments.has_format("npy");
+  const bool rewrites_header = file && is_npy && !arguments.omits_header;
+  if (rewrites_header && !file->can_rewrite_prefix()) {
+    return make_input_error("--output: appending npy output to {} needs --no-header",
+                            arguments.output_path->string());
+  }
   if (!arguments.omits_header) {
     CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
   }
   CURLEW_RETURN_IF_ERROR(write_merged_events(
       merger, is_npy ? make_npy_encoder(merger) : make_csv_encoder(merger), write_bytes));
-  if (file && is_npy && !arguments.omits_header) {
-    if (::lseek(file->get_descriptor().get(), 0, SEEK_SET) != 0) {
-      return make_errno_failure("--output: cannot seek to the header");
-    }
-    CURLEW_RETURN_IF_ERROR(write_bytes(format_npy_header(merger.get_summary().event_count)));
+  if (rewrites_header) {
+    CURLEW_RETURN_IF_ERROR(
+        file->rewrite_prefix(format_npy_header(merger.get_summary().event_count)));
   }
   return file ? file->commit_file() : Result<>{};
 }

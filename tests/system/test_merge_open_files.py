@@ -1,0 +1,99 @@
+"""Tests `curlewctl merge` on unfinished inputs, and on an output that the caller has opened."""
+
+import json
+import os
+import shlex
+import struct
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from programs import build_command, run_program
+from test_merge import HEADER, write_rotated_stamps, write_stamps, write_times
+
+RECORD_SIZE = 24
+REFUSED_COUNT_OFFSET = 32
+SERIES_MARK_OFFSET = 119
+
+
+def run_shell(directory: Path, script: str) -> "subprocess.CompletedProcess[str]":
+    """`script` can call the function `merge`, whose input has the times 10 and 20."""
+    write_times(directory / "a", 10, 20)
+    command = shlex.join(map(str, build_command("curlewctl", "merge", "a")))
+    return run_program(
+        "/bin/bash", "-ec", f'merge() {{ {command} "$@"; }}; {script}', cwd=directory
+    )
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "merge -o /dev/stdout --to 15 > all; merge -o /dev/stdout --from 15 --no-header >> all",
+        "{ merge -o /dev/fd/3 --to 15; merge -o /proc/self/fd/3 --from 15 --no-header; } 3> all",
+    ],
+)
+def test_output_to_a_descriptor_keeps_earlier_slices(tmp_path: Path, script: str) -> None:
+    run_shell(tmp_path, script).check_returncode()
+    assert (tmp_path / "all").read_text().splitlines()[1:] == ["10,10,10,a,0", "20,20,20,a,0"]
+
+
+def test_npy_header_is_written_only_at_the_start_of_a_descriptor(tmp_path: Path) -> None:
+    command = "merge --format npy -o /dev/stdout"
+    result = run_shell(tmp_path, f"{command} > all; {command} >> all")
+    assert (result.returncode, "needs --no-header" in result.stderr) == (2, True)
+    assert np.load(tmp_path / "all")["time_ns"].tolist() == [10, 20]
+
+
+def test_refuses_the_descriptor_of_another_process(tmp_path: Path) -> None:
+    with (tmp_path / "all").open("wb") as file:
+        result = run_shell(tmp_path, f"merge -o /proc/{os.getpid()}/fd/{file.fileno()}")
+    assert (result.returncode, (tmp_path / "all").read_text()) == (2, "")
+
+
+def test_reports_the_final_header_of_a_file_that_is_finished_meanwhile(tmp_path: Path) -> None:
+    path = tmp_path / "feed.00000000"
+    contents = write_stamps(tmp_path / "original", 2_000_000).read_bytes()
+    path.write_bytes(contents[:-RECORD_SIZE])
+    command = build_command("curlewctl", "merge", path, "-")
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(command, **pipes) as process:
+        # Until standard input ends, its earlier events keep the merge from the end of `path`.
+        process.stdin.write((HEADER + "0,0,0\n" * 10_000).encode())
+        process.stdin.flush()
+        assert process.stdout.readline().startswith(HEADER[:-1].encode())
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), struct.pack("<Q", 7), REFUSED_COUNT_OFFSET)
+            os.pwrite(file.fileno(), b"\x01", SERIES_MARK_OFFSET)
+            (file_id,) = struct.unpack("<Q", contents[-RECORD_SIZE:-16])
+            end_record = struct.pack("<Q", file_id + 1) + contents[-16:]
+            os.pwrite(file.fileno(), end_record, len(contents) - RECORD_SIZE)
+        errors = process.communicate()[1].decode()
+    assert process.returncode == 0
+    assert "the writer refused 7 events" in errors
+    assert "the writer was still running" in errors
+
+
+@pytest.mark.parametrize("unfinished_index", [0, 1, 2])
+def test_unfinished_file_belongs_to_its_archived_series(
+    tmp_path: Path, unfinished_index: int
+) -> None:
+    paths = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3)
+    (tmp_path / "archive").mkdir()
+    for index, path in enumerate(paths):
+        if index == unfinished_index:
+            path.write_bytes(path.read_bytes()[:-RECORD_SIZE])
+        else:
+            paths[index] = path.rename(tmp_path / "archive" / path.name)
+    result = run_program("curlewctl", "merge", "--json", *paths)
+    (source,) = json.loads(result.stderr)["sources"]
+    assert (result.returncode, source["event_count"], source["warning"]) == (2, 3, None)
+
+
+def test_unfinished_file_does_not_join_a_series_that_has_its_number(tmp_path: Path) -> None:
+    paths = write_rotated_stamps(tmp_path / "a/feed.stamps", 1, 2, 3)
+    path = write_rotated_stamps(tmp_path / "b/feed.stamps", 4, 5)[1]
+    path.write_bytes(path.read_bytes()[:-RECORD_SIZE])
+    result = run_program("curlewctl", "merge", "--json", *paths, path)
+    assert len(json.loads(result.stderr)["sources"]) == 2
+    assert "1 rotated file(s) before" in result.stderr
