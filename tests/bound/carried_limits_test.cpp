@@ -19,6 +19,10 @@ class CarriedLimitsTest : public testing::Test, public ScriptedNetwork {
   void SetUp() override {
     set_on_all_paths(&ScriptedPath::min_delays, {.forward = 150us, .reverse = 150us});
     set_on_all_paths(&ScriptedPath::root_distance, 1us);
+    start_detour();
+  }
+
+  void start_detour() {
     run_for(5min);
     add_delay_to_all_paths(3ms, 0ms);
   }
@@ -68,6 +72,8 @@ TEST_F(CarriedLimitsTest, SteadyDetourAndRestartCostMicroseconds) {
   const double limit_us = limits.limits_us[point::kForward];
   EXPECT_LT(limit_us, 25);
   restart_after(15s);
+  check_limits();
+  EXPECT_LT(std::ranges::max(limits.limits_us), 100);
   run_for(5min);
   EXPECT_LT(limits.limits_us[point::kForward], limit_us + 10);
 }
@@ -78,14 +84,24 @@ TEST_F(CarriedLimitsTest, TwoHoursOfADetourCostMicroseconds) {
 }
 
 TEST_F(CarriedLimitsTest, TwoPathsWithOppositeRampsAreOutvoted) {
-  run_for(2min);
-  run_for(10min, [&] {
-    for (const std::size_t index : {0, 1}) {
-      paths[index].forward_delay -= 200ns;
-      paths[index].reverse_delay += 200ns;
+  for (const std::size_t liar_count : {2, 1, 0}) {
+    if (liar_count < 2) {
+      settings.tolerated_liars = liar_count;
+      bound_estimator = BoundEstimator{settings};
+      point_estimator.emplace(settings);
+      set_on_all_paths(&ScriptedPath::forward_delay, 150us);
+      set_on_all_paths(&ScriptedPath::reverse_delay, 150us);
+      start_detour();
     }
-  });
-  EXPECT_LT(std::ranges::max(limits.limits_us), 200);
+    run_for(2min);
+    run_for(10min, [&] {
+      for (const std::size_t index : {0, 1}) {
+        paths[index].forward_delay -= 200ns;
+        paths[index].reverse_delay += 200ns;
+      }
+    });
+    EXPECT_LT(std::ranges::max(limits.limits_us), 200) << liar_count << " tolerated liars";
+  }
 }
 
 TEST_F(CarriedLimitsTest, FlapsOfOppositeDirectionCostLittle) {

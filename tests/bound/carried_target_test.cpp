@@ -93,6 +93,17 @@ TEST_F(CarriedTargetTest, DrainIsSeenUnderOppositeFill) {
   run_for(1min);
 }
 
+TEST_F(CarriedTargetTest, SlowEqualOppositeRampsKeepCoverage) {
+  start_detour();
+  checks_coverage = false;
+  bool has_coverage = true;
+  run_for(400s, [&] {
+    has_coverage &= is_covered();
+    add_delay_to_all_paths(-5us, 5us);
+  });
+  EXPECT_KNOWN_FAILURE(has_coverage, "journal/bug-opposite-ramps-move-carried-end.md");
+}
+
 TEST_F(CarriedTargetTest, DrainIsSeenWhileOppositeDirectionFlaps) {
   start_detour();
   for (int cycle = 0; cycle < 12; ++cycle) {

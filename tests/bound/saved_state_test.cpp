@@ -24,7 +24,7 @@ TEST_F(SavedStateTest, SameBootResumesWithoutGap) {
   advance_time(15s);
   ASSERT_TRUE(restart_from(save_state()));
   update_bound();
-  EXPECT_LT(get_max_error(), 900us);
+  EXPECT_LT(get_max_error(), 851us);
   EXPECT_EQ(run_for(10min), 0);
 }
 

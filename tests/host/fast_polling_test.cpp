@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -122,6 +123,13 @@ TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
   EXPECT_NEAR(count_saves(1min), 6, 1);
 }
 
+TEST_F(FastPollingTest, MeasuresANewRouteWithinSixSeconds) {
+  set_one_way_delay(1600us);
+  const double request_rate = measure_request_rate(6s);
+  EXPECT_GT(request_rate, 2);
+  EXPECT_KNOWN_FAILURE(request_rate > 4, "journal/bug-request-rates-miss-first-limits.md");
+}
+
 TEST_F(FastPollingTest, WideCarriedBoundAddsNoPollsOrSaves) {
   for (ServerSettings& server : settings.servers) {
     server.min_delays = {};
@@ -176,7 +184,9 @@ TEST_F(FastPollingTest, BacksOffWhenExtraRequestsOverloadTheServer) {
 TEST_F(FastPollingTest, SettlesBelowACapacityOfSixRequestsASecond) {
   fill_queues();
   share_first_server(170ms);
-  EXPECT_LT(measure_request_rate(30min) * 0.17, 0.6);
+  const double request_rate = measure_request_rate(30min);
+  EXPECT_LT(request_rate * 0.17, 0.5);
+  EXPECT_KNOWN_FAILURE(request_rate < 1.03, "journal/bug-request-rates-miss-first-limits.md");
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {

@@ -324,6 +324,15 @@ TEST_F(JumpInvariantTest, LyingMajorityCannotAdvanceTheHostInSmallSteps) {
   EXPECT_LT(run_until_answer(), 1s);
 }
 
+TEST_F(JumpInvariantTest, LyingMajorityCannotAdvanceTheHostInTwoQuickSteps) {
+  expected_error.reset();
+  for (const Duration error : {900s, 1800s}) {
+    set_server_errors(4, error);
+    run_for(20s);
+  }
+  EXPECT_FALSE(read_clock().has_time());
+}
+
 TEST_F(JumpInvariantTest, RepeatedFreezesNeedNoConsentBesideASilentServerAndALiar) {
   servers[4].is_reachable = false;
   servers[5].server_error = -kMonth;

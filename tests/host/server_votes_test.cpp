@@ -223,9 +223,9 @@ TEST_P(RandomServerChangeTest, EveryAnswerContainsTrueTime) {
       // No lookup lowers the liar count, so eleven entries of five machines have no quorum.
       const std::size_t machine_count =
           std::set(machine_indexes.begin(), machine_indexes.end()).size();
-      EXPECT_TRUE(read_clock().has_time() ||
-                  machine_count <= settings.tolerated_liars.value_or(
-                                       get_tolerated_liar_count(machine_indexes.size())));
+      EXPECT_EQ(read_clock().has_time(),
+                machine_count > settings.tolerated_liars.value_or(
+                                    get_tolerated_liar_count(machine_indexes.size())));
       ++checked_step_count;
     }
     apply_random_event();

@@ -27,6 +27,8 @@ TEST(SimulationTest, ScoresQuietFleet) {
   EXPECT_EQ(score.fleet.coverage, 1);
   // Trial pairs, and extra polls after two queued samples in a row.
   EXPECT_NEAR(score.requests_per_path_second.value(), 1.1, 0.05);
+  EXPECT_KNOWN_FAILURE(score.requests_per_path_second.value() <= 1.05,
+                       "journal/bug-request-rates-miss-first-limits.md");
   scenario.min_poll_interval = scenario.poll_interval;
   const Score fixed_score = score_simulation(scenario);
   EXPECT_NEAR(fixed_score.requests_per_path_second.value(), 1, 0.01);

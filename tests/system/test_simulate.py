@@ -25,7 +25,7 @@ def run_bench(directory: Path, *arguments: object) -> subprocess.CompletedProces
 
 
 @pytest.mark.parametrize(
-    ("settings", "max_request_rate"), [("", 1.2), ('min_poll_interval = "1s"\n', 1.02)]
+    ("settings", "max_request_rate"), [("", 1.13), ('min_poll_interval = "1s"\n', 1.02)]
 )
 def test_scaled_storm_keeps_every_promise(
     tmp_path: Path, settings: str, max_request_rate: float
@@ -39,6 +39,15 @@ def test_scaled_storm_keeps_every_promise(
     assert score["within_target"] >= 0.999
     assert score["requests_per_path_second"] <= max_request_rate
     assert score["server_queue_swell"] >= 20
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-request-rates-miss-first-limits.md"
+)
+def test_scaled_storm_adds_at_most_a_tenth_to_the_request_rate(tmp_path: Path) -> None:
+    result = run_bench(tmp_path, "simulate", STORM_PATH, "--hosts", 8, "--route-floors", "--json")
+    result.check_returncode()
+    assert json.loads(result.stdout)["requests_per_path_second"] <= 1.1
 
 
 def test_scaled_storm_keeps_every_promise_with_default_settings(tmp_path: Path) -> None:
