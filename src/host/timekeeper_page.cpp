@@ -41,9 +41,8 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
-  if (has_inherited_segment_ &&
-      (withdrawal_deadline_ ? defer_withdrawal(*estimate)
-                            : is_inherited_segment_better(estimate->bound))) {
+  if (has_inherited_segment_ && (withdrawal_deadline_ ? defer_withdrawal(*estimate)
+                                                      : is_inherited_segment_better(*estimate))) {
     schedule_update(withdrawal_deadline_.value_or(now_ + kUpdateTimeout) - now_);
   } else {
     publish_estimate(*estimate);
@@ -134,10 +133,18 @@ bool Timekeeper::agrees_with_page(const Bound& bound) const {
          time <= leap_tracker_.to_utc(bound.latest);
 }
 
+bool Timekeeper::can_answer_after(const Estimate& estimate, Duration delay) {
+  const Bound& bound = estimate.bound;
+  return to_nanoseconds(std::max(estimate.time - bound.earliest, bound.latest - estimate.time)) +
+             (bound.max_rate.ppb - bound.min_rate.ppb) / 2 * to_seconds(delay) <=
+         kMaxBoundNs;
+}
+
 /// After a restart without a saved bound, the old segment knows the rate better than the first
-/// estimates do. It stays while it agrees with `bound` and would be the narrower of the two, or has
-/// the only fresh quorum.
-bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
+/// estimates do. It stays while it agrees with `estimate` and has the only answer, the narrower
+/// one, or the only fresh quorum.
+bool Timekeeper::is_inherited_segment_better(const Estimate& estimate) const {
+  const Bound& bound = estimate.bound;
   const Reading current = publisher_.predict_reading(now_ticks_);
   const Reading future = publisher_.predict_reading(now_ticks_, kUpdateTimeout);
   const double rate_width_ppb = bound.max_rate.ppb - bound.min_rate.ppb;
@@ -145,6 +152,9 @@ bool Timekeeper::is_inherited_segment_better(const Bound& bound) const {
       to_nanoseconds(bound.latest - bound.earliest) + rate_width_ppb * to_seconds(kUpdateTimeout);
   const bool is_calibrated_and_fresh =
       has_restored_bound_ && bound.fresh_until >= now_ && future_width_ns < kMaxBoundNs;
+  if (!can_answer_after(estimate, future.has_time() ? kUpdateTimeout : Duration{})) {
+    return agrees_with_page(bound);
+  }
   return !is_calibrated_and_fresh && agrees_with_page(bound) && future.has_time() &&
          (static_cast<double>(future.latest_ns - future.earliest_ns) < future_width_ns ||
           (current.status == ClockStatus::kSynchronized && bound.fresh_until < now_));

@@ -108,11 +108,8 @@ void Timekeeper::start_withdrawal() {
 /// it and is not yet fresh or not yet narrow enough to serve.
 bool Timekeeper::defer_withdrawal(const Estimate& estimate) {
   const Bound& bound = estimate.bound;
-  const double max_error_ns =
-      to_nanoseconds(std::max(estimate.time - bound.earliest, bound.latest - estimate.time)) +
-      (bound.max_rate.ppb - bound.min_rate.ppb) / 2 * to_seconds(kReplacementTimeout);
   if (now_ >= *withdrawal_deadline_ || !agrees_with_page(bound) ||
-      (bound.fresh_until >= now_ && max_error_ns <= kMaxBoundNs)) {
+      (bound.fresh_until >= now_ && can_answer_after(estimate, kReplacementTimeout))) {
     return false;
   }
   withdrawal_deadline_ = std::min(*withdrawal_deadline_, now_ + kReplacementTimeout);

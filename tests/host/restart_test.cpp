@@ -76,6 +76,24 @@ TEST_F(RestartTest, CrashDuringAnOutageKeepsHoldover) {
   EXPECT_EQ(get_status().limit, ServiceLimit::kHoldover);
 }
 
+TEST_F(RestartTest, RestartBehindAQueueDoesNotShortenTheHoldover) {
+  // The new interval is narrower than the page's, but one end can be over 1 ms from the estimate.
+  for (Duration queue = 900us; queue < 2ms; queue += 50us) {
+    set_one_way_delay(100us);
+    run_for(10min);
+    kill_host();
+    for (int step = 0; step < 2'000 && read_clock().get_bound_ns() < 900'000; ++step) {
+      run_for(100ms);
+    }
+    for (TestServer& server : servers) {
+      server.forward_delay += queue;
+    }
+    start_host();
+    run_for(3s);
+    ASSERT_EQ(unanswered_probe_count, 0) << queue.count();
+  }
+}
+
 TEST_F(RestartTest, RebootAfterADayResumesFromTheSavedRate) {
   reboot_machine(24h);
   expect_resumed_rate();
