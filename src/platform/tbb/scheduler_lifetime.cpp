@@ -16,7 +16,7 @@ union SchedulerHolder {
   tbb::task_scheduler_handle handle;
 };
 
-const SchedulerHolder kSchedulerHolder;
+const SchedulerHolder scheduler_holder;
 
 }  // namespace
 }  // namespace curlew
