@@ -10,6 +10,9 @@
 still has no thread, because one in every child would break `unshare` and `setns` before `exec`. It applies
 `max_file_age_ns` before its first append.
 
+**Rejected:** Finishing the open file at each `fork`, which needs no thread. A program that starts many processes would
+get one file, and wait for one `fsync`, for each of them.
+
 **Cost:** Two descriptors for each writer after a `fork`.
 
 **Test:** `test_idle_child_finishes_the_file_that_its_parent_abandoned` in `test_stamp_writer.py`.

@@ -50,6 +50,7 @@ class BinaryStampReader final : public StampReader {
 
   Result<InputOrigin> read_origin() override {
     ContentSample sample = read_sample();
+    first_record_bytes_ = sample.bytes.substr(0, sizeof(StampRecord));
     CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
     CURLEW_RETURN_IF_ERROR(reload_completeness());
     InputOrigin origin = identify_by_end(end);
@@ -150,7 +151,12 @@ class BinaryStampReader final : public StampReader {
     }
     InputOrigin origin = identify_by_ordinal(file_id.ordinal);
     origin.writer_key = fmt::format("{} {}", get_host_key(), std::uint64_t{file_id.writer_id});
-    origin.fingerprint = fmt::format("{} {}", origin.writer_key, std::uint64_t{file_id.ordinal});
+    // The 36 bits of `writer_id` collide among 100,000 writers.
+    origin.fingerprint = fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
+                                     first_record_bytes_);
+    if (file_id.ordinal == 0) {
+      origin.writer_key = origin.fingerprint;
+    }
     origin.event_count = end.event_id;
     origin.is_series_continued = is_series_continued_;
     return origin;
@@ -318,6 +324,7 @@ class BinaryStampReader final : public StampReader {
   std::size_t event_id_column_;
   bool is_series_continued_ = false;
   std::optional<StampRecord> final_end_;
+  std::string first_record_bytes_;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

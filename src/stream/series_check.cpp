@@ -178,21 +178,18 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
 void check_stamp_series(std::vector<NumberedInput> series, DirectoryIndex& directories) {
   std::ranges::stable_sort(series, {}, &NumberedInput::index);
   std::uint64_t end_index = 0;
-  std::uint64_t recorded_end_index = 0;
   std::set<std::string> writer_paths;
   for (const NumberedInput& numbered : series) {
     const std::string writer_path = infer_stamp_file_origin(numbered.input->get_path()).source;
     if (writer_paths.insert(writer_path).second) {
-      recorded_end_index = std::max(recorded_end_index, read_next_file_number(writer_path));
-      end_index =
-          std::max({end_index, recorded_end_index, directories.find_end_index(writer_path)});
+      end_index = std::max(
+          {end_index, read_next_file_number(writer_path), directories.find_end_index(writer_path)});
     }
   }
   check_file_numbers(series, 0, end_index);
   const IdentifiedInput& last = *series.back().input;
   const std::uint64_t next_index = series.back().index + 1;
-  if (end_index <= next_index && last.origin.is_series_continued &&
-      recorded_end_index != next_index) {
+  if (end_index <= next_index && last.origin.is_series_continued) {
     last.add_warning(
         "the writer was still running after this file, so the output lacks the events of any later "
         "rotated file");

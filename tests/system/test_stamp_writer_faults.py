@@ -135,3 +135,39 @@ archive_files()
 """
     run_script(tmp_path, script)
     assert merge_event_ids(*(tmp_path / "archive").iterdir()) == ([2, 3, 4, 5, 6], True)
+
+
+def test_merge_warns_if_the_writer_could_not_create_its_next_file(tmp_path: Path) -> None:
+    script = """
+import resource
+writer = curlew.StampWriter("feed", max_file_size=168)
+append_event(2)
+writer.flush()
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+append_event(3)
+try:
+    writer.close()
+except OSError as error:
+    sys.exit(error.errno != errno.EMFILE)
+sys.exit("close() succeeded")
+"""
+    run_script(tmp_path, script)
+    result = run_program("curlewctl", "merge", *tmp_path.glob("feed.*"))
+    assert "the writer was still running after this file" in result.stderr
+
+
+@pytest.mark.parametrize("max_file_size", [0, 1000])
+def test_files_with_colliding_identifiers_are_not_copies(
+    tmp_path: Path, max_file_size: int
+) -> None:
+    script = f"""
+for event_id in (2, 3):
+    with curlew.StampWriter(f"feed{{event_id}}", max_file_size={max_file_size}) as writer:
+        append_event(event_id)
+"""
+    run_script(tmp_path, script)
+    first_path, second_path = sorted(tmp_path.glob("feed*"))
+    second_path.write_bytes(second_path.read_bytes()[:-24] + first_path.read_bytes()[-24:])
+    assert merge_event_ids(first_path, second_path) == ([2, 3], True)
+    if max_file_size == 0:
+        assert "from 2 sources" in run_program("curlewctl", "merge", first_path, second_path).stderr
