@@ -28,14 +28,15 @@ void HoldoverTracker::add_span(const ServedSpan& span, const SpanDater& dater) {
     return;
   }
   max_fresh_ticks_ = std::max(max_fresh_ticks_, segment.fresh_ticks);
-  if (segment.fresh_ticks != 0 && span.begin_counter == segment.start_counter &&
+  const bool is_carried = (segment.flags & kRouteCompensatedFlag) != 0;
+  if (!is_carried && segment.fresh_ticks != 0 && span.begin_counter == segment.start_counter &&
       segment.start_counter >= restart_counter_.value_or(0)) {
     quorum_time_ =
         dater.estimate_time(segment.start_counter + segment.fresh_ticks - max_fresh_ticks_);
     restart_counter_.reset();
     is_holdover_open_ = false;
   }
-  if (!restart_counter_ && answered_ticks <= segment.fresh_ticks) [[likely]] {
+  if (!is_carried && !restart_counter_ && answered_ticks <= segment.fresh_ticks) [[likely]] {
     return;
   }
   const Period period{dater.estimate_time(span.begin_counter),

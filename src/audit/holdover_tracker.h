@@ -13,6 +13,7 @@ namespace curlew {
 
 /// Finds the holdovers of one machine: the periods from a quorum's last replies to the next fresh
 /// segment, if the host answered without a fresh quorum meanwhile or the daemon was restarted.
+/// A carried segment rests on an earlier proof, so it counts as a holdover although it is fresh.
 ///
 /// A block describes the servers and declarations at the time of its statuses. An answer in a
 /// holdover may instead rest on those of any earlier instant of that holdover.

@@ -2,15 +2,20 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <tuple>
 
 #include "audit/recorded_history_fixture.h"
 
 namespace curlew {
 namespace {
 
-/// Adds and removes false declarations by reloads and restarts, among outages and crashes.
-class RandomDeclarationsTest : public RecordedHistoryTest, public testing::WithParamInterface<int> {
+/// Adds and removes false declarations by reloads and restarts, among outages and crashes. The
+/// parameters are the seed and the value of `route_floors`.
+class RandomDeclarationsTest : public RecordedHistoryTest,
+                               public testing::WithParamInterface<std::tuple<int, bool>> {
  public:
+  RandomDeclarationsTest() { settings.use_route_floors = std::get<1>(GetParam()); }
+
   void handle_publication(const Segment& segment) override {
     RecordedHistoryTest::handle_publication(segment);
     settings_counter_ = settings_counter_.value_or(segment.start_counter);
@@ -78,7 +83,7 @@ class RandomDeclarationsTest : public RecordedHistoryTest, public testing::WithP
   std::bitset<6> declared_servers_;
 
  private:
-  std::mt19937 random_{static_cast<unsigned>(GetParam())};
+  std::mt19937 random_{static_cast<unsigned>(std::get<0>(GetParam()))};
   std::optional<CounterTicks> settings_counter_ = 0;
 };
 
@@ -104,7 +109,8 @@ TEST_P(RandomDeclarationsTest, DisproofContradictsEveryWrongAnswer) {
   audit_wrong_answers();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomDeclarationsTest, testing::Range(0, 100));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDeclarationsTest,
+                         testing::Combine(testing::Range(0, 100), testing::Bool()));
 
 }  // namespace
 }  // namespace curlew
