@@ -99,7 +99,9 @@ void HonestBound::handle_shift(Server& server, const Exchange& exchange,
       rises = raw_rises;
     }
   }
-  if (const auto* const rise = std::ranges::max_element(rises); *rise > kMaxShift) {
+  // A shift also shortens the opposite delay, and the start of a detour does not.
+  if (const auto* const rise = std::ranges::max_element(rises);
+      *rise > kMaxShift && std::ranges::min(rises) < -kMaxShift / 2) {
     shifts.totals = shifts.get_totals(time);
     shifts.totals.at(rise - rises.begin()) += *rise;
     shifts.expiry = time + kShiftDuration;

@@ -276,6 +276,10 @@ void SimulatedHost::take_probe(bool is_scored) {
   }
   if (probe.answer) {
     probe.honest_width = honest_bound_.compute_width(probe, CounterTime{Duration{now_counter_}});
+    // No exchange of this daemon has affected a segment that the previous one published.
+    if (page_.head == inherited_page_head_) {
+      probe.honest_width.reset();
+    }
   } else {
     honest_bound_.discard_exchanges();
   }
@@ -364,6 +368,7 @@ void SimulatedHost::start_daemon() {
     options_.configure_host(host_index_, condition_.boot_index, settings);
   }
   daemon_ = std::make_unique<Daemon>(*this, settings);
+  inherited_page_head_ = page_.head;
 }
 
 void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) {

@@ -102,6 +102,8 @@ class SimulatedHost final : private HostActions {
   sim::Random disk_random_;
   std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots_;
   ClockPage page_;
+  /// The value of `page_.head` at the start of the daemon.
+  std::uint64_t inherited_page_head_ = 0;
 };
 
 }  // namespace curlew

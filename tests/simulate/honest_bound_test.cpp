@@ -86,6 +86,37 @@ TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAndAddsItsSizeForThreeMinute
   EXPECT_EQ(compute_width(6, 0s, 35s, 220s), compute_width(6));
 }
 
+/// Every forward delay is 100 us, and 1,100 us from `detour_start` on. The first two servers lie.
+Duration compute_width_in_detour(sim::ScenarioTime detour_start, Duration poll_interval) {
+  const sim::Scenario scenario =
+      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
+  HonestBound bound(scenario, 0);
+  std::optional<Duration> width;
+  for (sim::ScenarioTime time = 1s; time < 2min; time += poll_interval) {
+    width = bound.compute_width(
+        {.scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}},
+        CounterTime{time});
+    const Duration forward_delay = time >= detour_start ? 1100us : 100us;
+    for (std::size_t index = 0; index < 6; ++index) {
+      bound.add_exchange({.server_index = index,
+                          .counter_send = CounterTime{time},
+                          .server_receive = UnixTime{time + forward_delay},
+                          .server_transmit = UnixTime{time + forward_delay},
+                          .counter_receive = CounterTime{time + forward_delay + 100us}},
+                         time);
+    }
+  }
+  return width.value();
+}
+
+TEST(HonestBoundTest, StartOfADetourIsNoShift) {
+  for (const Duration poll_interval : {1000ms, 125ms}) {
+    EXPECT_NEAR(to_microseconds(compute_width_in_detour(1min, poll_interval)),
+                to_microseconds(compute_width_in_detour(0s, poll_interval)), 5)
+        << poll_interval.count();
+  }
+}
+
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
 
 }  // namespace
