@@ -32,7 +32,11 @@ after. With every request mirrored in a 3 ms detour, `route_floors = true` answe
 The host's own egress queue and the server's now count as network delay. On loopback of a busy machine, the median of nine lowest round trips rose from 4.6 us to 5.7 us.
 With two liars, 600 us round trips and a standing queue in the host's own device, 65% to 95% of the reads were answered, in place of all.
 A server that replies twice can widen the
-bound to that of a second earlier, once in 1,024 requests.
+bound to that of about 5 s earlier, once in 1,024 requests.
+
+The model tester of this fix found two more costs, which are removed. A duplicate that was older than the stored bounds discarded the bound, so
+one liar could end the answers in a detour; one that is over 5 s late now counts as lost (`LateDuplicateDoesNotDiscardTheBound`). The rollback also
+started the check that follows a changed setting, which widened the bound to a queue (`OneDuplicateDoesNotWidenTheBoundToAQueue`).
 
 ## Open
 

@@ -9,8 +9,17 @@ The session now keeps all addresses of the named host, and the IPv4 addresses fr
 entries as any lookup does. With `pool = true`, only those of the other family count. `nts-sessions` has version 2 for them, because a restart
 resumes a session without a lookup. Version 1 opens, and only its redirected sessions are established again.
 
-The cost: key servers that all name one pool need `pool = true`. A key server that controls a DNS name can put other servers' addresses
-under it, and so join their votes. That can end the answers, and never makes one wrong. A redirect to a single IPv6 address waits up to
+The cost: key servers that all name one pool need `pool = true`. A redirect to a single IPv6 address waits up to
 2 s for the reverse lookup. After a downgrade, all keys are established again.
+
+## One key server could join all votes (partly open)
+
+The model tester of this fix let one of six key servers name a round-robin name of all six. The host had one vote and no answer. An entry whose redirect or
+reverse lookup names several other entries is now not polled, and relates none of them (`RedirectToSeveralOtherServersCostsOnlyItsOwnVote`). It stays
+out until the daemon restarts.
+
+A key server that names only one other entry still shares that entry's vote, and can spoil it by lying. Two such liars leave two honest votes, and so no answer,
+but never a wrong one. Not polling such an entry would also cost a dual-stack machine that two key servers name both of its entries.
+The expected failure is `RedirectToOneOtherServerLeavesItsVoteAlone`.
 
 Tests: the two redirect checks of `tests/system/test_dual_stack_votes.py`, and `SessionFileTest`.

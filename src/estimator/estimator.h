@@ -115,7 +115,7 @@ class Estimator {
   /// Undoes the effect on the bound of the server's exchanges from `counter` on. Returns false if
   /// it cannot; the caller must then call handle_counter_discontinuity().
   [[nodiscard]] virtual bool retract_exchanges(std::size_t /*server_index*/,
-                                               CounterTime /*counter*/, CounterTime /*now*/) {
+                                               CounterTime /*counter*/) {
     return false;
   }
 

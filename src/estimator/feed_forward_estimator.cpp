@@ -78,16 +78,14 @@ class FeedForwardEstimator final : public Estimator {
                now);
   }
 
-  bool retract_exchanges(std::size_t server_index, CounterTime counter, CounterTime now) override {
+  bool retract_exchanges(std::size_t server_index, CounterTime counter) override {
     const auto shifts = rollback_.roll_back_to(counter, settings_.envelope);
     if (!shifts) {
       return false;
     }
     point_estimator_.widen_limits_by(
         {to_microseconds(shifts->high), -to_microseconds(shifts->low)});
-    std::vector<std::optional<MinDelays>> min_delays(settings_.server_count, MinDelays{});
-    min_delays[server_index].reset();
-    return bound_estimator_.widen_bound(*shifts, min_delays, now);
+    return bound_estimator_.retract_limits(server_index, *shifts);
   }
 
   void require_full_quorum() override { bound_estimator_.require_full_quorum(); }

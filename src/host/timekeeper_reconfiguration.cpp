@@ -61,8 +61,13 @@ void Timekeeper::withdraw_bound() {
 }
 
 void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter) {
+  // The reply to a timestamped copy takes one round trip. A liar could send one at any later time.
+  constexpr Duration kMaxDuplicateAge = std::chrono::seconds{5};
+  if (now_ - counter > kMaxDuplicateAge) {
+    return;
+  }
   declaration_monitor_.forget_proved_bound();
-  if (estimator_->retract_exchanges(server_index, counter, now_)) {
+  if (estimator_->retract_exchanges(server_index, counter)) {
     update_page();
     return;
   }

@@ -29,6 +29,12 @@ class RequestCopyTest : public HostFixture {
         pending_replies.push_back(reply);
       }
     }
+    if (server_index == 0) {
+      // A second reply to the same request, with another receive timestamp.
+      const UnixTime server_time = true_time + server.forward_delay + 1us;
+      ASSERT_TRUE(is_answered(responder.answer_request(
+          packet, {.receive = server_time, .transmit = server_time}, last_duplicate)));
+    }
   }
 
   void handle_probe(const Reading& /*reading*/) override {
@@ -40,6 +46,11 @@ class RequestCopyTest : public HostFixture {
     }
   }
 
+  void deliver_duplicate(const NtpPacket& packet) {
+    host->handle_packet(0, packet.get_bytes(), read_counter(), read_counter(), std::nullopt);
+  }
+
+  NtpPacket last_duplicate;
   bool has_copy = false;
   std::size_t copied_server_count = kMaxServerCount;
   bool is_original_lost = false;
@@ -81,6 +92,30 @@ TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
   ASSERT_TRUE(read_clock().route_compensated);
   has_copy = true;
   run_for(10min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(RequestCopyTest, OneDuplicateDoesNotWidenTheBoundToAQueue) {
+  synchronize_host();
+  set_one_way_delay(600us);
+  run_for(2s);
+  deliver_duplicate(last_duplicate);
+  run_for(5s);
+  EXPECT_LT(read_clock().get_bound_ns(), 200'000);
+}
+
+TEST_F(RequestCopyTest, LateDuplicateDoesNotDiscardTheBound) {
+  settings.poll_interval = 16s;
+  synchronize_host();
+  run_for(10min);
+  const NtpPacket duplicate = last_duplicate;
+  run_for(50s);
+  for (TestServer& server : servers) {
+    server.forward_delay += 3ms;
+  }
+  unanswered_probe_count = 0;
+  deliver_duplicate(duplicate);
+  run_for(10s);
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 

@@ -7,6 +7,8 @@
 #include <random>
 #include <set>
 
+#include "support/known_failure.h"
+
 namespace curlew {
 namespace {
 
@@ -246,6 +248,27 @@ TEST(ServerIdentitiesTest, PossibleAliasSharesAVoteAcrossAReload) {
   std::ignore = identities.assign_servers(servers, std::nullopt);
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"a", "b", "c"}));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 0}, 1}));
+}
+
+TEST(ServerIdentitiesTest, RedirectToSeveralOtherServersCostsOnlyItsOwnVote) {
+  for (const auto aliases :
+       {&LookupResult::possible_aliases, &LookupResult::other_family_aliases}) {
+    ServerIdentities identities =
+        make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}, {"d"}, {"e"}, {"f"}}));
+    LookupResult lookup{.addresses = {"a"}};
+    lookup.*aliases = {"b", "c", "d", "e", "f"};
+    std::ignore = identities.set_lookup(0, lookup);
+    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"", "b", "c", "d", "e", "f"}));
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2, 3, 4, 5}, 2}));
+  }
+}
+
+TEST(ServerIdentitiesTest, RedirectToOneOtherServerLeavesItsVoteAlone) {
+  ServerIdentities identities = make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}}));
+  std::ignore = identities.set_lookup(0, {.addresses = {"a"}, .possible_aliases = {"b"}});
+  const VoteIndexes& votes = identities.get_votes().vote_indexes;
+  EXPECT_KNOWN_FAILURE(get_polled_addresses(identities)[0].empty() || votes[0] != votes[1],
+                       "journal/bug-nts-redirect-to-dual-stack.md");
 }
 
 TEST(ServerIdentitiesTest, TwoNamesOfADualHomedMachineAreNoPool) {

@@ -115,6 +115,15 @@ bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
   return true;
 }
 
+bool BoundEstimator::retract_limits(std::size_t server_index, const Interval<Duration>& shifts) {
+  if (!get_snapshot()) {
+    return false;
+  }
+  causal_->widen_limits(shifts);
+  causal_->discard_source_limits(server_index);
+  return true;
+}
+
 void BoundEstimator::verify_bound(std::span<const Duration> shortest_round_trips) {
   const auto [shifts, is_final] = correction_check_->check_bound(
       get_snapshot()->time, causal_->get_served_bound().get_integrator(), shortest_round_trips);

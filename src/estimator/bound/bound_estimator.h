@@ -45,6 +45,10 @@ class BoundEstimator {
                                  std::span<const std::optional<MinDelays>> min_delays,
                                  CounterTime now);
 
+  /// Moves the ends outward by `shifts`, which undo the limits of one server, and discards those.
+  /// Returns false if there is no bound.
+  [[nodiscard]] bool retract_limits(std::size_t server_index, const Interval<Duration>& shifts);
+
   void require_full_quorum();
 
   void save_state(ByteWriter& writer) const;

@@ -233,12 +233,13 @@ bool has_many_addresses(const ServerIdentity& server) {
 /// Returns which lookup relates the server at `index` to one with another configured vote, or else
 /// which setting relates it to another server.
 std::string describe_shared_vote(Servers servers, std::span<const std::size_t> configured_votes,
-                                 std::size_t index) {
+                                 std::span<const std::size_t> votes, std::size_t index) {
   const ServerIdentity& server = servers[index];
   for (std::size_t other_index = 0; other_index < servers.size(); ++other_index) {
     const ServerIdentity& other = servers[other_index];
     const std::string address = find_relating_address(server, other);
-    if (address.empty() || configured_votes[other_index] == configured_votes[index]) {
+    if (address.empty() || configured_votes[other_index] == configured_votes[index] ||
+        votes[other_index] != votes[index]) {
       continue;
     }
     const bool is_ambiguous = contains_address(server.lookup.other_family_aliases, address) ||
@@ -260,6 +261,25 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
   return "";
 }
 
+/// Returns whether a redirect or a reverse lookup of `server` names the machines of several servers
+/// that have none. It comes from that server's side, so it must not join their votes.
+bool claims_several_servers(const ServerIdentity& server, Servers servers,
+                            std::span<const std::size_t> machines) {
+  const auto get_claims = [](const ServerIdentity& entry) {
+    return join_addresses(entry.lookup.possible_aliases, entry.lookup.other_family_aliases);
+  };
+  const Addresses claims = get_claims(server);
+  ServerMask claimed_machines;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (get_claims(servers[index]).empty() &&
+        machines[index] != machines[&server - servers.data()] &&
+        !find_common_address(claims, get_machine_addresses(servers[index])).empty()) {
+      claimed_machines.set(machines[index]);
+    }
+  }
+  return claimed_machines.count() > 1;
+}
+
 /// Sets `is_duplicate`, `vote_index` and `shared_vote_reason`.
 VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
@@ -270,9 +290,15 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
         return !find_common_address(addresses[first], addresses[second]).empty();
       });
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
+  ServerMask excluded;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    excluded[index] = claims_several_servers(servers[index], servers, machines);
+  }
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
     return configured_votes[first] == configured_votes[second] ||
-           !find_relating_address(servers[first], servers[second]).empty();
+           machines[first] == machines[second] ||
+           (!excluded[first] && !excluded[second] &&
+            !find_relating_address(servers[first], servers[second]).empty());
   };
   std::vector<std::size_t> votes = number_components(find_components(servers.size(), is_same_vote));
 
@@ -283,10 +309,14 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
              other.source_address == server.source_address;
     };
     server.is_duplicate =
-        configured_votes[machines[index]] != configured_votes[index] ||
+        excluded[index] || configured_votes[machines[index]] != configured_votes[index] ||
         (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
     server.vote_index = static_cast<std::uint8_t>(votes[index]);
-    server.shared_vote_reason = describe_shared_vote(servers, configured_votes, index);
+    server.shared_vote_reason =
+        excluded[index]
+            ? fmt::format("its NTS redirect or reverse lookup names several other servers{}",
+                          kPoolAdvice)
+            : describe_shared_vote(servers, configured_votes, votes, index);
   }
   exclude_ambiguous_members(servers);
   return {std::move(votes), tolerated_liars.value_or(
