@@ -15,7 +15,7 @@ Before a copy replaces its data, a node replays each of the two directories in a
 
 - It refuses a copy that it cannot read, or that fails `pg_checksums`. If both other nodes report a checksum failure, the primary steps down.
 - If it cannot read its own data, it keeps that directory for good, as `postgresql.kept-*`.
-- It saves the batches that only its own data has to `rescued-*.jsonl`. Once the primary has a standby, it rebuilds the index, which may
+- It saves the batches that only its own data has to `rescued-*.jsonl`. It then rebuilds the primary's index, which may
   point to lost rows, inserts them, waits for the standby, and deletes the file.
 
 Batches are never changed or deleted, so the union is correct. It can include a batch that was never acknowledged, as a retry would.
@@ -30,7 +30,8 @@ Batches are never changed or deleted, so the union is correct. It can include a 
 ## Cost
 
 Each copy takes two more starts of PostgreSQL, a replay of the old log, two table scans and a pass over all pages, while commits wait. A repair blocks writes
-while the index is rebuilt, and a reader misses the batches in the seconds before it. Rows that an operator deleted while a node was down come back.
+while the index is rebuilt, and normally ends before reads resume. If a writer is
+waiting for a standby, its lock delays the repair, and a reader can miss the batches for a few seconds. Rows that an operator deleted while a node was down come back.
 If every copy fails for a reason other than a checksum, commits wait for the operator, because an error does not show which disk is faulty.
 
 ## Tests

@@ -48,6 +48,8 @@ both peers were killed just after it started Patroni. That run's logs were not k
 exits if its first lease request finds no quorum. A node now restarts both services when one exits.
 
 A third stall was the tests' own: they killed the process group of a long-dead node, whose ID another test had by then.
+Two later stalls, in which a restarted node found PostgreSQL's port in use, followed kills at the start of a PostgreSQL. By reading, the tests
+missed a server that detached between their search for a node's processes and the signal. They now search until they find no new one.
 
 ## Tests
 
@@ -61,5 +63,6 @@ primary is killed while it rejoins.
 | --- | --- | --- | --- |
 | That test with `CURLEW_STORE_FAULT_COUNT=50`, seeds 4 and 9 to 12 | 268 | 31,053 | 0 |
 | A variant with a network namespace for each node and partitions in place of pauses, seeds 21 to 23; not kept | 116 | 19,277 | 0 |
+| The release's code, with `CURLEW_STORE_FAULT_COUNT=24`, seeds 402 and 501 to 508 | 245 | 30,505 | 0 |
 
 Commits resumed after every episode. A cluster written by 0.4.0 opened with all its batches, after a clean stop and after a kill.

@@ -26,6 +26,7 @@ RETRY_INTERVAL_SECONDS = 10
 CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
 TABLE = "public.curlew_batches"
 DATA_CORRUPTED_CODE = "XX001"
+LOCK_TIMEOUT_CODE = "55P03"
 READ_ERRORS = (ClusterError, OSError, psycopg.Error)
 
 logger = logging.getLogger(__name__)
@@ -144,7 +145,7 @@ class BatchRescue:
         """Call it in each cycle. A delivery to a paused primary does not block one to the next."""
         paths = list(self.data_directory.parent.glob(f"rescued-{cluster.initialize}-*.jsonl"))
         leader = cluster.leader
-        if not (paths and leader and leader.conn_url and cluster.sync.sync_standby):
+        if not (paths and leader and leader.conn_url):
             return
         thread = self.delivery_threads.get(leader.name)
         if not thread or not thread.is_alive():
@@ -159,4 +160,5 @@ class BatchRescue:
                 deliver_file(login, path)
             except (*READ_ERRORS, ValueError) as error:
                 logger.error("Cannot commit the batches of %s yet: %s", path, error)
-                time.sleep(RETRY_INTERVAL_SECONDS)
+                if getattr(error, "pgcode", None) != LOCK_TIMEOUT_CODE:
+                    time.sleep(RETRY_INTERVAL_SECONDS)

@@ -106,14 +106,21 @@ class Cluster:
             start_program(SCRIPT, "start", *self.options, "--node-index", index, *arguments)
         )
 
-    def pause_node(self, index: int) -> set[int]:
-        root_ids = {self.processes[index].pid}
-        # Patroni detaches PostgreSQL from its own process tree.
+    def find_process_ids(self, index: int) -> set[int]:
+        """Selects by working directory, because Patroni detaches PostgreSQL from its own tree."""
+        process_ids = {self.processes[index].pid}
         for path in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                if (path / "cwd").readlink() == self.get_node_directory(index) / "postgresql":
-                    root_ids.add(int(path.name))
-        return pause_process_trees(root_ids)
+                if (path / "cwd").readlink().is_relative_to(self.get_node_directory(index)):
+                    process_ids.add(int(path.name))
+        return process_ids
+
+    def pause_node(self, index: int) -> set[int]:
+        paused_ids: set[int] = set()
+        # A PostgreSQL may start and detach between a search and the signal.
+        while new_ids := self.find_process_ids(index) - paused_ids:
+            paused_ids |= pause_process_trees(new_ids)
+        return paused_ids
 
     def kill_node(self, index: int) -> None:
         # Paused processes cannot react to the end of the others, as in a power loss.
