@@ -13,7 +13,7 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | W-2, W-3 | Carried ends miss inside their assumption | Fixed | [carried-limit-takes-back-drift](bug-carried-limit-takes-back-drift.md) |
 | W-4 | Two pages of one path | Partly open | [two-pages-of-one-path](bug-two-pages-of-one-path.md) |
 | W-5 | Opposite ramps and steps | Fixed by default; partly open with `route_floors` | [opposite-ramps-move-carried-end](bug-opposite-ramps-move-carried-end.md) |
-| W-6 | More than f liars outlast the window | Partly open | [excess-lie-outlasts-liar-window](bug-excess-lie-outlasts-liar-window.md) |
+| W-6 | More than f liars outlast the window | Fixed by default; partly open with `route_floors` | [excess-lie-outlasts-liar-window](bug-excess-lie-outlasts-liar-window.md) |
 | W-7 | Conversion after a step back | Partly open | [restamp-converts-unsampled-step](bug-restamp-converts-unsampled-step.md) |
 | W-8 | Freezes and counter jumps | Partly open | [counter-jump](bug-counter-jump.md) |
 | W-9 | False declarations | Partly open | [false-declarations-restored](bug-false-declarations-restored.md), [small-false-declaration](bug-small-false-declaration.md) |
@@ -23,12 +23,12 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | W-13, W-15 | The estimate misses 50 us | Open | [estimate-misses-target](bug-estimate-misses-target.md) |
 | W-14 | Cold starts beside near liars | Fixed | [tuning-hurt-cold-starts](bug-tuning-hurt-cold-starts.md) |
 | W-16 | A correction keeps a wrong bound | Fixed | [correction-keeps-or-drops-bound](bug-correction-keeps-or-drops-bound.md) |
-| W-17 | Opposite NIC adjustments | Open | [undone-nic-step](bug-undone-nic-step.md) |
+| W-17 | Opposite NIC adjustments | Partly open | [undone-nic-step](bug-undone-nic-step.md) |
 | W-18 | Slews above 15% | Fixed | [slew-limit-below-kernels](bug-slew-limit-below-kernels.md) |
 | W-19 | The audit passes wrong answers | Partly open | [audit-misses-step-during-reboot](bug-audit-misses-step-during-reboot.md), [audit-takes-drained-queue-for-new-route](bug-audit-takes-drained-queue-for-new-route.md), [audit-passes-stalled-commit](bug-audit-passes-stalled-commit.md) |
 | W-20 | The 0.1.0 library on a deleted page | Open | [first-library-keeps-deleted-page](bug-first-library-keeps-deleted-page.md) |
 | W-21 | A chronyd that was not restarted | Fixed | [feed-to-unrestarted-chronyd](bug-feed-to-unrestarted-chronyd.md) |
-| W-22 | Slow recoveries | Open | [estimate-recovers-slowly](bug-estimate-recovers-slowly.md) |
+| W-22 | Slow recoveries | Partly open | [estimate-recovers-slowly](bug-estimate-recovers-slowly.md) |
 | L-1 | A missing last file | Partly open | [merge-misses-last-file](bug-merge-misses-last-file.md) |
 | L-2 | One copy of the results | Fixed with a second disk; one disk is a limit | [results-single-copy](bug-results-single-copy.md) |
 | L-3 | Reused file numbers | Fixed | [rotation-numbers-reused](bug-rotation-numbers-reused.md) |
@@ -47,8 +47,9 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | S-5 | Liars disprove declarations | Fixed | [overstated-residence-time](bug-overstated-residence-time.md) |
 | T-1, P-3 | Small opposite steps | Strict again; open with `route_floors` | [opposite-ramps-move-carried-end](bug-opposite-ramps-move-carried-end.md) |
 | T-2, T-5, T-6, T-7 | Weakened coverage tests | Strict again | [carried-limit-takes-back-drift](bug-carried-limit-takes-back-drift.md), [wrong-rate-bound-passes](bug-wrong-rate-bound-passes.md), [default-bound-is-not-proved](bug-default-bound-is-not-proved.md) |
-| T-3, T-4 | Weakened width limits | Partly restored | The old limits apply to the carried limits. The served 850 us is a safety margin. |
-| T-8, T-9, T-10 | Weakened live and request rate tests | Partly restored | Missing are the agreement of the first live workload with `simulate`, the window of 6 s, and the limit of 1.03 requests a second. |
+| T-3, T-4 | Weakened width limits | Restored for the carried limits | The served 850 us is a fixed safety margin. One restored ramp workload is an expected failure of [opposite-ramps-move-carried-end](bug-opposite-ramps-move-carried-end.md). |
+| T-8 | A weakened live test | Partly restored | Both workloads run with their own limits. The first omits the 30% agreement with `simulate`, which a loaded machine can miss. |
+| T-9, T-10 | Weakened request rate tests | Strict again; open with default polling | [request-rates-miss-first-limits](bug-request-rates-miss-first-limits.md) |
 | T-11 | Skipped upgrade tests | Fixed | [upgrade-tests-skipped](bug-upgrade-tests-skipped.md). Tests that need privileges still skip without them. |
 | T-12 | Gaps of the independent check | Limit | Unit tests cover the directory `fsync`, and the check sets `route_floors` on hosts with detours. |
 | P-1 | The paced queue in the assumption | Removed | [paced-queue-hides-drift](bug-paced-queue-hides-drift.md) |

@@ -76,7 +76,8 @@ std::optional<std::string> format_read_only_uri(const std::filesystem::path& rea
   return uri + (state.has_log ? "?vfs=unix-none" : "?immutable=1");
 }
 
-constexpr const char* kSqliteTableLookupStatement = "SELECT 1 FROM sqlite_schema WHERE name = $1";
+constexpr const char* kSqliteTableLookupStatement =
+    "SELECT 1 FROM sqlite_schema WHERE name = $1 COLLATE NOCASE";
 
 class SqliteConnection final : public SqlConnection {
  public:

@@ -21,7 +21,8 @@ constexpr double kMaxFrequencyCorrection = 500e-6;
 
 /// Keeps the sums and differences of corrected CLOCK_MONOTONIC values from overflowing.
 std::int64_t clamp_monotonic_time(std::int64_t time_ns) {
-  return std::clamp<std::int64_t>(time_ns, 0, (std::int64_t{1} << 62) - 1);
+  constexpr std::int64_t kLimitNs = (std::int64_t{1} << 61) - 1;
+  return std::clamp(time_ns, -kLimitNs, kLimitNs);
 }
 
 double get_elapsed_ticks(const ClockSample& before, const ClockSample& after) {

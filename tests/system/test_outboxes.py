@@ -202,6 +202,14 @@ def test_damaged_index_fails_the_delivery(tmp_path: Path, page_offset: int) -> N
     assert "not delivered" in run_bench(tmp_path, *arguments, exit_code=2)
 
 
+def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path) -> None:
+    batches = record_store(tmp_path, "run", "source.db")
+    path = tmp_path / "source.db"
+    path.write_bytes(path.read_bytes().replace(b"tablecurlew_schema", b"tableCurlew_schema"))
+    run_bench(tmp_path, "results", "deliver", path, "--results", "backup.db")
+    assert read_sqlite_batches(tmp_path / "backup.db") == batches
+
+
 def test_backup_and_retained_outboxes_restore_a_lost_store(tmp_path: Path) -> None:
     """Follows "Backup and restore" of bench/docs/results.md."""
     batches = record_store(tmp_path, "backed-up", "curlew-results.db")
