@@ -25,7 +25,7 @@ would end, so its generations live as long as that oscillator needs to drift equ
 
 ## Open: carried answers
 
-With `route_floors = true`, 3 of 600 seeds had a wrong carried end until their detour ended. [Widening it by a visible shift](bug-counter-jump.md) leaves one.
+With `route_floors = true`, 3 of 600 seeds have a wrong carried end until their detour ends. [Widening it by a visible shift](bug-counter-jump.md) left one, but was undone.
 In one world the servers are honest, and at some time each request
 starts to take d longer. In the other, all servers were d behind until that time, and each reply takes d longer from then on. Every timestamp is the same, and true time
 differs by d. A carried bound that is right in the second world after 3 minutes is the proved one, which is the default.

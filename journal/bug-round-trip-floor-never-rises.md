@@ -6,7 +6,7 @@
 - **Cause.** A shift is measured against the lowest round trip, which was the lowest since the start. On a longer route, every exchange counted as queued for good.
 - **Fix.** `RecentWidths` follows the route: the floor is the lowest of 16 exchanges once 12 of them agree, and otherwise of the last 64 to 128. A stored limit keeps the
   floor of its own time, or each detour would retract it. While such a limit remains, each exchange is also compared with the last unqueued one.
-- **Cost.** A detour that swaps its direction at the same round trip now widens the bound, as a swap on the shortest route already did.
+- **Cost.** Delay that changes its direction on a longer route now widens the bound, as it already did on the shortest one, [unless it is a whole one-way detour](bug-detour-swap-ends-answers.md).
 - **Tests.** `LiesThatStartWithAStepOnALongerRouteNeverOutvoteTrueTime`, of which 40 of 60 seeds fail without the fix, and `ShortFreezeOnALongerRouteIsDetectedAtOnce`.
 
 A floor from 16 exchanges on every path was tried first. Queued paths then retracted limits by chance, and `BoundIsNoWiderThanWithTheLiarsSilent` failed by 51 us.

@@ -9,6 +9,13 @@
 - **Fix.** A server that the bound excluded and that agrees with it again no longer counts. After a jump, none returns to the old bound.
 - **Test.** `LargeLiesOfOneServerAtATimeAreNoContradiction` in `tests/bound/successive_liars_test.cpp`.
 
+The model tester of the bound found two faults in that fix:
+
+| Showed as | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A false contradiction at a restart or a pause after three such lies | The state does not say which marks were outvoted, and no server is fresh at the first reply. | A saved quorum of marks counts as outvoted, because it was no contradiction. The other servers get four polls to reply. | `RestartOrPauseAfterThreeOutvotedLiesIsNoContradiction` |
+| 85 s without answers in place of 2 s, if another server had a detour | That server counted towards the remaining quorum, but gave no usable limit. | By default, three marks are a contradiction once the proved interval is wider than 1 ms. | `ThreeOutvotedLiesBesideADetouredServerCostOnlySeconds` |
+
 ## Open
 
 A returned server's limits are widened by its shift for 3 minutes, because its return may be [a smaller lie](bug-liars-take-turns.md). With four such servers of six, no quorum

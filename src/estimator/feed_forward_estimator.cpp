@@ -36,12 +36,6 @@ class FeedForwardEstimator final : public Estimator {
     if (!bound) {
       return std::nullopt;
     }
-    // The carried interval takes such a shift for a route change, but it may be a freeze.
-    if (const Interval<Duration>& shifts = bound_estimator_.get_retracted_shifts();
-        shifts != Interval<Duration>{}) [[unlikely]] {
-      point_estimator_.widen_carried_limits(
-          {to_microseconds(shifts.high), to_microseconds(-shifts.low)});
-    }
     Estimate estimate = point_estimator_.update_estimate(*bound);
     if (settings_.use_route_floors) {
       estimate.bound = select_served_bound(estimate, point_estimator_.get_carried_limits(),

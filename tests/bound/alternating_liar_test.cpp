@@ -118,6 +118,96 @@ TEST_F(AlternatingLiarTest, SwapInsideADetourCostsNothingAfterItsEnd) {
   EXPECT_LT(get_max_error(), 300us);
 }
 
+TEST_F(AlternatingLiarTest, OneWayDetourThatAlternatesKeepsTheProvedAnswers) {
+  for (const Duration added_delay : {0us, 150us}) {
+    for (const Duration reverse_detour : {1000us, 2500us, 3000us, 3500us}) {
+      BoundDriver network({.server_count = 6});
+      network.paths = paths;
+      network.run_for(10s);
+      network.add_delay_to_all_paths(added_delay, added_delay);
+      network.run_for(1min);
+      network.add_delay_to_all_paths(3ms, 0ms);
+      int unanswered_count = 0;
+      for (int period = 0; period < 10; ++period) {
+        unanswered_count += network.run_for(30s);
+        network.add_delay_to_all_paths(-3ms, reverse_detour);
+        unanswered_count += network.run_for(30s);
+        network.add_delay_to_all_paths(3ms, -reverse_detour);
+      }
+      EXPECT_EQ(unanswered_count, 0) << added_delay.count() << " " << reverse_detour.count();
+    }
+  }
+}
+
+// The limits before and after each lie overlap by the shortest round trip, as those of a swap do.
+TEST_F(AlternatingLiarTest, LiesAsLargeAsATwoWayDetourDoNotOutvoteTrueTime) {
+  run_for(2min);
+  add_delay_to_all_paths(300us, 300us);
+  run_for(1min);
+  for (std::size_t turn = 0; turn < 20; ++turn) {
+    set_on_all_paths(&ScriptedPath::server_error, 0s);
+    paths[2 + turn % 2 * 2].server_error = paths[3 + turn % 2 * 2].server_error = 600us;
+    run_for(1s);
+  }
+}
+
+/// Two servers lie and go silent. Two others, which have had a detour since the start, then step
+/// by as much, and their detour ends. Returns whether every later bound holds true time.
+bool is_covered_after_detour_of_liars(Duration forward_detour, Duration reverse_detour) {
+  BoundDriver network({.server_count = 6});
+  std::vector<ScriptedPath>& paths = network.paths;
+  std::ranges::fill(
+      paths, ScriptedPath{.forward_delay = 169us, .reverse_delay = 169us, .queue_mean = 1us});
+  paths[2].forward_delay = paths[3].forward_delay = 169us + forward_detour;
+  paths[2].reverse_delay = paths[3].reverse_delay = 169us + reverse_detour;
+  network.run_for(25s);
+  paths[4].server_error = paths[5].server_error = 340us;
+  network.run_for(190s);
+  paths[4].is_reachable = paths[5].is_reachable = false;
+  network.run_for(1s);
+  paths[2].server_error = paths[3].server_error = 340us;
+  network.run_for(3s);
+  network.set_on_all_paths(&ScriptedPath::forward_delay, 169us);
+  network.set_on_all_paths(&ScriptedPath::reverse_delay, 169us);
+  network.checks_coverage = false;
+  bool is_covered = true;
+  network.run_for(30s, [&] { is_covered &= network.is_covered(); });
+  return is_covered;
+}
+
+TEST_F(AlternatingLiarTest, RouteThatBecomesShorterKeepsTheMarginOfAVisibleLie) {
+  EXPECT_TRUE(is_covered_after_detour_of_liars(200us, 200us));
+  EXPECT_TRUE(is_covered_after_detour_of_liars(170us, 170us));
+  EXPECT_TRUE(is_covered_after_detour_of_liars(600us, 0us));
+}
+
+TEST_F(AlternatingLiarTest, LieAsLargeAsAnUnseenOneWayDetourKeepsItsMargin) {
+  EXPECT_KNOWN_FAILURE(is_covered_after_detour_of_liars(340us, 0us),
+                       "journal/bug-shorter-route-erases-lie.md");
+}
+
+TEST_F(AlternatingLiarTest, FreezeThatLooksLikeARouteChangeIsDetectedAtOnce) {
+  for (const auto& [detour_age, freeze] : {std::pair{3s, 2ms}, std::pair{30s, 3ms}}) {
+    BoundDriver network({.server_count = 6});
+    network.run_for(1min);
+    network.add_delay_to_all_paths(0ms, 3ms);
+    network.run_for(detour_age);
+    network.true_time += freeze;
+    network.checks_coverage = false;
+    network.run_for(5s);
+    EXPECT_KNOWN_FAILURE(network.is_covered(), "journal/bug-counter-jump.md");
+  }
+}
+
+TEST_F(AlternatingLiarTest, FreezeShorterThanTheRoundTripsCostsOnlySeconds) {
+  set_on_all_paths(&ScriptedPath::forward_delay, 450us);
+  set_on_all_paths(&ScriptedPath::reverse_delay, 450us);
+  run_for(1min);
+  true_time += 700us;
+  checks_coverage = false;
+  EXPECT_KNOWN_FAILURE(run_for(5min) <= 4, "journal/bug-counter-jump.md");
+}
+
 /// One server lies at a time: each only while it answers this host.
 TEST_F(AlternatingLiarTest, LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime) {
   checks_coverage = false;

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -48,29 +47,19 @@ TEST_F(CarriedIntervalTest, DetourSwapsDirectionAtSameRoundTrip) {
   EXPECT_EQ(run_for(10min), 0);
 }
 
-TEST(CarriedIntervalFreezeTest, FreezeThatADetourHidesWidensTheCarriedEnd) {
-  for (const Duration forward_detour : {0ms, 1ms}) {
-    for (const Duration freeze : {900us, 1500us, 2500us}) {
+TEST(CarriedIntervalSwapTest, SwapToAnyDetourKeepsTheAnswersEvenAfterARestart) {
+  for (const bool has_restart : {false, true}) {
+    for (const Duration reverse_detour : {2500us, 3000us, 3500us}) {
       BoundDriver driver;
       driver.run_for(5min);
-      driver.add_delay_to_all_paths(forward_detour, 3ms);
-      driver.run_for(5min);
-      driver.true_time += freeze;
+      driver.add_delay_to_all_paths(3ms, 0ms);
       driver.run_for(1min);
-      EXPECT_TRUE(driver.is_covered()) << forward_detour.count() << " " << freeze.count();
+      ASSERT_TRUE(!has_restart || driver.restart_from(driver.save_state()));
+      driver.run_for(1min);
+      driver.add_delay_to_all_paths(-3ms, reverse_detour);
+      EXPECT_EQ(driver.run_for(5min), 0) << has_restart << " " << reverse_detour.count();
     }
   }
-}
-
-TEST(CarriedIntervalFreezeTest, FreezeAsLongAsAOneWayDetourWidensTheCarriedEnd) {
-  BoundDriver driver;
-  driver.run_for(5min);
-  driver.add_delay_to_all_paths(0ms, 3ms);
-  driver.run_for(5min);
-  driver.true_time += 3ms;
-  driver.checks_coverage = false;
-  driver.run_for(1min);
-  EXPECT_KNOWN_FAILURE(driver.is_covered(), "journal/bug-counter-jump.md");
 }
 
 TEST_F(CarriedIntervalTest, DetourSurvivesOutage) {

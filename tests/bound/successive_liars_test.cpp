@@ -61,6 +61,43 @@ TEST(SuccessiveLiarsTest, LargeLiesOfOneServerAtATimeAreNoContradiction) {
   }
 }
 
+/// Lets servers 0 to 2 lie in turn, and returns the number of updates without an answer.
+int run_three_large_lies(BoundDriver& network) {
+  int unanswered_count = 0;
+  for (const std::size_t index : {0, 1, 2}) {
+    network.paths[index].server_error = 200ms;
+    unanswered_count += network.run_for(5s);
+    network.paths[index].server_error = 0ms;
+    unanswered_count += network.run_for(5s);
+  }
+  return unanswered_count;
+}
+
+TEST(SuccessiveLiarsTest, RestartOrPauseAfterThreeOutvotedLiesIsNoContradiction) {
+  for (const Duration detour : {0ms, 3ms}) {
+    for (const bool has_restart : {false, true}) {
+      BoundDriver network({.server_count = 6, .use_route_floors = detour > 0ms});
+      network.run_for(1min);
+      network.add_delay_to_all_paths(detour, 0ms);
+      network.run_for(20s);
+      EXPECT_EQ(run_three_large_lies(network), 0);
+      ASSERT_TRUE(!has_restart || network.restart_from(network.save_state()));
+      network.advance_time(6s);
+      EXPECT_EQ(network.run_for(5min), 0) << detour.count() << " " << has_restart;
+      EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
+    }
+  }
+}
+
+TEST(SuccessiveLiarsTest, ThreeOutvotedLiesBesideADetouredServerCostOnlySeconds) {
+  BoundDriver network({.server_count = 6});
+  network.run_for(1min);
+  network.paths[5].forward_delay += 3ms;
+  network.run_for(20s);
+  const int unanswered_count = run_three_large_lies(network);
+  EXPECT_LE(unanswered_count + network.run_for(5min), 4);
+}
+
 TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
   BoundDriver network({.server_count = 6});
   network.run_for(1min);

@@ -60,11 +60,6 @@ class BoundEstimator {
   /// Leaves the baseline and the local rate unset.
   [[nodiscard]] EstimatorDiagnostics get_diagnostics(CounterTime now) const;
 
-  /// See CausalBound::get_retracted_shifts(). Requires a bound from the last update.
-  [[nodiscard]] const Interval<Duration>& get_retracted_shifts() const {
-    return causal_->get_served_bound().get_retracted_shifts();
-  }
-
   /// Whether the server's own exchanges of the last kLiarWindow prove that it has lied.
   [[nodiscard]] bool is_self_contradictory(std::size_t server_index) const {
     return causal_ && causal_->get_served_bound().is_marked(server_index);

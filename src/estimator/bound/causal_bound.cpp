@@ -16,7 +16,8 @@ CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime counter,
       integrator_(settings.envelope, counter),
       sources_(settings.server_count),
       verdicts_(settings.server_count),
-      full_quorum_timeout_(full_quorum_timeout) {}
+      full_quorum_timeout_(full_quorum_timeout),
+      use_route_floors_(settings.use_route_floors) {}
 
 CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot,
                          std::span<const CounterTime> mark_expiries)
@@ -26,6 +27,10 @@ CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot&
   history_.add_bound(snapshot.counter, snapshot.time);
   std::ranges::transform(mark_expiries, sources_.begin(),
                          [](CounterTime expiry) { return CausalSource(expiry); });
+  // A quorum of marks would have been a contradiction, unless their lies were outvoted.
+  if (votes_.has_quorum([this](std::size_t index) { return is_marked(index); })) {
+    std::ranges::for_each(sources_, &CausalSource::explain_mark);
+  }
 }
 
 void CausalBound::reconfigure(const EstimatorSettings& settings,
@@ -38,6 +43,7 @@ void CausalBound::reconfigure(const EstimatorSettings& settings,
     }
   }
   votes_ = VoteMap(settings);
+  use_route_floors_ = settings.use_route_floors;
   verdicts_ = select_states(verdicts_, state_indexes, settings.server_count);
   // The next vote decides.
   is_agreeing_ = {};
@@ -74,7 +80,12 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
   }
   const CounterTime now = std::max(exchange.counter_receive, get_counter());
   CausalSource& source = sources_[exchange.server_index];
+  const bool had_fresh_quorum =
+      votes_.has_quorum([&](std::size_t index) { return now < sources_[index].get_fresh_until(); });
   source.add_exchange(exchange, integrator_);
+  if (!had_fresh_quorum) [[unlikely]] {
+    resumption_deadline_ = source.get_fresh_until();
+  }
   if (time_ && verdicts_[exchange.server_index] == SourceVerdict::kFalseticker) [[unlikely]] {
     if (const auto interval = get_source_interval(exchange.server_index, now);
         interval && interval->overlaps_with(time_->advance_by(integrator_.get_increment(now)))) {
@@ -84,14 +95,27 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
   return !source.is_marked(now) || !has_too_many_marks(now);
 }
 
-// Marked servers vote with limits that their shifts have widened, so the others must be a quorum.
+// Marked servers vote with limits that their shifts have widened, so the others must give a bound.
 bool CausalBound::has_too_many_marks(CounterTime now) const {
+  // A wider proved interval can have an end that is too far from the time to be served.
+  constexpr Duration kMaxServedWidth = std::chrono::milliseconds{1};
   const auto is_marked = [&](std::size_t index) { return sources_[index].is_marked(now); };
-  return votes_.has_quorum(is_marked) && (votes_.has_quorum([&](std::size_t index) {
-           return sources_[index].has_unexplained_mark(now);
-         }) || !votes_.has_quorum([&](std::size_t index) {
-           return !is_marked(index) && now < sources_[index].get_fresh_until();
-         }));
+  if (!votes_.has_quorum(is_marked)) {
+    return false;
+  }
+  const bool is_resuming = now < resumption_deadline_;
+  const bool is_too_wide =
+      !is_resuming && !use_route_floors_ && time_ && time_->get_width() > kMaxServedWidth;
+  return is_too_wide || votes_.has_quorum([&](std::size_t index) {
+    return sources_[index].has_unexplained_mark(now);
+  }) || !votes_.has_quorum([&](std::size_t index) {
+    return !is_marked(index) && (is_resuming || now < sources_[index].get_fresh_until());
+  });
+}
+
+Duration CausalBound::get_quorum_poll_interval() const {
+  return round_to_duration(votes_.find_honest_limit(
+      [this](std::size_t index) { return to_nanoseconds(sources_[index].get_poll_interval()); }));
 }
 
 IntervalVote<UnixTime> CausalBound::collect_votes(const auto& get_interval) const {
@@ -136,12 +160,8 @@ bool CausalBound::update_limits(CounterTime now) {
 
   const IntervalVote<UnixTime> vote = collect_votes(&CausalSource::get_interval);
   const bool is_prior_in_doubt = has_retracting_quorum(vote);
-  retracted_shifts_ = {};
   if (is_prior_in_doubt) {
-    for (CausalSource& source : sources_) {
-      retracted_shifts_ = retracted_shifts_.extend_to(source.get_retracted_shifts(now));
-      source.clear_retraction();
-    }
+    std::ranges::for_each(sources_, &CausalSource::clear_retraction);
   }
   const TimeInterval& trusted_prior = is_prior_in_doubt ? kUnboundedTime : prior;
   const std::optional<TimeInterval> hull = vote.find_hull(trusted_prior);

@@ -43,7 +43,7 @@ class CausalBound {
   [[nodiscard]] std::vector<CounterTime> get_mark_expiries() const;
 
   /// Returns false if more servers have contradicted themselves than may lie, unless their lies
-  /// were outvoted and a quorum of other servers remains.
+  /// were outvoted and the other servers still give a bound.
   [[nodiscard]] bool add_exchange(const Exchange& exchange);
 
   void discard_source_limits(std::size_t server_index) { sources_[server_index].discard_limits(); }
@@ -62,10 +62,6 @@ class CausalBound {
     return BoundSnapshot{integrator_.get_counter(), *time_, integrator_.get_drift()};
   }
 
-  /// Returns how far true time may have moved from all earlier bounds, because a quorum took back
-  /// its limits before the last update. Both ends are zero otherwise.
-  [[nodiscard]] const Interval<Duration>& get_retracted_shifts() const { return retracted_shifts_; }
-
   /// See CausalSource::is_marked().
   [[nodiscard]] bool is_marked(std::size_t server_index) const {
     return sources_[server_index].is_marked(get_counter());
@@ -76,6 +72,9 @@ class CausalBound {
 
   /// Returns the counter value until which more agreeing servers are fresh than may lie.
   [[nodiscard]] CounterTime get_fresh_until() const;
+
+  /// Returns the shortest interval at which more servers are polled than may lie.
+  [[nodiscard]] Duration get_quorum_poll_interval() const;
 
   [[nodiscard]] SourceVerdict get_verdict(std::size_t server_index) const {
     return verdicts_[server_index];
@@ -107,9 +106,11 @@ class CausalBound {
   /// Whether each server's interval overlapped the last bound.
   std::array<bool, kMaxServerCount> is_agreeing_{};
   Duration full_quorum_timeout_;
+  bool use_route_floors_;
+  /// After a start, a pause or an outage, no server counts as silent before this counter value.
+  CounterTime resumption_deadline_;
   std::optional<CounterTime> first_exchange_counter_;
   BoundHistory history_;
-  Interval<Duration> retracted_shifts_;
 };
 
 }  // namespace curlew

@@ -17,6 +17,33 @@ bool CausalSource::is_retraction(const TimeInterval& measured, const TimeInterva
          (widths_.is_last_unqueued(floor) || widths_.exceeds_queueing(excess_shift, floor));
 }
 
+bool CausalSource::is_current(const LimitRecord& record, Duration direct_width,
+                              const Interval<Duration>& integral) {
+  constexpr Duration kMaxGrowth = std::chrono::microseconds{100};
+  return record.expiry != CounterTime{} &&
+         integral.get_width() - record.origin.integral_width < kMaxGrowth + direct_width / 4;
+}
+
+// True time is within a direct width of its limit. An opposite limit at that distance therefore
+// excludes no true time, even if it is a lie.
+std::optional<Duration> CausalSource::find_detour_swap(const TimeInterval& normalized,
+                                                       const Interval<Duration>& integral) const {
+  const bool is_low_kept = normalized.low < limits_.normalized.low;
+  const bool is_high_kept = normalized.high > limits_.normalized.high;
+  const Duration direct_width = is_low_kept ? direct_widths_.low : direct_widths_.high;
+  if (is_low_kept == is_high_kept ||
+      !is_current(is_low_kept ? limits_.low : limits_.high, direct_width, integral)) {
+    return std::nullopt;
+  }
+  const Duration detour = normalized.advance_by(integral).get_width() - direct_width;
+  const Duration unmoved_delay =
+      limits_.normalized.intersect_with(normalized).advance_by(integral).get_width() - direct_width;
+  const Interval<Duration> tolerance =
+      Interval<Duration>{-direct_width / 8, detour / 8}.widen_by(kMinRetractedShift);
+  return detour > direct_width && tolerance.contains(unmoved_delay) ? std::optional(direct_width)
+                                                                    : std::nullopt;
+}
+
 bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime counter,
                                   const DriftIntegrator& integrator) {
   // Interleaved mode completes an exchange late. The stored limits hold from the integrator's
@@ -30,34 +57,33 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
   }
   const TimeInterval measured = normalized.advance_by(integral);
   const Duration route_floor = widths_.get_floor();
-  const auto measure_shift = [&](const TimeInterval& earlier) {
-    return (measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2;
+  const auto add_shift = [&](const TimeInterval& earlier) {
+    const Duration shift = (measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2;
+    const Duration direct_width =
+        shift > Duration::zero() ? direct_widths_.low : direct_widths_.high;
+    shifts_.add_shift(shift, std::min(route_floor, direct_width), counter);
   };
   if (!stored->overlaps_with(measured)) {
     // The lie may be the older exchange, so the mark expires together with that exchange.
     mark_expiry_ =
         std::max(mark_expiry_, (measured.high < stored->low ? limits_.low : limits_.high).expiry);
     is_mark_explained_ = false;
-    shifts_.add_shift(measure_shift(*stored), route_floor, counter);
+    add_shift(*stored);
     return false;
   }
   // A stored limit can be from a shorter route, beside which a shift of the current one is small.
   const Duration floor = std::min({route_floor, limits_.low.min_width, limits_.high.min_width});
-  const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
-  Duration shift{};
   if (is_retraction(measured, *stored, floor)) {
-    shift = measure_shift(*stored);
-  } else if (widths_.is_steady(route_floor) &&
+    if (widths_.is_steady(route_floor)) {
+      add_shift(*stored);
+    }
+  } else if (const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
+             widths_.is_steady(route_floor) &&
              is_retraction(measured, last_fast, std::min(route_floor, limits_.last_fast_width))) {
-    shift = measure_shift(last_fast);
+    add_shift(last_fast);
   } else {
     return true;
   }
-  if (widths_.is_steady(route_floor)) {
-    shifts_.add_shift(shift, route_floor, counter);
-  }
-  retracted_shifts_ =
-      get_retracted_shifts(counter).extend_to(widths_.is_detour_swap(shift) ? Duration{} : shift);
   retraction_expiry_ = counter + kRetractionWindow;
   return false;
 }
@@ -89,27 +115,37 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
     return;
   }
 
-  const Duration width = received.get_width();
-  widths_.add_width(width);
-  shifts_.add_width(width);
-  const bool is_consistent = compare_limits(normalized, counter, integrator);
+  widths_.add_width(received.get_width());
+  std::optional<Duration> swap_width;
+  if (get_interval(counter, integral)) {
+    swap_width = find_detour_swap(normalized, integral);
+    shifts_.add_width(received.get_width(), {normalized.low - limits_.last_fast.low,
+                                             limits_.last_fast.high - normalized.high});
+  }
+  const bool is_consistent = swap_width || compare_limits(normalized, counter, integrator);
   if (!is_consistent) {
     limits_ = {};
   }
-  const auto update_record = [&](LimitRecord& record, bool is_tighter) {
+  // The two sides of a swap together give the limits of one exchange without the detour.
+  const Duration width = swap_width.value_or(received.get_width());
+  const auto update_record = [&](LimitRecord& record, Duration& direct_width, bool is_tighter) {
     const bool is_replaced = is_tighter || expiry - record.expiry > kLimitReplacementAge;
+    direct_width = is_replaced == is_tighter && is_current(record, direct_width, integral)
+                       ? std::min(direct_width, width)
+                       : width;
     record = is_replaced
                  ? LimitRecord{origin, expiry, width}
                  : LimitRecord{record.origin, record.expiry, std::min(record.min_width, width)};
     return is_replaced;
   };
-  if (update_record(limits_.low, normalized.low >= limits_.normalized.low)) {
+  if (update_record(limits_.low, direct_widths_.low, normalized.low >= limits_.normalized.low)) {
     limits_.normalized.low = normalized.low;
   }
-  if (update_record(limits_.high, normalized.high <= limits_.normalized.high)) {
+  if (update_record(limits_.high, direct_widths_.high,
+                    normalized.high <= limits_.normalized.high)) {
     limits_.normalized.high = normalized.high;
   }
-  if (!is_consistent || widths_.is_last_fast(widths_.get_floor())) {
+  if (!is_consistent || swap_width || widths_.is_last_fast(widths_.get_floor())) {
     limits_.last_fast = normalized;
     limits_.last_fast_width = width;
   }

@@ -82,18 +82,14 @@ class CausalSource {
     return counter < retraction_expiry_ || has_unexplained_mark(counter);
   }
 
-  /// Returns the hull of zero and of how far the timestamps have moved in the recent retractions,
-  /// except where a one-way detour has changed its direction.
-  [[nodiscard]] Interval<Duration> get_retracted_shifts(CounterTime counter) const {
-    return counter < retraction_expiry_ ? retracted_shifts_ : Interval<Duration>{};
-  }
-
   void clear_retraction() { retraction_expiry_ = {}; }
 
   /// Returns the counter value at which the server will have missed several polls in a row.
   [[nodiscard]] CounterTime get_fresh_until() const {
     return last_counter_ + kFreshPollCount * poll_interval_;
   }
+
+  [[nodiscard]] Duration get_poll_interval() const { return poll_interval_; }
 
  private:
   static constexpr int kFreshPollCount = 4;
@@ -121,6 +117,15 @@ class CausalSource {
   [[nodiscard]] bool is_retraction(const TimeInterval& measured, const TimeInterval& earlier,
                                    Duration floor) const;
 
+  /// Returns whether the limit of `record` is so recent that its drift cannot hide a detour.
+  [[nodiscard]] static bool is_current(const LimitRecord& record, Duration direct_width,
+                                       const Interval<Duration>& integral);
+
+  /// If the exchange with the limits `normalized` has moved a one-way detour to the other
+  /// direction, returns the width without the detour.
+  [[nodiscard]] std::optional<Duration> find_detour_swap(const TimeInterval& normalized,
+                                                         const Interval<Duration>& integral) const;
+
   /// Notes a mark, a retraction and a shift. Returns whether the stored limits are still valid.
   bool compare_limits(const TimeInterval& normalized, CounterTime counter,
                       const DriftIntegrator& integrator);
@@ -128,10 +133,11 @@ class CausalSource {
   Limits limits_;
   ShiftHistory shifts_;
   RecentWidths widths_;
+  /// For each limit, the lowest width since its direction last gained delay.
+  Interval<Duration> direct_widths_;
   CounterTime mark_expiry_;
   bool is_mark_explained_ = false;
   CounterTime retraction_expiry_;
-  Interval<Duration> retracted_shifts_;
   CounterTime last_counter_;
   Duration poll_interval_ = kMinPollInterval;
 };

@@ -20,7 +20,6 @@ class RecentWidths {
       floor_ = std::exchange(period_floor_, Duration::max());
     }
     widths_[added_count_++ % kCapacity] = width;
-    lowest_floor_ = std::min(lowest_floor_, width);
     floor_ = std::min(floor_, width);
     period_floor_ = std::min(period_floor_, width);
     if (const Duration recent = std::ranges::min(get_widths());
@@ -57,12 +56,6 @@ class RecentWidths {
            shift > std::accumulate(widths_.begin(), widths_.end(), Duration{}, add_share) - floor;
   }
 
-  /// Returns whether `shift` moves all that the current route adds from one direction to the other.
-  [[nodiscard]] bool is_detour_swap(Duration shift) const {
-    const Duration detour = floor_ - lowest_floor_;
-    return abs(abs(shift) - detour) < kMinRetractedShift + detour / 16;
-  }
-
  private:
   static constexpr std::size_t kCapacity = 16;
   /// Even behind queues, the lowest of this many widths is near the route's.
@@ -86,8 +79,6 @@ class RecentWidths {
   std::size_t added_count_ = 0;
   Duration floor_ = Duration::max();
   Duration period_floor_ = Duration::max();
-  /// Of any route.
-  Duration lowest_floor_ = Duration::max();
 };
 
 }  // namespace curlew

@@ -11,7 +11,7 @@ namespace curlew {
 /// A shift counts for one to two kLiarWindows, so that errors in its size do not add up.
 class ShiftHistory {
  public:
-  /// `min_width` is the lowest width of an exchange on the route that has shifted.
+  /// `min_width` is the lowest width since the direction that the shift shortens last gained delay.
   void add_shift(Duration shift, Duration min_width, CounterTime counter) {
     min_width_ = has_shifts(counter) ? std::min(min_width_, min_width) : min_width;
     if (counter >= period_end_) {
@@ -25,11 +25,21 @@ class ShiftHistory {
     expiry_ = counter + kLiarWindow;
   }
 
-  /// If the round trip falls below that of every shift, so much of each was a delay, not a lie.
-  void add_width(Duration width) {
+  /// Removes a margin that was a one-way detour's change of direction, once that detour ends: the
+  /// width and the opposite limit then move by the whole margin. A partial match may be a lie.
+  /// `tightening` is how far each limit of the exchange has moved inward.
+  void add_width(Duration width, const Interval<Duration>& tightening) {
     if (const Duration decrease = min_width_ - width; decrease >= kMinRetractedShift) {
+      const auto is_detour = [decrease](Duration value) {
+        return abs(value - decrease) < kMinRetractedShift + decrease / 8;
+      };
       for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
-        *offsets = offsets->widen_by(-decrease).extend_to(Duration{});
+        if (is_detour(tightening.high) && is_detour(-offsets->low)) {
+          offsets->low = {};
+        }
+        if (is_detour(tightening.low) && is_detour(offsets->high)) {
+          offsets->high = {};
+        }
       }
     }
     min_width_ = std::min(min_width_, width);

@@ -103,8 +103,13 @@ bool StaggeredBound::update_limits(CounterTime now) {
 }
 
 void StaggeredBound::replace_generations(CounterTime now) {
+  // A generation learns its rate limits from its own exchanges, so slow polls need more time.
+  constexpr int kMinPollCount = 22;
+  const Duration lifetime = std::clamp(
+      kMinPollCount * std::min(get_served_bound().get_quorum_poll_interval(), kMaxIntegrationStep),
+      lifetime_, kMaxIntegrationStep);
   const auto is_expired = [&](const Generation& generation) {
-    return now - generation.start >= lifetime_;
+    return now - generation.start >= lifetime;
   };
   // Until a quorum has replied, an expired generation stays in holdover.
   while (generations_.size() > 1 && is_expired(generations_[0])) {
@@ -116,7 +121,7 @@ void StaggeredBound::replace_generations(CounterTime now) {
       break;
     }
   }
-  if (now - generations_.back().start >= lifetime_ / kGenerationCount) {
+  if (now - generations_.back().start >= lifetime / kGenerationCount) {
     generations_.push_back({now, CausalBound(settings_, now, Duration{})});
   }
 }

@@ -48,8 +48,6 @@ class PointEstimator {
   /// Returns the lowest stored round trip of each path, or Duration::max().
   [[nodiscard]] std::vector<Duration> find_shortest_round_trips() const;
 
-  void widen_carried_limits(const OffsetLimits& margins_us) { carried_.widen_limits(margins_us); }
-
   void save_state(ByteWriter& writer) const;
 
   /// The estimator must be discarded if `reader` has failed afterwards.
