@@ -7,10 +7,8 @@ warnings.
 
 **Cause:** Only the end record names the writer, so the file's source was its own directory.
 
-**Fix:** It joins another source if exactly one has the same host and file name, an adjacent file number, and none of
-its own source's numbers.
+**Open:** Joining it to the only source with the same host, the same file name and an adjacent number
+[gave wrong results](bug-merge-joins-another-writer.md), and was undone. An exact rule needs the writer's identifier in
+the header, which is a format change. No event is lost, and the warnings do not appear if the files are in one directory.
 
-**Cost:** The lone unfinished file of another writer can meet these conditions. The exit code is 2 either way, and
-`uncertain` does not depend on the source.
-
-**Test:** `test_unfinished_file_belongs_to_its_archived_series` in `test_merge_open_files.py`.
+**Test:** `test_unfinished_file_belongs_to_its_archived_series` in `test_merge_open_files.py` is the expected failure.

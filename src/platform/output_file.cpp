@@ -33,6 +33,16 @@ Result<FileDescriptor> duplicate_linked_descriptor(const std::filesystem::path& 
   if (!descriptor.is_open()) {
     return make_errno_failure("cannot write {}", link.string());
   }
+  // Stale bytes after the offset would follow a shorter output. The size is read before the offset,
+  // which another writer of the descriptor may advance.
+  struct stat status {};
+  if (::fstat(*number, &status) == 0 && S_ISREG(status.st_mode) &&
+      (::fcntl(*number, F_GETFL) & O_APPEND) == 0) {
+    if (const off_t offset = ::lseek(*number, 0, SEEK_CUR);
+        offset < status.st_size && ::ftruncate(*number, offset) != 0) {
+      return make_errno_failure("cannot truncate {}", link.string());
+    }
+  }
   return descriptor;
 }
 
@@ -49,7 +59,9 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
     return make_input_error("{} is a block device, which the output would overwrite",
                             path.string());
   }
-  if (exists && !S_ISREG(previous.st_mode)) {
+  // open(2) fails for a socket, so only its descriptor can be written.
+  const bool is_socket = exists && S_ISSOCK(previous.st_mode);
+  if (exists && !S_ISREG(previous.st_mode) && !is_socket) {
     CURLEW_ASSIGN_OR_RETURN(output.descriptor_, open_file(path, O_WRONLY));
     return output;
   }
@@ -61,6 +73,9 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
       return output;
     }
     output.path_ = output.path_.parent_path() / std::filesystem::read_symlink(output.path_, error);
+  }
+  if (is_socket) {
+    return make_failure("cannot write {}: the file is a socket", path.string());
   }
   CURLEW_RETURN_IF_ERROR(check_replaceable(output.path_, kind));
   output.temporary_path_ =

@@ -17,6 +17,15 @@ ContentOrder compare_bytes(std::string_view left, std::string_view right) {
   return {left.compare(right), left.starts_with(right) || right.starts_with(left)};
 }
 
+/// A defect ends the contents, and the input's own reader reports it. Any other error is returned.
+Result<std::size_t> read_until_defect(Result<InputFile>& file, std::span<char> buffer) {
+  Result<std::size_t> size = file ? file->read_bytes(buffer) : tl::unexpected(file.error());
+  if (!size && size.error().kind == ErrorKind::kBadInput) {
+    return 0;
+  }
+  return size;
+}
+
 /// Reads the contents of an input again, in chunks. They end at a defect, and those of a pipe with
 /// its sample if that has a time.
 class ContentReader {
@@ -26,12 +35,11 @@ class ContentReader {
   /// Returns whether the previous chunk was the last one.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
-  std::string read_chunk() {
-    // Below the capacity of a pipe, because one process may feed both compared inputs.
+  Result<std::string> read_chunk() {
     constexpr std::size_t kChunkSize = std::size_t{16} << 10;
     const ContentSample& sample = input_.origin.sample;
     if (has_ended_) {
-      return {};
+      return std::string{};
     }
     if (!std::exchange(has_read_sample_, true)) {
       has_ended_ = (!sample.is_reopenable && sample.has_time) ||
@@ -40,15 +48,16 @@ class ContentReader {
     }
     if (!file_) {
       file_.emplace(sample.reopen_input());
-      read_file(sample.offset + sample.bytes.size());
+      CURLEW_RETURN_IF_ERROR(read_file(sample.offset + sample.bytes.size()));
     }
     return read_file(kChunkSize);
   }
 
  private:
-  std::string read_file(std::size_t size) {
+  Result<std::string> read_file(std::size_t size) {
     std::string bytes(size, '\0');
-    bytes.resize(*file_ ? (*file_)->read_bytes(bytes).value_or(0) : 0);
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t read_size, read_until_defect(*file_, bytes));
+    bytes.resize(read_size);
     has_ended_ = bytes.size() < size;
     return bytes;
   }
@@ -60,30 +69,36 @@ class ContentReader {
 };
 
 /// Reads past the samples only if they are equal.
-ContentOrder compare_contents(const IdentifiedInput& left, const IdentifiedInput& right) {
+Result<ContentOrder> compare_contents(const IdentifiedInput& left, const IdentifiedInput& right) {
   if (const int sign = left.origin.sample.host_key.compare(right.origin.sample.host_key);
       sign != 0) {
-    return {sign, false};
+    return ContentOrder{sign, false};
   }
   ContentReader left_reader(left);
   ContentReader right_reader(right);
   ContentOrder order;
   while (order.sign == 0 && !(left_reader.has_ended() && right_reader.has_ended())) {
-    order = compare_bytes(left_reader.read_chunk(), right_reader.read_chunk());
+    CURLEW_ASSIGN_OR_RETURN(const std::string left_chunk, left_reader.read_chunk());
+    CURLEW_ASSIGN_OR_RETURN(const std::string right_chunk, right_reader.read_chunk());
+    order = compare_bytes(left_chunk, right_chunk);
   }
   return order;
 }
 
 /// Reads past the sample if that has no time.
-bool has_timed_event(const IdentifiedInput& input) {
+Result<bool> has_timed_event(const IdentifiedInput& input) {
   const ContentSample& sample = input.origin.sample;
   if (sample.has_time) {
     return true;
   }
   Result<InputFile> file = sample.reopen_input();
   std::string header(sample.offset, '\0');
-  return file && file->read_bytes(header) &&
-         sample.contains_time([&file](std::span<char> buffer) { return file->read_bytes(buffer); });
+  Result<std::size_t> size = read_until_defect(file, header);
+  CURLEW_RETURN_IF_ERROR(size);
+  const bool has_time = sample.contains_time(
+      [&](std::span<char> buffer) { return size = read_until_defect(file, buffer); });
+  CURLEW_RETURN_IF_ERROR(size);
+  return has_time;
 }
 
 tl::unexpected<Error> make_copy_error(const IdentifiedInput& copy,
@@ -97,7 +112,7 @@ Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& se
   if (!first.origin.fingerprint.empty() && !second.origin.fingerprint.empty()) {
     return {};
   }
-  const ContentOrder order = compare_contents(first, second);
+  CURLEW_ASSIGN_OR_RETURN(const ContentOrder order, compare_contents(first, second));
   if (!order.is_prefix) {
     return {};
   }
@@ -106,9 +121,11 @@ Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& se
   const ContentSample& sample = first.origin.sample;
   // A few equal events at the start of a longer file are no proof.
   if (sample.refuses_copy && second.origin.sample.refuses_copy &&
-      (order.sign == 0 || sample.bytes.size() == ContentSample::kMaxSize) &&
-      has_timed_event(first)) {
-    return make_copy_error(copy, original);
+      (order.sign == 0 || sample.bytes.size() == ContentSample::kMaxSize)) {
+    CURLEW_ASSIGN_OR_RETURN(const bool has_time, has_timed_event(first));
+    if (has_time) {
+      return make_copy_error(copy, original);
+    }
   }
   copy.add_warning(fmt::format(
       "the file appears to be a copy of the input {}, so the output has its events twice",
@@ -167,10 +184,15 @@ Result<> check_copies(std::span<const IdentifiedInput> inputs) {
   if (identified_count == inputs.size()) {
     return {};
   }
+  Result<ContentOrder> order;
   std::ranges::stable_sort(candidates,
-                           [](const IdentifiedInput* left, const IdentifiedInput* right) {
-                             return compare_contents(*left, *right).sign < 0;
+                           [&order](const IdentifiedInput* left, const IdentifiedInput* right) {
+                             if (order) {
+                               order = compare_contents(*left, *right);
+                             }
+                             return order && order->sign < 0;
                            });
+  CURLEW_RETURN_IF_ERROR(order);
   for (std::size_t index = 1; index < candidates.size(); ++index) {
     CURLEW_RETURN_IF_ERROR(check_neighbors(*candidates[index - 1], *candidates[index]));
   }

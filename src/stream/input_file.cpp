@@ -25,16 +25,25 @@ Result<InputFile> InputFile::open_input(const std::string& path) {
 
 InputFile::Opener InputFile::take_opener() {
   has_given_opener_ = true;
-  return [path = path_, identity = identity_, pipe = pipe_,
+  return [path = path_, identity = identity_, pipe = pipe_, pipe_group = pipe_group_,
           closes_between_reads = closes_between_reads_]() -> Result<InputFile> {
     InputFile file(path);
     file.identity_ = identity;
     file.pipe_ = pipe;
+    file.pipe_group_ = pipe_group;
+    file.drains_pipe_group_ = true;
     file.is_reopenable_ = !pipe;
     file.closes_between_reads_ = closes_between_reads;
     CURLEW_RETURN_IF_ERROR(file.detect_compression());
     return file;
   };
+}
+
+void InputFile::join_pipe_group(std::shared_ptr<SharedPipe::Group> group) {
+  if (pipe_) {
+    group->push_back(pipe_);
+    pipe_group_ = std::move(group);
+  }
 }
 
 Result<> InputFile::detect_compression() {
@@ -96,7 +105,8 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
 
 Result<std::size_t> InputFile::read_once(std::span<char> buffer) {
   if (pipe_) {
-    return pipe_->read_bytes(offset_, buffer, !has_given_opener_ || pipe_.use_count() > 1);
+    return pipe_->read_bytes(offset_, buffer, !has_given_opener_ || pipe_.use_count() > 1,
+                             drains_pipe_group_ ? pipe_group_.get() : nullptr);
   }
   if (!descriptor_.is_open()) {
     CURLEW_RETURN_IF_ERROR(open_descriptor());

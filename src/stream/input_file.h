@@ -31,6 +31,10 @@ class InputFile {
   /// it only once.
   [[nodiscard]] Opener take_opener();
 
+  /// Adds a pipe to `group`, which the files from take_opener() drain while they wait for input.
+  /// Precedes take_opener().
+  void join_pipe_group(std::shared_ptr<SharedPipe::Group> group);
+
   /// Returns the number of bytes read, which is less than the buffer's size only at the end.
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer);
 
@@ -80,6 +84,8 @@ class InputFile {
   std::string path_;
   FileDescriptor descriptor_;
   std::shared_ptr<SharedPipe> pipe_;  ///< Replaces `descriptor_` unless `is_reopenable_`.
+  std::shared_ptr<SharedPipe::Group> pipe_group_;
+  bool drains_pipe_group_ = false;
   bool has_given_opener_ = false;
   std::optional<Identity> identity_;
   bool is_reopenable_ = false;

@@ -88,7 +88,7 @@ void MergeSource::compact_buffer(std::size_t additional_byte_count) {
   }
 }
 
-void MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
+Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   SourceSummary& summary = reader_->get_summary();
   const std::size_t previous_count = batch.events.size();
   const std::uint64_t previous_reordered_count = summary.reordered_count;
@@ -98,6 +98,9 @@ void MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
       [&] { return reader_->read_events(batch, batch.get_byte_count() + byte_count); });
   has_reader_ended_ = !has_more.value_or(false);
   if (!has_more) {
+    if (has_more.error().kind == ErrorKind::kFailure) {
+      return tl::unexpected(has_more.error());
+    }
     summary.defect = has_more.error().message;
   }
   if (summary.reordered_count > previous_reordered_count) {
@@ -110,6 +113,7 @@ void MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
     }
     sort_input_events(batch);
   }
+  return {};
 }
 
 Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
@@ -117,7 +121,7 @@ Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
   constexpr std::size_t kRunsPerBuffer = 256;
   if (!spilled_runs_.has_event_until(get_complete_time_ns())) {
     EventBatch run;
-    read_events(run, options_.buffer_byte_count / kRunsPerBuffer + 1);
+    CURLEW_RETURN_IF_ERROR(read_events(run, options_.buffer_byte_count / kRunsPerBuffer + 1));
     CURLEW_RETURN_IF_ERROR(spilled_runs_.add_run(run.events, run));
     // More disorder than expected can put events before settled ones.
     const std::int64_t settled_time_ns =
@@ -212,7 +216,7 @@ Result<> MergeSource::extend_buffer(std::size_t byte_count) {
   for (bool needs_more = true; needs_more && has_unread_input_;) {
     compact_buffer(byte_count);
     if (spilled_runs_.is_empty()) {
-      read_events(buffer_, byte_count);
+      CURLEW_RETURN_IF_ERROR(read_events(buffer_, byte_count));
     } else {
       CURLEW_RETURN_IF_ERROR(read_through_spilled_runs(byte_count));
     }

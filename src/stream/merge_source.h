@@ -58,8 +58,9 @@ class MergeSource {
   }
 
  private:
-  /// Appends about `byte_count` bytes of events to `batch`, which stays sorted.
-  void read_events(EventBatch& batch, std::size_t byte_count);
+  /// Appends about `byte_count` bytes of events to `batch`, which stays sorted. A defect of the
+  /// input goes to the summary, and any other error is returned.
+  Result<> read_events(EventBatch& batch, std::size_t byte_count);
   Result<> read_through_spilled_runs(std::size_t byte_count);
   Result<> spill_unsettled_events();
   /// Returns the time up to which the disorder permits no unread event.

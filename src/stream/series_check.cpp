@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/stamp_file_name.h"
+#include "stream/capture_reader.h"
 #include "stream/identified_input.h"
 
 namespace curlew {
@@ -17,6 +18,7 @@ struct SeriesPosition {
   std::string series_name;
   std::uint64_t index = 0;
   std::string date;  ///< The local time in a name from dumpcap or editcap, or else empty.
+  std::string path;  ///< Set only by DirectoryIndex.
 };
 
 /// tcpdump -C writes NAME, NAME1, NAME2 and so on; with -W it starts at NAME0 and pads the numbers.
@@ -72,8 +74,9 @@ class DirectoryIndex {
       for (std::filesystem::directory_iterator entry(get_writer_directory(series_name), error), end;
            !error && entry != end; entry.increment(error)) {
         const std::string entry_path = directory / entry->path().filename();
-        if (const auto position =
+        if (auto position =
                 is_capture ? parse_capture_name(entry_path) : parse_stamp_name(entry_path)) {
+          position->path = entry_path;
           files_[{position->series_name, is_capture}].push_back(*position);
         }
       }
@@ -92,19 +95,34 @@ struct NumberedInput {
   std::uint64_t index;
   const IdentifiedInput* input;  ///< Null for a capture that only lies beside the inputs.
   std::string date;              ///< As in SeriesPosition.
+  std::int64_t start_ns = 0;     ///< The time of a capture's first packet, or 0 without one.
 };
 
 /// The files from one start of a capture program, by ascending index.
 using CaptureRun = std::vector<NumberedInput>;
 
+/// Returns 0 unless `path` is a regular file with a readable packet.
+std::int64_t read_capture_start_ns(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) {
+    return 0;
+  }
+  Result<InputFile> file = InputFile::open_input(path);
+  if (!file) {
+    return 0;
+  }
+  CaptureReader capture(path, [&file](std::span<char> buffer) { return file->read_bytes(buffer); });
+  const auto packet = capture.read_packet().value_or(std::nullopt);
+  return packet ? packet->time_ns : 0;
+}
+
 /// Prefers the times of the first packets, because local time can go backward.
-bool is_created_before(const NumberedInput& left, const NumberedInput& right) {
-  const auto get_start_ns = [](const NumberedInput& file) {
-    return file.input != nullptr ? file.input->origin.capture_start_ns.value_or(0) : 0;
-  };
-  return get_start_ns(left) != 0 && get_start_ns(right) != 0
-             ? get_start_ns(left) < get_start_ns(right)
-             : left.date < right.date;
+bool is_created_before(const NumberedInput& file, const CaptureRun& run) {
+  const auto first_nonempty =
+      std::ranges::find_if(run, [](const NumberedInput& other) { return other.start_ns != 0; });
+  return file.start_ns != 0 && first_nonempty != run.end()
+             ? file.start_ns < first_nonempty->start_ns
+             : file.date < run.front().date;
 }
 
 /// Each start of dumpcap counts from 1. A file belongs to the last run that started before it
@@ -120,8 +138,8 @@ std::vector<CaptureRun> split_into_runs(std::vector<NumberedInput> files) {
         selected = &run;
         break;
       }
-      if (run.back().index < file.index && !is_created_before(file, run.front()) &&
-          (selected == nullptr || is_created_before(selected->front(), run.front()))) {
+      if (run.back().index < file.index && !is_created_before(file, run) &&
+          (selected == nullptr || is_created_before(selected->front(), run))) {
         selected = &run;
       }
     }
@@ -162,8 +180,15 @@ void check_file_numbers(std::span<const NumberedInput> series, std::uint64_t sta
 
 void check_capture_series(const std::string& series_name, std::vector<NumberedInput> files,
                           DirectoryIndex& directories) {
+  std::set<std::pair<std::uint64_t, std::string>> input_keys;
+  for (const NumberedInput& file : files) {
+    input_keys.emplace(file.index, file.date);
+  }
   for (const SeriesPosition& position : directories.list_files(series_name, true)) {
-    files.push_back({position.index, nullptr, position.date});
+    if (!input_keys.contains({position.index, position.date})) {
+      files.push_back({position.index, nullptr, position.date,
+                       position.date.empty() ? 0 : read_capture_start_ns(position.path)});
+    }
   }
   for (CaptureRun& run : split_into_runs(std::move(files))) {
     const std::uint64_t end_index = run.back().index + 1;
@@ -212,7 +237,8 @@ void check_rotated_series(std::span<const IdentifiedInput> inputs) {
   for (const IdentifiedInput& input : inputs) {
     if (input.origin.capture_start_ns) {
       const SeriesPosition position = parse_capture_name(input.get_path());
-      all_series[position.series_name].push_back({position.index, &input, position.date});
+      all_series[position.series_name].push_back(
+          {position.index, &input, position.date, *input.origin.capture_start_ns});
     } else if (input.origin.file_number) {
       all_series[input.origin.source].push_back({*input.origin.file_number, &input});
     }

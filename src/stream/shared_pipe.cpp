@@ -1,13 +1,24 @@
 #include "stream/shared_pipe.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 namespace curlew {
+namespace {
+
+/// Also returns true at the end of the input, and after an error that read(2) will report.
+bool poll_input(const FileDescriptor& descriptor, int timeout_ms) {
+  pollfd request{.fd = descriptor.get(), .events = POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, timeout_ms)) > 0;
+}
+
+}  // namespace
 
 Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char> buffer,
-                                           bool has_other_readers) {
+                                           bool has_other_readers, const Group* drained_pipes) {
+  const std::scoped_lock lock(mutex_);
   CURLEW_RETURN_IF_ERROR(store_result_);
   if (offset < stored_prefix_.size()) {
     return stored_prefix_.copy(buffer.data(), buffer.size(), offset);
@@ -18,6 +29,9 @@ Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char>
         stored_suffix_.read_bytes(offset - stored_prefix_.size(), as_writable_bytes(buffer)));
     return buffer.size();
   }
+  if (drained_pipes != nullptr) {
+    CURLEW_RETURN_IF_ERROR(wait_until_readable(*drained_pipes));
+  }
   const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor_.get(), buffer.data(), buffer.size()));
   if (size < 0) {
     return make_read_error(path_);
@@ -27,6 +41,34 @@ Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char>
     CURLEW_RETURN_IF_ERROR(store_result_);
   }
   return size;
+}
+
+Result<> SharedPipe::wait_until_readable(const Group& drained_pipes) {
+  // Limits the rate at which a pipe with an independent, faster producer fills TMPDIR.
+  constexpr int kDrainIntervalMs = 10;
+  while (!poll_input(descriptor_, kDrainIntervalMs)) {
+    for (const std::weak_ptr<SharedPipe>& entry : drained_pipes) {
+      if (const auto pipe = entry.lock(); pipe && pipe.get() != this) {
+        CURLEW_RETURN_IF_ERROR(pipe->store_available_bytes());
+      }
+    }
+  }
+  return {};
+}
+
+Result<> SharedPipe::store_available_bytes() {
+  constexpr std::size_t kPipeCapacity = std::size_t{64} << 10;
+  // A thread that holds the lock is reading this pipe.
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || !store_result_ || !poll_input(descriptor_, 0)) {
+    return {};
+  }
+  std::string bytes(kPipeCapacity, '\0');
+  // read_bytes() reports a read error.
+  if (const ssize_t size = ::read(descriptor_.get(), bytes.data(), bytes.size()); size > 0) {
+    store_result_ = store_bytes(std::span(bytes).first(size));
+  }
+  return store_result_;
 }
 
 Result<> SharedPipe::store_bytes(std::span<const char> bytes) {

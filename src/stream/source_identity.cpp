@@ -3,10 +3,8 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <iterator>
 #include <map>
-#include <set>
 #include <span>
 #include <tuple>
 
@@ -30,49 +28,6 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
   for (IdentifiedInput& input : inputs) {
     if (const auto entry = replacements.find(input.origin.source); entry != replacements.end()) {
       input.origin.source = entry->second;
-    }
-  }
-}
-
-/// An unfinished file has no writer identifier, and stays behind when finished ones are archived.
-/// Its source joins another if only that one has the same host and file name, an adjacent file
-/// number, and none of its own numbers.
-void join_unfinished_files(std::span<IdentifiedInput> inputs) {
-  std::map<std::string, std::set<std::uint64_t>> numbers_by_source;
-  std::multimap<std::uint64_t, const IdentifiedInput*> inputs_by_number;
-  for (const IdentifiedInput& input : inputs) {
-    if (const auto number = input.origin.file_number) {
-      numbers_by_source[input.origin.source].insert(*number);
-      inputs_by_number.emplace(*number, &input);
-    }
-  }
-  for (const IdentifiedInput& unfinished : inputs) {
-    const auto number = unfinished.origin.file_number;
-    if (!unfinished.origin.is_provisional || !number) {
-      continue;
-    }
-    const std::string source = unfinished.origin.source;
-    std::set<std::uint64_t>& numbers = numbers_by_source[source];
-    std::set<std::string> candidates;
-    const auto end = inputs_by_number.upper_bound(*number + 1);
-    for (auto entry = inputs_by_number.lower_bound(*number == 0 ? 0 : *number - 1); entry != end;
-         ++entry) {
-      const std::string& other = entry->second->origin.source;
-      if (entry->second->summary->host_name == unfinished.summary->host_name &&
-          std::filesystem::path(other).filename() == std::filesystem::path(source).filename() &&
-          std::ranges::none_of(numbers, [&](std::uint64_t own_number) {
-            return numbers_by_source[other].contains(own_number);
-          })) {
-        candidates.insert(other);
-      }
-    }
-    if (candidates.size() == 1) {
-      numbers_by_source[*candidates.begin()].merge(numbers);
-      for (IdentifiedInput& input : inputs) {
-        if (input.origin.source == source) {
-          input.origin.source = *candidates.begin();
-        }
-      }
     }
   }
 }
@@ -102,7 +57,6 @@ Result<std::vector<InputOrigin>> identify_sources(
     inputs.back().capture_order = get_capture_order(inputs.back());
   }
   unify_source_names(inputs);
-  join_unfinished_files(inputs);
   std::ranges::sort(inputs, {}, [](const IdentifiedInput& input) {
     return std::tie(input.origin.source, input.origin.file_number, input.capture_order,
                     input.get_path());

@@ -60,11 +60,13 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   shared->options = options;
   std::vector<std::unique_ptr<StampReader>> readers;
   std::map<InputFile::Identity, std::string_view> opened_paths;
+  const auto pipe_group = std::make_shared<SharedPipe::Group>();
   for (const std::string& path : paths) {
     CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(path));
     if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
       return make_input_error("{}: the file is already an input, as {}", path, entry->second);
     }
+    file.join_pipe_group(pipe_group);
     CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns,
                                                      shared->capture_catalog, options));
     readers.push_back(std::move(reader));

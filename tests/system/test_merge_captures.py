@@ -299,6 +299,18 @@ def test_end_of_daylight_saving_time_starts_no_run(tmp_path: Path) -> None:
     assert "warning" not in run_merge(tmp_path, *names).stderr
 
 
+@pytest.mark.parametrize("is_first_empty", [False, True])
+def test_reports_omitted_last_captures_after_daylight_saving_time(
+    tmp_path: Path, is_first_empty: bool
+) -> None:
+    names = write_dumpcap_files(
+        tmp_path, [(1, "015958"), (2, "015959"), (3, "010000"), (4, "010001")]
+    )
+    if is_first_empty:
+        (tmp_path / names[0]).write_bytes(encode_pcap([]))
+    assert "2 rotated file(s) after" in run_merge(tmp_path, *names[:2]).stderr
+
+
 def test_packet_that_a_power_loss_tore_is_omitted(tmp_path: Path) -> None:
     write_history(tmp_path, Block(0, 10))
     packet = (EPOCH_NS + 5 * SECOND_NS + 500, make_frame("order"))

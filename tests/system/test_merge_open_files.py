@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import socket
 import struct
 import subprocess
 from pathlib import Path
@@ -45,6 +46,51 @@ def test_npy_header_is_written_only_at_the_start_of_a_descriptor(tmp_path: Path)
     assert np.load(tmp_path / "all")["time_ns"].tolist() == [10, 20]
 
 
+def test_output_to_a_descriptor_leaves_no_stale_rows(tmp_path: Path) -> None:
+    run_shell(tmp_path, "merge -o all; merge -o /dev/fd/7 --to 15 7<> all").check_returncode()
+    assert (tmp_path / "all").read_text().splitlines()[1:] == ["10,10,10,a,0"]
+
+
+@pytest.mark.parametrize(
+    "arguments", ["-o /dev/stdout - < all >> all", "-o all - < all", "- < all >> all", "all >> all"]
+)
+def test_refuses_a_redirected_output_that_is_an_input(tmp_path: Path, arguments: str) -> None:
+    result = run_shell(tmp_path, f"merge -o all; cp all original; merge {arguments}")
+    assert (result.returncode, "is also an input" in result.stderr) == (2, True)
+    assert (tmp_path / "all").read_text() == (tmp_path / "original").read_text()
+
+
+def test_output_to_the_descriptor_of_a_socket(tmp_path: Path) -> None:
+    write_times(tmp_path / "a", 10)
+    sender, receiver = socket.socketpair()
+    with sender:
+        command = build_command("curlewctl", "merge", "a", "-o", "/dev/stdout")
+        subprocess.run(command, stdout=sender, cwd=tmp_path, check=True)
+    with receiver, receiver.makefile() as file:
+        assert file.read().splitlines()[1:] == ["10,10,10,a,0"]
+
+
+def test_npy_slices_join_in_the_documented_ways(tmp_path: Path) -> None:
+    script = """
+merge -o all.npy; merge -o 0.npy --to 15; merge -o 1.npy --from 15
+{ merge --format npy --no-header --to 15; merge --format npy --no-header --from 15; } > records
+"""
+    run_shell(tmp_path, script).check_returncode()
+    expected, *slices = (np.load(tmp_path / f"{name}.npy") for name in ("all", 0, 1))
+    assert len(expected) == 2
+    assert np.concatenate(slices).tolist() == expected.tolist()
+    assert np.fromfile(tmp_path / "records", expected.dtype).tolist() == expected.tolist()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-npy-slices-keep-first-count.md"
+)
+def test_npy_header_counts_appended_slices(tmp_path: Path) -> None:
+    script = "merge -o all.npy --to 15; merge --format npy --no-header --from 15 >> all.npy"
+    run_shell(tmp_path, script).check_returncode()
+    assert np.load(tmp_path / "all.npy")["time_ns"].tolist() == [10, 20]
+
+
 def test_refuses_the_descriptor_of_another_process(tmp_path: Path) -> None:
     with (tmp_path / "all").open("wb") as file:
         result = run_shell(tmp_path, f"merge -o /proc/{os.getpid()}/fd/{file.fileno()}")
@@ -74,6 +120,9 @@ def test_reports_the_final_header_of_a_file_that_is_finished_meanwhile(tmp_path:
     assert "the writer was still running" in errors
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-splits-unfinished-file.md"
+)
 @pytest.mark.parametrize("unfinished_index", [0, 1, 2])
 def test_unfinished_file_belongs_to_its_archived_series(
     tmp_path: Path, unfinished_index: int
@@ -86,12 +135,16 @@ def test_unfinished_file_belongs_to_its_archived_series(
         else:
             paths[index] = path.rename(tmp_path / "archive" / path.name)
     result = run_program("curlewctl", "merge", "--json", *paths)
-    (source,) = json.loads(result.stderr)["sources"]
+    source, *other_sources = json.loads(result.stderr)["sources"]
+    assert not other_sources
     assert (result.returncode, source["event_count"], source["warning"]) == (2, 3, None)
 
 
-def test_unfinished_file_does_not_join_a_series_that_has_its_number(tmp_path: Path) -> None:
-    paths = write_rotated_stamps(tmp_path / "a/feed.stamps", 1, 2, 3)
+@pytest.mark.parametrize("times_ns", [(1,), (1, 2, 3)])
+def test_unfinished_file_does_not_join_another_writer(
+    tmp_path: Path, times_ns: tuple[int, ...]
+) -> None:
+    paths = write_rotated_stamps(tmp_path / "a/feed.stamps", *times_ns)
     path = write_rotated_stamps(tmp_path / "b/feed.stamps", 4, 5)[1]
     path.write_bytes(path.read_bytes()[:-RECORD_SIZE])
     result = run_program("curlewctl", "merge", "--json", *paths, path)

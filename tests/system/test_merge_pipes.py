@@ -3,6 +3,7 @@
 import os
 import shlex
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -106,6 +107,56 @@ def test_compares_csv_files_past_their_unsynchronized_rows(
     assert ("copy of the input" in result.stderr) == is_copy
     expected = (2, 0) if is_copy else (0, 2 * (unsynchronized_count + 10_000))
     assert (result.returncode, result.stdout.count("order-")) == expected
+
+
+@pytest.mark.parametrize("options", [[], ["-o", "all.csv"]])
+def test_stops_if_the_copy_check_cannot_store_a_pipe(tmp_path: Path, options: list[str]) -> None:
+    prefix = "time_ns,earliest_ns,latest_ns\n" + ",,\n" * 500_000
+    for name, row in {"a": "5,5,5\n", "b": "6,6,6\n"}.items():
+        (tmp_path / name).write_text(prefix + row)
+    run_program("curlewctl", "merge", "-o", "all.csv", "a", cwd=tmp_path).check_returncode()
+    original = (tmp_path / "all.csv").read_bytes()
+    environment = {**os.environ, "TMPDIR": str(tmp_path / "absent")}
+    result = run_program(
+        "curlewctl",
+        "merge",
+        *options,
+        "b",
+        "-",
+        input=prefix + "5,5,5\n",
+        env=environment,
+        cwd=tmp_path,
+    )
+    assert (result.returncode, len(result.stdout)) == (1, 0)
+    assert "cannot create the temporary file" in result.stderr
+    assert (tmp_path / "all.csv").read_bytes() == original
+
+
+@pytest.mark.parametrize("third_prefix", ["", "other-"])
+def test_compares_pipes_that_one_process_feeds(third_prefix: str) -> None:
+    script = """
+import os, sys
+descriptors = list(map(int, sys.argv[2:]))
+for descriptor in descriptors:
+    os.write(descriptor, b"time_ns,earliest_ns,latest_ns,order\\n")
+for index in range(20_000):
+    for descriptor, prefix in zip(descriptors, ("", "", sys.argv[1])):
+        os.write(descriptor, f",,,{prefix}{index}\\n".encode())
+for descriptor in descriptors:
+    os.write(descriptor, f"{descriptor},0,1000000,last\\n".encode())
+"""
+    read_ends, write_ends = zip(*(os.pipe() for _ in range(3)), strict=True)
+    command = [sys.executable, "-c", script, third_prefix, *map(str, write_ends)]
+    with subprocess.Popen(command, pass_fds=write_ends):
+        for descriptor in write_ends:
+            os.close(descriptor)
+        try:
+            paths = [f"/dev/fd/{descriptor}" for descriptor in read_ends]
+            result = run_program("curlewctl", "merge", *paths, pass_fds=read_ends)
+        finally:
+            for descriptor in read_ends:
+                os.close(descriptor)
+    assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 3 * 20_001)
 
 
 @pytest.mark.xfail(

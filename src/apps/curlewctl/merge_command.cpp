@@ -76,8 +76,11 @@ Result<> check_output(const MergeArguments& arguments) {
     return make_input_error("--no-header does not apply to pcapng, whose whole files concatenate");
   }
   for (const std::string& path : arguments.paths) {
-    if (!is_stream && equivalent(output_path, path, ignored_error)) {
-      return make_input_error("--output: {} is also an input", path);
+    if (const std::filesystem::path target = output_path.empty() ? "/dev/stdout" : output_path;
+        is_regular_file(target, ignored_error) &&
+        equivalent(target, path == "-" ? "/dev/stdin" : path, ignored_error)) {
+      return make_input_error("{}: {} is also an input",
+                              output_path.empty() ? "standard output" : "--output", path);
     }
   }
   return {};
@@ -121,8 +124,10 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
   const bool is_npy = arguments.has_format("npy");
   const bool rewrites_header = file && is_npy && !arguments.omits_header;
   if (rewrites_header && !file->can_rewrite_prefix()) {
-    return make_input_error("--output: appending npy output to {} needs --no-header",
-                            arguments.output_path->string());
+    return make_input_error(
+        "--output: appending npy output to {} needs --no-header for every slice, because a header "
+        "has only its own slice's event count",
+        arguments.output_path->string());
   }
   if (!arguments.omits_header) {
     CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
