@@ -10,7 +10,7 @@ highest, so no later stratum counted as a rise. It shows nothing about a server 
 contradiction, and 0.4.0 writes no distrust record.
 
 **Fix:** The unknown stratum counts as 1. Without a distrust record, the daemon derives one from the previous daemon's
-status file: an active contradiction stays, and a server whose error exceeded its `max_error` counts as having had a
+status file: an active contradiction stays, and a server whose error exceeded its previous `max_error` counts as having had a
 reference and a varying root distance.
 
 **Cost:** After the upgrade, a server with `max_error` that is above stratum 1 and advertises under 4 us counts with 16 s

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -59,6 +60,24 @@ class BasicPageWriter {
       return get_newest_segment();
     }
     return replace_segment(false, build_unsynchronized_segment);
+  }
+
+  /// Stops answering after a backward jump of the counter. Readers may have had answers up to
+  /// `max_counter`, a value from before the jump, so no later answer is below those.
+  const Segment& end_counter_run(std::uint64_t max_counter) {
+    const Segment& last = get_newest_segment();
+    const std::int64_t served_time_ns =
+        find_successor_start(last, is_counter_before(max_counter, last.start_counter)
+                                       ? last.start_counter
+                                       : max_counter)
+            .min_time_ns;
+    if (last.span_ticks == 0) {
+      return publish_unsynchronized();
+    }
+    return replace_segment(false, [served_time_ns](const SegmentStart& start) {
+      return build_unsynchronized_segment(
+          {.counter = start.counter, .min_time_ns = std::max(start.min_time_ns, served_time_ns)});
+    });
   }
 
   /// Stops answering, and allows the next publication to go below the times already served. Call it

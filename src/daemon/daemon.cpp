@@ -159,6 +159,7 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
     host_settings_.system_time = read_system_clock();
   }
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
+  distrust_file_.derive_missing_record(config_, calibrations);
   host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
@@ -209,10 +210,16 @@ void Daemon::add_outputs() {
 }
 
 CounterTicks Daemon::read_event_counter() {
+  const SteadyTime last_time = std::exchange(last_event_time_, steady_clock::now());
+  // The steady clock can be slewed by 10%.
+  const auto get_idle_duration = [&] { return (steady_clock::now() - last_time) * 9 / 8; };
   CounterTicks now = page_.counter.read_ticks();
   while (const std::optional<Duration> suspension = suspend_monitor_.take_suspension()) {
-    now = page_.counter.read_ticks();
-    host_->handle_counter_discontinuity(*suspension, now);
+    now = last_event_counter_ = page_.counter.read_ticks();
+    host_->handle_counter_discontinuity(*suspension, now, get_idle_duration());
+  }
+  if (now < std::exchange(last_event_counter_, now)) {
+    host_->handle_counter_discontinuity(Duration::zero(), now, get_idle_duration());
   }
   return now;
 }

@@ -91,7 +91,7 @@ class Daemon final : private HostActions {
   TransportClocks clocks_;
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};
-  DistrustFile distrust_file_{config_};
+  DistrustFile distrust_file_{config_.runtime_directory};
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;
@@ -117,6 +117,9 @@ class Daemon final : private HostActions {
   SteadyTime next_status_time_;
   SteadyTime next_counter_check_time_;
   SteadyTime next_file_check_time_;
+  /// Of the last read_event_counter().
+  SteadyTime last_event_time_ = std::chrono::steady_clock::now();
+  CounterTicks last_event_counter_ = page_.counter.read_ticks();
   bool is_page_answering_ = false;
   std::int64_t page_time_ns_ = page_writer_.get_newest_segment().start_time_ns;
   std::optional<StopReason> stop_reason_;

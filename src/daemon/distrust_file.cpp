@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "daemon/status_file.h"
 #include "host/calibration.h"
@@ -15,8 +16,24 @@ namespace {
 /// Until then, a healthy server with a constant root distance still counts with that distance.
 constexpr Duration kMinUptime = std::chrono::seconds{3};
 
+/// Returns the `max_error` with which the previous daemon ran, or the current one if no calibration
+/// has it.
+std::optional<Duration> find_previous_max_error(const std::string& name, const DaemonConfig& config,
+                                                const LoadedCalibrations& calibrations) {
+  for (const Calibration& calibration : calibrations.generations) {
+    for (const SavedServer& server : calibration.servers) {
+      if (server.identity.name == name) {
+        return server.max_error;
+      }
+    }
+  }
+  const auto entry = std::ranges::find(config.servers, name, &ServerConfig::name);
+  return entry != config.servers.end() ? entry->max_error : std::nullopt;
+}
+
 /// A status does not say why a server's error exceeded its `max_error`, so all reasons apply.
-Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config) {
+Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config,
+                          const LoadedCalibrations& calibrations) {
   Calibration record{.is_contradicted =
                          std::ranges::count(status.host.active_alarms, AlarmKind::kContradiction,
                                             &Alarm::kind) != 0};
@@ -25,9 +42,8 @@ Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config
   }
   for (std::size_t index = 0; index < status.host.servers.size(); ++index) {
     const ServerStatus& server = status.host.servers[index];
-    const auto entry = std::ranges::find(config.servers, server.name, &ServerConfig::name);
-    if (entry != config.servers.end() && entry->max_error &&
-        server.root_distance > entry->max_error) {
+    const auto max_error = find_previous_max_error(server.name, config, calibrations);
+    if (max_error && server.root_distance > max_error) {
       record.servers.push_back({.identity = {.address = status.links[index].address},
                                 .holdover_evidence = {kUnknownReferencedReply, true}});
     }
@@ -37,12 +53,21 @@ Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config
 
 }  // namespace
 
-DistrustFile::DistrustFile(const DaemonConfig& config)
-    : path_(config.runtime_directory / "distrust") {
+DistrustFile::DistrustFile(const std::filesystem::path& runtime_directory)
+    : path_(runtime_directory / "distrust") {
   if (const Result<FileDescriptor> file = open_file(path_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK)) {
     record_ = read_prefix(*file, kMaxCalibrationSize, path_).value_or(Bytes{});
-  } else if (const Result<DaemonReport> report = read_daemon_status(config.runtime_directory)) {
-    encode_calibration(derive_record(report->status, config), record_);
+    is_record_missing_ = false;
+  }
+}
+
+void DistrustFile::derive_missing_record(const DaemonConfig& config,
+                                         const LoadedCalibrations& calibrations) {
+  if (!std::exchange(is_record_missing_, false)) {
+    return;
+  }
+  if (const Result<DaemonReport> report = read_daemon_status(config.runtime_directory)) {
+    encode_calibration(derive_record(report->status, config, calibrations), record_);
   }
 }
 

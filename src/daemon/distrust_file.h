@@ -5,6 +5,7 @@
 
 #include "common/byte_stream.h"
 #include "daemon/daemon_config.h"
+#include "host/calibration_store.h"
 
 namespace curlew {
 
@@ -12,9 +13,12 @@ namespace curlew {
 /// outlasts the process.
 class DistrustFile {
  public:
-  /// Reads the record of the previous daemon. Without the file, as after release 0.4.0, it derives
-  /// one from that daemon's status.
-  explicit DistrustFile(const DaemonConfig& config);
+  /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
+  explicit DistrustFile(const std::filesystem::path& runtime_directory);
+
+  /// Without the file, as after release 0.4.0, derives the record from the previous daemon's
+  /// status. Only the first call has an effect, and it must precede this daemon's first status.
+  void derive_missing_record(const DaemonConfig& config, const LoadedCalibrations& calibrations);
 
   [[nodiscard]] const Bytes& get_record() const { return record_; }
 
@@ -31,6 +35,7 @@ class DistrustFile {
  private:
   std::filesystem::path path_;
   Bytes record_;
+  bool is_record_missing_ = true;
 };
 
 }  // namespace curlew

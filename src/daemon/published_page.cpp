@@ -143,8 +143,14 @@ Result<> PublishedPage::reserve_file() {
 }
 
 Result<> PublishedPage::claim_file(PageWriter& writer) {
-  // The previous daemon may have been killed between a consent and the new file.
-  needs_new_file = needs_new_file || (!ownership && has_forgotten_served_time(writer));
+  // The previous daemon may have been killed between a consent and the rename of its reserved file.
+  if (std::error_code error; !ownership && has_forgotten_served_time(writer) &&
+                             std::filesystem::exists(get_new_path(*this), error)) {
+    needs_new_file = true;
+    // Another process could take the space if the file were recreated.
+    reserved_file =
+        open_owned_file(get_new_path(*this), kPublicFileMode).value_or(FileDescriptor{});
+  }
   if (needs_new_file || !is_descriptor_at_path(file, path)) {
     const Result<> result = replace_page_file(*this, writer);
     if (!result && needs_new_file) {

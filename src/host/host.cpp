@@ -64,8 +64,16 @@ Host::State::State(const HostSettings& host_settings, const ResumePlan& plan,
       timekeeper(settings, plan, identities.get_votes(), saved_state_indexes, page_writer,
                  host_actions, alarms, now) {}
 
-void Host::State::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now) {
-  timekeeper.handle_counter_discontinuity(suspended_duration, now);
+Duration Host::State::get_timer_delay() const {
+  return select_min(select_min(poll_scheduler.get_next_due(), save_scheduler.get_deadline()),
+                    timekeeper.get_next_timer()) -
+         timekeeper.get_counter_time();
+}
+
+void Host::State::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                               Duration idle_duration) {
+  timekeeper.handle_counter_discontinuity(suspended_duration, now,
+                                          std::max(idle_duration, get_timer_delay()));
   servers.handle_counter_discontinuity();
   next_review = {};
   poll_scheduler.start_burst(timekeeper.get_counter_time());
@@ -90,6 +98,9 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   calibration.counter_identity.nominal_ticks_per_second = plan.ticks_per_second;
   for (const Calibration& generation : calibrations.generations) {
     calibration.sequence = std::max(calibration.sequence, generation.sequence);
+  }
+  if (plan.calibration != nullptr) {
+    calibration.ceiling = plan.calibration->ceiling;
   }
   const bool is_restored = state_->timekeeper.has_restored_estimator();
   if (is_restored) {
@@ -120,11 +131,8 @@ Host::~Host() = default;
 
 CounterTicks Host::get_next_timer() const {
   const Timekeeper& timekeeper = state_->timekeeper;
-  const CounterTime deadline = select_min(
-      select_min(state_->poll_scheduler.get_next_due(), state_->save_scheduler.get_deadline()),
-      timekeeper.get_next_timer());
   return timekeeper.get_counter_ticks() +
-         timekeeper.get_scale().to_ticks(deadline - timekeeper.get_counter_time());
+         timekeeper.get_scale().to_ticks(state_->get_timer_delay());
 }
 
 void Host::handle_timer(CounterTicks now) {
@@ -148,8 +156,9 @@ void Host::handle_timer(CounterTicks now) {
   }
 }
 
-void Host::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now) {
-  state_->handle_counter_discontinuity(suspended_duration, now);
+void Host::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                        Duration idle_duration) {
+  state_->handle_counter_discontinuity(suspended_duration, now, idle_duration);
 }
 
 bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) {

@@ -70,7 +70,10 @@ class Host {
 
   /// Reports local evidence that the counter stopped or restarted. Time may have advanced by
   /// `suspended_duration` more than the counter shows. The host keeps its rate and reacquires.
-  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
+  /// A counter that went backward had run until the next timer at most, or for `idle_duration`
+  /// after the previous event if that is longer.
+  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                    Duration idle_duration = {});
 
   /// The operator's consent to follow the servers now, across a forward jump or below the ceiling.
   /// `operator_name` goes into the alarm that records it. Returns false, with no effect, if the

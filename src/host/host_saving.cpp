@@ -27,6 +27,7 @@ bool Host::State::start_save() {
   }
   save_scheduler.record_save_start(timekeeper.get_counter_time());
   ++calibration.sequence;
+  const UnixTime previous_ceiling = calibration.ceiling;
   if (actions.needs_save_contents()) {
     calibration.servers = servers.save_servers(identities.get_servers());
     calibration.tolerated_liar_count = static_cast<std::uint8_t>(identities.get_votes().liar_count);
@@ -36,6 +37,9 @@ bool Host::State::start_save() {
     timekeeper.update_calibration(calibration);
     encoded_calibration = Bytes();
   }
+  needs_second_save =
+      needs_second_save ||
+      (previous_ceiling > UnixTime{} && calibration.ceiling - previous_ceiling > kCeilingLead / 2);
   actions.start_save(encoded_calibration);
   return true;
 }
@@ -68,6 +72,9 @@ void Host::handle_save_result(const Result<>& result, CounterTicks now) {
   // The first answer causes an extra save, and an operator must have time to see a rejection.
   if (!state.save_scheduler.is_extra_save() || state.is_load_pending) {
     state.alarms.clear_alarm(AlarmKind::kCalibrationRejected);
+  }
+  if (std::exchange(state.needs_second_save, false)) {
+    state.save_scheduler.request_immediate_save(counter_time);
   }
 }
 

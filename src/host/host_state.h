@@ -48,7 +48,10 @@ struct Host::State {
   }
 
   // Defined in host.cpp.
-  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
+  /// Returns the duration from the latest event to the next timer.
+  [[nodiscard]] Duration get_timer_delay() const;
+  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                    Duration idle_duration = {});
   void review_sources(CounterTime now);
 
   // Defined in host_polling.cpp.
@@ -101,6 +104,8 @@ struct Host::State {
   WithdrawalCounter withdrawal_counter;
   /// Unset until the first distrust record is written.
   std::optional<bool> is_contradiction_recorded;
+  /// Whether the latest save moved the ceiling too far for the previous generation to replace it.
+  bool needs_second_save = false;
   /// The latest save. Its buffers are reused.
   Calibration calibration;
   Bytes encoded_calibration;

@@ -85,9 +85,10 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
     return;
   }
   if (const std::optional<TimeAnchor> clock = std::exchange(system_clock_, std::nullopt)) {
+    const Duration elapsed = answer.counter - clock->counter;
     has_accurate_system_clock_ =
-        std::chrono::abs(answer.time - extrapolate_with_drift(*clock, answer.counter)) <=
-        kSystemClockTolerance;
+        std::chrono::abs(answer.time - advance_time(clock->time, elapsed)) <=
+        kSystemClockTolerance + std::chrono::abs(elapsed) / kMaxDriftDivisor;
   }
   disputed_jump_ =
       std::min(disputed_jump_ + measure_jump(answer.time, answer.counter), kMaxForwardJump);
@@ -163,6 +164,11 @@ void JumpGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTi
   const CounterTime latest_counter = std::max(last_counter, now);
   if (const std::optional<UnixTime> permitted_time = find_permitted_time(latest_counter)) {
     allowance_ = {now, advance_time(*permitted_time, suspended_duration)};
+  }
+  if (system_clock_) {
+    system_clock_ = {now,
+                     advance_time(system_clock_->time,
+                                  latest_counter - system_clock_->counter + suspended_duration)};
   }
   if (anchor_) {
     anchor_ = {now, advance_time(anchor_->time, last_counter - anchor_->counter)};

@@ -47,6 +47,11 @@ void PagePublisher::publish_unsynchronized() {
   report_new_segment();
 }
 
+void PagePublisher::end_counter_run(CounterTicks max_counter) {
+  page_writer_.end_counter_run(max_counter);
+  report_new_segment();
+}
+
 void PagePublisher::forget_served_time() {
   page_writer_.forget_served_time();
   report_new_segment();

@@ -24,7 +24,8 @@ class PagePublisher {
   /// `estimate` is on the continuous scale, and applies at `now`.
   void publish_estimate(const Estimate& estimate, const LeapState& leap_state, CounterTicks now);
   void publish_unsynchronized();
-  /// As PageWriter::forget_served_time().
+  /// As the functions of PageWriter with the same names.
+  void end_counter_run(CounterTicks max_counter);
   void forget_served_time();
 
   [[nodiscard]] const Segment& get_segment() const { return page_writer_.get_newest_segment(); }

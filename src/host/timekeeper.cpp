@@ -81,9 +81,13 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
               leap_tracker_.to_utc(estimate->bound.latest) + lead);
 }
 
-void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now) {
+void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                              Duration idle_duration) {
   const CounterTime last_counter = std::exchange(now_, scale_.to_counter_time(now));
-  now_ticks_ = now;
+  const CounterTicks last_ticks = std::exchange(now_ticks_, now);
+  if (now_ < last_counter) {
+    publisher_.end_counter_run(last_ticks + scale_.to_ticks(idle_duration));
+  }
   withhold_time(ServiceLimit::kCommitWait);
   estimator_->handle_counter_discontinuity();
   declaration_monitor_.forget_proved_bound();

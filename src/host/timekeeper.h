@@ -75,7 +75,8 @@ class Timekeeper {
   void restore_contradiction();
 
   /// As the functions of Host with the same names.
-  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now);
+  void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
+                                    Duration idle_duration);
   bool accept_time_jump(std::string_view operator_name);
 
   /// Writes the fields of `calibration` from `saved_counter` on, except `servers`.

@@ -10,7 +10,11 @@ namespace curlew {
 void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
   const UnixTime page_time = get_start_time(publisher_.get_segment());
   if (plan.calibration != nullptr) {
-    jump_guard_.restore_state(plan, page_time, now_);
+    // A page that was reset shows a backward jump of the counter that did not reach the last save.
+    ResumePlan page_plan = plan;
+    page_plan.is_same_counter_run &=
+        !publisher_.is_page_new() || publisher_.get_segment().start_time_ns <= 0;
+    jump_guard_.restore_state(page_plan, page_time, now_);
     if (plan.is_same_counter_run) {
       plausibility_guard_.disable_checks();
     }

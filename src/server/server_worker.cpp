@@ -46,7 +46,9 @@ void ServerWorker::serve_requests(int stop_descriptor) {
     }
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
       if ((descriptors[index].revents & POLLERR) != 0) {
-        store_transmit_timestamps(sockets_[index]);
+        // Each stacked device timestamps a reply, and unread timestamps fill the receive buffer.
+        while (store_transmit_timestamps(sockets_[index]) == kReceiveBatchSize) {
+        }
       }
       if ((descriptors[index].revents & POLLIN) != 0) {
         answer_batch(sockets_[index]);
@@ -100,8 +102,10 @@ void ServerWorker::answer_datagram(RequestHandler& handler, const UdpSocket& soc
   statistics.send_failure_count += send_batch_.send_datagrams(socket);
 }
 
-void ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {
-  for (const ReceivedDatagram& frame : receive_batch_.receive_transmit_timestamps(socket)) {
+std::size_t ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {
+  const std::span<const ReceivedDatagram> frames =
+      receive_batch_.receive_transmit_timestamps(socket);
+  for (const ReceivedDatagram& frame : frames) {
     // A reply ends its frame, and the lengths of the preceding headers depend on the device. At the
     // wrong size, the receive field holds other bytes, which match no entry.
     for (const std::size_t reply_size : kReplySizes) {
@@ -112,6 +116,7 @@ void ServerWorker::store_transmit_timestamps(const UdpSocket& socket) {
       }
     }
   }
+  return frames.size();
 }
 
 }  // namespace curlew

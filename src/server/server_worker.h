@@ -32,7 +32,8 @@ class ServerWorker {
   void answer_batch(const UdpSocket& socket);
   void answer_datagram(RequestHandler& handler, const UdpSocket& socket,
                        const ReceivedDatagram& datagram, ServerStatistics& statistics);
-  void store_transmit_timestamps(const UdpSocket& socket);
+  /// Reads one batch, and returns its size.
+  std::size_t store_transmit_timestamps(const UdpSocket& socket);
 
   InterleavedTable* interleaved_table_;
   std::vector<UdpSocket> sockets_;

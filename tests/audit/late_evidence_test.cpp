@@ -161,8 +161,6 @@ TEST_F(LateEvidenceTest, StepBackAtARestartOfTheCounterContradictsEarlierAnswers
   record_audited_minute();
   set_server_errors(6, 0s);
   counter_origin -= 1'000'000'000'000;
-  // The time resumes at the start of the last segment.
-  last_served_time_ns = 0;
   run_for(3min);
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }

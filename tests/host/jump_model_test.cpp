@@ -308,6 +308,95 @@ TEST_F(JumpInvariantTest, WrongSystemClockDoesNotDelayTheAnswersAfterAReboot) {
   }
 }
 
+TEST_F(JumpInvariantTest, LateFirstAnswerKeepsTheCeilingExtension) {
+  reboot_machine(1min);
+  set_reachability(false);
+  settings.system_time = true_time;
+  start_host();
+  run_for(2h);
+  set_reachability(true);
+  run_for(2min);
+  EXPECT_TRUE(decode_calibration(disk.get_image().at("calibration"))->has_accurate_system_clock);
+}
+
+TEST_F(JumpInvariantTest, SuspendBeforeTheFirstAnswerKeepsTheCeilingExtension) {
+  reboot_machine(1min);
+  settings.system_time = true_time;
+  start_host();
+  freeze_machine(1h);
+  host->handle_counter_discontinuity(1h, read_counter());
+  run_for(1min);
+  EXPECT_TRUE(decode_calibration(disk.get_image().at("calibration"))->has_accurate_system_clock);
+}
+
+TEST_F(JumpInvariantTest, PreviousCalibrationCoversTheAnswersAfterAStep) {
+  expected_error.reset();
+  run_until_save();
+  set_server_errors(6, 500s);
+  run_for(2s);
+  run_until_answer();
+  run_for(100ms);
+  reboot_machine(1s);
+  disk.restore_image(
+      {{"calibration", {1, 2, 3}}, {"calibration.old", disk.get_image().at("calibration.old")}});
+  set_server_errors(6, 490s);
+  start_host();
+  EXPECT_LT(run_until_answer(), 45s);
+}
+
+TEST_F(JumpInvariantTest, BackwardCounterJumpWithServersBehindKeepsTheOrder) {
+  expected_error.reset();
+  Duration error{};
+  for (const Duration jump : {Duration{300ms}, Duration{2s}, Duration{1min}}) {
+    for (Duration phase{}; phase < 1s; phase += 90ms) {
+      run_for(30s + phase);
+      counter_origin -= jump.count();
+      set_server_errors(6, error -= 5s);
+      // The timer of a real daemon does not depend on the counter.
+      host->handle_timer(read_counter());
+      EXPECT_LT(run_until_answer(), 10s);
+    }
+  }
+}
+
+TEST_F(JumpInvariantTest, BackwardCounterJumpAfterAPauseKeepsTheOrder) {
+  expected_error.reset();
+  is_paused = true;
+  run_for(20s);
+  counter_origin -= Duration{1min}.count();
+  set_server_errors(6, -30s);
+  is_paused = false;
+  host->handle_counter_discontinuity(0s, read_counter(), 21s);
+  EXPECT_LT(run_until_answer(), 32s);
+}
+
+TEST_F(JumpInvariantTest, BackwardCounterJumpWithoutADaemonKeepsTheOrder) {
+  expected_error.reset();
+  run_until_save();
+  run_for(5s);
+  kill_host();
+  run_for(3s);
+  // The counter is then between the last save and the last publication.
+  counter_origin -= Duration{6s}.count();
+  set_server_errors(6, -10s);
+  start_host();
+  EXPECT_LT(run_until_answer(), 40s);
+}
+
+TEST_F(JumpInvariantTest, BackwardCounterJumpWithinAPauseKeepsTheOrder) {
+  expected_error.reset();
+  is_paused = true;
+  run_for(20s);
+  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+  counter_origin -= Duration{10s}.count();
+  set_server_errors(6, -30s);
+  is_paused = false;
+  run_for(3s);
+  run_until_answer();
+  EXPECT_KNOWN_FAILURE(read_clock().time_ns >= last_time_ns,
+                       "journal/bug-counter-jump-lowers-served-time.md");
+}
+
 TEST_F(JumpInvariantTest, LyingMajorityCannotAdvanceTheHostInSmallSteps) {
   expected_error.reset();
   for (const Duration error : {300s, 600s, 900s}) {

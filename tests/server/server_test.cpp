@@ -1,11 +1,13 @@
 #include "server/server.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <mutex>
 
 #include "common/system_clock.h"
 #include "ntp/client_association.h"
+#include "server/server_worker.h"
 #include "support/loopback.h"
 
 namespace curlew {
@@ -66,6 +68,27 @@ class ServerTest : public testing::Test {
   ClientAssociation client;
   SecureNonceSource nonce_source;
 };
+
+// Stacked devices give several timestamps for each reply, and they occupy the receive buffer.
+TEST_F(ServerTest, OneWakeUpReadsMoreTransmitTimestampsThanABatchOfRequests) {
+  UdpSocket server_socket =
+      UdpSocket::open_bound_socket(make_address("127.0.0.1"), {.use_kernel_timestamps = true})
+          .value();
+  SendBatch send_batch{1};
+  for (int index = 0; index < 130; ++index) {
+    send_batch.add_datagram(Bytes(kNtpHeaderSize), socket.get_local_address(),
+                            {.request_timestamp = true});
+    ASSERT_EQ(send_batch.send_datagrams(server_socket), 0);
+  }
+  pollfd entry{.fd = server_socket.get_descriptor()};
+  ASSERT_EQ(::poll(&entry, 1, 0), 1);
+  InterleavedTable table{256};
+  ServerWorker worker(nullptr, &table);
+  worker.add_socket(std::move(server_socket));
+  // `socket` is readable, so the worker stops after its first wake-up.
+  worker.serve_requests(socket.get_descriptor());
+  EXPECT_EQ(::poll(&entry, 1, 0), 0);
+}
 
 TEST_F(ServerTest, InterleavedRepliesExcludeTheServersSendLatency) {
   start_server();

@@ -350,6 +350,35 @@ def test_backward_consent_is_refused_without_space_for_a_new_page_file(tmp_path:
             assert (host.runtime_directory / "clock").stat().st_ino != inode_before
 
 
+def test_restart_after_a_backward_consent_needs_no_further_page_file(tmp_path: Path) -> None:
+    with start_scripted_servers(3) as servers:
+        host = Host(tmp_path, get_addresses(servers))
+        page_path = host.runtime_directory / "clock"
+        with host.start_daemon() as daemon:
+            host.wait_for_quorum()
+            for server in servers:
+                server.offset_ns = -3600 * 10**9
+            host.wait_for_status(limit="behind_served_time")
+            inode_before = page_path.stat().st_ino
+            # The kill follows the rename of the new file, and precedes the next segment.
+            with start_program(
+                *("/usr/bin/strace", "-o", os.devnull, "-p", daemon.pid, "-P", page_path),
+                "--inject=mmap:signal=SIGKILL",
+            ):
+                status_path = Path(f"/proc/{daemon.pid}/status")
+                wait_until(lambda: "TracerPid:\t0\n" not in status_path.read_text(), "strace")
+                with start_program(
+                    "curlewctl", "--runtime-dir", host.runtime_directory, "accept-jump"
+                ):
+                    assert daemon.wait(60) == -signal.SIGKILL
+        assert page_path.stat().st_ino != inode_before
+        shutil.rmtree(host.state_directory)
+        with start_with_injection(
+            host, host.runtime_directory / "clock.new", "fallocate:error=ENOSPC"
+        ) as daemon:
+            host.wait_for_status(process_id=daemon.pid, state="serving")
+
+
 def test_kill_during_a_backward_consent_still_gives_a_new_page_file(tmp_path: Path) -> None:
     with start_scripted_servers(3) as servers:
         host = Host(tmp_path, get_addresses(servers))

@@ -142,6 +142,11 @@ def test_previous_inline_reader_leaves_a_page_that_is_deleted_between_runs(
                 readers.wait_for_answers()
 
 
+def get_error_ns(host: Host) -> int:
+    sources = host.query_json("sources").get("sources") or [{}]
+    return sources[0].get("root_distance_ns") or 0
+
+
 @requires_releases
 @pytest.mark.parametrize(
     ("root_dispersion", "changed_fields"),
@@ -160,16 +165,11 @@ def test_upgrade_keeps_the_errors_of_servers_with_max_error(
         server.header = server.header._replace(stratum=1, root_dispersion=root_dispersion)
         host = Host(tmp_path, get_addresses([server]))
         host.config_path.write_text(host.config_path.read_text() + 'max_error = "5us"\n')
-
-        def get_error_ns() -> int:
-            sources = host.query_json("sources").get("sources") or [{}]
-            return sources[0].get("root_distance_ns") or 0
-
         previous_daemon = RELEASE_DIRECTORY / "0.4.0/build/bin/curlewd"
         with start_program(previous_daemon, "--config", host.config_path) as daemon:
-            wait_until(lambda: get_error_ns() == 5_000, "the use of max_error")
+            wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
             server.header = server.header._replace(**changed_fields)
-            wait_until(lambda: not changed_fields or get_error_ns() > 60_000, "a larger error")
+            wait_until(lambda: not changed_fields or get_error_ns(host) > 60_000, "a larger error")
             time.sleep(3)
             daemon.terminate()
             daemon.wait(60)
@@ -178,6 +178,30 @@ def test_upgrade_keeps_the_errors_of_servers_with_max_error(
             if changed_fields:
                 # A constant root distance counts as healthy after 2.1 s.
                 time.sleep(5)
-                assert wait_until(get_error_ns, "a reply") > 60_000
+                assert wait_until(lambda: get_error_ns(host), "a reply") > 60_000
             else:
-                wait_until(lambda: get_error_ns() == 5_000, "the use of max_error")
+                wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
+
+
+@requires_releases
+@pytest.mark.parametrize(
+    ("previous_setting", "max_error_ns"), [("", 1_000_000), ('max_error = "10us"\n', 10_000)]
+)
+def test_upgrade_with_a_lower_max_error_trusts_healthy_servers(
+    tmp_path: Path, previous_setting: str, max_error_ns: int
+) -> None:
+    with start_scripted_servers(1) as (server,):
+        server.header = server.header._replace(stratum=1, root_dispersion=26)
+        host = Host(tmp_path, get_addresses([server]))
+        config = host.config_path.read_text()
+        host.config_path.write_text(config + previous_setting)
+        previous_daemon = RELEASE_DIRECTORY / "0.4.0/build/bin/curlewd"
+        with start_program(previous_daemon, "--config", host.config_path) as daemon:
+            wait_until(lambda: 5_000 < get_error_ns(host) <= max_error_ns, "the first error")
+            wait_until((host.state_directory / "calibration").exists, "a save")
+            time.sleep(3)
+            daemon.terminate()
+            daemon.wait(60)
+        host.config_path.write_text(config + 'max_error = "5us"\n')
+        with host.start_daemon():
+            wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
