@@ -8,13 +8,11 @@ seconds after the step, and passes the earlier answers, which were 40 us wrong i
 **Cause:** The host sees a step to a round trip below the declared one, and dates the disproof from it.
 
 **Fix:** The host dates a shorter round trip only if the earlier answers were right under both explanations. It takes the
-midpoint of the short exchange, with the declared difference between the directions. If the path's earlier limits exclude
+midpoint of the first exchanges on the short route, with the declared difference between the directions. If the path's earlier limits exclude
 that time, a queue may have shifted them, so the disproof has no date and the audit contradicts the whole use.
 
 **Cost:** A new route that shortens mainly one direction, on more paths than may lie, now contradicts all earlier answers
-on those declarations. So can queueing in the one exchange that disproves each. With six paths that went from 400 us to
-200 us each way, and 380 us declared, that happened in 0 of 30 runs at mean queues of 0, 5 and 20 us, and in 2 of 30 at
-50 us. A disproof that an earlier release dated keeps its date.
+on those declarations. A disproof that an earlier release dated keeps its date.
 
 **Still open:** Queues that drain equally in both directions, on a path whose declared difference is false too. With
 145 us declared each way, these two worlds have the same timestamps:

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kTransitionDuration = std::chrono::seconds{2};
 /// The first round trips of a start may include queueing and address resolution.
 constexpr Duration kRoundTripSettlingDuration = std::chrono::seconds{20};
+/// The host needs this long to check a change of route.
+constexpr Duration kMinRouteReviewDuration = std::chrono::seconds{4};
+/// A retraction of a change of route is recorded within this time.
+constexpr Duration kMaxRouteReviewDuration = std::chrono::minutes{1};
 
 bool is_same_path(const ServerRecord& left, const ServerRecord& right) {
   return left.name == right.name || (!left.address.empty() && left.address == right.address);
@@ -31,6 +35,13 @@ bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord
   return round_trip && *round_trip < declared_round_trip - declared_round_trip / 1000;
 }
 
+/// `is_continued` is also false before version 4, whose blocks have no round trips.
+bool is_orderly_stop(const HistoryBlock& block) {
+  return !block.is_continued && std::ranges::any_of(block.servers, [](const ServerRecord& server) {
+    return server.min_round_trip.has_value();
+  });
+}
+
 }  // namespace
 
 std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
@@ -38,15 +49,18 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
                                                   const Period& period) {
   std::vector<Period> overlaps;
   const bool was_continued = std::exchange(is_last_block_continued_, block.is_continued);
+  const CounterTicks last_end_counter = std::exchange(last_end_counter_, block.end_counter);
   if (transition != BlockTransition::kContinuation) {
-    const bool is_recovered =
-        transition == BlockTransition::kDaemonRestart && !block.spans.front().is_start_of_page();
+    // Only the ring of a kept page reaches back into the last block.
+    const bool is_recovered = transition == BlockTransition::kDaemonRestart &&
+                              block.spans.front().begin_counter < last_end_counter;
     for (const std::size_t use_index : std::exchange(trusted_use_indexes_, {})) {
       if (std::ranges::count(interrupted_uses_, use_index, &InterruptedUse::use_index) == 0) {
         interrupted_uses_.push_back({use_index, was_continued && !is_recovered});
       }
     }
   }
+  check_dated_disproofs(block, transition, period, overlaps);
   if (!block.declarations) {
     return overlaps;
   }
@@ -71,10 +85,17 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     const std::size_t use_index =
         record_use(server, period, block.declarations->tolerated_liar_count);
     if (server.is_declaration_disproved) {
+      if (server.route_change_time) {
+        dated_disproofs_.push_back({use_index, period.begin, period.end, {}});
+      }
+      uses_[use_index].server.min_round_trip = server.min_round_trip;
       add_disproof(use_index, server.route_change_time, server.min_round_trip, overlaps);
     } else {
       trusted_use_indexes_.push_back(use_index);
     }
+  }
+  if (is_orderly_stop(block)) {
+    check_dated_disproofs(block, BlockTransition::kDaemonRestart, period, overlaps);
   }
   std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
     return check_interrupted_use(interrupted, block, period, overlaps);
@@ -140,6 +161,36 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
   return true;
 }
 
+void DeclarationTracker::check_dated_disproofs(const HistoryBlock& block,
+                                               BlockTransition transition, const Period& period,
+                                               std::vector<Period>& overlaps) {
+  std::erase_if(dated_disproofs_, [&](DatedDisproof& disproof) {
+    return check_dated_disproof(disproof, block, transition, period, overlaps);
+  });
+}
+
+bool DeclarationTracker::check_dated_disproof(DatedDisproof& disproof, const HistoryBlock& block,
+                                              BlockTransition transition, const Period& period,
+                                              std::vector<Period>& overlaps) {
+  const ServerRecord& disproved = uses_[disproof.use_index].server;
+  const auto server = std::ranges::find_if(block.servers, [&](const ServerRecord& candidate) {
+    return candidate.is_declaration_disproved && is_same_declaration(candidate, disproved);
+  });
+  const bool is_under_review =
+      transition == BlockTransition::kContinuation && server != block.servers.end();
+  if (is_under_review && server->route_change_time) {
+    disproof.end_time = period.end;
+    return disproof.end_time - disproof.begin_time > kMaxRouteReviewDuration;
+  }
+  if (is_under_review || disproof.end_time - disproof.begin_time < kMinRouteReviewDuration) {
+    for (const auto& [use_index, begin] : disproof.original_begins) {
+      uses_[use_index].period.begin = std::min(uses_[use_index].period.begin, begin);
+    }
+    add_disproof(disproof.use_index, std::nullopt, disproved.min_round_trip, overlaps);
+  }
+  return true;
+}
+
 void DeclarationTracker::add_disproof(std::size_t use_index,
                                       std::optional<UnixTime> route_change_time,
                                       std::optional<Duration> round_trip,
@@ -158,7 +209,10 @@ void DeclarationTracker::add_disproof(std::size_t use_index,
       continue;
     }
     // The change of route also answers any later disproof of this use.
-    use.period.begin = std::max(use.period.begin, route_change_time.value_or(use.period.begin));
+    if (route_change_time > use.period.begin) {
+      dated_disproofs_.back().original_begins.emplace_back(
+          &use - uses_.data(), std::exchange(use.period.begin, *route_change_time));
+    }
     if (use.period.begin <= use.period.end) {
       liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});
       find_overlaps({use.period.begin, use.period.end + kTransitionDuration}, use.liar_count,

@@ -6,10 +6,9 @@
 namespace curlew {
 
 void EstimateLookahead::add_block(const HistoryBlock& block, const Handler& handle_block) {
-  if (block.run_id != run_id_ || block.counter_identity.boot_id != boot_id_) {
+  if (block.get_run_key() != run_key_) {
     release_blocks(handle_block);
-    boot_id_ = block.counter_identity.boot_id;
-    run_id_ = block.run_id;
+    run_key_ = block.get_run_key();
     has_estimate_ = false;
   }
   if (!has_estimate_) {

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <string>
 
 #include "audit/history_block.h"
 #include "audit/spill_vector.h"
@@ -23,8 +22,7 @@ class EstimateLookahead {
   void release_blocks(const Handler& handle_block, const Segment& later_estimate = {});
 
  private:
-  std::string boot_id_;
-  std::uint64_t run_id_ = 0;
+  CounterRunKey run_key_;
   bool has_estimate_ = false;
   /// The encoded delayed blocks, and the size of each.
   SpillVector<std::uint8_t> bytes_;

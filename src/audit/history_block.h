@@ -100,6 +100,16 @@ struct ServerRecord {
 /// A running daemon samples the system clock more often than this.
 inline constexpr Duration kMaxClockSampleInterval = std::chrono::seconds{5};
 
+/// Counter values are comparable only between blocks with equal keys. The run ID alone is not
+/// enough, because it starts at 0 in each new page file.
+struct CounterRunKey {
+  std::string boot_id;
+  std::string source_name;
+  std::uint64_t run_id = 0;
+
+  bool operator==(const CounterRunKey&) const = default;
+};
+
 /// A few seconds of history that can be read without any other block. docs/reference/history.md
 /// specifies the encoding.
 struct HistoryBlock {
@@ -124,6 +134,10 @@ struct HistoryBlock {
   /// Whether the daemon went on after the block; from version 4. If the block that continues it is
   /// missing, what the daemon found meanwhile is lost.
   bool is_continued = false;
+
+  [[nodiscard]] CounterRunKey get_run_key() const {
+    return {counter_identity.boot_id, counter_identity.source_name, run_id};
+  }
 
   bool operator==(const HistoryBlock&) const = default;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 #include <utility>
 
 #include "audit/span_dater.h"
@@ -86,8 +87,7 @@ std::optional<HistoryBlock> read_last_block(const HistoryFile& file) {
 }
 
 bool is_same_counter_run(const HistoryBlock& left, const HistoryBlock& right) {
-  return left.counter_identity.boot_id == right.counter_identity.boot_id &&
-         left.run_id == right.run_id;
+  return left.get_run_key() == right.get_run_key();
 }
 
 /// Returns false if either block is missing.
@@ -97,9 +97,9 @@ bool is_older(const std::optional<HistoryBlock>& left, const std::optional<Histo
     std::ignore = dater.start_block(block, {});
     return dater.estimate_time(block.end_counter);
   };
-  return left && right &&
-         (is_same_counter_run(*left, *right) ? left->end_counter < right->end_counter
-                                             : estimate_end(*left) < estimate_end(*right));
+  // A new page file reuses the run ID after a restart of the counter, so the times must agree.
+  return left && right && estimate_end(*left) < estimate_end(*right) &&
+         (!is_same_counter_run(*left, *right) || left->end_counter < right->end_counter);
 }
 
 /// A daemon that has lost its state numbers its files from 1, and a backup that is restored later
@@ -114,6 +114,7 @@ bool move_backup_to_front(std::span<HistoryFile> files,
   auto backup_begin = files.end();
   auto backup_end = files.end();
   std::optional<HistoryBlock> following_block;
+  std::set<std::uint64_t> backup_numbers;
   for (auto file = files.begin(); file != files.end(); ++file) {
     std::optional<HistoryBlock> block = read_early_block(*file);
     if (!first_block) {
@@ -121,6 +122,7 @@ bool move_backup_to_front(std::span<HistoryFile> files,
     } else if (is_older(block, first_block)) {
       backup_begin = std::min(backup_begin, file);
       backup_end = file + 1;
+      backup_numbers.insert(file->number);
       following_block.reset();
     } else if (!following_block) {
       following_block = std::move(block);
@@ -139,7 +141,9 @@ bool move_backup_to_front(std::span<HistoryFile> files,
         is_older(preceding_block, following_block ? following_block : next_block))) {
     return false;
   }
-  std::rotate(files.begin(), backup_begin, backup_end);
+  // The daemon's files are among those of the backup if it wrote during the copy.
+  std::ranges::stable_partition(
+      files, [&](const HistoryFile& file) { return backup_numbers.contains(file.number); });
   return true;
 }
 

@@ -124,11 +124,11 @@ Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
     const ServedSpan& first_span = block.spans.front();
     if (is_start_of_page(first_span, run.last_span)) {
       run.unrecorded_end_counter = get_unrecorded_end(first_span, run.last_span);
-    } else if (run.id == block.run_id) {
+    } else if (run.key == block.get_run_key()) {
       return run;
     }
   }
-  return runs_.emplace_back(Run{.id = block.run_id});
+  return runs_.emplace_back(Run{.key = block.get_run_key()});
 }
 
 void SystemTimeRestamper::add_block(const HistoryBlock& block) {

@@ -70,7 +70,7 @@ class Restamper {
  private:
   /// What one page file served during one run of the counter.
   struct Run {
-    std::uint64_t id = 0;
+    CounterRunKey key;
     ServedSpan last_span;
     /// Sorted by end counter.
     std::deque<ServedSpan> spans;

@@ -9,8 +9,7 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment&
     return transition;
   }
   if (transition >= BlockTransition::kCounterRestart) {
-    boot_id_ = block.counter_identity.boot_id;
-    run_id_ = block.run_id;
+    run_key_ = block.get_run_key();
     covered_counter_ = 0;
     has_estimated_reference_ = false;
   }
@@ -29,10 +28,10 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment&
 }
 
 BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
-  if (block.counter_identity.boot_id != boot_id_) {
-    return boot_id_ ? BlockTransition::kReboot : BlockTransition::kFirstBlock;
+  if (!run_key_ || block.counter_identity.boot_id != run_key_->boot_id) {
+    return run_key_ ? BlockTransition::kReboot : BlockTransition::kFirstBlock;
   }
-  if (block.run_id != run_id_) {
+  if (block.get_run_key() != run_key_) {
     return BlockTransition::kCounterRestart;
   }
   if (block.end_counter <= covered_counter_) {

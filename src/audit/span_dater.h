@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
-#include <string>
 
 #include "audit/history_block.h"
 #include "audit/timeline.h"
@@ -103,8 +102,7 @@ class SpanDater {
   }
 
   // The current run of the counter.
-  std::optional<std::string> boot_id_;
-  std::uint64_t run_id_ = 0;
+  std::optional<CounterRunKey> run_key_;
   CounterTicks covered_counter_ = 0;
   CounterTicks reference_counter_ = 0;
   std::int64_t reference_time_ns_ = 0;

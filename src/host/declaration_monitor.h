@@ -85,12 +85,20 @@ class DeclarationMonitor {
     CounterTime counter;
     /// The earliest possible time of the last exchange on the old route.
     UnixTime time;
+    /// The proved bound at the step. Its rates outlast a withdrawal.
+    Bound bound;
+    /// The limits on true time at the path's `last_counter`: from the declaration before the step,
+    /// and from causality alone since the step.
+    TimeInterval earlier_limits;
+    TimeInterval later_limits;
+    std::uint64_t exchange_count = 1;
+    bool has_shorter_round_trip = false;
   };
 
   struct Path {
     MinDelays min_delays;
     DeclarationState state = DeclarationState::kTrusted;
-    /// Since `declared_limits` started.
+    /// Since `declared_limits` started, or `route_round_trip` fell.
     std::uint64_t exchange_count = 0;
     CounterTime last_counter;
     /// The limits on true time at `last_counter` that follow from this path's declaration.
@@ -99,6 +107,8 @@ class DeclarationMonitor {
     Duration server_error{};
     /// Of the exchanges that were not below the declared sum.
     Duration min_round_trip = Duration::max();
+    /// Follows `min_round_trip` in steps of at least kMinRouteStep.
+    Duration route_round_trip = Duration::max();
     std::optional<RouteStep> step;
     /// The exchange that made the declaration suspect, since the bound was acquired.
     std::optional<CounterTime> conflict_counter;
@@ -118,8 +128,6 @@ class DeclarationMonitor {
 
   /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
   [[nodiscard]] TimeInterval get_proved_interval(CounterTime counter) const;
-  /// Returns limits on the true time from `begin` to `end`. Requires `proved_bound_`.
-  [[nodiscard]] Interval<Duration> get_true_elapsed(CounterTime begin, CounterTime end) const;
   /// Returns the longest true time that `exchange` can have taken, whatever the server reports.
   [[nodiscard]] Duration get_max_elapsed(const Exchange& exchange) const;
   /// Returns the longest time that `exchange` can have spent on the network.
@@ -130,6 +138,8 @@ class DeclarationMonitor {
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
   /// Sets or clears the path's step. `has_conflict` is the result of compare_with_bound().
   void update_route_step(const Exchange& exchange, Duration round_trip, bool has_conflict);
+  /// Clears the path's step if the exchanges after it show that a queue may have drained.
+  void review_route_step(const Exchange& exchange);
   void set_state(Path& path, DeclarationState state);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
   [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;

@@ -325,6 +325,51 @@ TEST_F(LateRestoreTest, CounterOrdersTheFilesBeforeTheDaemonHasContinued) {
   EXPECT_TRUE(std::ranges::is_sorted(read_seconds()));
 }
 
+TEST_F(LateRestoreTest, LaterFilesWithLowerCountersAndTheSameRunIdAreNoBackup) {
+  is_same_boot = true;
+  for (const bool is_same_source : {false, true}) {
+    std::filesystem::remove_all(history_directory);
+    HistoryWriter writer = make_writer();
+    write_seconds(writer, 100, 132);
+    for (std::uint64_t second = 0; second < 20; ++second) {
+      HistoryBlock block = decode_last_history_block(encode_second(second)).value();
+      if (!is_same_source) {
+        block.counter_identity.source_name.back() = '2';
+      }
+      block.system_time += 1h;
+      for (ServedSpan& span : block.spans) {
+        span.segment.target_time_ns += Duration{1h}.count();
+      }
+      Bytes bytes;
+      append_history_block(block, bytes);
+      ASSERT_TRUE(writer.append_blocks(bytes));
+    }
+    std::vector<std::uint64_t> expected_seconds(12 + 20);
+    std::iota(expected_seconds.begin(), expected_seconds.begin() + 12, 120);
+    std::iota(expected_seconds.begin() + 12, expected_seconds.end(), 0);
+    EXPECT_EQ(read_seconds(), expected_seconds) << is_same_source;
+  }
+}
+
+TEST_F(LateRestoreTest, FileThatTheDaemonStartsDuringTheCopyIsNotPartOfTheBackup) {
+  for (const bool has_one_boot : {false, true}) {
+    is_same_boot = has_one_boot;
+    std::filesystem::remove_all(history_directory);
+    std::filesystem::remove(state_directory.get_path() / kHistoryNumberFileName);
+    HistoryWriter writer = make_writer();
+    write_seconds(writer, 100, 102);
+    for (const std::uint64_t number : {7, 8, 10, 11}) {
+      std::ignore = state_directory.write_file(fmt::format("history/{:010}.history", number),
+                                               view_as_text(encode_second(number)));
+      if (number == 8) {
+        write_seconds(writer, 102, 103);
+      }
+    }
+    write_seconds(writer, 103, 104);
+    EXPECT_THAT(read_seconds(), ElementsAre(7, 8, 10, 11, 100, 101, 102, 103));
+  }
+}
+
 TEST_F(LateRestoreTest, FilesAfterAStepBackKeepTheirOrder) {
   HistoryWriter writer = make_writer();
   write_seconds(writer, 10, 14);
