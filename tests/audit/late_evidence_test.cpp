@@ -230,6 +230,111 @@ TEST_F(LateEvidenceTest, QueueThatDrainsAtOnceContradictsTheDeclarationsThatItHi
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(LateEvidenceTest, CrashSoonAfterABootThatKeepsThePageContradictsNothing) {
+  declare_delays(95us);
+  record_audited_minute();
+  reboot_host();
+  run_for(4s);
+  kill_host();
+  declare_delays(80us);
+  start_host();
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, NewPageWithAnotherCounterSourceKeepsTheAnswersOfBoth) {
+  for (const std::int64_t shift : {-1'000'000'000'000, 1'000'000'000'000}) {
+    record_audited_minute();
+    const std::string boot_id = settings.counter_identity.boot_id;
+    flush_history();
+    reboot_machine(1s);
+    counter_origin = 5'000'000'000'000 + shift;
+    settings.counter_identity.boot_id = boot_id;
+    settings.counter_identity.source_name += "2";
+    start_host();
+    run_for(1min);
+    const UnixTime begin = true_time;
+    run_for(1min);
+    EXPECT_EQ(audit_minute(Grade::kProved), 1min) << shift;
+    EXPECT_EQ(get_duration(audit_history({.begin = begin, .end = begin + 30s, .tolerance = 1ms}),
+                           Grade::kProved),
+              30s)
+        << shift;
+    counter_origin = 5'000'000'000'000;
+  }
+}
+
+TEST_F(LateEvidenceTest, QueueThatDrainsGraduallyContradictsTheDeclarationsThatItHid) {
+  for (const Duration drain_per_second : {5us, 10us, 21us, 25us, 40us, 150us}) {
+    declare_delays(1400us + drain_per_second / 100);
+    set_one_way_delay(1000us);
+    for (TestServer& server : servers) {
+      server.reverse_delay = 2100us;
+      server.root_distance = 20us;
+    }
+    record_audited_minute();
+    while (servers[0].reverse_delay > 1500us) {
+      for (TestServer& server : servers) {
+        server.reverse_delay -= drain_per_second / 10;
+      }
+      run_for(100ms);
+    }
+    run_for(10s);
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 1min) << drain_per_second.count();
+  }
+}
+
+TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier) {
+  set_one_way_delay(2000us);
+  declare_delays(1980us);
+  record_audited_minute();
+  set_one_way_delay(1000us);
+  for (TestServer& server : servers) {
+    server.draw_queue_delay = [delay = Duration{600us}]() mutable {
+      return std::exchange(delay, 0us);
+    };
+  }
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(LateEvidenceTest, ShorterRouteWithQueueingContradictsNothingEarlier) {
+  for (int run_index = 0; run_index < 60; ++run_index) {
+    for (TestServer& server : servers) {
+      server.queue_mean = run_index % 2 == 0 ? 20us : 50us;
+    }
+    set_one_way_delay(400us);
+    // A changed declaration is trusted again.
+    declare_delays(380us + Duration{run_index});
+    record_audited_minute();
+    set_one_way_delay(200us);
+    run_for(1min);
+    ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 0s) << run_index;
+  }
+}
+
+TEST_F(LateEvidenceTest, StopBeforeTheReviewOfADrainedQueueContradictsTheDeclarations) {
+  for (const bool is_orderly : {true, false}) {
+    declare_delays(0us);
+    reboot_host();
+    run_for(1min);
+    set_one_way_delay(100us);
+    record_false_declarations();
+    set_one_way_delay(100us);
+    run_for(1500ms);
+    if (is_orderly) {
+      get_recorder().record_stop();
+    } else {
+      kill_host();
+      start_host();
+      run_for(1min);
+    }
+    EXPECT_EQ(audit_minute(Grade::kContradicted), 1min) << is_orderly;
+  }
+}
+
 TEST_F(LateEvidenceTest, QueuesThatDrainEquallyInBothDirectionsContradictAFalseSplit) {
   record_false_declarations();
   for (TestServer& server : servers) {
