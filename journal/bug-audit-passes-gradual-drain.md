@@ -14,7 +14,8 @@ declaration outlasts two more exchanges. The host also [reviews it](bug-audit-co
 **Cost:** Routes that get shorter gradually, or in steps a few seconds apart, contradict all earlier answers on their
 declarations, even if both directions fall equally.
 
-**Limit:** A drain that ends just below the declared sum gives the timestamps of a slightly shorter route; see
-[the open case](bug-audit-takes-drained-queue-for-new-route.md).
+**Still open:** A sudden drain that ends below the declared sum by less than about twice the servers' error. Its timestamps
+are those of a route that got shorter under true declarations, as in [the other open case](bug-audit-takes-drained-queue-for-new-route.md).
 
-**Test:** `LateEvidenceTest.QueueThatDrainsGraduallyContradictsTheDeclarationsThatItHid`.
+**Test:** `LateEvidenceTest.QueueThatDrainsGraduallyContradictsTheDeclarationsThatItHid`. The expected failure is
+`QueueThatDrainsToJustBelowTheDeclarationsContradictsThem`.

@@ -284,6 +284,24 @@ TEST_F(LateEvidenceTest, QueueThatDrainsGraduallyContradictsTheDeclarationsThatI
   }
 }
 
+TEST_F(LateEvidenceTest, QueueThatDrainsToJustBelowTheDeclarationsContradictsThem) {
+  declare_delays(1400us);
+  set_one_way_delay(1000us);
+  for (TestServer& server : servers) {
+    server.reverse_delay = 2100us;
+    server.root_distance = 20us;
+  }
+  record_audited_minute();
+  ASSERT_THAT(wrong_times, testing::Not(testing::IsEmpty()));
+  for (TestServer& server : servers) {
+    server.reverse_delay = 1790us;
+  }
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
+                       "journal/bug-audit-passes-gradual-drain.md");
+}
+
 TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier) {
   set_one_way_delay(2000us);
   declare_delays(1980us);
