@@ -19,6 +19,6 @@ A shift in the first 16 exchanges of a new route is still not recorded, because 
 
 In 1 of 1,000 swarm scenarios (number 800 of `--seed 77402 --hosts 8`), the `liars` rule now fails although the extra width comes from an honest server. Its multipath route
 rehashes every two minutes. The host records shifts of 40 us that add up to a margin of 227 us. The scorer misses one of them, so its own margin expires.
-No answer is wrong. Letting the scorer count a shift whose first exchange is queued left 26 of the 47 answers too wide, and was not kept.
+It also fails with `--route-floors`. No answer is wrong. Letting the scorer count a shift whose first exchange is queued left 26 of the 47 answers too wide, and was not kept.
 
 The expected failure is `HonestWidthAllowsForEveryShiftOfAMultipathRoute`.

@@ -4,7 +4,8 @@
 - **Showed as** proved answers up to 87 us outside for 10 s. Two servers lied by 340 us and went silent, two others stepped by 340 us, and their paths then lost 200 us each way.
 - **Cause.** Any fall of the round trip was subtracted from a server's recorded shifts, as if they had been delay.
 - **Fix.** A margin is removed only if one direction loses as much delay as the whole margin, and the host does not know that direction to have been short before the shift.
-- **Cost.** After a partial swap in a detour, the margin can outlast the detour by 3 minutes.
+- **Cost.** After a partial swap in a detour, the margin can outlast the detour by 3 minutes. One of 1,600 swarm scenarios (number 254 of `--seed 77301 --hosts 8`) newly fails the `liars`
+  width rule, in 3 answers.
 - **Test.** `RouteThatBecomesShorterKeepsTheMarginOfAVisibleLie`.
 
 ## Open
