@@ -17,6 +17,23 @@ def merge_pipes(*paths: Path) -> "subprocess.CompletedProcess[str]":
     return run_program("/bin/bash", "-c", command + pipes)
 
 
+def merge_from_producer(
+    script: str, pipe_count: int, *arguments: str, **options: float
+) -> "subprocess.CompletedProcess[str]":
+    """Runs `script` with `arguments`, followed by the descriptors of the merge's input pipes."""
+    read_ends, write_ends = zip(*(os.pipe() for _ in range(pipe_count)), strict=True)
+    command = [sys.executable, "-c", script, *arguments, *map(str, write_ends)]
+    with subprocess.Popen(command, pass_fds=write_ends):
+        for descriptor in write_ends:
+            os.close(descriptor)
+        try:
+            paths = [f"/dev/fd/{descriptor}" for descriptor in read_ends]
+            return run_program("curlewctl", "merge", *paths, pass_fds=read_ends, **options)
+        finally:
+            for descriptor in read_ends:
+                os.close(descriptor)
+
+
 def test_reports_a_copy_that_starts_with_unsynchronized_events(tmp_path: Path) -> None:
     script = """
 writer = curlew.StampWriter("feed")
@@ -145,17 +162,7 @@ for index in range(20_000):
 for descriptor in descriptors:
     os.write(descriptor, f"{descriptor},0,1000000,last\\n".encode())
 """
-    read_ends, write_ends = zip(*(os.pipe() for _ in range(3)), strict=True)
-    command = [sys.executable, "-c", script, third_prefix, *map(str, write_ends)]
-    with subprocess.Popen(command, pass_fds=write_ends):
-        for descriptor in write_ends:
-            os.close(descriptor)
-        try:
-            paths = [f"/dev/fd/{descriptor}" for descriptor in read_ends]
-            result = run_program("curlewctl", "merge", *paths, pass_fds=read_ends)
-        finally:
-            for descriptor in read_ends:
-                os.close(descriptor)
+    result = merge_from_producer(script, 3, third_prefix)
     assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 3 * 20_001)
 
 
@@ -180,3 +187,22 @@ pathlib.Path("piped").write_bytes(prefix + pathlib.Path("feed").read_bytes()[len
     if "refused" not in merge_pipes(tmp_path / "feed").stderr:
         pytest.fail("the finished file records no refused event")
     assert "refused" in merge_pipes(tmp_path / "piped").stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="journal/bug-merge-deadlocks-on-shared-producer.md",
+)
+def test_merges_pipes_that_one_process_feeds_at_different_rates() -> None:
+    script = """
+import os, sys
+first, second = map(int, sys.argv[1:])
+for descriptor in (first, second):
+    os.write(descriptor, b"time_ns,earliest_ns,latest_ns\\n")
+for time_ns in range(100):
+    os.write(first, b"%d,0,100\\n" % time_ns)
+    os.write(second, b"%d,0,101\\n" % time_ns * 1000)
+"""
+    result = merge_from_producer(script, 2, timeout=5)
+    assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 100 * 1001)
