@@ -19,7 +19,7 @@
 
 The mean availability of 400 swarm scenarios (seed 77301) fell from 81.3% to 80.6%, and from 85.4% to 84.8% with `route_floors = true`.
 
-The window costs little because the default envelope has no use for older exchanges. For a bound of w microseconds, the best span for the rate plus the
+At short poll intervals the window costs little ([long ones extend it](bug-long-polls-lose-answers.md)), because the default envelope has no use for older exchanges. For a bound of w microseconds, the best span for the rate plus the
 holdover to 1 ms is sqrt(200 + w / 10) / 0.1 seconds: 155 s for 400 us. A steadier envelope has a longer holdover, which a window of 3 minutes
 would end, so its generations live as long as that oscillator needs to drift equally far. A lie can then last that long too, as it can through any holdover.
 

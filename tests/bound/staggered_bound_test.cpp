@@ -5,6 +5,7 @@
 #include "bound/bound_driver.h"
 #include "estimator/bound/fault_model.h"
 #include "estimator/bound/saved_state.h"
+#include "estimator/bound/staggered_bound.h"
 
 namespace curlew {
 namespace {
@@ -19,6 +20,91 @@ void run_hidden_lie(BoundDriver& network, Duration slope) {
                   [&] { network.set_on_all_paths(&ScriptedPath::server_error, error += slope); });
   network.add_delay_to_all_paths(slope > 0us ? 20ms : 0ms, slope > 0us ? 0ms : 20ms);
   network.set_on_all_paths(&ScriptedPath::server_error, 0us);
+}
+
+struct PollResult {
+  /// The share of the seconds after the first 10 minutes in which the bound was over 2 ms wide.
+  double unanswered_share = 0;
+  /// The highest age of the served generation.
+  Duration max_age{};
+};
+
+/// Polls each server at its own phase for 4 hours. A server with an interval of zero is silent.
+PollResult run_polls(const std::vector<Duration>& poll_intervals, Duration queue_mean = 5us,
+                     double loss_probability = 0) {
+  constexpr Duration kWarmup = 10min;
+  constexpr Duration kDuration = 4h;
+  ScriptedNetwork network(poll_intervals.size());
+  network.set_on_all_paths(&ScriptedPath::queue_mean, queue_mean);
+  StaggeredBound bound({.server_count = poll_intervals.size()}, network.counter, Duration{});
+  std::vector<Duration> next_polls(poll_intervals.size());
+  PollResult result;
+  for (Duration elapsed{}; elapsed < kDuration; elapsed += 1s) {
+    const UnixTime next_second = network.true_time + 1s;
+    for (std::size_t index = 0; index < poll_intervals.size(); ++index) {
+      if (poll_intervals[index] == 0s || elapsed < next_polls[index]) {
+        continue;
+      }
+      next_polls[index] +=
+          round_to_duration(to_nanoseconds(poll_intervals[index]) *
+                            std::uniform_real_distribution{0.8, 1.2}(network.random));
+      Exchange exchange = network.make_exchange(index).value();
+      exchange.poll_interval = poll_intervals[index];
+      EXPECT_TRUE(std::bernoulli_distribution{loss_probability}(network.random) ||
+                  bound.add_exchange(exchange));
+    }
+    EXPECT_TRUE(bound.update_limits(network.counter));
+    const std::optional<BoundSnapshot> snapshot = bound.get_served_bound().get_snapshot();
+    EXPECT_TRUE(!snapshot || snapshot->time.contains(network.true_time));
+    if (elapsed >= kWarmup && (!snapshot || snapshot->time.get_width() > 2ms)) {
+      result.unanswered_share += 1 / to_seconds(kDuration - kWarmup);
+    }
+    result.max_age = std::max(result.max_age, network.counter - bound.get_served_start());
+    network.advance_time(next_second - network.true_time);
+  }
+  return result;
+}
+
+TEST(StaggeredBoundTest, LongPollIntervalsWithIndependentPhasesKeepTheAnswers) {
+  EXPECT_LT(run_polls(std::vector<Duration>(6, 16s), 300us, 0.3).unanswered_share, 0.01);
+  EXPECT_LT(run_polls(std::vector<Duration>(6, 64s)).unanswered_share, 0.01);
+}
+
+TEST(StaggeredBoundTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {
+  for (const auto& [honest_interval, expected_lifetime] :
+       {std::pair{1s, 180s}, {5s, 180s}, {16s, 576s}, {64s, 720s}, {128s, 720s}}) {
+    for (const Duration liar_interval : {0s, 1s, 64s, 1024s}) {
+      std::vector<Duration> poll_intervals(6, honest_interval);
+      poll_intervals[0] = poll_intervals[3] = liar_interval;
+      EXPECT_NEAR(to_seconds(run_polls(poll_intervals).max_age), to_seconds(expected_lifetime), 2)
+          << to_seconds(honest_interval) << " s, liars: " << to_seconds(liar_interval) << " s";
+    }
+  }
+}
+
+TEST(StaggeredBoundTest, ThreeLiarsCannotExtendTheLifetimeWhileAQuorumHasShortPollIntervals) {
+  EXPECT_LT(run_polls({64s, 64s, 64s, 1s, 1s, 1s}).max_age, kLiarWindow);
+}
+
+TEST(StaggeredBoundTest, RestartKeepsALongLifetimeForOneLiarWindow) {
+  ScriptedNetwork network;
+  const EstimatorSettings settings{.server_count = 6};
+  StaggeredBound bound(settings, network.counter, Duration{});
+  const auto run_for = [&](Duration duration) {
+    for (const Duration end = network.elapsed + duration; network.elapsed < end;) {
+      network.run_second(
+          [&](const Exchange& exchange) { EXPECT_TRUE(bound.add_exchange(exchange)); },
+          [&] { EXPECT_TRUE(bound.update_limits(network.counter)); });
+    }
+  };
+  network.poll_interval = 64s;
+  run_for(1h);
+  bound = StaggeredBound(settings, bound.save_generations(), {});
+  network.poll_interval = 1s;
+  run_for(1min);
+  EXPECT_GT(network.counter - bound.get_served_start(), 7min);
+  run_for(2min + 1s);
+  EXPECT_LT(network.counter - bound.get_served_start(), kLiarWindow + 1s);
 }
 
 TEST(StaggeredBoundTest, RampingLieOfAllServersEndsWithTheLiarWindow) {

@@ -12,6 +12,9 @@ namespace {
 /// The served generation has seen at least (kGenerationCount - 1) / kGenerationCount of a lifetime.
 constexpr int kGenerationCount = 6;
 
+/// Limits the effect of too many liars, who can lengthen their poll intervals with RATE codes.
+constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
+
 /// Returns kLiarWindow, unless `envelope` permits a longer holdover than the default one does. It
 /// is then the time in which the oscillator can drift as far as the default one in kLiarWindow.
 Duration compute_lifetime(const OscillatorEnvelope& envelope) {
@@ -22,6 +25,13 @@ Duration compute_lifetime(const OscillatorEnvelope& envelope) {
       std::max({kWindowS, std::sqrt(2 * kDriftNs / envelope.rate_change_limit_ppb_per_s),
                 kDriftNs / (2 * envelope.max_baseline_deviation.ppb)});
   return round_to_duration(1e9 * std::min(lifetime_s, to_seconds(kMaxIntegrationStep)));
+}
+
+/// Returns the lifetime that a generation needs to learn its drift limits from its own exchanges.
+Duration compute_learning_time(Duration poll_interval) {
+  // Intervals of up to 5 s stay within kLiarWindow.
+  constexpr int kPollCount = 36;
+  return std::min(kPollCount * std::min(poll_interval, kMaxLearningTime), kMaxLearningTime);
 }
 
 }  // namespace
@@ -38,6 +48,12 @@ StaggeredBound::StaggeredBound(const EstimatorSettings& settings,
     : settings_(settings), lifetime_(compute_lifetime(settings.envelope)) {
   for (const auto& [start, snapshot] : generations) {
     generations_.push_back({start, CausalBound(settings, snapshot, mark_expiries)});
+  }
+  // The served generation had not expired, unless it had no successor.
+  if (generations.size() > 1) {
+    const auto& [start, snapshot] = generations.front();
+    restored_age_ = std::min(snapshot.counter - start, kMaxLearningTime);
+    restored_age_expiry_ = snapshot.counter + kLiarWindow;
   }
 }
 
@@ -103,11 +119,9 @@ bool StaggeredBound::update_limits(CounterTime now) {
 }
 
 void StaggeredBound::replace_generations(CounterTime now) {
-  // A generation learns its rate limits from its own exchanges, so slow polls need more time.
-  constexpr int kMinPollCount = 22;
-  const Duration lifetime = std::clamp(
-      kMinPollCount * std::min(get_served_bound().get_quorum_poll_interval(), kMaxIntegrationStep),
-      lifetime_, kMaxIntegrationStep);
+  const Duration lifetime =
+      std::max({lifetime_, compute_learning_time(get_served_bound().get_quorum_poll_interval()),
+                now < restored_age_expiry_ ? restored_age_ : Duration{}});
   const auto is_expired = [&](const Generation& generation) {
     return now - generation.start >= lifetime;
   };

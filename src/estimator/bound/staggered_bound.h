@@ -46,7 +46,12 @@ class StaggeredBound {
   void replace_generations(CounterTime now);
 
   EstimatorSettings settings_;
+  /// Long poll intervals extend it.
   Duration lifetime_;
+  /// The served generation's age in the saved state. Poll intervals are not saved, so it is a
+  /// minimum for the lifetime until `restored_age_expiry_`, by when the servers have replied.
+  Duration restored_age_{};
+  CounterTime restored_age_expiry_;
   /// Oldest first, and never empty.
   std::vector<Generation> generations_;
 };
