@@ -8,15 +8,17 @@ batches that were not acknowledged. This module runs inside Patroni.
 import logging
 import os
 import secrets
+import shutil
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from patroni import psycopg
 
-from .data_directory import UNCOMPARED_FILE_NAME, rename_durably
+from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, has_data, rename_durably
 from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
 
@@ -29,11 +31,37 @@ DATA_CORRUPTED_CODE = "XX001"
 LOCK_TIMEOUT_CODE = "55P03"
 READ_ERRORS = (ClusterError, OSError, psycopg.Error)
 
+Result = TypeVar("Result")
+
 logger = logging.getLogger(__name__)
 
 
 class DamagedCopyError(Exception):
     """The primary's disk or this node's has damaged the copy."""
+
+
+def read_directory(
+    postgresql: Any, directory: Path, timeout_seconds: float, read_data: Callable[[Any], Result]
+) -> Result:
+    """Calls `read_data` with a connection. No server may run in `directory`.
+
+    If the log ends in a transaction with an exclusive lock, only a promotion releases the lock.
+    That starts a timeline, so it is done in a temporary duplicate of `directory`.
+    """
+    if not has_data(directory):
+        raise ClusterError(f"{directory} lacks global/pg_control")
+    with open_directory(postgresql, directory, timeout_seconds) as connection:
+        if not run_query(connection, "SELECT 1 FROM pg_locks WHERE mode = 'AccessExclusiveLock'"):
+            return read_data(connection)
+    duplicate = directory.with_suffix(SCRATCH_SUFFIX)
+    try:
+        shutil.copytree(directory, duplicate)
+        with open_directory(postgresql, duplicate, timeout_seconds) as connection:
+            if not run_query(connection, "SELECT pg_promote(true, %s)", int(timeout_seconds))[0][0]:
+                raise TimeoutError(f"the promotion did not end in {timeout_seconds} s")
+            return read_data(connection)
+    finally:
+        shutil.rmtree(duplicate, ignore_errors=True)
 
 
 def read_identifier(connection: Any) -> int:
@@ -73,6 +101,7 @@ class BatchRescue:
         self.postgresql = postgresql
         self.data_directory = Path(postgresql.data_dir)
         self.timeout_seconds = REPLAY_TIMEOUT_SECONDS
+        self.has_failed_comparison = False
         self.delivery_threads: dict[str, threading.Thread] = {}
 
     def save_missing_batches(self, copy_directory: Path) -> bool:
@@ -81,8 +110,12 @@ class BatchRescue:
         Raises DamagedCopyError only for damage that PostgreSQL has identified as such.
         """
         try:
-            with open_directory(self.postgresql, copy_directory, self.timeout_seconds) as copy:
-                identifier, copied_batches = read_identifier(copy), list_batches(copy)
+            identifier, copied_batches = read_directory(
+                self.postgresql,
+                copy_directory,
+                self.timeout_seconds,
+                lambda copy: (read_identifier(copy), list_batches(copy)),
+            )
             self.verify_checksums(copy_directory)
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
@@ -92,9 +125,15 @@ class BatchRescue:
         if not any(self.data_directory.glob("*")):
             return True
         marker_path = self.data_directory / UNCOMPARED_FILE_NAME
+        is_retry, self.has_failed_comparison = self.has_failed_comparison, False
         try:
             rows = self.read_missing_rows(identifier, copied_batches)
         except READ_ERRORS as error:
+            # A signal may have ended the private server. A node that is stopping never retries.
+            if not (is_retry or isinstance(error, TimeoutError)):
+                self.report_error(f"Retrying the comparison of {self.data_directory}", error)
+                self.has_failed_comparison = True
+                return False
             self.report_error(f"{self.data_directory} is not compared, and will be kept", error)
             marker_path.touch()
             synchronize_directory(self.data_directory)
@@ -122,7 +161,8 @@ class BatchRescue:
         self, identifier: int, copied_batches: dict[tuple[Any, ...], str]
     ) -> list[str]:
         statement = f"SELECT to_json(batch)::text FROM {TABLE} batch WHERE ctid = %s"
-        with open_directory(self.postgresql, self.data_directory, self.timeout_seconds) as own:
+
+        def read_rows(own: Any) -> list[str]:
             if read_identifier(own) != identifier:
                 raise ClusterError("it has the data of another cluster")
             return [
@@ -130,6 +170,8 @@ class BatchRescue:
                 for batch, tuple_id in list_batches(own).items()
                 if batch not in copied_batches
             ]
+
+        return read_directory(self.postgresql, self.data_directory, self.timeout_seconds, read_rows)
 
     def write_rows(self, identifier: int, rows: list[str]) -> None:
         temporary_path = self.data_directory.with_name("rescued.new")

@@ -23,6 +23,8 @@ DAMAGE_FILE_NAME = "curlew-damaged"
 UNREADABLE_FILE_NAME = "curlew-unreadable"
 # No copy was shown to have the batches of the data directory that contains this file.
 UNCOMPARED_FILE_NAME = "curlew-uncompared"
+# A temporary duplicate of a data directory has this suffix.
+SCRATCH_SUFFIX = ".scratch"
 SEGMENT_PATTERN = "[0-9A-F]" * 24
 TIMELINE_DIGIT_COUNT = 8
 READ_ERROR_PATTERN = "Permission denied|Input/output error"
@@ -82,7 +84,8 @@ def parse_lsn(text: str) -> int:
 def prepare_replacement(data_directory: Path) -> Path:
     """Returns the path at which to create the next data directory."""
     resume_replacement(data_directory)
-    shutil.rmtree(data_directory.with_suffix(".copy"), ignore_errors=True)
+    for suffix in (".copy", SCRATCH_SUFFIX):
+        shutil.rmtree(data_directory.with_suffix(suffix), ignore_errors=True)
     previous_directory = data_directory.with_suffix(".failed")
     if not (previous_directory / UNCOMPARED_FILE_NAME).exists():
         shutil.rmtree(previous_directory, ignore_errors=True)
