@@ -253,13 +253,19 @@ TEST(ServerIdentitiesTest, PossibleAliasSharesAVoteAcrossAReload) {
 TEST(ServerIdentitiesTest, RedirectToSeveralOtherServersCostsOnlyItsOwnVote) {
   for (const auto aliases :
        {&LookupResult::possible_aliases, &LookupResult::other_family_aliases}) {
-    ServerIdentities identities =
-        make_identities(make_resolved_servers({{"a"}, {"b"}, {"c"}, {"d"}, {"e"}, {"f"}}));
+    auto servers = make_resolved_servers({{"a"}, {"b"}, {"c"}, {"d"}, {"e"}, {"f"}});
+    for (ServerIdentity& server : std::span(servers).subspan(2)) {
+      server.lookup.other_family_aliases = {"[" + server.lookup.addresses[0] + "]"};
+    }
+    ServerIdentities identities = make_identities(servers);
     LookupResult lookup{.addresses = {"a"}};
     lookup.*aliases = {"b", "c", "d", "e", "f"};
     std::ignore = identities.set_lookup(0, lookup);
     EXPECT_EQ(get_polled_addresses(identities), (Addresses{"", "b", "c", "d", "e", "f"}));
     EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2, 3, 4, 5}, 2}));
+    ServerIdentities restarted(identities.get_servers(), 2);
+    std::ignore = restarted.assign_servers(servers, std::nullopt);
+    EXPECT_EQ(get_polled_addresses(restarted)[0], "a");
   }
 }
 

@@ -261,23 +261,24 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
   return "";
 }
 
-/// Returns whether a redirect or a reverse lookup of `server` names the machines of several servers
-/// that have none. It comes from that server's side, so it must not join their votes.
-bool claims_several_servers(const ServerIdentity& server, Servers servers,
-                            std::span<const std::size_t> machines) {
-  const auto get_claims = [](const ServerIdentity& entry) {
-    return join_addresses(entry.lookup.possible_aliases, entry.lookup.other_family_aliases);
-  };
-  const Addresses claims = get_claims(server);
-  ServerMask claimed_machines;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    if (get_claims(servers[index]).empty() &&
-        machines[index] != machines[&server - servers.data()] &&
-        !find_common_address(claims, get_machine_addresses(servers[index])).empty()) {
-      claimed_machines.set(machines[index]);
+/// Returns whether a redirect or a reverse lookup of `server` names two other servers that nothing
+/// else relates. It comes from that server's side, so it must not join their votes.
+bool claims_several_servers(const ServerIdentity& server, Servers servers) {
+  const Addresses claims =
+      join_addresses(server.lookup.possible_aliases, server.lookup.other_family_aliases);
+  std::vector<const ServerIdentity*> claimed;
+  for (const ServerIdentity& other : servers) {
+    if (&other == &server || find_common_address(claims, get_current_addresses(other)).empty()) {
+      continue;
     }
+    if (std::ranges::any_of(claimed, [&other](const ServerIdentity* earlier) {
+          return find_relating_address(*earlier, other).empty();
+        })) {
+      return true;
+    }
+    claimed.push_back(&other);
   }
-  return claimed_machines.count() > 1;
+  return false;
 }
 
 /// Sets `is_duplicate`, `vote_index` and `shared_vote_reason`.
@@ -292,7 +293,7 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
   ServerMask excluded;
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    excluded[index] = claims_several_servers(servers[index], servers, machines);
+    excluded[index] = claims_several_servers(servers[index], servers);
   }
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
     return configured_votes[first] == configured_votes[second] ||
@@ -357,11 +358,13 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
     lookup = earlier;
   } else if (lookup.addresses == earlier.addresses) {
     lookup.alias = lookup.alias ? lookup.alias : earlier.alias;
-    // A pool's first reply gives its redirect again, before that reply votes.
-    if (lookup.possible_aliases.empty() && !lookup.is_stable && !server.is_pool_name) {
+    // A duplicate gets no reply that could correct its aliases. Its first reply after a restart,
+    // like a pool's, gives its redirect again before it votes.
+    const bool keeps_aliases = !lookup.is_stable && !predecessor.is_duplicate;
+    if (lookup.possible_aliases.empty() && keeps_aliases && !server.is_pool_name) {
       lookup.possible_aliases = earlier.possible_aliases;
     }
-    if (lookup.other_family_aliases.empty() && !lookup.is_stable) {
+    if (lookup.other_family_aliases.empty() && keeps_aliases) {
       lookup.other_family_aliases = earlier.other_family_aliases;
     }
   }
