@@ -20,3 +20,7 @@ and `/proc`. Any reader of the finished file prevents it.
 **Rejected:** Never resuming, or continuing under another name. Both break `if os.fork(): sys.exit()`.
 
 **Test:** `test_child_does_not_resume_a_file_that_an_archiver_has_read` in `test_stamp_writer_interference.py`.
+
+The model tester of this fix found that a child that had dropped its read permission got `EBUSY`, because adding a watch needs that permission. It now looks
+for the existing watch in `/proc`, which a process that has changed its user can read from Linux 5.14 on. The test is
+`test_child_that_drops_its_read_permission_continues_the_file`.

@@ -3,6 +3,8 @@
 #include <sys/inotify.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <fstream>
 #include <string>
 
 namespace curlew {
@@ -39,6 +41,25 @@ int AccessMonitor::watch_file(int descriptor) const {
   const std::string path = "/proc/thread-self/fd/" + std::to_string(descriptor);
   return ::inotify_add_watch(instance_->descriptor, path.c_str(),
                              IN_OPEN | IN_ACCESS | IN_ONESHOT | IN_MASK_ADD);
+}
+
+bool AccessMonitor::is_unread(int descriptor, int watch_id) const {
+  if (!instance_ || watch_id < 0) {
+    return false;
+  }
+  if (const int current_id = watch_file(descriptor); current_id >= 0 || errno != EACCES) {
+    return current_id == watch_id;
+  }
+  // Adding a watch needs read permission, which the process may have dropped.
+  constexpr std::string_view kPrefix = "inotify wd:";
+  std::ifstream watches("/proc/thread-self/fdinfo/" + std::to_string(instance_->descriptor));
+  for (std::string line; std::getline(watches, line);) {
+    if (line.starts_with(kPrefix) &&
+        std::stol(line.substr(kPrefix.size()), nullptr, 16) == watch_id) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace curlew

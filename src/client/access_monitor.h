@@ -11,9 +11,11 @@ class AccessMonitor {
   /// Precedes fork(). The calls of all monitors must be serialized.
   void open_instance();
 
-  /// Returns the identifier of a watch on the file of `descriptor`, or -1 on a failure. A later
-  /// call returns the same identifier only if the file has not been opened or read since.
+  /// Returns the identifier of a watch on the file of `descriptor`, or -1 on a failure.
   [[nodiscard]] int watch_file(int descriptor) const;
+
+  /// Returns whether the file is known not to have been opened or read since `watch_id` was set.
+  [[nodiscard]] bool is_unread(int descriptor, int watch_id) const;
 
  private:
   struct Instance;

@@ -282,8 +282,7 @@ void StampFileSequence::resume_finished_file() {
 }
 
 bool StampFileSequence::is_end_unread() const {
-  const int watch_id = arbiter_.get_watch_id();
-  return watch_id >= 0 && access_monitor_.watch_file(descriptor_) == watch_id;
+  return access_monitor_.is_unread(descriptor_, arbiter_.get_watch_id());
 }
 
 void StampFileSequence::check_resumed_file() const {

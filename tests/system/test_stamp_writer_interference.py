@@ -160,3 +160,21 @@ writer.close()
 assert pathlib.Path("feed.00000000").read_bytes() == contents
 """
     run_script(tmp_path, script)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_child_that_drops_its_read_permission_continues_the_file(tmp_path: Path) -> None:
+    script = """
+os.umask(0o027)
+writer = curlew.StampWriter("private")
+parent_id = os.getpid()
+if os.fork():
+    sys.exit()
+os.setgroups([]); os.setgid(65534); os.setuid(65534)
+while os.getppid() == parent_id:
+    time.sleep(0.01)
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "private") == ([2], True)
