@@ -179,6 +179,10 @@ void SimulatedHost::start_save(ByteView encoded_calibration) {
 }
 
 bool SimulatedHost::needs_save_contents() const {
+  // Before the first publication, saves end with the inherited holdover, so any can be the last.
+  if (!daemon_->host.get_progress().first_published_rate) {
+    return true;
+  }
   // The disk is read only after a fault, and by export_state() at the end of the warmup.
   const sim::TimeSpan lifetime{now_, now_ + kMaxSaveLifetime};
   return disk_.has_fault() || lifetime.contains_time(scenario_.warmup) ||
