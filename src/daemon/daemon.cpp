@@ -209,19 +209,28 @@ void Daemon::add_outputs() {
   }
 }
 
+Daemon::EventCounter Daemon::sample_counter() const {
+  const Duration raw_before(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+  const CounterTicks ticks = page_.counter.read_ticks();
+  const Duration raw_after(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+  return {ticks, {raw_before, scale_.to_counter_time(ticks), raw_after}};
+}
+
 CounterTicks Daemon::read_event_counter() {
-  const SteadyTime last_time = std::exchange(last_event_time_, steady_clock::now());
-  // The steady clock can be slewed by 10%.
-  const auto get_idle_duration = [&] { return (steady_clock::now() - last_time) * 9 / 8; };
-  CounterTicks now = page_.counter.read_ticks();
+  CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
+  const auto report_discontinuity = [&](Duration suspended_duration) {
+    host_->handle_counter_discontinuity(suspended_duration, last_event_.ticks,
+                                        get_max_counter_advance(previous, last_event_.sample));
+    previous = last_event_.sample;
+  };
   while (const std::optional<Duration> suspension = suspend_monitor_.take_suspension()) {
-    now = last_event_counter_ = page_.counter.read_ticks();
-    host_->handle_counter_discontinuity(*suspension, now, get_idle_duration());
+    last_event_ = sample_counter();
+    report_discontinuity(*suspension);
   }
-  if (now < std::exchange(last_event_counter_, now)) {
-    host_->handle_counter_discontinuity(Duration::zero(), now, get_idle_duration());
+  if (has_counter_lost_time(previous, last_event_.sample)) {
+    report_discontinuity(Duration::zero());
   }
-  return now;
+  return last_event_.ticks;
 }
 
 void Daemon::wait_for_events() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/config_reload.h"
+#include "daemon/counter_monitor.h"
 #include "daemon/daemon_platform.h"
 #include "daemon/distrust_file.h"
 #include "daemon/output.h"
@@ -49,6 +50,11 @@ class Daemon final : private HostActions {
   [[nodiscard]] bool shut_down(SteadyTime deadline);
 
  private:
+  struct EventCounter {
+    CounterTicks ticks = 0;
+    CounterSample sample;
+  };
+
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
   void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }
@@ -62,7 +68,8 @@ class Daemon final : private HostActions {
   void restart_host(const LoadedCalibrations& calibrations);
   [[nodiscard]] LinkEnvironment make_link_environment();
   void add_outputs();
-  /// Returns the counter for the host's next event, after it has reported any suspension.
+  [[nodiscard]] EventCounter sample_counter() const;
+  /// Returns the counter for the host's next event, after it has reported any discontinuity.
   [[nodiscard]] CounterTicks read_event_counter();
   void wait_for_events();
   void handle_events();
@@ -118,8 +125,7 @@ class Daemon final : private HostActions {
   SteadyTime next_counter_check_time_;
   SteadyTime next_file_check_time_;
   /// Of the last read_event_counter().
-  SteadyTime last_event_time_ = std::chrono::steady_clock::now();
-  CounterTicks last_event_counter_ = page_.counter.read_ticks();
+  EventCounter last_event_ = sample_counter();
   bool is_page_answering_ = false;
   std::int64_t page_time_ns_ = page_writer_.get_newest_segment().start_time_ns;
   std::optional<StopReason> stop_reason_;

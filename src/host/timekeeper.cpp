@@ -85,7 +85,8 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
                                               Duration idle_duration) {
   const CounterTime last_counter = std::exchange(now_, scale_.to_counter_time(now));
   const CounterTicks last_ticks = std::exchange(now_ticks_, now);
-  if (now_ < last_counter) {
+  // Without a suspension, the counter may have jumped back and passed `last_counter` again.
+  if (now_ < last_counter || suspended_duration == Duration::zero()) {
     publisher_.end_counter_run(last_ticks + scale_.to_ticks(idle_duration));
   }
   withhold_time(ServiceLimit::kCommitWait);

@@ -387,10 +387,22 @@ TEST_F(JumpInvariantTest, BackwardCounterJumpWithinAPauseKeepsTheOrder) {
   expected_error.reset();
   is_paused = true;
   run_for(20s);
-  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
   counter_origin -= Duration{10s}.count();
   set_server_errors(6, -30s);
   is_paused = false;
+  // The daemon reports this after has_counter_lost_time().
+  host->handle_counter_discontinuity(0s, read_counter(), 21s);
+  EXPECT_LT(run_until_answer(), 32s);
+}
+
+TEST_F(JumpInvariantTest, BackwardCounterJumpWithinADowntimeKeepsTheOrder) {
+  expected_error.reset();
+  kill_host();
+  run_for(20s);
+  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+  counter_origin -= Duration{10s}.count();
+  set_server_errors(6, -30s);
+  start_host();
   run_for(3s);
   run_until_answer();
   EXPECT_KNOWN_FAILURE(read_clock().time_ns >= last_time_ns,
