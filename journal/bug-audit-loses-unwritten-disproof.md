@@ -31,6 +31,10 @@ and get the same packets after the boot:
 Doubting the second would fail all earlier answers of every host with declarations at each power loss. The next disproof
 contradicts the answers of the first world.
 
+No other record separates them. A flag in the page, which [closed a similar gap](bug-audit-passes-untraceable-downtime.md),
+and the runtime directory end with the boot. A marker that is written in advance exists in both worlds. Refusing to answer
+during the disk fault does not help, because the wrong answers precede it.
+
 **Test:** `LateEvidenceTest.RoundTripsAfterARebootReplaceALostDisproof` and
 `LostDisproofCountsAlthoughTheRouteIsLongAgainAfterTheReboot`. The expected failure is
 `LostDisproofCountsAlthoughTheRouteAndTheDeclarationsAreUnchanged`.

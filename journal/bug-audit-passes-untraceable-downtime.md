@@ -13,15 +13,14 @@ change to local clocks in the 10 s before a crash was never written.
 untraceable to its end. The daemon writes a block at once when more servers name a local clock than may lie, and than
 in its last block.
 
+References reach the history only with the status, so local clocks still left no record in the last second before a
+crash, or during a disk fault that ended in one. Each segment that the host publishes on them now has a flag, which
+the next daemon recovers with the page. Readers of all releases ignore that bit, and no format version changes.
+
 **Cost:** Up to a second after a restart on traceable servers is still untraceable. A server that keeps changing its
 reference can at most double the number of blocks.
 
-**Still open:** References reach the history with the status, once a second. Local clocks leave no record if they are used
-only in the last second before a crash, or only during a disk fault that ends in a crash, and are gone
-at the restart. The files and the page then equal those of a host whose servers never changed. A flag in each segment of
-the page would close this, and was not tried. Doubting all recovered answers would fail every host after a crash.
-
 **Test:** `TraceabilityTest.DowntimeBeforeARestartOnTraceableServersIsUntraceable`,
 `DowntimeAfterAReloadThatReplacesTheServersIsUntraceable` and `LocalClocksJustBeforeACrashAreWritten`, and
-`test_downtime_after_local_clocks_is_untraceable` in `tests/system/test_audit_downtime.py`. The expected failure is
-`LocalClocksDuringADiskFaultThatEndsInACrashAreUntraceable`.
+`test_downtime_after_local_clocks_is_untraceable` in `tests/system/test_audit_downtime.py`. For the flag,
+`LocalClocksDuringADiskFaultThatEndsInACrashAreUntraceable` and `UnwrittenHoldoverAfterLocalClocksIsUntraceable`.

@@ -89,6 +89,7 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
       [&](const ServedSpan& span) {
         span_grader_.add_span(span);
         system_clock_grader_.add_span(span);
+        traceability_tracker_.add_span(span, dater_);
       },
       [this](const AlarmRecord& record) { add_alarm(record); });
   contradiction_finder_.add_block(block, later_estimate);

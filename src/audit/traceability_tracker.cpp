@@ -5,6 +5,7 @@
 #include <string_view>
 #include <utility>
 
+#include "client/publication.h"
 #include "ntp/local_reference.h"
 
 namespace curlew {
@@ -30,6 +31,16 @@ bool has_reply(const HistoryBlock& block, std::size_t server_index) {
 
 }  // namespace
 
+void TraceabilityTracker::add_span(const ServedSpan& span, const SpanDater& dater) {
+  const Segment& segment = span.segment;
+  const CounterTicks end_counter =
+      std::min(span.end_counter, segment.start_counter + segment.span_ticks);
+  if ((segment.flags & kUntraceableFlag) != 0 && span.begin_counter < end_counter) {
+    const Period period{dater.estimate_time(span.begin_counter), dater.estimate_time(end_counter)};
+    flagged_period_ = flagged_period_.value_or(period).extend_over(period);
+  }
+}
+
 std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
                                                      BlockTransition transition,
                                                      const Period& period,
@@ -38,18 +49,23 @@ std::optional<Period> TraceabilityTracker::add_block(const HistoryBlock& block,
     is_local_by_name_.clear();
     untraceable_end_.reset();
   }
+  // The flag outlasts a crash that loses the references, and the host keeps it in a holdover.
+  std::optional<Period> result = std::exchange(flagged_period_, std::nullopt);
+  const auto add_period = [&result](const Period& part) {
+    result = result.value_or(part).extend_over(part);
+  };
   if (block.declarations && update_references(block, transition)) {
     untraceable_end_ = period.end;
-    return holdovers.include_recovered_answers(period);
+    add_period(holdovers.include_recovered_answers(period));
+    return result;
   }
-  std::optional<Period> inherited_period;
   for (const Period& holdover : holdovers.get_block_holdovers()) {
     if (untraceable_end_ >= holdover.begin && untraceable_end_ < holdover.end) {
-      inherited_period = {period.begin, holdover.end};
+      add_period({period.begin, holdover.end});
       untraceable_end_ = holdover.end;
     }
   }
-  return inherited_period;
+  return result;
 }
 
 bool TraceabilityTracker::update_references(const HistoryBlock& block, BlockTransition transition) {

@@ -13,6 +13,9 @@ namespace curlew {
 /// Finds when a host's time rested on more servers with a local clock than may lie.
 class TraceabilityTracker {
  public:
+  /// Call with each span that `dater` visits, before add_block() for its block.
+  void add_span(const ServedSpan& span, const SpanDater& dater);
+
   /// Call for every block of one machine, in order; `period` is that of `block`, and `holdovers`
   /// has visited it. Returns the period that the block shows to be untraceable, which may start in
   /// an earlier block.
@@ -29,6 +32,8 @@ class TraceabilityTracker {
   std::unordered_map<std::string, bool> is_local_by_name_;
   /// The end of the last untraceable period in this boot.
   std::optional<UnixTime> untraceable_end_;
+  /// Covers the answers of the current block that have kUntraceableFlag.
+  std::optional<Period> flagged_period_;
 };
 
 }  // namespace curlew

@@ -4,6 +4,9 @@
 
 namespace curlew {
 
+/// In Segment::flags: more servers than may lie named a local clock. Only the audit reads it.
+inline constexpr std::uint32_t kUntraceableFlag = 2;
+
 /// What the host knows at the raw counter value `counter`. Times are Unix nanoseconds. Rates are
 /// relative to the nominal frequency, and positive when the counter runs fast.
 struct Publication {
@@ -17,6 +20,7 @@ struct Publication {
   double rate_change_limit_ppb_per_s = 0;
   std::uint64_t fresh_until_counter = 0;  ///< Later answers have the status holdover.
   bool route_compensated = false;
+  bool is_untraceable = false;
   /// +1 if a second is inserted before the midnight `leap_time_ns`, -1 if one is deleted. While it
   /// is nonzero, the times above continue the scale from before the leap. A segment ends where its
   /// interval reaches the leap, so publish again during an inserted second or after a deleted one.

@@ -171,7 +171,8 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
           std::max(rate_ppb - publication.min_rate_ppb, publication.max_rate_ppb - rate_ppb) +
           change_per_tick * 1e9 * age),
       .rate_bound_ppb_per_tick = round_up_to_float(change_per_tick * 1e9),
-      .flags = publication.route_compensated ? kRouteCompensatedFlag : 0};
+      .flags = (publication.route_compensated ? kRouteCompensatedFlag : 0) |
+               (publication.is_untraceable ? kUntraceableFlag : 0)};
 
   const std::int64_t spare_width_ns = 2 * kMaxBoundNs - (segment.latest_ns - segment.earliest_ns);
   if (spare_width_ns > 0) {

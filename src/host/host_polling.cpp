@@ -2,6 +2,7 @@
 
 #include "estimator/bound/fault_model.h"
 #include "host/host_state.h"
+#include "ntp/local_reference.h"
 
 namespace curlew {
 namespace {
@@ -9,6 +10,33 @@ namespace {
 int get_leap_direction(LeapIndicator leap) {
   return (leap == LeapIndicator::kInsertSecond ? 1 : 0) -
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
+}
+
+/// Call before `timekeeper` gets `measurement`, which `servers` has not recorded yet. A silent
+/// server keeps its reference until the others have a fresh quorum.
+void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t server_index,
+                         const Measurement& measurement, Timekeeper& timekeeper) {
+  const bool is_local = is_local_reference(measurement.stratum, measurement.reference_id);
+  if (is_local == timekeeper.is_untraceable()) [[likely]] {
+    return;
+  }
+  ServerMask fresh_servers;
+  ServerMask local_servers;
+  for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+    const ServerState& server = servers.get_server(index);
+    fresh_servers[index] = server.has_fresh_exchange(timekeeper.get_counter_time());
+    local_servers[index] = is_local_reference(server.stratum, server.reference_id);
+  }
+  fresh_servers[server_index] = true;
+  local_servers[server_index] = is_local;
+  const auto is_quorum = [&votes](ServerMask mask) {
+    return votes.count_votes(mask) > votes.liar_count;
+  };
+  if (is_quorum(fresh_servers & local_servers)) {
+    timekeeper.set_untraceable(true);
+  } else if (is_quorum(is_quorum(local_servers) ? fresh_servers & ~local_servers : fresh_servers)) {
+    timekeeper.set_untraceable(false);
+  }
 }
 
 }  // namespace
@@ -55,6 +83,7 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
   if (!server.is_path_confirmed) [[unlikely]] {
     confirm_path(server_index);
   }
+  update_traceability(servers, identities.get_votes(), server_index, measurement, timekeeper);
   const DeclarationState declaration_state =
       timekeeper.get_declaration_monitor().get_state(server_index);
   const std::optional<Exchange> continuous_exchange =

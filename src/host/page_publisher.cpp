@@ -36,6 +36,7 @@ void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& 
                                   ? now - 1
                                   : now + scale_.to_ticks(bound.fresh_until - bound.counter),
        .route_compensated = bound.route_compensated,
+       .is_untraceable = is_untraceable_,
        .leap_seconds = leap_state.direction,
        .leap_time_ns = leap_state.leap_time.time_since_epoch().count(),
        .expiry_time_ns = expiry_time ? to_page_time(*expiry_time) : 0});

@@ -28,6 +28,10 @@ class PagePublisher {
   void end_counter_run(CounterTicks max_counter);
   void forget_served_time();
 
+  /// Whether later estimates get kUntraceableFlag.
+  [[nodiscard]] bool is_untraceable() const { return is_untraceable_; }
+  void set_untraceable(bool is_untraceable) { is_untraceable_ = is_untraceable; }
+
   [[nodiscard]] const Segment& get_segment() const { return page_writer_.get_newest_segment(); }
 
   /// Whether no estimate has passed the guards on this counter.
@@ -57,6 +61,7 @@ class PagePublisher {
   CounterScale scale_;
   Rate nominal_offset_;
   std::uint64_t reported_sequence_;
+  bool is_untraceable_ = (get_segment().flags & kUntraceableFlag) != 0;
 };
 
 }  // namespace curlew

@@ -312,10 +312,13 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   status.dropped_packet_count = server.dropped_packet_count;
 }
 
+bool ServerState::has_fresh_exchange(CounterTime now) const {
+  return last_exchange && now - *last_exchange <= kMaxSilentPollCount * exchange_poll_interval;
+}
+
 bool ServerSet::has_independent_server(CounterTime now) const {
   return std::ranges::any_of(servers_, [&](const ServerState& server) {
-    return !server.is_fed_by_curlew && server.last_exchange &&
-           now - *server.last_exchange <= kMaxSilentPollCount * server.exchange_poll_interval;
+    return !server.is_fed_by_curlew && server.has_fresh_exchange(now);
   });
 }
 

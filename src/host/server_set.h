@@ -28,6 +28,8 @@ struct ServerState {
     return backoff.has_rate_limit() || is_duplicate ? PollPlan{} : poller.get_plan();
   }
 
+  [[nodiscard]] bool has_fresh_exchange(CounterTime now) const;
+
   RequestBackoff backoff;
   PathPoller poller;
   std::optional<CounterTime> last_exchange;

@@ -74,6 +74,10 @@ class Timekeeper {
   /// Continues after a contradiction that an earlier process found.
   void restore_contradiction();
 
+  /// As the functions of PagePublisher with the same names.
+  [[nodiscard]] bool is_untraceable() const { return publisher_.is_untraceable(); }
+  void set_untraceable(bool is_untraceable) { publisher_.set_untraceable(is_untraceable); }
+
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                     Duration idle_duration);

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "audit/recorded_history_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -187,8 +186,27 @@ TEST_F(TraceabilityTest, LocalClocksDuringADiskFaultThatEndsInACrashAreUntraceab
   set_references(6, "GPS");
   start_host();
   run_for(30s);
-  EXPECT_KNOWN_FAILURE(!is_traceable(end - 2s, end),
-                       "journal/bug-audit-passes-untraceable-downtime.md");
+  EXPECT_FALSE(is_traceable(end - 2s, end));
+  EXPECT_TRUE(is_traceable(end - 40s, end - 21s));
+  EXPECT_TRUE(is_traceable(end + 2s, true_time));
+}
+
+TEST_F(TraceabilityTest, UnwrittenHoldoverAfterLocalClocksIsUntraceable) {
+  set_references(6, "GPS");
+  run_for(1min);
+  flush_history();
+  const std::size_t written_count = blocks.size();
+  servers.assign(6, {});
+  run_for(5s);
+  set_references(6, "GPS");
+  stop_servers(4);
+  run_for(20s);
+  kill_host();
+  blocks.resize(written_count);
+  start_host();
+  run_for(15s);
+  ASSERT_TRUE(read_clock().has_time());
+  EXPECT_FALSE(is_traceable(true_time - 2s, true_time));
 }
 
 TEST_F(TraceabilityTest, LocalClocksBetweenTwoWritesAreRecorded) {
