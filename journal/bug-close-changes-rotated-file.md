@@ -11,6 +11,6 @@ the last.
 **Rejected:** Leaving the mark makes the merge warn about complete copied series. An empty last file changes the number
 of files that programs see. Finishing a file only at the next event breaks rotation by age.
 No other design exists: if a finished file never changes, a copy that ends with it is the same whether the writer was
-closed or a later file is missing, unless `close` adds a file.
+closed or a later file is missing, unless `close` adds a file. Spare bytes in the format do not change this.
 
 **Test:** `test_close_does_not_change_a_rotated_file` is the expected failure in `test_stamp_writer_interference.py`.

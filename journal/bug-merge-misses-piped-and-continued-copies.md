@@ -11,10 +11,14 @@ copy from before a child continued the file.
 compared once they are read. A pipe without a time in its first 1 KiB is also
 [compared in full](bug-merge-doubles-unsynchronized-copy.md), which refuses a whole or truncated copy before any output.
 
-**Open:** A piped copy is reported only after the output has its events (exit code 2) if it has no synchronized event, or
-starts without one and ends where a child later continued the original. Only its end record shows these. Reading that first
-would store every such pipe whole. `test_refuses_a_piped_copy_without_any_time_before_the_output` is the expected failure.
+Only the end record shows a copy that has no synchronized event, or that ends where a child later continued the original.
+The events of such a copy are a prefix of the original's, so the check reads ahead to the end records of just those pipes,
+and refuses the copy before any output.
 
-**Test:** `test_reports_a_copy_that_starts_with_unsynchronized_events` and
+**Cost:** Those pipes are stored whole in `TMPDIR`, also if they turn out to be from different writers.
+
+**Test:** `test_refuses_a_piped_copy_without_any_time_before_the_output`,
+`test_refuses_a_piped_copy_of_a_continued_file_before_the_output`,
+`test_reports_a_copy_that_starts_with_unsynchronized_events` and
 `test_reports_an_unfinished_copy_that_starts_with_unsynchronized_events` in `test_merge_pipes.py`, and
 `test_merge_refuses_a_copy_from_before_a_child_continued` in `test_stamp_writer_interference.py`.

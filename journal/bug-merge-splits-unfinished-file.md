@@ -7,8 +7,16 @@ warnings.
 
 **Cause:** Only the end record names the writer, so the file's source was its own directory.
 
-**Open:** Joining it to the only source with the same host, the same file name and an adjacent number
-[gave wrong results](bug-merge-joins-another-writer.md), and was undone. An exact rule needs the writer's identifier in
-the header, which is a format change. No event is lost, and the warnings do not appear if the files are in one directory.
+**Rejected:** Joining it to the only source with the same host, the same file name and an adjacent number
+[gave wrong results](bug-merge-joins-another-writer.md), and was undone.
 
-**Test:** `test_unfinished_file_belongs_to_its_archived_series` in `test_merge_open_files.py` is the expected failure.
+**Fix:** A rotating writer stores its identifier in the padding of the host name. Earlier merges end the name at its first
+zero, so the format stays at version 2.
+
+**Cost:** A reader that strips trailing zeros from the name, instead of ending it at the first one, sees the identifier.
+
+**Open:** Files of earlier releases, and of hosts with names over 53 bytes, have no identifier in the header and still give the
+false warnings. No event is lost.
+
+**Test:** `test_unfinished_file_belongs_to_its_archived_series` in `test_merge_open_files.py`. Its case without the identifier
+is the expected failure.

@@ -15,6 +15,10 @@ last event. If an input is unfinished at the start, the series are checked at th
 file format with the count in its end record. `test_reports_events_that_are_refused_after_the_header_was_piped` in
 `test_merge_pipes.py` is the expected failure.
 
+**Rejected:** The end record of version 2 has no spare bit. The merge of 0.4.0 checks its event count and clock identifier,
+rejects data after it, and takes a further record before it for an event or a defect. A count folded into the writer's
+identifier would make that merge split the series, and miss copies. None of these was built.
+
 **Cost:** Two more reads of each header.
 
 **Test:** `test_reports_the_final_header_of_a_file_that_is_finished_meanwhile` in `test_merge_open_files.py`.

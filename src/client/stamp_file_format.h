@@ -56,12 +56,16 @@ struct StampFileMetadata {
   std::uint64_t max_disorder_ns = 0;
   std::uint64_t refused_event_count = 0;
   std::array<std::uint8_t, 16> boot_id{};  ///< Zero if unknown.
-  /// Padded with NUL. The last byte may instead be kSeriesContinues.
+  /// Padded with NUL. The padding may contain a writer identifier and kSeriesContinues.
   std::array<char, 64> host_name{};
 
   /// Marks each file of a rotating writer, except the last one once the writer is closed. Readers
   /// that predate it end the host name at the first NUL.
   static constexpr char kSeriesContinues = 1;
+  /// If the host name and a NUL fit before this index of `host_name`, a rotating writer stores
+  /// StampFileId::writer_id there in hexadecimal, which identifies a file without an end record.
+  static constexpr std::size_t kWriterIdIndex = 54;
+  static constexpr std::size_t kWriterIdSize = 9;
 
   bool operator==(const StampFileMetadata&) const = default;
 };

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cinttypes>
+#include <cstdio>
 #include <cstring>
 #include <functional>
 #include <limits>
@@ -196,6 +198,11 @@ std::filesystem::path StampFileSequence::create_rotated_file() {
 void StampFileSequence::open_file() {
   metadata_ = describe_host();
   if (is_rotating()) {
+    if (metadata_.host_name[StampFileMetadata::kWriterIdIndex - 1] == '\0') {
+      std::ignore = std::snprintf(&metadata_.host_name[StampFileMetadata::kWriterIdIndex],
+                                  StampFileMetadata::kWriterIdSize + 1, "%09" PRIx64,
+                                  writer_id_ & StampFileId::kMaxWriterId);
+    }
     metadata_.host_name.back() = StampFileMetadata::kSeriesContinues;
   }
   // A directory without read permission cannot be synced.

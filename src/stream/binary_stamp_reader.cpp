@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <charconv>
 #include <cstring>
 
 #include "client/stamp_file_name.h"
@@ -42,6 +43,10 @@ class BinaryStampReader final : public StampReader {
     const auto name = std::span(metadata.host_name)
                           .first(metadata.host_name.size() - (is_series_continued_ ? 1 : 0));
     summary.host_name = {name.begin(), std::ranges::find(name, '\0')};
+    if (summary.host_name.size() < StampFileMetadata::kWriterIdIndex) {
+      const char* const digits = &metadata.host_name[StampFileMetadata::kWriterIdIndex];
+      std::from_chars(digits, digits + StampFileMetadata::kWriterIdSize, header_writer_id_, 16);
+    }
     if (metadata.boot_id != StampFileMetadata{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
       summary.page_id = metadata.page_id;
@@ -65,6 +70,16 @@ class BinaryStampReader final : public StampReader {
 
   [[nodiscard]] std::optional<InputOrigin> get_final_origin() const override {
     return final_end_ ? std::optional{identify_by_end(*final_end_)} : std::nullopt;
+  }
+
+  [[nodiscard]] std::size_t get_end_record_size() const override {
+    return version_ > 1 ? sizeof(StampRecord) : 0;
+  }
+
+  [[nodiscard]] InputOrigin identify_by_suffix(std::string_view suffix) const override {
+    std::array<char, sizeof(StampRecord)> bytes{};
+    suffix.copy(bytes.data(), bytes.size());
+    return identify_by_end(std::bit_cast<StampRecord>(bytes));
   }
 
   Result<> seek_slice(const MergeOptions& options) override {
@@ -144,13 +159,21 @@ class BinaryStampReader final : public StampReader {
     return get_summary().boot_id + get_summary().host_name;
   }
 
+  [[nodiscard]] std::string format_writer_key(std::uint64_t writer_id) const {
+    return fmt::format("{} {}", get_host_key(), writer_id);
+  }
+
   [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
     if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
-      return infer_stamp_file_origin(file_.get_path());
+      InputOrigin origin = infer_stamp_file_origin(file_.get_path());
+      if (origin.file_number && header_writer_id_ != 0) {
+        origin.writer_key = format_writer_key(header_writer_id_);
+      }
+      return origin;
     }
     InputOrigin origin = identify_by_ordinal(file_id.ordinal);
-    origin.writer_key = fmt::format("{} {}", get_host_key(), std::uint64_t{file_id.writer_id});
+    origin.writer_key = format_writer_key(file_id.writer_id);
     // The 36 bits of `writer_id` collide among 100,000 writers.
     origin.fingerprint = fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
                                      first_record_bytes_);
@@ -323,6 +346,7 @@ class BinaryStampReader final : public StampReader {
   std::uint32_t version_;
   std::size_t event_id_column_;
   bool is_series_continued_ = false;
+  std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
   std::optional<StampRecord> final_end_;
   std::string first_record_bytes_;
   std::uint64_t record_index_ = 0;
@@ -354,7 +378,7 @@ Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file, CarriedC
   const std::span expected_metadata(&metadata, header.version > 1 ? 1 : 0);
   const Result<std::size_t> metadata_size = file.read_objects(expected_metadata);
   if (!metadata_size) {
-    return make_defective_reader(metadata_size.error().message);
+    return make_defective_reader(metadata_size.error());
   }
   size += *metadata_size;
   if (size < sizeof header + expected_metadata.size_bytes()) {

@@ -26,11 +26,19 @@ Result<std::size_t> read_until_defect(Result<InputFile>& file, std::span<char> b
   return size;
 }
 
-/// Reads the contents of an input again, in chunks. They end at a defect, and those of a pipe with
-/// its sample if that has a time.
+enum class ContentRange : std::uint8_t {
+  kWithEndRecord,     ///< Of a pipe, only the sample if that has a time.
+  kWithoutEndRecord,  ///< Of an unfinished file, as many other bytes are omitted.
+};
+
+/// Reads the contents of an input again, in chunks. They end at a defect.
 class ContentReader {
  public:
-  explicit ContentReader(const IdentifiedInput& input) : input_(input) {}
+  ContentReader(const IdentifiedInput& input, ContentRange range)
+      : input_(input),
+        omitted_size_(range == ContentRange::kWithEndRecord ? 0
+                                                            : input.reader->get_end_record_size()) {
+  }
 
   /// Returns whether the previous chunk was the last one.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
@@ -42,18 +50,29 @@ class ContentReader {
       return std::string{};
     }
     if (!std::exchange(has_read_sample_, true)) {
-      has_ended_ = (!sample.is_reopenable && sample.has_time) ||
+      has_ended_ = (omitted_size_ == 0 && !sample.is_reopenable && sample.has_time) ||
                    sample.bytes.size() < ContentSample::kMaxSize;
-      return sample.bytes;
+      return omit_suffix(sample.bytes);
     }
     if (!file_) {
       file_.emplace(sample.reopen_input());
       CURLEW_RETURN_IF_ERROR(read_file(sample.offset + sample.bytes.size()));
     }
-    return read_file(kChunkSize);
+    return read_file(kChunkSize).map([this](const std::string& bytes) {
+      return omit_suffix(bytes);
+    });
   }
 
  private:
+  /// Delays the contents by `omitted_size_` bytes.
+  std::string omit_suffix(const std::string& bytes) {
+    std::string chunk = suffix_ + bytes;
+    const std::size_t size = chunk.size() - std::min(chunk.size(), omitted_size_);
+    suffix_ = chunk.substr(size);
+    chunk.resize(size);
+    return chunk;
+  }
+
   Result<std::string> read_file(std::size_t size) {
     std::string bytes(size, '\0');
     CURLEW_ASSIGN_OR_RETURN(const std::size_t read_size, read_until_defect(*file_, bytes));
@@ -63,19 +82,22 @@ class ContentReader {
   }
 
   const IdentifiedInput& input_;
+  std::size_t omitted_size_;
+  std::string suffix_;
   std::optional<Result<InputFile>> file_;
   bool has_read_sample_ = false;
   bool has_ended_ = false;
 };
 
 /// Reads past the samples only if they are equal.
-Result<ContentOrder> compare_contents(const IdentifiedInput& left, const IdentifiedInput& right) {
+Result<ContentOrder> compare_contents(const IdentifiedInput& left, const IdentifiedInput& right,
+                                      ContentRange range) {
   if (const int sign = left.origin.sample.host_key.compare(right.origin.sample.host_key);
       sign != 0) {
     return ContentOrder{sign, false};
   }
-  ContentReader left_reader(left);
-  ContentReader right_reader(right);
+  ContentReader left_reader(left, range);
+  ContentReader right_reader(right, range);
   ContentOrder order;
   while (order.sign == 0 && !(left_reader.has_ended() && right_reader.has_ended())) {
     CURLEW_ASSIGN_OR_RETURN(const std::string left_chunk, left_reader.read_chunk());
@@ -112,7 +134,8 @@ Result<> check_neighbors(const IdentifiedInput& first, const IdentifiedInput& se
   if (!first.origin.fingerprint.empty() && !second.origin.fingerprint.empty()) {
     return {};
   }
-  CURLEW_ASSIGN_OR_RETURN(const ContentOrder order, compare_contents(first, second));
+  CURLEW_ASSIGN_OR_RETURN(const ContentOrder order,
+                          compare_contents(first, second, ContentRange::kWithEndRecord));
   if (!order.is_prefix) {
     return {};
   }
@@ -157,6 +180,77 @@ std::vector<IdentifiedCopy> find_identified_copies(std::span<const IdentifiedInp
   return copies;
 }
 
+Result<> check_fingerprints(std::span<const IdentifiedInput> inputs) {
+  if (const auto copies = find_identified_copies(inputs); !copies.empty()) {
+    return make_copy_error(*copies.front().copy, *copies.front().original);
+  }
+  return {};
+}
+
+/// Each input is then followed by its copies, and by the inputs that it is a prefix of.
+Result<> sort_by_contents(std::span<const IdentifiedInput*> inputs, ContentRange range) {
+  Result<ContentOrder> order;
+  std::ranges::stable_sort(inputs, [&](const IdentifiedInput* left, const IdentifiedInput* right) {
+    if (order) {
+      order = compare_contents(*left, *right, range);
+    }
+    return order && order->sign < 0;
+  });
+  CURLEW_RETURN_IF_ERROR(order);
+  return {};
+}
+
+bool has_unread_end_record(const IdentifiedInput& input) {
+  return input.origin.is_provisional && !input.origin.sample.is_reopenable;
+}
+
+/// Stores the whole of a pipe.
+Result<IdentifiedInput> read_fingerprint(const IdentifiedInput& input) {
+  if (!has_unread_end_record(input)) {
+    return IdentifiedInput{input.summary, input.origin};
+  }
+  CURLEW_ASSIGN_OR_RETURN(InputFile file, input.origin.sample.reopen_input());
+  CURLEW_ASSIGN_OR_RETURN(const std::string suffix,
+                          file.skip_to_suffix(input.reader->get_end_record_size()));
+  return IdentifiedInput{input.summary, input.reader->identify_by_suffix(suffix)};
+}
+
+/// Reads the end record of a pipe only if its events start with all those of a finished input, or
+/// are the start of another's. Otherwise it is neither a finished copy nor the original of one.
+Result<> check_piped_fingerprints(std::span<const IdentifiedInput> inputs) {
+  if (std::ranges::none_of(inputs, has_unread_end_record)) {
+    return {};
+  }
+  std::vector<const IdentifiedInput*> candidates;
+  for (const IdentifiedInput& input : inputs) {
+    // A file without events would be a prefix of every pipe.
+    if (const std::size_t record_size = input.reader->get_end_record_size();
+        record_size > 0 && input.origin.sample.bytes.size() >= 2 * record_size) {
+      candidates.push_back(&input);
+    }
+  }
+  CURLEW_RETURN_IF_ERROR(sort_by_contents(candidates, ContentRange::kWithoutEndRecord));
+  std::vector<IdentifiedInput> identified_inputs;
+  for (std::size_t prefix_index = 0, index = 1; index < candidates.size(); ++index) {
+    const IdentifiedInput& prefix = *candidates[prefix_index];
+    CURLEW_ASSIGN_OR_RETURN(
+        const ContentOrder order,
+        compare_contents(prefix, *candidates[index], ContentRange::kWithoutEndRecord));
+    bool has_finished_prefix = order.is_prefix;
+    if (has_finished_prefix && index == prefix_index + 1) {
+      CURLEW_ASSIGN_OR_RETURN(identified_inputs.emplace_back(), read_fingerprint(prefix));
+      has_finished_prefix = !identified_inputs.back().origin.fingerprint.empty();
+    }
+    if (has_finished_prefix) {
+      CURLEW_ASSIGN_OR_RETURN(identified_inputs.emplace_back(),
+                              read_fingerprint(*candidates[index]));
+    } else {
+      prefix_index = index;
+    }
+  }
+  return check_fingerprints(identified_inputs);
+}
+
 }  // namespace
 
 void mark_identified_copies(std::span<const IdentifiedInput> inputs) {
@@ -167,9 +261,7 @@ void mark_identified_copies(std::span<const IdentifiedInput> inputs) {
 }
 
 Result<> check_copies(std::span<const IdentifiedInput> inputs) {
-  if (const auto copies = find_identified_copies(inputs); !copies.empty()) {
-    return make_copy_error(*copies.front().copy, *copies.front().original);
-  }
+  CURLEW_RETURN_IF_ERROR(check_fingerprints(inputs));
   std::size_t identified_count = 0;
   std::vector<const IdentifiedInput*> candidates;
   for (const IdentifiedInput& input : inputs) {
@@ -179,24 +271,15 @@ Result<> check_copies(std::span<const IdentifiedInput> inputs) {
       candidates.push_back(&input);
     }
   }
-  // Each file is then followed by its copies, and by the files that it is the start of. Files with
-  // identifiers need no comparison among themselves.
+  // Files with identifiers need no comparison among themselves.
   if (identified_count == inputs.size()) {
     return {};
   }
-  Result<ContentOrder> order;
-  std::ranges::stable_sort(candidates,
-                           [&order](const IdentifiedInput* left, const IdentifiedInput* right) {
-                             if (order) {
-                               order = compare_contents(*left, *right);
-                             }
-                             return order && order->sign < 0;
-                           });
-  CURLEW_RETURN_IF_ERROR(order);
+  CURLEW_RETURN_IF_ERROR(sort_by_contents(candidates, ContentRange::kWithEndRecord));
   for (std::size_t index = 1; index < candidates.size(); ++index) {
     CURLEW_RETURN_IF_ERROR(check_neighbors(*candidates[index - 1], *candidates[index]));
   }
-  return {};
+  return check_piped_fingerprints(inputs);
 }
 
 }  // namespace curlew

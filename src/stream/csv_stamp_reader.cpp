@@ -194,7 +194,7 @@ Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file, CarriedColu
   const auto read_bytes = [input](std::span<char> buffer) { return input->read_bytes(buffer); };
   Result<CsvReader> csv = CsvReader::open_stream(input->get_path(), read_bytes, kReadBufferSize);
   if (!csv) {
-    return make_defective_reader(csv.error().message);
+    return make_defective_reader(csv.error());
   }
   auto reader = std::make_unique<CsvStampReader>(std::move(*csv), columns,
                                                  options.carries_only_event_ids, std::move(sample));

@@ -5,9 +5,20 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 namespace curlew {
 
 Result<InputFile> InputFile::open_input(const std::string& path) {
+  CURLEW_ASSIGN_OR_RETURN(InputFile file,
+                          open_without_reading(path, std::make_shared<SharedPipe::Group>()));
+  file.opener_path_.emplace();
+  CURLEW_RETURN_IF_ERROR(file.detect_compression());
+  return file;
+}
+
+Result<InputFile> InputFile::open_without_reading(
+    const std::string& path, const std::shared_ptr<SharedPipe::Group>& pipe_group) {
   InputFile file(path);
   CURLEW_RETURN_IF_ERROR(file.open_descriptor());
   // Descriptors are allocated from 0 upward. The reserve is for pipes and for the threads' reads.
@@ -17,33 +28,27 @@ Result<InputFile> InputFile::open_input(const std::string& path) {
   file.closes_between_reads_ =
       file.is_reopenable_ && file.descriptor_.get() + kReservedDescriptorCount > limit.rlim_cur;
   if (!file.is_reopenable_) {
-    file.pipe_ = std::make_shared<SharedPipe>(path, std::move(file.descriptor_));
+    file.pipe_ = std::make_shared<SharedPipe>(path, std::move(file.descriptor_), pipe_group);
   }
-  CURLEW_RETURN_IF_ERROR(file.detect_compression());
+  if (!file.is_regular_) {
+    pipe_group->pipes.push_back(file.pipe_);
+  }
   return file;
 }
 
 InputFile::Opener InputFile::take_opener() {
-  has_given_opener_ = true;
-  return [path = path_, identity = identity_, pipe = pipe_, pipe_group = pipe_group_,
+  const auto path = std::make_shared<const std::string>(path_);
+  opener_path_ = path;
+  return [path, identity = identity_, pipe = pipe_,
           closes_between_reads = closes_between_reads_]() -> Result<InputFile> {
-    InputFile file(path);
+    InputFile file(*path);
     file.identity_ = identity;
     file.pipe_ = pipe;
-    file.pipe_group_ = pipe_group;
-    file.drains_pipe_group_ = true;
     file.is_reopenable_ = !pipe;
     file.closes_between_reads_ = closes_between_reads;
     CURLEW_RETURN_IF_ERROR(file.detect_compression());
     return file;
   };
-}
-
-void InputFile::join_pipe_group(std::shared_ptr<SharedPipe::Group> group) {
-  if (pipe_) {
-    group->push_back(pipe_);
-    pipe_group_ = std::move(group);
-  }
 }
 
 Result<> InputFile::detect_compression() {
@@ -57,10 +62,16 @@ Result<> InputFile::detect_compression() {
 
 Result<> InputFile::open_descriptor() {
   const bool is_standard_input = path_ == "-";
+  // A blocking open(2) would wait for the producer, which may be blocked on another FIFO.
+  std::error_code ignored_error;
+  const bool is_fifo =
+      !is_standard_input && !identity_ && std::filesystem::is_fifo(path_, ignored_error);
+  const int flags = O_RDONLY | O_CLOEXEC | (is_fifo ? O_NONBLOCK : 0);
   descriptor_ = FileDescriptor(is_standard_input ? ::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
-                                                 : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+                                                 : ::open(path_.c_str(), flags));
   struct stat status {};
-  if (!descriptor_.is_open() || ::fstat(descriptor_.get(), &status) != 0) {
+  if (!descriptor_.is_open() || ::fstat(descriptor_.get(), &status) != 0 ||
+      (is_fifo && ::fcntl(descriptor_.get(), F_SETFL, 0) != 0)) {
     return make_read_error(path_);
   }
   const Identity identity{status.st_dev, status.st_ino};
@@ -69,7 +80,8 @@ Result<> InputFile::open_descriptor() {
   }
   identity_ = identity;
   size_ = status.st_size;
-  is_reopenable_ = S_ISREG(status.st_mode) && !is_standard_input;
+  is_regular_ = S_ISREG(status.st_mode);
+  is_reopenable_ = is_regular_ && !is_standard_input;
   if (!has_readahead_) {
     disable_readahead();
   }
@@ -105,8 +117,7 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
 
 Result<std::size_t> InputFile::read_once(std::span<char> buffer) {
   if (pipe_) {
-    return pipe_->read_bytes(offset_, buffer, !has_given_opener_ || pipe_.use_count() > 1,
-                             drains_pipe_group_ ? pipe_group_.get() : nullptr);
+    return pipe_->read_bytes(offset_, buffer, !opener_path_ || !opener_path_->expired());
   }
   if (!descriptor_.is_open()) {
     CURLEW_RETURN_IF_ERROR(open_descriptor());
@@ -150,18 +161,25 @@ Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
   return bytes;
 }
 
+Result<std::string> InputFile::skip_to_suffix(std::size_t byte_count) {
+  constexpr std::size_t kChunkSize = std::size_t{64} << 10;
+  std::string suffix;
+  std::string chunk(kChunkSize, '\0');
+  Result<std::size_t> size = read_bytes(chunk);
+  for (; size.value_or(0) > 0; size = read_bytes(chunk)) {
+    suffix.append(chunk, 0, *size);
+    suffix.erase(0, suffix.size() - std::min(suffix.size(), byte_count));
+  }
+  if (!size && size.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(size.error());
+  }
+  return suffix;  // The input's reader reports a defect.
+}
+
 Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
   if (decoder_) {
-    constexpr std::size_t kChunkSize = std::size_t{64} << 10;
     CURLEW_ASSIGN_OR_RETURN(InputFile file, open_input(path_));
-    std::string suffix;
-    std::string chunk(kChunkSize, '\0');
-    // The input's reader reports a defect.
-    while (const std::size_t size = file.read_bytes(chunk).value_or(0)) {
-      suffix.append(chunk, 0, size);
-      suffix.erase(0, suffix.size() - std::min(suffix.size(), byte_count));
-    }
-    return suffix;
+    return file.skip_to_suffix(byte_count);
   }
   std::string bytes(std::min(byte_count, size_), '\0');
   const Result<std::size_t> size = read_at_offset(size_ - bytes.size(), bytes);

@@ -23,17 +23,19 @@ class InputFile {
   using Identity = std::pair<dev_t, ino_t>;
   using Opener = std::function<Result<InputFile>()>;
 
-  /// The path "-" is standard input.
+  /// The path "-" is standard input. A pipe stores nothing, so it does not support take_opener().
   [[nodiscard]] static Result<InputFile> open_input(const std::string& path);
+
+  /// As open_input(), but does not wait for a producer, and adds a pipe to `pipe_group`. Call
+  /// detect_compression() before any read. Supports take_opener().
+  [[nodiscard]] static Result<InputFile> open_without_reading(
+      const std::string& path, const std::shared_ptr<SharedPipe::Group>& pipe_group);
+  [[nodiscard]] Result<> detect_compression();
 
   /// Returns a function that opens the input again at its start. A pipe stores what is read, in
   /// TMPDIR past 1 MiB, until this has been called and every copy of the result is destroyed. Call
-  /// it only once.
+  /// it only once. The result must outlive the files that it opens.
   [[nodiscard]] Opener take_opener();
-
-  /// Adds a pipe to `group`, which the files from take_opener() drain while they wait for input.
-  /// Precedes take_opener().
-  void join_pipe_group(std::shared_ptr<SharedPipe::Group> group);
 
   /// Returns the number of bytes read, which is less than the buffer's size only at the end.
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer);
@@ -64,6 +66,8 @@ class InputFile {
   /// Returns the last `byte_count` bytes, or all of a shorter file. It decodes the whole of a
   /// compressed file. Requires is_reopenable().
   [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count);
+  /// Reads to the end or to a defect, and returns at most the last `byte_count` bytes.
+  [[nodiscard]] Result<std::string> skip_to_suffix(std::size_t byte_count);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_seekable() const { return is_reopenable_ && !decoder_; }
@@ -77,17 +81,16 @@ class InputFile {
   explicit InputFile(std::string path) : path_(std::move(path)) {}
 
   Result<> open_descriptor();
-  Result<> detect_compression();
   Result<std::size_t> read_once(std::span<char> buffer);
   Result<std::size_t> read_descriptor(std::span<char> buffer);
 
   std::string path_;
   FileDescriptor descriptor_;
   std::shared_ptr<SharedPipe> pipe_;  ///< Replaces `descriptor_` unless `is_reopenable_`.
-  std::shared_ptr<SharedPipe::Group> pipe_group_;
-  bool drains_pipe_group_ = false;
-  bool has_given_opener_ = false;
+  /// Set by take_opener(). It expires with the last opener.
+  std::optional<std::weak_ptr<const std::string>> opener_path_;
   std::optional<Identity> identity_;
+  bool is_regular_ = false;
   bool is_reopenable_ = false;
   bool closes_between_reads_ = false;
   bool has_readahead_ = true;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -18,31 +20,41 @@ namespace curlew {
 class SharedPipe {
  public:
   /// The pipes of one merge, which a single process may feed.
-  using Group = std::vector<std::weak_ptr<SharedPipe>>;
+  struct Group {
+    std::vector<std::weak_ptr<SharedPipe>> pipes;  ///< Complete before the first read.
+    std::atomic<bool> has_stalled = false;
+  };
 
-  /// `path` is used in error messages.
-  SharedPipe(std::string path, FileDescriptor descriptor)
-      : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+  /// `path` is used in error messages. While a read waits for input, the pipes in `group` store
+  /// theirs, because the producer may be blocked on one of them.
+  SharedPipe(std::string path, FileDescriptor descriptor, std::shared_ptr<Group> group)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), group_(std::move(group)) {}
 
   /// Fills a prefix of `buffer` from `offset`, and returns its size, which is 0 only at the end.
-  /// `has_other_readers` must be true if any reader will need these bytes again. While the pipe is
-  /// empty, the pipes in `drained_pipes` store their input, because the producer may be blocked on
-  /// one of them. These must have stored every byte so far.
+  /// `has_other_readers` must be true if any reader will need these or earlier bytes again.
   [[nodiscard]] Result<std::size_t> read_bytes(std::uint64_t offset, std::span<char> buffer,
-                                               bool has_other_readers, const Group* drained_pipes);
+                                               bool has_other_readers);
 
  private:
-  Result<> wait_until_readable(const Group& drained_pipes);
+  /// `index` is relative to `stored_offset_`.
+  Result<std::size_t> read_stored_bytes(std::uint64_t index, std::span<char> buffer,
+                                        bool has_other_readers);
+  Result<> wait_until_readable();
   Result<> store_available_bytes();
-  Result<> store_bytes(std::span<const char> bytes);
+  /// Moves `buffered_bytes_` to `spill_file_` if they exceed 1 MiB. A failure loses no byte.
+  Result<> spill_full_buffer();
 
   std::mutex mutex_;
   std::string path_;
   FileDescriptor descriptor_;
-  std::string stored_prefix_;
-  ScratchFile stored_suffix_{1};
-  std::uint64_t stored_size_ = 0;  ///< Of the prefix and the suffix.
-  Result<> store_result_;          ///< After a failure, bytes are missing, so every read fails.
+  std::shared_ptr<Group> group_;
+  /// The bytes read from this offset on are in `spill_file_`, followed by `buffered_bytes_`.
+  std::uint64_t stored_offset_ = 0;
+  std::optional<ScratchFile> spill_file_;
+  std::uint64_t spilled_size_ = 0;
+  Result<> spill_result_;  ///< After a failure, a further append would leave a gap in the file.
+  std::string buffered_bytes_;
+  Result<> wait_result_;  ///< A failure is permanent, because the caller discards a partial read.
 };
 
 }  // namespace curlew

@@ -1,6 +1,7 @@
 #include "stream/stamp_merger.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 
 #include "common/duration_text.h"
@@ -61,12 +62,29 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   std::vector<std::unique_ptr<StampReader>> readers;
   std::map<InputFile::Identity, std::string_view> opened_paths;
   const auto pipe_group = std::make_shared<SharedPipe::Group>();
-  for (const std::string& path : paths) {
-    CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(path));
+  std::map<std::size_t, InputFile> unread_files;
+  const auto open_file = [&](std::size_t index) -> Result<> {
+    const std::string& path = paths[index];
+    CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_without_reading(path, pipe_group));
     if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
       return make_input_error("{}: the file is already an input, as {}", path, entry->second);
     }
-    file.join_pipe_group(pipe_group);
+    unread_files.emplace(index, std::move(file));
+    return {};
+  };
+  // The wait for the first header must already drain every pipe.
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (std::error_code ignored_error;
+        paths[index] == "-" || std::filesystem::is_other(paths[index], ignored_error)) {
+      CURLEW_RETURN_IF_ERROR(open_file(index));
+    }
+  }
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (!unread_files.contains(index)) {
+      CURLEW_RETURN_IF_ERROR(open_file(index));
+    }
+    InputFile file = std::move(unread_files.extract(index).mapped());
+    CURLEW_RETURN_IF_ERROR(file.detect_compression());
     CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns,
                                                      shared->capture_catalog, options));
     readers.push_back(std::move(reader));

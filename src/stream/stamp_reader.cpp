@@ -28,7 +28,7 @@ Result<std::unique_ptr<StampReader>> select_reader(InputFile file, CarriedColumn
                                                    const MergeOptions& options) {
   const Result<std::string> peeked = file.peek_bytes(CaptureReader::kSignatureSize);
   if (!peeked) {
-    return make_defective_reader(peeked.error().message);
+    return make_defective_reader(peeked.error());
   }
   const std::string& prefix = *peeked;
   if (CaptureReader::has_signature(prefix)) {
@@ -104,6 +104,13 @@ InputOrigin infer_stamp_file_origin(const std::string& path) {
 
 std::unique_ptr<StampReader> make_defective_reader(std::string defect) {
   return std::make_unique<DefectiveReader>(std::move(defect));
+}
+
+Result<std::unique_ptr<StampReader>> make_defective_reader(const Error& error) {
+  if (error.kind == ErrorKind::kFailure) {
+    return tl::unexpected(error);
+  }
+  return make_defective_reader(error.message);
 }
 
 Result<std::unique_ptr<StampReader>> open_stamps(InputFile file, CarriedColumns& columns,

@@ -70,6 +70,14 @@ class StampReader {
   /// Returns what the end record told, if read_origin() gave a provisional result.
   [[nodiscard]] virtual std::optional<InputOrigin> get_final_origin() const { return {}; }
 
+  /// Returns the size of the record that ends and identifies a finished input, or 0 without one.
+  [[nodiscard]] virtual std::size_t get_end_record_size() const { return 0; }
+
+  /// Returns what the last get_end_record_size() bytes of the input tell. Follows read_origin().
+  [[nodiscard]] virtual InputOrigin identify_by_suffix(std::string_view /*suffix*/) const {
+    return {};
+  }
+
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
 
@@ -148,6 +156,8 @@ class StampReader {
 
 /// Returns a reader whose first read fails with `defect`.
 [[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);
+/// As above, but returns `error` itself unless it is a defect of the input.
+[[nodiscard]] Result<std::unique_ptr<StampReader>> make_defective_reader(const Error& error);
 
 // Each of these functions reads the header of `file` and adds its columns to `columns`, which must
 // outlive the reader, like `catalog`. A file that ends inside its header gives a defective reader,

@@ -15,6 +15,7 @@ from test_merge import HEADER, write_rotated_stamps, write_stamps, write_times
 
 RECORD_SIZE = 24
 REFUSED_COUNT_OFFSET = 32
+WRITER_ID_OFFSET = 110
 SERIES_MARK_OFFSET = 119
 
 
@@ -120,18 +121,32 @@ def test_reports_the_final_header_of_a_file_that_is_finished_meanwhile(tmp_path:
     assert "the writer was still running" in errors
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-splits-unfinished-file.md"
-)
 @pytest.mark.parametrize("unfinished_index", [0, 1, 2])
+@pytest.mark.parametrize(
+    "has_writer_id",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-merge-splits-unfinished-file.md",
+            ),
+        ),
+    ],
+)
 def test_unfinished_file_belongs_to_its_archived_series(
-    tmp_path: Path, unfinished_index: int
+    tmp_path: Path, unfinished_index: int, has_writer_id: bool
 ) -> None:
     paths = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3)
     (tmp_path / "archive").mkdir()
     for index, path in enumerate(paths):
         if index == unfinished_index:
-            path.write_bytes(path.read_bytes()[:-RECORD_SIZE])
+            contents = bytearray(path.read_bytes()[:-RECORD_SIZE])
+            if not has_writer_id:
+                contents[WRITER_ID_OFFSET:SERIES_MARK_OFFSET] = bytes(9)
+            path.write_bytes(contents)
         else:
             paths[index] = path.rename(tmp_path / "archive" / path.name)
     result = run_program("curlewctl", "merge", "--json", *paths)

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from history_files import EPOCH_NS, SECOND_NS, Block, write_history
 from programs import build_command, run_program
 from test_stamp_writer import run_script
 
@@ -85,11 +86,6 @@ append_event(50)
     assert "copy of the input" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-merge-misses-piped-and-continued-copies.md",
-)
 def test_refuses_a_piped_copy_without_any_time_before_the_output(tmp_path: Path) -> None:
     script = """
 writer = curlew.StampWriter("feed")
@@ -99,6 +95,44 @@ for event_id in range(50):
     run_script(tmp_path, script)
     result = merge_pipes(tmp_path / "feed", tmp_path / "feed")
     assert (result.returncode, result.stdout) == (2, "")
+
+
+@pytest.mark.parametrize(
+    ("unsynchronized_count", "copied_count"), [(0, 5), (0, 42), (50, 5), (50, 50), (50, 60_000)]
+)
+def test_refuses_a_piped_copy_of_a_continued_file_before_the_output(
+    tmp_path: Path, unsynchronized_count: int, copied_count: int
+) -> None:
+    script = f"""
+for name in ("other", "feed"):
+    writer = curlew.StampWriter(name)
+    for event_id in range({unsynchronized_count}):
+        writer.append_stamp(None, event_id)
+    for event_id in range(70_000):
+        append_event(event_id // 100 + len(name))
+    writer.close()
+"""
+    run_script(tmp_path, script)
+    contents = (tmp_path / "feed").read_bytes()
+    end_record = contents[-24:-8] + copied_count.to_bytes(8, "little")
+    (tmp_path / "copy").write_bytes(contents[: 120 + 24 * copied_count] + end_record)
+    result = merge_pipes(tmp_path / "feed", tmp_path / "other", tmp_path / "copy")
+    assert (result.returncode, len(result.stdout)) == (2, 0)
+    assert "copy of the input" in result.stderr
+
+
+def test_merges_pipes_of_different_writers_with_equal_events(tmp_path: Path) -> None:
+    script = """
+for name, event_count in {"a": 60_000, "b": 60_000, "c": 200_000}.items():
+    writer = curlew.StampWriter(name)
+    for event_id in range(event_count):
+        writer.append_stamp(None, event_id)
+    writer.close()
+"""
+    run_script(tmp_path, script)
+    result = merge_pipes(*(tmp_path / name for name in "abc"))
+    assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 320_000)
+    assert "copy" not in result.stderr
 
 
 def test_pipe_without_a_similar_input_needs_no_temporary_file(tmp_path: Path) -> None:
@@ -189,11 +223,6 @@ pathlib.Path("piped").write_bytes(prefix + pathlib.Path("feed").read_bytes()[len
     assert "refused" in merge_pipes(tmp_path / "piped").stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="journal/bug-merge-deadlocks-on-shared-producer.md",
-)
 def test_merges_pipes_that_one_process_feeds_at_different_rates() -> None:
     script = """
 import os, sys
@@ -206,3 +235,45 @@ for time_ns in range(100):
 """
     result = merge_from_producer(script, 2, timeout=5)
     assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 100 * 1001)
+
+
+def run_with_large_inputs(directory: Path, script: str) -> "subprocess.CompletedProcess[str]":
+    """`script` can call `merge`. The files `a` and `b` have the even and odd times of 400,000."""
+    for start_ns, name in enumerate("ab"):
+        rows = (f"{time_ns},{time_ns},{time_ns}\n" for time_ns in range(start_ns, 400_000, 2))
+        (directory / name).write_text("time_ns,earliest_ns,latest_ns\n" + "".join(rows))
+    command = shlex.join(map(str, build_command("curlewctl", "merge")))
+    script = f'merge() {{ timeout 240 {command} "$@"; }}; mkfifo first second; {script}'
+    return run_program("/bin/bash", "-c", script, cwd=directory, timeout=300)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "{ cat a > first; cat b > second; } >&- 2>&- & merge first second",
+        "{ gzip < b > second; cat a > first; } >&- 2>&- & merge first second",
+        "{ head -c 2M a; cat b >&3; tail -c +2097153 a; } > first 3> second & merge first second",
+        "TMPDIR=absent merge <(cat a) <(sleep 3; cat b)",
+    ],
+)
+def test_merges_every_row_after_a_pipe_stalls(tmp_path: Path, script: str) -> None:
+    result = run_with_large_inputs(tmp_path, script)
+    result.check_returncode()
+    times_ns = [int(row.partition(",")[0]) for row in result.stdout.splitlines()[1:]]
+    assert times_ns == list(range(400_000))
+
+
+def test_stops_if_a_pipe_that_blocks_the_producer_cannot_be_stored(tmp_path: Path) -> None:
+    script = "{ head -c 100 a; cat b >&3; } > first 3> second & TMPDIR=absent merge first second"
+    result = run_with_large_inputs(tmp_path, script)
+    assert (result.returncode, len(result.stdout)) == (1, 0)
+    assert "cannot create the temporary file" in result.stderr
+
+
+def test_restamp_does_not_store_its_pipe(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    text = "system_time_ns\n" + "\n" * 4_000_000 + f"{EPOCH_NS + SECOND_NS}\n"
+    environment = {**os.environ, "TMPDIR": str(tmp_path / "absent")}
+    arguments = ["restamp", "--state-dir", tmp_path, "--max-slew-ppm=1", "-"]
+    result = run_program("curlewctl", *arguments, input=text, env=environment)
+    assert (result.returncode, result.stdout.count("\n")) == (0, 2)
