@@ -248,6 +248,11 @@ def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -
         return recording.get_acknowledgements()
 
 
+def get_table_path(cluster: Cluster, index: int, relation: str = "curlew_batches") -> Path:
+    ((name,),) = cluster.query_node(index, f"SELECT pg_relation_filepath('{relation}')")
+    return cluster.get_node_directory(index) / "postgresql" / name
+
+
 def flip_bit(path: Path, offset: int, mask: int = 1) -> None:
     with path.open("r+b") as file:
         (byte,) = os.pread(file.fileno(), 1, offset)

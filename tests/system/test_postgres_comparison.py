@@ -11,6 +11,7 @@ from postgres_nodes import (
     PSQL,
     Cluster,
     check_batches_survive,
+    get_table_path,
     list_other_indexes,
     read_command_line,
     record_batches,
@@ -25,11 +26,6 @@ from programs import send_signal, start_program, wait_until
 def cluster() -> Iterator[Cluster]:
     with start_cluster() as running_cluster:
         yield running_cluster
-
-
-def get_table_path(cluster: Cluster, index: int) -> Path:
-    ((name,),) = cluster.query_node(index, "SELECT pg_relation_filepath('curlew_batches')")
-    return cluster.get_node_directory(index) / "postgresql" / name
 
 
 def test_batches_are_rescued_from_a_log_that_ends_in_an_exclusive_lock(
@@ -78,6 +74,11 @@ def test_node_without_a_control_file_rejoins_and_keeps_its_data(
     assert any(directory.glob("postgresql.*/curlew-uncompared"))
 
 
+def create_fifo(path: Path) -> None:
+    os.mkfifo(path)
+    path.chmod(0o666)
+
+
 def test_batches_are_rescued_after_a_signal_ends_the_private_server(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -90,13 +91,21 @@ def test_batches_are_rescued_after_a_signal_ends_the_private_server(
     assert cluster.query_node(primary, "CHECKPOINT")
     cluster.kill_node(primary)
     os.truncate(table_path, 0)
-    # The private server blocks while it opens this FIFO, so the signal cannot come too late.
-    fifo_path = cluster.get_node_directory(standby) / "postgresql/postmaster.opts"
-    fifo_path.unlink()
-    os.mkfifo(fifo_path)
-    fifo_path.chmod(0o666)
+    # Patroni may start its ordinary server before the copy, and that one must not block.
+    # It writes `hba_path` after the copy, and waits there until `fifo_path` is a FIFO.
+    directory = cluster.get_node_directory(standby)
+    hba_path, barrier_path = directory / "private_hba.conf", directory / "barrier"
+    saved_hba_path = hba_path.rename(directory / "saved_hba.conf")
+    create_fifo(barrier_path)
+    hba_path.symlink_to(barrier_path)
     for index in NODE_INDEXES:
         cluster.start_node(index)
+    wait_until(lambda: cluster.is_copying(standby), "the copy", timeout=300)
+    # The private server blocks while it opens this FIFO, so the signal cannot come too late.
+    fifo_path = directory / "postgresql/postmaster.opts"
+    fifo_path.unlink()
+    create_fifo(fifo_path)
+    saved_hba_path.replace(hba_path)
 
     def find_server_ids() -> set[int]:
         return {
@@ -106,7 +115,8 @@ def test_batches_are_rescued_after_a_signal_ends_the_private_server(
             in read_command_line(process_id)
         }
 
-    server_ids = wait_until(find_server_ids, "the private server", timeout=300)
+    with barrier_path.open("r+b", buffering=0):
+        server_ids = wait_until(find_server_ids, "the private server", timeout=300)
     send_signal(server_ids, signal.SIGSTOP)
     fifo_path.unlink()
     remove_shared_memory(server_ids)
