@@ -2,9 +2,11 @@
 
 No checksum detects a wrong commit status, a zeroed page or a truncated table on the primary.
 Batches are never changed or deleted, so the union of two disks is correct. It may include
-batches that were not acknowledged. This module runs inside Patroni.
+batches that were not acknowledged. Schema versions are kept in the same way, and a damaged index
+is rebuilt. This module runs inside Patroni.
 """
 
+import json
 import logging
 import os
 import secrets
@@ -19,6 +21,7 @@ from typing import Any, TypeVar
 from patroni import psycopg
 
 from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, has_data, rename_durably
+from .index_check import list_tables_with_damaged_index
 from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
 
@@ -27,9 +30,18 @@ REPLAY_TIMEOUT_SECONDS = 60
 RETRY_INTERVAL_SECONDS = 10
 CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
 TABLE = "public.curlew_batches"
+SCHEMA_TABLE = "public.curlew_schema"
+COMPARED_COLUMNS = {TABLE: "run_id, shard, sequence, md5(payload)", SCHEMA_TABLE: "version"}
 DATA_CORRUPTED_CODE = "XX001"
 LOCK_TIMEOUT_CODE = "55P03"
 READ_ERRORS = (ClusterError, OSError, psycopg.Error)
+# A transaction that has read a table keeps a lock on its indexes, which blocks REINDEX.
+TERMINATE_LONG_READERS = """
+    SELECT pg_terminate_backend(pid)
+    FROM pg_stat_activity JOIN pg_locks USING (pid) JOIN pg_index ON indexrelid = relation
+    WHERE indrelid = %s::regclass AND datname = current_database() AND granted
+    AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
+"""
 
 Result = TypeVar("Result")
 
@@ -68,12 +80,18 @@ def read_identifier(connection: Any) -> int:
     return int(run_query(connection, "SELECT system_identifier FROM pg_control_system()")[0][0])
 
 
+def list_tables(connection: Any) -> list[str]:
+    statement = "SELECT to_regclass(%s)"
+    return [table for table in COMPARED_COLUMNS if run_query(connection, statement, table)[0][0]]
+
+
 def list_batches(connection: Any) -> dict[tuple[Any, ...], str]:
-    """Returns the tuple identifier of each batch by its contents. It uses no index."""
-    if not run_query(connection, "SELECT to_regclass(%s)", TABLE)[0][0]:
-        return {}
-    statement = f"SELECT ctid, run_id, shard, sequence, md5(payload) FROM {TABLE}"
-    return {row[1:]: row[0] for row in run_query(connection, statement)}
+    """Returns the tuple identifier of each row by its table and contents. It uses no index."""
+    return {
+        (table, *row[1:]): row[0]
+        for table in list_tables(connection)
+        for row in run_query(connection, f"SELECT ctid, {COMPARED_COLUMNS[table]} FROM {table}")
+    }
 
 
 def deliver_file(login: dict[str, Any], path: Path) -> None:
@@ -81,11 +99,14 @@ def deliver_file(login: dict[str, Any], path: Path) -> None:
     with connect_database(login) as connection, path.open(encoding="utf-8") as file:
         # The index may still point to a lost row. No lock is held during a wait for the standby.
         run_query(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'")
-        run_query(connection, f"REINDEX TABLE {TABLE}")
+        for table in list_tables(connection):
+            run_query(connection, TERMINATE_LONG_READERS, table)
+            run_query(connection, f"REINDEX TABLE {table}")
         for line in file:
+            table = SCHEMA_TABLE if "version" in json.loads(line) else TABLE
             run_query(
                 connection,
-                f"INSERT INTO {TABLE} SELECT * FROM json_populate_record(NULL::{TABLE}, %s)"
+                f"INSERT INTO {table} SELECT * FROM json_populate_record(NULL::{table}, %s)"
                 " ON CONFLICT DO NOTHING",
                 line,
             )
@@ -110,18 +131,26 @@ class BatchRescue:
         Raises DamagedCopyError only for damage that PostgreSQL has identified as such.
         """
         try:
-            identifier, copied_batches = read_directory(
+            identifier, copied_batches, damaged_tables = read_directory(
                 self.postgresql,
                 copy_directory,
                 self.timeout_seconds,
-                lambda copy: (read_identifier(copy), list_batches(copy)),
+                lambda copy: (
+                    read_identifier(copy),
+                    list_batches(copy),
+                    list_tables_with_damaged_index(copy, list(COMPARED_COLUMNS)),
+                ),
             )
             self.verify_checksums(copy_directory)
+            if catalogs := damaged_tables - COMPARED_COLUMNS.keys():
+                raise ClusterError(f"an index of {', '.join(sorted(catalogs))} is damaged")
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
             if getattr(error, "pgcode", None) == DATA_CORRUPTED_CODE:
                 raise DamagedCopyError(error) from error
             return False
+        if damaged_tables:
+            self.write_rows(identifier, [])  # Each delivery rebuilds the indexes.
         if not any(self.data_directory.glob("*")):
             return True
         marker_path = self.data_directory / UNCOMPARED_FILE_NAME
@@ -160,13 +189,13 @@ class BatchRescue:
     def read_missing_rows(
         self, identifier: int, copied_batches: dict[tuple[Any, ...], str]
     ) -> list[str]:
-        statement = f"SELECT to_json(batch)::text FROM {TABLE} batch WHERE ctid = %s"
+        statement = "SELECT to_json(batch)::text FROM {} batch WHERE ctid = %s"
 
         def read_rows(own: Any) -> list[str]:
             if read_identifier(own) != identifier:
                 raise ClusterError("it has the data of another cluster")
             return [
-                run_query(own, statement, tuple_id)[0][0]
+                run_query(own, statement.format(batch[0]), tuple_id)[0][0]
                 for batch, tuple_id in list_batches(own).items()
                 if batch not in copied_batches
             ]
