@@ -16,6 +16,9 @@ class Handle:
 
     def __init__(self) -> None:
         self.pointer = ctypes.c_void_p()
+        # The cycle collector would run the weakref finalizers before a __del__() that uses
+        # `pointer`. Those of an untracked object run only once its reference count is 0.
+        ctypes.pythonapi.PyObject_GC_UnTrack(ctypes.py_object(self))
 
 
 class LockedHandle(Handle):

@@ -1,5 +1,7 @@
 import ctypes
+import functools
 import os
+import sys
 import threading
 import weakref
 from typing import Self
@@ -51,6 +53,7 @@ class StampWriter:
         """
         check_unsigned("event_id", event_id)
         c_stamp = None if stamp is None else encode_stamp(stamp)
+        install_pool_result_hook()
         with self._lock.get_lock():
             self._check_result(library.curlew_append_stamp(self._handle, c_stamp, event_id))
 
@@ -104,6 +107,30 @@ def flush_writers() -> None:
         if handle := reference():
             with handle.lock.get_lock():
                 library.curlew_prepare_exit(handle.pointer)
+
+
+@functools.cache
+def install_pool_result_hook() -> None:
+    """Makes a worker of multiprocessing.Pool flush before each result. Runs once in each process.
+
+    The parent may send SIGTERM as soon as it has the result, as Pool.__exit__() does.
+    """
+    # An import of multiprocessing's modules could change the order of the exit handlers.
+    process = getattr(sys.modules.get("multiprocessing.process"), "_current_process", None)
+    target = getattr(process, "_target", None)
+    if process is None or getattr(target, "__module__", None) != "multiprocessing.pool":
+        return
+    _, result_queue, *_ = process._args
+    send_bytes = result_queue._writer.send_bytes
+
+    def flush_and_send_bytes(message: bytes) -> None:
+        flush_writers()
+        send_bytes(message)
+
+    result_queue._writer.send_bytes = flush_and_send_bytes
+
+
+os.register_at_fork(after_in_child=install_pool_result_hook.cache_clear)
 
 
 def join_threads_and_flush() -> None:

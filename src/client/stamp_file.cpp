@@ -4,14 +4,19 @@
 #include <semaphore.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
+#include <functional>
 #include <limits>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
+#include <shared_mutex>
+#include <thread>
 #include <utility>
+#include <vector>
 
 #include "client/background_thread.h"
 #include "client/counter_source.h"
@@ -113,7 +118,7 @@ struct curlew_stamp_file {
   int prepare_exit() {
     const std::scoped_lock lock(files_mutex_);
     drain_ring();
-    return record_error(catch_error_number([this] { files_.wait_for_sync(); }));
+    return wait_for_sync();
   }
 
   int close_file() {
@@ -129,17 +134,41 @@ struct curlew_stamp_file {
     return record_error(refused_count_ > 0 ? ENOBUFS : 0);
   }
 
-  /// Leaves nothing in the ring, so that either process can continue the file.
-  void prepare_fork() {
+  /// Locks the files, and waits until no thread uses them.
+  void lock_files() {
     files_mutex_.lock();
-    files_.prepare_fork();
-    append_limit_ = 0;  // The next append announces itself to the child.
-    drain_ring();
-    files_.share_files();
-    record_error(catch_error_number([this] { files_.wait_for_sync(); }));
+    wait_for_sync();
   }
 
-  void resume_in_parent() { files_mutex_.unlock(); }
+  /// As lock_files(), but returns false if the disk stays busy for `kFlushIntervalNs`.
+  bool try_lock_files() {
+    const std::int64_t end_ns = curlew::read_posix_clock_ns(CLOCK_MONOTONIC) + kFlushIntervalNs;
+    while (true) {
+      if (files_mutex_.try_lock()) {
+        if (!files_.is_syncing()) {
+          wait_for_sync();
+          return true;
+        }
+        files_mutex_.unlock();
+      }
+      if (curlew::read_posix_clock_ns(CLOCK_MONOTONIC) >= end_ns) {
+        return false;
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds{100});
+    }
+  }
+
+  void unlock_files() { files_mutex_.unlock(); }
+
+  /// Needs lock_files(). Does not wait for the disk.
+  void prepare_fork() {
+    files_.prepare_fork();
+    append_limit_ = 0;  // The next append announces itself to the child.
+    if (appended_count_ != written_count_) {
+      files_.announce_append();  // Another thread has appended during fork().
+    }
+    files_.share_files();
+  }
 
   void resume_in_child() {
     thread_.discard_thread();
@@ -166,6 +195,10 @@ struct curlew_stamp_file {
   int record_error(int error_number) {
     int previous = 0;
     return error_number_.compare_exchange_strong(previous, error_number) ? error_number : previous;
+  }
+
+  int wait_for_sync() {
+    return record_error(catch_error_number([this] { files_.wait_for_sync(); }));
   }
 
   /// Nothing may follow a failed write, which can end inside a record.
@@ -304,6 +337,10 @@ struct curlew_stamp_file {
 
 namespace {
 
+std::atomic<bool> has_writer_registry = false;
+/// A signal handler that calls exit() or fork() must not wait for the close that it interrupted.
+thread_local bool is_thread_closing_writer = false;
+
 /// The open writers of the process, for fork() and exit().
 class WriterRegistry {
  public:
@@ -315,12 +352,25 @@ class WriterRegistry {
 
   void add_writer(curlew_stamp_file* writer) {
     const std::scoped_lock lock(mutex_);
-    writers_.insert(writer);
+    writers_.push_back(writer);
   }
 
-  void remove_writer(curlew_stamp_file* writer) {
-    const std::scoped_lock lock(mutex_);
-    writers_.erase(writer);
+  /// Frees `writer`.
+  int close_writer(curlew_stamp_file* writer) {
+    std::unique_lock lock(mutex_);
+    std::erase(writers_, writer);
+    is_thread_closing_writer = true;
+    std::shared_lock close_lock(close_mutex_);
+    lock.unlock();
+    const int error_number = std::unique_ptr<curlew_stamp_file>(writer)->close_file();
+    close_lock.unlock();
+    is_thread_closing_writer = false;
+    return error_number;
+  }
+
+  static void prepare_exit() {
+    const std::scoped_lock lock(get_instance().mutex_);
+    get_instance().flush_writers();
   }
 
  private:
@@ -328,20 +378,46 @@ class WriterRegistry {
     ::pthread_atfork(
         [] {
           get_instance().mutex_.lock();
+          get_instance().flush_writers();
+          get_instance().lock_writers();
           call_writers(&curlew_stamp_file::prepare_fork);
         },
         [] {
-          call_writers(&curlew_stamp_file::resume_in_parent);
+          call_writers(&curlew_stamp_file::unlock_files);
           get_instance().mutex_.unlock();
         },
         [] {
           call_writers(&curlew_stamp_file::resume_in_child);
           get_instance().mutex_.unlock();
         });
-    std::ignore = std::atexit([] {
-      const std::scoped_lock lock(get_instance().mutex_);
-      call_writers(&curlew_stamp_file::prepare_exit);
-    });
+    std::ignore = std::atexit(prepare_exit);
+    has_writer_registry = true;
+  }
+
+  /// Also waits for the writers that other threads are closing. Needs `mutex_`.
+  void flush_writers() {
+    call_writers(&curlew_stamp_file::prepare_exit);
+    if (!is_thread_closing_writer) {
+      const std::scoped_lock close_lock(close_mutex_);
+    }
+  }
+
+  /// Locks the writers with a stalled disk first, so that the others write meanwhile. Each restart
+  /// moves one more writer to the front. Needs `mutex_`.
+  void lock_writers() {
+    auto stalled_end = writers_.begin();
+    for (auto next = writers_.begin(); next != writers_.end();) {
+      if (next < stalled_end) {
+        (*next++)->lock_files();
+      } else if ((*next)->try_lock_files()) {
+        ++next;
+      } else {
+        std::for_each(writers_.begin(), next, std::mem_fn(&curlew_stamp_file::unlock_files));
+        std::rotate(writers_.begin(), next, next + 1);
+        ++stalled_end;
+        next = writers_.begin();
+      }
+    }
   }
 
   template <typename Value>
@@ -352,8 +428,18 @@ class WriterRegistry {
   }
 
   std::mutex mutex_;
-  std::set<curlew_stamp_file*> writers_;
+  std::vector<curlew_stamp_file*> writers_;
+  /// Shared by the threads that are closing a writer. Acquired only under `mutex_`.
+  std::shared_mutex close_mutex_;
 };
+
+/// Follows the exit handlers and static destructors that were registered before the first writer.
+/// 101 is the priority that runs last.
+[[gnu::destructor(101)]] void flush_after_exit_handlers() {
+  if (has_writer_registry) {
+    WriterRegistry::prepare_exit();
+  }
+}
 
 }  // namespace
 
@@ -393,9 +479,5 @@ int curlew_prepare_exit(curlew_stamp_file* file) {
 }
 
 int curlew_close_stamp_file(curlew_stamp_file* file) {
-  if (file == nullptr) {
-    return EBADF;
-  }
-  WriterRegistry::get_instance().remove_writer(file);
-  return std::unique_ptr<curlew_stamp_file>(file)->close_file();
+  return file != nullptr ? WriterRegistry::get_instance().close_writer(file) : EBADF;
 }

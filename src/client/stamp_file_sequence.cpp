@@ -20,6 +20,7 @@
 
 #include "client/counter_source.h"
 #include "client/stamp_file_name.h"
+#include "client/time_namespace.h"
 #include "curlew/reading.h"
 
 namespace curlew {
@@ -141,7 +142,9 @@ StampFileMetadata mark_series_end(StampFileMetadata metadata) {
 void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
   const auto sync = [=, this] {
     error_number_ = sync_and_close(file_descriptor, directory_descriptor);
+    is_running_ = false;
   };
+  is_running_ = true;
   if (thread_.start_thread(sync) != 0) {
     sync();
   }
@@ -222,6 +225,7 @@ void StampFileSequence::open_file() {
   event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
+  creation_offset_ns_ = options_.max_file_age_ns != 0 ? read_namespace_offset_ns() : std::nullopt;
   const struct {
     StampFileHeader header;
     StampFileMetadata metadata;
@@ -339,9 +343,15 @@ void StampFileSequence::record_refused_events(std::uint64_t event_count) {
 }
 
 void StampFileSequence::rotate_by_age() {
-  const std::chrono::nanoseconds age = std::chrono::steady_clock::now() - creation_time_;
-  if (options_.max_file_age_ns != 0 && event_count_ > 0 &&
-      std::cmp_greater_equal(age.count(), options_.max_file_age_ns)) {
+  if (options_.max_file_age_ns == 0 || event_count_ == 0) {
+    return;
+  }
+  std::chrono::nanoseconds age = std::chrono::steady_clock::now() - creation_time_;
+  // A child may be in another time namespace than the process that created the file.
+  if (const auto offset_ns = read_namespace_offset_ns(); offset_ns && creation_offset_ns_) {
+    age -= std::chrono::nanoseconds{*offset_ns - *creation_offset_ns_};
+  }
+  if (std::cmp_greater_equal(age.count(), options_.max_file_age_ns)) {
     try_finish_file();
   }
 }

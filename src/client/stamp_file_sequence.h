@@ -2,8 +2,10 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <span>
 
 #include "client/access_monitor.h"
@@ -23,8 +25,11 @@ class SyncTask {
   /// Returns 0, or the first error number since the previous call.
   [[nodiscard]] int wait_for_result();
 
+  [[nodiscard]] bool is_running() const { return is_running_; }
+
  private:
   int error_number_ = 0;
+  std::atomic<bool> is_running_ = false;
   BackgroundThread thread_;
 };
 
@@ -74,6 +79,11 @@ class StampFileSequence {
   /// Waits until every finished file is durable.
   void wait_for_sync();
 
+  /// Returns whether wait_for_sync() would wait for the disk.
+  [[nodiscard]] bool is_syncing() const {
+    return pending_sync_.is_running() || pending_number_sync_.is_running();
+  }
+
  private:
   [[nodiscard]] bool is_rotating() const;
   /// Opens a file under a number that no writer has used, and returns its path.
@@ -116,6 +126,7 @@ class StampFileSequence {
   std::uint64_t event_count_ = 0;
   std::int64_t max_time_ns_ = 0;
   std::chrono::steady_clock::time_point creation_time_;
+  std::optional<std::int64_t> creation_offset_ns_;  ///< Of the time namespace of `creation_time_`.
   StampFileMetadata metadata_;
 };
 

@@ -1,0 +1,13 @@
+# A child in another time namespace rotated at the wrong age
+
+**Found by:** the model tester of the clients.
+
+**Symptom:** With a negative offset, the child wrote 1 file in place of 6. A positive offset rotated early.
+
+**Cause:** The file's creation time was on the parent's `CLOCK_MONOTONIC`.
+
+**Fix:** The age excludes the difference of the two offsets. Reading them needs `/proc`.
+
+**Cost:** None.
+
+**Test:** `test_file_age_does_not_depend_on_the_time_namespace` in `test_stamp_writer_lifetime.py`.

@@ -1,0 +1,176 @@
+"""The order of finalizers, exit handlers and fork handlers, beside other users of a writer."""
+
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
+
+
+@pytest.mark.parametrize("finalizer", ["Owner.__del__ = use_handles", "next(owner.generator)"])
+def test_finalizer_in_a_garbage_cycle_has_open_handles(tmp_path: Path, finalizer: str) -> None:
+    script = f"""
+import gc
+closed_handles = []
+library = curlew._library.library
+library.curlew_close = library.curlew_close_converter = closed_handles.append
+def use_handles(owner):
+    assert closed_handles == []
+    owner.converter.convert_system_time(0)
+    owner.writer.append_stamp(owner.clock.now(), 2)
+class Owner:
+    def generate_events(self):
+        try:
+            yield
+        finally:
+            use_handles(self)
+owner = Owner()
+owner.clock, owner.writer = curlew.Clock("."), curlew.StampWriter("feed")
+owner.converter = curlew.SystemTimeConverter(owner.clock)
+owner.generator = owner.generate_events()
+{finalizer}
+del owner
+gc.collect()
+assert len(closed_handles) == 2
+os._exit(0)
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "feed") == ([2], True)
+
+
+@pytest.mark.parametrize("ending", ["ctypes.CDLL(None).exit(0)", "os.fork(); os._exit(0)"])
+def test_exit_and_fork_wait_for_a_close_in_another_thread(tmp_path: Path, ending: str) -> None:
+    script = f"""
+import threading
+writer.close()
+writer = curlew.StampWriter("slow")
+thread_ids = set(os.listdir("/proc/self/task")) - {{str(os.getpid())}}
+append_event(2)
+threading.Thread(target=writer.close).start()
+# The close starts by ending the writer's thread.
+while thread_ids.intersection(os.listdir("/proc/self/task")):
+    time.sleep(0.01)
+{ending}
+"""
+    tracer = ["/usr/bin/strace", "-f", "-P", tmp_path / "slow", "--inject=write:delay_enter=1s"]
+    run_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path).check_returncode()
+    assert merge_event_ids(tmp_path / "slow") == ([2], True)
+
+
+def test_exit_in_a_signal_handler_does_not_wait_for_the_interrupted_close(tmp_path: Path) -> None:
+    # The main thread's first write is the header, and its second is in close().
+    tracer = ["/usr/bin/strace", "-P", tmp_path / "stamps", "--inject=write:signal=SIGTERM:when=2"]
+    script = """
+import signal
+libc = ctypes.CDLL(None)
+libc.signal(signal.SIGTERM, libc.exit)
+signal.alarm(60)
+writer.close()
+"""
+    result = run_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
+    assert result.returncode == signal.SIGTERM
+
+
+def test_exit_writes_the_events_of_an_earlier_exit_handler(tmp_path: Path) -> None:
+    script = f"""
+import ctypes, sys, time
+sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
+import curlew
+@ctypes.CFUNCTYPE(None)
+def append_events():
+    for event_id in (1, 2, 3):
+        time.sleep(0.003)
+        writer.append_stamp(None, event_id)
+libc = ctypes.CDLL(None)
+libc.on_exit(append_events, None)
+writer = curlew.StampWriter("stamps")
+libc.exit(0)
+"""
+    run_program(sys.executable, "-Bc", script, cwd=tmp_path).check_returncode()
+    assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    ("start_method", "initializer"),
+    [("fork", "None"), ("fork", "create_writer"), ("spawn", "create_writer")],
+)
+def test_pool_worker_writes_its_events_before_the_result(
+    tmp_path: Path, start_method: str, initializer: str
+) -> None:
+    script = f"""
+import multiprocessing, os, sys
+sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
+def create_writer():
+    global writer
+    import curlew
+    writer = curlew.StampWriter("stamps")
+    append_event(0)
+def append_event(event_id):
+    writer.append_stamp(None, event_id)
+if __name__ == "__main__":
+    {initializer} or create_writer()
+    with multiprocessing.get_context({start_method!r}).Pool(1, {initializer}) as pool:
+        for event_id in range(1, 20):
+            pool.apply(append_event, [event_id])
+            assert os.path.getsize("stamps") == 144 + 24 * event_id
+"""
+    (tmp_path / "main.py").write_text(script)
+    result = run_program(sys.executable, "-B", "main.py", cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert merge_event_ids(tmp_path / "stamps")[0] == list(range(20))
+
+
+@pytest.mark.parametrize("names", [("healthy", "slow"), ("slow", "healthy")], ids="-".join)
+@pytest.mark.parametrize("system_call", ["pwrite64", "fsync"])
+def test_fork_that_waits_for_a_stalled_disk_does_not_stop_other_writers(
+    tmp_path: Path, names: tuple[str, str], system_call: str
+) -> None:
+    # The stall lasts until the test kills the tracer.
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", f"--inject={system_call}:delay_enter=600s"]
+    tracer += [f"--trace-path={tmp_path / 'slow.00000000'}"]
+    script = f"""
+import threading
+sizes = {{"healthy": 0, "slow": 168}}
+writers = {{name: curlew.StampWriter(name, max_file_size=sizes[name]) for name in {names}}}
+writers["slow"].append_stamp(curlew.Stamp(1, 0, 2), 1)
+writer = writers["healthy"]
+def append_events():
+    for event_id in range(10):
+        time.sleep(0.1)
+        append_event(event_id)
+threading.Thread(target=append_events).start()
+ctypes.CDLL(None).fork()  # Unlike os.fork(), it releases the GIL.
+os._exit(0)
+"""
+    path = tmp_path / "healthy"
+    with start_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path):
+        wait_until(lambda: merge_event_ids(path)[0] == list(range(10)), "the timed flush")
+
+
+@pytest.mark.parametrize(
+    ("offset_s", "max_age_s", "expected_file_count"), [(-10, 1, 2), (7200, 3600, 1)]
+)
+def test_file_age_does_not_depend_on_the_time_namespace(
+    tmp_path: Path, offset_s: int, max_age_s: int, expected_file_count: int
+) -> None:
+    container = ["/usr/bin/unshare", "--user", "--map-root-user"]
+    if run_program(*container, "--time", "/bin/true").returncode != 0:
+        pytest.skip("needs a time namespace")
+    script = f"""
+import pathlib
+writer = curlew.StampWriter("aged", max_file_age_ns={max_age_s} * 10**9)
+append_event(1)
+CLONE_NEWTIME = 0x80
+assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0
+pathlib.Path("/proc/self/timens_offsets").write_text("monotonic {offset_s} 0")
+if os.fork():
+    os._exit(0)
+time.sleep(1)
+append_event(2)
+writer.close()
+"""
+    result = run_program(*container, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert len(list(tmp_path.glob("aged.*"))) == expected_file_count
