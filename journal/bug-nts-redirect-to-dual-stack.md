@@ -17,9 +17,9 @@ The cost: key servers that all name one pool need `pool = true`. A redirect to a
 The model tester of this fix let one of six key servers name a round-robin name of all six. The host had one vote and no answer. An entry whose redirect or
 reverse lookup names several other entries is now not polled, and relates none of them (`RedirectToSeveralOtherServersCostsOnlyItsOwnVote`). It stays
 out until the daemon restarts. The next tester found that the first form of this rule ignored entries with aliases of their own, and that the calibration
-kept the exclusion across the restart. The same test covers both.
+kept the exclusion across the restart. The same test covers both. That correction had [faults of its own](bug-alias-claims-across-restarts.md).
 
-A key server that names only one other entry still shares that entry's vote, and can spoil it by lying. So does one that names only other entries' aliases in the other address family. Two such liars leave two honest votes, and so no answer,
+A key server that names only one other entry still shares that entry's vote, and can spoil it by lying. Two such liars leave two honest votes, and so no answer,
 but never a wrong one. Not polling such an entry would also cost a dual-stack machine that two key servers name both of its entries.
 The expected failure is `RedirectToOneOtherServerLeavesItsVoteAlone`.
 

@@ -31,6 +31,12 @@ void ServerLink::set_address(const std::string& address, std::size_t address_cou
   }
 }
 
+void ServerLink::discard_nts_session() {
+  if (nts_client_) {
+    nts_client_->discard_session();
+  }
+}
+
 void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) {
   first_request_time_ = first_request_time_.value_or(now);
   // Without its alias, a server could have two votes.

@@ -44,6 +44,7 @@ class ServerLink {
   /// `address` is numeric, and one of `address_count` that the host knows for the server. It may be
   /// from an earlier link or process. While it is empty, requests are dropped.
   void set_address(const std::string& address, std::size_t address_count = 1);
+  void discard_nts_session();
 
   /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);

@@ -111,6 +111,10 @@ void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
   for (std::size_t index = 0; index < size(); ++index) {
     const ServerIdentity& server = host.get_server_identities()[index];
     active_links_[index]->set_address(server.address, server.lookup.addresses.size());
+    if (server.has_conflicting_aliases) {
+      // A saved session would repeat its aliases after a restart, without a lookup.
+      active_links_[index]->discard_nts_session();
+    }
   }
 }
 

@@ -102,6 +102,7 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
   const bool is_pair = is_confirmed && addresses.size() == 2 && ipv4_addresses.size() == 1;
   result_.alias = is_pair ? ipv4_addresses.front() : "";
   if (is_confirmed) {
+    result_.has_reverse_name = true;
     std::ranges::sort(ipv4_addresses);
     reverse_addresses_ = is_pair ? std::vector<std::string>{} : std::move(ipv4_addresses);
     update_possible_aliases();

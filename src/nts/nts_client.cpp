@@ -117,6 +117,13 @@ ByteView NtsClient::unwrap_reply(ByteView reply) {
   return unwrapped_reply_.empty() ? ByteView(kCryptoNak) : unwrapped_reply_;
 }
 
+void NtsClient::discard_session() {
+  if (protector_) {
+    protector_.reset();
+    ++session_count_;
+  }
+}
+
 const NtsSession* NtsClient::get_session() const {
   return protector_ ? &protector_->get_session() : nullptr;
 }

@@ -46,11 +46,14 @@ class NtsClient {
   /// Returns whether the last unwrap_reply() returned the server's packet.
   [[nodiscard]] bool is_last_reply_valid() const { return !unwrapped_reply_.empty(); }
 
+  /// The next request establishes new keys, which resolves the redirect again.
+  void discard_session();
+
   /// Returns nullptr before the first key establishment.
   [[nodiscard]] const NtsSession* get_session() const;
   /// Returns why key establishment fails or replies are rejected; otherwise an empty string.
   [[nodiscard]] std::string get_error() const;
-  /// Counts the sessions that have had a valid reply, except a saved one.
+  /// Counts the sessions that have had a valid reply, except a saved one, and the discarded ones.
   [[nodiscard]] std::uint64_t get_session_count() const { return session_count_; }
   [[nodiscard]] Worker& get_worker() { return worker_; }
 

@@ -80,12 +80,33 @@ def check_redirect_to_the_ipv6_address_of_a_listed_server(directory: Path) -> No
     check_redirect(directory, "fd00::1")
 
 
+def check_restart_resolves_a_conflicting_redirect_again(directory: Path) -> None:
+    addresses = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
+    set_up_network(directory, "".join(f"{address} time.invalid\n" for address in addresses))
+    authority = CertificateAuthority(directory / "authority.pem")
+    directives = authority.issue_certificate(directory / "server.pem", ("127.0.0.1", *addresses))
+    directives += ["bindaddress 0.0.0.0", "allow", "ntsntpserver time.invalid"]
+    with start_nts_servers(directives) as (server,):
+        settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
+        settings += server.format_table(addresses[0])
+        host = Host(directory, [f"{address}:{server.port}" for address in addresses[1:]], settings)
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            wait_until(lambda: host.get_verdicts()[0] == "duplicate", "the exclusion")
+            wait_until(lambda: host.query_json("status")["saved_calibration"], "a calibration")
+            daemon.terminate()
+            daemon.wait()
+        (directory / "hosts").write_text(f"{addresses[0]} time.invalid\n")
+        assert find_shared_votes(host) == [False] * 3
+
+
 @pytest.mark.parametrize(
     "check",
     [
         check_common_reverse_name_relates_no_ipv6_servers,
         check_redirect_to_a_dual_stack_name,
         check_redirect_to_the_ipv6_address_of_a_listed_server,
+        check_restart_resolves_a_conflicting_redirect_again,
     ],
 )
 def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:

@@ -91,17 +91,20 @@ std::string find_relating_address(const ServerIdentity& left, const ServerIdenti
              : find_common_address(get_related_addresses(left), get_current_addresses(right));
 }
 
-/// Drops a former address when neither its name nor a name that still has it can be out of date.
+/// Returns whether neither `lookup`, which lost `address`, nor a name that still has it can be out
+/// of date.
+bool is_address_expired(const std::string& address, const LookupResult& lookup, Servers servers) {
+  return lookup.is_stable && std::ranges::none_of(servers, [&address](const ServerIdentity& other) {
+           return !other.lookup.is_stable && other.lookup.has_address(address);
+         });
+}
+
 void update_former_addresses(std::span<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
     const LookupResult& lookup = server.lookup;
     std::erase_if(server.former_addresses, [&](const std::string& address) {
-      const auto is_out_of_date = [&address](const ServerIdentity& other) {
-        return !other.lookup.is_stable && other.lookup.has_address(address);
-      };
       return lookup.has_address(address) || address == lookup.alias ||
-             contains_address(lookup.possible_aliases, address) ||
-             (lookup.is_stable && std::ranges::none_of(servers, is_out_of_date));
+             is_address_expired(address, lookup, servers);
     });
     server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
   }
@@ -261,14 +264,18 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
   return "";
 }
 
+/// Returns whether find_relating_address() relates `other` by an alias in `lookup`.
+bool claims_server(const LookupResult& lookup, const ServerIdentity& other) {
+  return !find_common_address(lookup.possible_aliases, get_related_addresses(other)).empty() ||
+         !find_common_address(lookup.other_family_aliases, get_current_addresses(other)).empty();
+}
+
 /// Returns whether a redirect or a reverse lookup of `server` names two other servers that nothing
 /// else relates. It comes from that server's side, so it must not join their votes.
 bool claims_several_servers(const ServerIdentity& server, Servers servers) {
-  const Addresses claims =
-      join_addresses(server.lookup.possible_aliases, server.lookup.other_family_aliases);
   std::vector<const ServerIdentity*> claimed;
   for (const ServerIdentity& other : servers) {
-    if (&other == &server || find_common_address(claims, get_current_addresses(other)).empty()) {
+    if (&other == &server || !claims_server(server.lookup, other)) {
       continue;
     }
     if (std::ranges::any_of(claimed, [&other](const ServerIdentity* earlier) {
@@ -281,7 +288,15 @@ bool claims_several_servers(const ServerIdentity& server, Servers servers) {
   return false;
 }
 
-/// Sets `is_duplicate`, `vote_index` and `shared_vote_reason`.
+ServerMask find_excluded_servers(Servers servers) {
+  ServerMask excluded;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    excluded[index] = claims_several_servers(servers[index], servers);
+  }
+  return excluded;
+}
+
+/// Sets `is_duplicate`, `has_conflicting_aliases`, `vote_index` and `shared_vote_reason`.
 VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
   std::vector<Addresses> addresses;
@@ -291,10 +306,7 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
         return !find_common_address(addresses[first], addresses[second]).empty();
       });
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
-  ServerMask excluded;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    excluded[index] = claims_several_servers(servers[index], servers);
-  }
+  const ServerMask excluded = find_excluded_servers(servers);
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
     return configured_votes[first] == configured_votes[second] ||
            machines[first] == machines[second] ||
@@ -312,6 +324,7 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
     server.is_duplicate =
         excluded[index] || configured_votes[machines[index]] != configured_votes[index] ||
         (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
+    server.has_conflicting_aliases = excluded[index];
     server.vote_index = static_cast<std::uint8_t>(votes[index]);
     server.shared_vote_reason =
         excluded[index]
@@ -349,22 +362,62 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
   return state_indexes;
 }
 
+/// Returns whether `alias` may come from a reverse lookup that has not succeeded in this process.
+bool awaits_reverse_lookup(const std::string& alias, const LookupResult& lookup) {
+  return !alias.empty() && !is_ipv6_address(alias) && !lookup.has_reverse_name &&
+         lookup.addresses.size() == 1 && is_ipv6_address(lookup.addresses.front());
+}
+
+/// Keeps the aliases of `earlier` until they expire. They remain aliases, because a former address
+/// can join the votes of other servers.
+void inherit_aliases(LookupResult& lookup, const LookupResult& earlier, Servers previous) {
+  Addresses aliases = join_addresses(earlier.possible_aliases, earlier.other_family_aliases);
+  std::erase_if(aliases, [&](const std::string& address) {
+    return contains_address(lookup.possible_aliases, address) ||
+           (is_address_expired(address, lookup, previous) &&
+            !awaits_reverse_lookup(address, lookup));
+  });
+  lookup.other_family_aliases = join_addresses(std::move(lookup.other_family_aliases), aliases);
+}
+
+/// Replaces the inherited aliases of each excluded server with those in `configured`, if all are
+/// known again before it votes. The first reply gives the redirect, but a reverse lookup can fail.
+void refresh_conflicting_aliases(std::span<ServerIdentity> servers, Servers configured) {
+  const ServerMask excluded = find_excluded_servers(servers);
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    // The exchanges of a learned path vote before the first reply.
+    if (!excluded[index] || !servers[index].path_address.empty()) {
+      continue;
+    }
+    LookupResult& lookup = servers[index].lookup;
+    const LookupResult& latest = configured[index].lookup;
+    lookup.has_reverse_name = latest.has_reverse_name;
+    std::erase_if(lookup.other_family_aliases, [&lookup](const std::string& alias) {
+      return !awaits_reverse_lookup(alias, lookup);
+    });
+    lookup.other_family_aliases =
+        join_addresses(latest.other_family_aliases, lookup.other_family_aliases);
+    lookup.possible_aliases = latest.possible_aliases;
+  }
+}
+
 /// Completes the lookup of `server` from that of an earlier entry with its configured address.
-void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
+void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, Servers previous,
                     const AddressHistory& history) {
   LookupResult& lookup = server.lookup;
   const LookupResult& earlier = predecessor.lookup;
   if (lookup.addresses.empty()) {
     lookup = earlier;
   } else if (lookup.addresses == earlier.addresses) {
-    lookup.alias = lookup.alias ? lookup.alias : earlier.alias;
-    // A duplicate gets no reply that could correct its aliases. Its first reply after a restart,
-    // like a pool's, gives its redirect again before it votes.
-    const bool keeps_aliases = !lookup.is_stable && !predecessor.is_duplicate;
-    if (lookup.possible_aliases.empty() && keeps_aliases && !server.is_pool_name) {
+    if (!lookup.alias ||
+        (lookup.alias->empty() && awaits_reverse_lookup(earlier.alias.value_or(""), lookup))) {
+      lookup.alias = earlier.alias;
+    }
+    // A pool's first reply gives its redirect again, before that reply votes.
+    if (lookup.possible_aliases.empty() && !lookup.is_stable && !server.is_pool_name) {
       lookup.possible_aliases = earlier.possible_aliases;
     }
-    if (lookup.other_family_aliases.empty() && keeps_aliases) {
+    if (lookup.other_family_aliases.empty() && !lookup.is_stable) {
       lookup.other_family_aliases = earlier.other_family_aliases;
     }
   }
@@ -373,21 +426,24 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor,
       former, [&](const std::string& address) { return history.is_reassignment(server, address); });
   if (!former.empty()) {
     former = join_addresses(std::move(former), {earlier.alias.value_or("")});
-    former = join_addresses(std::move(former), earlier.possible_aliases);
+    if (!server.is_pool_name) {
+      inherit_aliases(lookup, earlier, previous);
+    }
   }
   former = join_addresses(std::move(former), predecessor.former_addresses);
   server.former_addresses = join_addresses(std::move(former), server.former_addresses);
 }
 
 /// Gives `server` what was known about its configured address. A new one prefers a learned path.
-void inherit_identity(ServerIdentity& server, Servers previous, const AddressHistory& history) {
+void inherit_identity(ServerIdentity& server, Servers candidates, Servers previous,
+                      const AddressHistory& history) {
   bool has_predecessor = false;
-  for (const ServerIdentity& candidate : previous) {
+  for (const ServerIdentity& candidate : candidates) {
     const bool is_same_name = candidate.configured_address.empty()
                                   ? candidate.name == server.name
                                   : candidate.configured_address == server.configured_address;
     if (is_same_name) {
-      inherit_lookup(server, candidate, history);
+      inherit_lookup(server, candidate, previous, history);
     }
     if (candidate.source_address == server.source_address && !has_predecessor &&
         (is_same_name || server.lookup.has_address(candidate.path_address))) {
@@ -410,9 +466,11 @@ std::vector<std::size_t> find_configured_votes(Servers servers) {
 StateIndexes ServerIdentities::assign_servers(std::vector<ServerIdentity> servers,
                                               std::optional<std::size_t> tolerated_liars) {
   tolerated_liars_ = tolerated_liars;
+  const std::vector<ServerIdentity> configured = servers;
   for (ServerIdentity& server : servers) {
-    inherit_identity(server, servers_, address_history_);
+    inherit_identity(server, servers_, servers_, address_history_);
   }
+  refresh_conflicting_aliases(servers, configured);
   return apply_servers(std::move(servers));
 }
 
@@ -427,7 +485,8 @@ StateIndexes ServerIdentities::set_lookups(std::span<const LookupResult> lookups
   for (std::size_t index = 0; index < servers.size(); ++index) {
     if (!lookups[index].addresses.empty()) {
       servers[index].lookup = lookups[index];
-      inherit_identity(servers[index], std::span(servers_).subspan(index, 1), address_history_);
+      inherit_identity(servers[index], std::span(servers_).subspan(index, 1), servers_,
+                       address_history_);
     }
   }
   return apply_servers(std::move(servers));

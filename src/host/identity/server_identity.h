@@ -32,7 +32,10 @@ struct LookupResult {
   std::vector<std::string> possible_aliases;
   /// Addresses of the other family, of which any may be the same machine: those of an ambiguous
   /// reverse lookup or of a redirect's name. Two entries that both list one are not related by it.
+  /// ServerIdentities appends the aliases of earlier results, in either family.
   std::vector<std::string> other_family_aliases;
+  /// Whether a reverse lookup has succeeded in this process. Calibrations do not store it.
+  bool has_reverse_name = false;
   /// Whether the resolver has given this result for so long that no cache should hold an older one.
   /// Calibrations do not store it.
   bool is_stable = false;
@@ -69,6 +72,9 @@ struct ServerIdentity {
   /// Whether an earlier server is the same machine, although the configuration does not say so.
   /// Such a server is not polled.
   bool is_duplicate = false;
+  /// Whether it is a duplicate because its aliases would join the votes of other servers.
+  /// Calibrations do not store it.
+  bool has_conflicting_aliases = false;
   /// What earlier lookups had and `lookup.addresses` lacks, the latest first. A renumbered machine
   /// may still answer there.
   std::vector<std::string> former_addresses;
