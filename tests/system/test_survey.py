@@ -4,6 +4,7 @@ import json
 import random
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import pytest
 from chrony import KEY_FILE_TEXT, read_chronyd_warnings
@@ -72,12 +73,51 @@ def test_declarations_hold_for_the_shortest_route_and_can_be_included(tmp_path: 
     )
 
 
+def write_resolver_files(directory: Path, addresses: list[str]) -> dict[Path, Path]:
+    """Returns the mounts under which time.invalid resolves to `addresses`."""
+    (directory / "hosts").write_text("".join(f"{address} time.invalid\n" for address in addresses))
+    (directory / "nsswitch.conf").write_text("hosts: files\n")
+    (directory / "host.conf").write_text("multi on\n")
+    return {path: Path("/etc") / path.name for path in directory.iterdir()}
+
+
+def survey_remote_name(
+    directory: Path, addresses: list[str], port: int, keys: str
+) -> dict[str, Any]:
+    """Surveys a near server and a name with `addresses` and `keys`. Returns the name's result."""
+    mounts = write_resolver_files(directory, addresses)
+    with ScriptedServer("127.0.0.3") as near:
+        tables = f"""server = [
+            {{address = "127.0.0.3:{near.port}"}}, {{address = "time.invalid:{port}", {keys}}}]"""
+        host = Host(directory, [], f"{FAST_POLLS}\n{tables}")
+        command = build_command("curlewctl", "survey", host.config_path, "--json")
+        return json.loads(run_program(*wrap_in_mounts(mounts, command)).stdout)["servers"][1]
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize("keys", ["pool = true", "pool = false"])
+def test_name_with_a_silent_address_gets_no_proposal(tmp_path: Path, keys: str) -> None:
+    with ScriptedServer() as first, ScriptedServer("127.0.0.2", first.port) as second:
+        first.forward_delay_ns = first.reverse_delay_ns = 2_000_000
+        second.is_silent = True
+        proposal = survey_remote_name(tmp_path, ["127.0.0.1", "127.0.0.2"], first.port, keys)
+    assert proposal["min_forward_delay_ns"] is None
+    assert f"its address 127.0.0.2:{first.port}" in proposal["error"]
+
+
+@requires_mount_namespace
+def test_unroutable_address_family_needs_no_reply(tmp_path: Path) -> None:
+    with ScriptedServer() as server:
+        server.forward_delay_ns = server.reverse_delay_ns = 2_000_000
+        keys = 'source_address = "127.0.0.1"'
+        proposal = survey_remote_name(tmp_path, ["127.0.0.1", "::1"], server.port, keys)
+    assert proposal["exchange_count"] > 0
+    assert "its address" not in (proposal["error"] or "")
+
+
 @requires_mount_namespace
 def test_lower_root_distance_of_another_address_is_no_update(tmp_path: Path) -> None:
-    (tmp_path / "hosts").write_text("127.0.0.1 time.invalid\n127.0.0.2 time.invalid\n")
-    (tmp_path / "nsswitch.conf").write_text("hosts: files\n")
-    (tmp_path / "host.conf").write_text("multi on\n")
-    mounts = {path: Path("/etc") / path.name for path in tmp_path.iterdir()}
+    mounts = write_resolver_files(tmp_path, ["127.0.0.1", "127.0.0.2"])
     with ScriptedServer() as first, ScriptedServer("127.0.0.2", first.port) as second:
         first.header = first.header._replace(root_dispersion=20)
         second.header = second.header._replace(root_dispersion=40)

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "client/counter_source.h"
 #include "daemon/client_transport.h"
@@ -74,7 +75,9 @@ class PathProbe {
         reply_timeout_(config.poll_interval) {
     if (auto addresses = resolve_addresses(server_.address)) {
       addresses_ = std::move(*addresses);
+      remove_unroutable_families();
       error_limits_.resize(addresses_.size());
+      answered_ports_.resize(addresses_.size());
     } else {
       output_.errors[server_index_] = addresses.error().message;
     }
@@ -120,7 +123,34 @@ class PathProbe {
     }
   }
 
+  void record_address_coverage() const {
+    if (addresses_.size() > 1) {
+      const auto ports = std::ranges::min_element(answered_ports_, {}, std::ranges::size);
+      output_.least_covered_addresses[server_index_] = {
+          addresses_[ports - answered_ports_.begin()].to_string(), ports->size()};
+    }
+  }
+
  private:
+  [[nodiscard]] Result<std::unique_ptr<ClientTransport>> open_transport(
+      const SocketAddress& destination) const {
+    return open_kernel_transport(destination, clocks_,
+                                 {.dscp = config_.dscp, .source_address = server_.source_address});
+  }
+
+  /// The daemon cannot poll these addresses either, such as IPv6 ones on a host with only IPv4.
+  void remove_unroutable_families() {
+    std::set<int> families;
+    for (const SocketAddress& address : addresses_) {
+      if (open_transport(address)) {
+        families.insert(address.get_family());
+      }
+    }
+    std::erase_if(addresses_, [&families](const SocketAddress& address) {
+      return !families.empty() && !families.contains(address.get_family());
+    });
+  }
+
   static std::uint32_t get_port_index(std::uint32_t train_index) {
     return train_index / (kOpenPortCount * kTrainsPerPort) * kOpenPortCount +
            train_index % kOpenPortCount;
@@ -150,7 +180,7 @@ class PathProbe {
 
   void start_train(CounterTime now) {
     next_train_time_ = now + train_interval_;
-    if (addresses_.empty()) {
+    if (addresses_.empty() || is_denied_) {
       return;
     }
     const auto train_index = static_cast<std::uint32_t>(train_start_times_.size());
@@ -161,8 +191,7 @@ class PathProbe {
     if (!destination) {
       transport = nullptr;
     } else if (train_index / kOpenPortCount % kTrainsPerPort == 0) {
-      auto new_transport = open_kernel_transport(
-          *destination, clocks_, {.dscp = config_.dscp, .source_address = server_.source_address});
+      auto new_transport = open_transport(*destination);
       if (!new_transport) {
         output_.errors[server_index_] = new_transport.error().message;
       }
@@ -221,7 +250,7 @@ class PathProbe {
       min_interval_factor_ = std::min(2 * interval_factor_, kMaxIntervalFactor);
       end_train(min_interval_factor_);
     } else if (status == ReplyStatus::kKissDeny) {
-      addresses_.clear();
+      is_denied_ = true;
       end_train(kMaxIntervalFactor);
     } else if (read_counter_time() >= request_time_ + reply_timeout_) {
       end_train(2 * interval_factor_);
@@ -236,6 +265,7 @@ class PathProbe {
         static_cast<std::uint32_t>(std::ranges::upper_bound(train_start_times_.begin() + 1,
                                                             train_start_times_.end(), departure) -
                                    train_start_times_.begin() - 1);
+    answered_ports_[get_address_index(train_index)].insert(get_port_index(train_index));
     ServerErrorLimit& error_limit = error_limits_[get_address_index(train_index)];
     output_.exchanges.push_back(
         {{server_index_, departure, measurement.server_receive, measurement.server_transmit,
@@ -255,6 +285,8 @@ class PathProbe {
   std::vector<SocketAddress> addresses_;
   /// By address index, because the addresses may be different machines.
   std::vector<ServerErrorLimit> error_limits_;
+  /// By address index: the port indexes that have an exchange.
+  std::vector<std::set<std::uint32_t>> answered_ports_;
   /// By address index; empty without NTS.
   std::vector<std::shared_ptr<NtsClient>> nts_clients_;
   std::array<std::unique_ptr<ClientTransport>, kOpenPortCount> transports_;
@@ -263,6 +295,7 @@ class PathProbe {
   /// The time between trains, in units of `train_interval_`.
   int interval_factor_ = 1;
   int min_interval_factor_ = 1;
+  bool is_denied_ = false;
   Duration reply_timeout_;
   /// These describe the running train. `transport_` is null between trains.
   ClientTransport* transport_ = nullptr;
@@ -326,6 +359,9 @@ Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration dura
       probe.advance_train(core_follower);
     }
     wait_for_probes(probes, start + duration);
+  }
+  for (const PathProbe& probe : probes) {
+    probe.record_address_coverage();
   }
   return measurements;
 }

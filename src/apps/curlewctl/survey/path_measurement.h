@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -8,10 +9,18 @@
 
 namespace curlew {
 
+struct AddressCoverage {
+  std::string address;
+  /// The source ports that got a reply from `address`.
+  std::size_t port_count = 0;
+};
+
 struct PathMeasurements {
   std::vector<SurveyExchange> exchanges;
   /// By server index: why its last failed request failed.
   std::vector<std::string> errors;
+  /// By server index, for each name with several addresses: the one with the lowest `port_count`.
+  std::map<std::size_t, AddressCoverage> least_covered_addresses;
 };
 
 /// Sends each server of `config` one train for each `min_poll_interval` of `duration`, or fewer if

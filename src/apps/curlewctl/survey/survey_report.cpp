@@ -15,10 +15,30 @@ constexpr std::size_t kMinPortCount = 8;
 /// Larger differences would matter to the target if a server's error had caused them.
 constexpr Duration kMaxUnremarkableAsymmetry = 10us;
 
+/// A proposal must hold at whichever address the daemon polls. Returns null for a single address,
+/// and for a proposal of zero, which holds at any.
+const AddressCoverage* find_limiting_address(const PathSurvey& path,
+                                             const PathMeasurements& measurements,
+                                             std::size_t server_index) {
+  const auto entry = measurements.least_covered_addresses.find(server_index);
+  return entry == measurements.least_covered_addresses.end() || path.proposed_delays == MinDelays{}
+             ? nullptr
+             : &entry->second;
+}
+
 /// Returns why `path` has no proposal, or an empty string.
-std::string find_path_error(const PathSurvey& path, const std::string& last_error) {
+std::string find_path_error(const PathSurvey& path, const PathMeasurements& measurements,
+                            std::size_t server_index) {
   if (path.exchange_count == 0) {
-    return last_error;
+    return measurements.errors[server_index];
+  }
+  if (const AddressCoverage* coverage = find_limiting_address(path, measurements, server_index);
+      coverage != nullptr && coverage->port_count < kMinPortCount) {
+    return fmt::format(
+        "only {} source ports got a reply from its address {}, and {} are needed; if that address "
+        "is up, use a "
+        "longer --duration, or else list the server by an address",
+        coverage->port_count, coverage->address, kMinPortCount);
   }
   if (path.port_count < kMinPortCount) {
     return fmt::format(
@@ -61,10 +81,13 @@ void add_declaration(const PathSurvey& path, std::string error, const MinDelays&
   report.min_delays.push_back(delays);
 }
 
-std::string describe_route_coverage(const SurveyReport& report) {
+std::string describe_route_coverage(const SurveyReport& report,
+                                    const PathMeasurements& measurements) {
   std::size_t port_count = 0;
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
-    const std::size_t count = report.paths[index].port_count;
+    const PathSurvey& path = report.paths[index];
+    const AddressCoverage* const coverage = find_limiting_address(path, measurements, index);
+    const std::size_t count = coverage != nullptr ? coverage->port_count : path.port_count;
     if (report.errors[index].empty() && (port_count == 0 || count < port_count)) {
       port_count = count;
     }
@@ -79,12 +102,13 @@ std::string describe_route_coverage(const SurveyReport& report) {
 
 std::vector<std::string> list_assumptions(const DaemonConfig& config,
                                           const SurveySettings& settings,
-                                          const SurveyReport& report) {
+                                          const SurveyReport& report,
+                                          const PathMeasurements& measurements) {
   std::vector<std::string> assumptions{
       "Every server that answered was within its root distance of true time.",
       fmt::format("No later packet beats the fastest one of this survey by more than {}% plus {}.",
                   settings.slack_percent, format_duration(kSurveyFixedSlack)),
-      describe_route_coverage(report),
+      describe_route_coverage(report, measurements),
       fmt::format("The rate of this host's oscillator was constant within each {}.",
                   format_duration(kSurveyWindow)),
       settings.max_asymmetry
@@ -152,7 +176,7 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
       report.paths, propose_min_delays(measurements.exchanges, config.servers.size(), settings));
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
     const PathSurvey& path = report.paths[index];
-    add_declaration(path, find_path_error(path, measurements.errors[index]),
+    add_declaration(path, find_path_error(path, measurements, index),
                     config.servers[index].min_delays, settings, report);
   }
   if (std::ranges::none_of(report.errors, &std::string::empty)) {
@@ -160,7 +184,7 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
     return make_failure("no delay can be proposed ({}: {})", config.servers[index].name,
                         report.errors[index]);
   }
-  report.assumptions = list_assumptions(config, settings, report);
+  report.assumptions = list_assumptions(config, settings, report, measurements);
 
   const EstimatorSettings estimator_settings{.server_count = config.servers.size(),
                                              .envelope = config.envelope,
