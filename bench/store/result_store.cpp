@@ -3,6 +3,8 @@
 #include <array>
 #include <charconv>
 
+#include "bench/console/progress_display.h"
+
 namespace curlew {
 namespace {
 
@@ -98,10 +100,35 @@ Result<> ResultStore::commit_batch(const Batch& batch) {
       const std::vector<SqlRow> rows,
       execute_statement(kCommitBatch, {key.run_id, key.shard_index, key.sequence, batch.is_last,
                                        batch.checksum, batch.payload}));
-  if (rows.empty()) {
+  return rows.empty() ? replace_damaged_batch(batch) : Result<>();
+}
+
+Result<> ResultStore::replace_damaged_batch(const Batch& batch) {
+  const BatchKey& key = batch.key;
+  CURLEW_ASSIGN_OR_RETURN(const Batch stored, read_batch(key));
+  const bool has_same_checksum = stored.checksum == batch.checksum;
+  const bool has_same_payload = stored.payload == batch.payload;
+  // An intact row is equal to `batch` if a concurrent delivery has replaced it.
+  if (stored.checksum == compute_checksum(stored) && !(has_same_checksum && has_same_payload)) {
     return make_input_error("{}: run {} already has a different batch {} of shard {}", name_,
                             key.run_id, key.sequence, key.shard_index);
   }
+  const std::string damage = fmt::format("{}: batch {} of shard {} of run {} is damaged", name_,
+                                         key.sequence, key.shard_index, key.run_id);
+  // Batches arrive in order, so the header has identified the run of each later one.
+  if (key.sequence == 0 && !has_same_checksum && !has_same_payload) {
+    return make_input_error("{}, and may belong to another run; deliver to a new store", damage);
+  }
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      execute_statement("UPDATE curlew_batches SET is_last = $1, checksum = $2, payload = $3"
+                        " WHERE run_id = $4 AND shard = $5 AND sequence = $6 RETURNING 1",
+                        {batch.is_last, batch.checksum, batch.payload, key.run_id, key.shard_index,
+                         key.sequence}));
+  if (rows.empty()) {
+    return make_failure("{}, and was deleted during its replacement", damage);
+  }
+  print_log_line(damage + "; replaced it with the intact copy");
   return {};
 }
 

@@ -97,6 +97,37 @@ def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Pat
         assert text in errors
 
 
+@pytest.mark.parametrize(
+    ("damage", "is_repairable"),
+    [
+        ("payload = x'00'", True),
+        ("checksum = checksum + 1", True),
+        ("is_last = 1 - is_last", True),
+        ("payload = x'00', checksum = 0 WHERE sequence = 1", True),
+        ("payload = x'00', checksum = 0 WHERE sequence = 0", False),
+    ],
+)
+def test_backup_replaces_its_damaged_batches(
+    tmp_path: Path, damage: str, is_repairable: bool
+) -> None:
+    batches = record_store(tmp_path, "run", "source.db")
+    backup_path = tmp_path / "backup.db"
+    arguments = ("results", "deliver", "source.db", "--results", backup_path)
+    run_bench(tmp_path, *arguments)
+    with (
+        execute_sql(backup_path, "DELETE FROM curlew_batches WHERE sequence > 2"),
+        execute_sql(backup_path, f"UPDATE curlew_batches SET {damage}"),
+    ):
+        result = run_program("curlew-bench", *arguments, cwd=tmp_path)
+    assert "of run run is damaged" in result.stderr
+    assert result.returncode == (0 if is_repairable else 2)
+    if is_repairable:
+        run_bench(tmp_path, "results", "deliver", backup_path, "--results", "restored.db")
+        assert read_sqlite_batches(tmp_path / "restored.db") == batches
+    else:
+        assert not parse_acknowledgements(result.stderr)
+
+
 @requires_mount_namespace
 @pytest.mark.parametrize("suffixes", [[], ["-wal"], ["-wal", "-shm"]])
 def test_read_only_backup_is_delivered(tmp_path: Path, suffixes: list[str]) -> None:
