@@ -11,6 +11,7 @@ from postgres_nodes import (
     PSQL,
     Cluster,
     check_batches_survive,
+    list_other_indexes,
     record_batches,
     start_cluster,
 )
@@ -99,13 +100,43 @@ def test_node_returns_after_its_patroni_exits(cluster: Cluster, tmp_path: Path) 
     check_batches_survive(cluster, record_batches(tmp_path, "later", url))
 
 
+def read_backup_script(url: str, output_directory: Path) -> str:
+    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+    commands = manual.partition("# PostgreSQL\n")[2].partition("# Restore")[0]
+    return f"url='{url}'\n" + commands.replace("/backup", str(output_directory))
+
+
+def test_backup_fails_on_a_deposed_primary(cluster: Cluster, tmp_path: Path) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    other_indexes = list_other_indexes(primary)
+    record_batches(tmp_path, "first", url)
+    # Neither the node's supervisor nor its Patroni can stop PostgreSQL.
+    send_signal(
+        cluster.find_patroni_ids([primary]) | {cluster.processes[primary].pid}, signal.SIGSTOP
+    )
+    cluster.expire_leader_lease(primary, other_indexes[0])
+    wait_until(lambda: any(map(cluster.is_primary, other_indexes)), "a failover")
+    (new_primary,) = filter(cluster.is_primary, other_indexes)
+
+    def prepend_node(index: int) -> str:
+        return url.replace("curlew@", f"curlew@127.0.0.1:{cluster.ports[index]},")
+
+    def run_backup(first_index: int) -> int:
+        script = read_backup_script(prepend_node(first_index), tmp_path)
+        return run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode
+
+    record_batches(tmp_path, "later", prepend_node(new_primary))
+    assert cluster.is_primary(primary)
+    assert run_backup(primary) != 0
+    assert not (tmp_path / "results.dump").exists()
+    assert run_backup(new_primary) == 0
+
+
 def test_backup_restores_a_cluster_that_lost_its_disks(cluster: Cluster, tmp_path: Path) -> None:
     """Follows "Backup and restore" of bench/docs/results.md."""
     url = cluster.wait_for_url()
     primary_url, dump_path = f"{url}&target_session_attrs=primary", tmp_path / "results.dump"
-    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
-    commands = manual.partition("# PostgreSQL\n")[2].partition("# Restore")[0]
-    script = f"url='{url}'\n" + commands.replace("/backup", str(tmp_path))
+    script = read_backup_script(url, tmp_path)
 
     def run_backup() -> int:
         return run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode
