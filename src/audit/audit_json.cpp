@@ -147,7 +147,7 @@ Json make_host_json(const AuditedHost& host) {
 Json make_fleet_host_json(const AuditedHost& host, const std::vector<FleetTotals>& days) {
   Json object = make_host_json(host);
   object["days"] = make_array(days, [&host](const FleetTotals& day) {
-    return make_shares_json(day.period, host.sum_days(day.period), Json::object());
+    return make_shares_json(host.clip_days(day.period), host.sum_days(day.period), Json::object());
   });
   object["failed_periods"] = make_array(host.failed_periods, [](const FailedPeriod& failed) {
     return make_period_json(failed.period, {{"failed_ns", failed.failed_duration.count()},

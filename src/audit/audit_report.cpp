@@ -89,13 +89,17 @@ std::string AuditedHost::get_label() const {
   return is_name_shared ? fmt::format("{} ({})", host_name, state_directory.string()) : host_name;
 }
 
+Period AuditedHost::clip_days(const Period& days) const {
+  return {std::clamp(period.begin, days.begin, days.end), days.end};
+}
+
 GradeDurations AuditedHost::sum_days(const Period& days) const {
   GradeDurations sum;
   for (auto day = recorded_days.lower_bound(std::chrono::floor<std::chrono::days>(days.begin));
        day != recorded_days.end() && day->first < days.end; ++day) {
     sum.add_durations(day->second);
   }
-  sum.add_duration(Grade::kGap, days.get_duration() - sum.get_total());
+  sum.add_duration(Grade::kGap, clip_days(days).get_duration() - sum.get_total());
   return sum;
 }
 

@@ -160,6 +160,8 @@ struct AuditedHost {
   void add_period(const GradedPeriod& part);
   /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
   [[nodiscard]] GradeDurations sum_days(const Period& days) const;
+  /// Returns `days` without the time before `period`.
+  [[nodiscard]] Period clip_days(const Period& days) const;
   /// Returns the host name, with the state directory if the name is empty or shared.
   [[nodiscard]] std::string get_label() const;
 };

@@ -127,7 +127,7 @@ AuditTable make_failed_period_table(const HostList& hosts, std::size_t failed_ho
   AuditTable table{
       "Failed periods",
       "When each failed host was outside the tolerance, and why; worst host first. A row can join "
-      "nearby failures. At every other time, the host was within the tolerance.",
+      "nearby failures. At every other audited time, the host was within the tolerance.",
       {"Host", "From", "To", "Time failed", "Largest bound", "What happened"}};
   const std::size_t max_period_count =
       std::max<std::size_t>(kFailedPeriodRowCount / std::max<std::size_t>(failed_host_count, 1), 1);
@@ -285,8 +285,13 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
         {false, fmt::format("Failed: {} cannot show a bound within {} for the whole period.",
                             format_hosts(count), tolerance)});
   } else if (report.untraceable_host_count == 0) {
+    const bool has_late_host = std::ranges::any_of(report.hosts, [&](const AuditedHost& host) {
+      return host.period.begin > report.totals.period.begin;
+    });
     findings.push_back(
-        {true, fmt::format("Passed: {} stayed within {} for the whole period.", hosts, tolerance)});
+        {true, fmt::format("Passed: {} stayed within {} for the whole period{}.", hosts, tolerance,
+                           has_late_host ? ", except where older records were deleted (see Defects)"
+                                         : "")});
   }
   if (const std::size_t count = report.untraceable_host_count; count != 0) {
     findings.push_back(

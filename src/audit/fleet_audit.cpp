@@ -7,6 +7,7 @@
 #include <set>
 
 #include "audit/history_files.h"
+#include "common/time_text.h"
 
 namespace curlew {
 namespace {
@@ -62,27 +63,47 @@ Period get_period_after_start(const AuditedHost& host) {
   return period;
 }
 
-/// Returns the period from the first to the last record of any host, less the seconds in which only
-/// some hosts had started, or had written their last block, and less the time that the size limit
-/// has deleted from any history.
-std::optional<Period> find_common_period(std::span<const std::filesystem::path> state_directories,
-                                         const AuditSettings& settings) {
+/// Both members are in the order of the state directories.
+struct RecordedPeriods {
+  std::vector<std::optional<Period>> periods;
+  /// The start of a history whose older files were deleted, and otherwise UnixTime::min().
+  std::vector<UnixTime> retained_begins;
+};
+
+RecordedPeriods read_recorded_periods(std::span<const std::filesystem::path> state_directories,
+                                      const AuditSettings& settings) {
   std::vector<std::optional<Period>> periods(state_directories.size());
+  std::vector<std::string> identities(periods.size());
+  std::vector<UnixTime> retained_begins(periods.size(), UnixTime::min());
   visit_in_parallel(periods.size(), [&](std::size_t index) {
     const Result<AuditReport> report =
         audit_history_ends(state_directories[index],
                            {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
     if (report) {
-      periods[index] = get_period_after_start(report->host);
+      const Period period = get_period_after_start(report->host);
+      periods[index] = period;
+      identities[index] = report->host.machine_id + " " + report->host.host_name;
+      if (has_expired_files(state_directories[index] / kHistoryDirectoryName)) {
+        retained_begins[index] = period.begin;
+      }
     }
   });
-  UnixTime retained_begin = UnixTime::min();
+  // compare_identities() recognizes the copies of one history only within one period.
+  std::map<std::string, UnixTime> begins_by_identity;
   for (std::size_t index = 0; index < periods.size(); ++index) {
-    if (periods[index] && periods[index]->begin < settings.end.value_or(UnixTime::max()) &&
-        has_expired_files(state_directories[index] / kHistoryDirectoryName)) {
-      retained_begin = std::max(retained_begin, periods[index]->begin);
-    }
+    UnixTime& begin =
+        begins_by_identity.try_emplace(identities[index], UnixTime::max()).first->second;
+    begin = std::min(begin, retained_begins[index]);
   }
+  for (std::size_t index = 0; index < periods.size(); ++index) {
+    retained_begins[index] = begins_by_identity[identities[index]];
+  }
+  return {std::move(periods), std::move(retained_begins)};
+}
+
+/// Returns the period from the first to the last record of any host, less the seconds in which only
+/// some hosts had started, or had written their last block.
+std::optional<Period> find_common_period(std::vector<std::optional<Period>> periods) {
   std::erase_if(periods, [](const std::optional<Period>& period) { return !period; });
   if (periods.empty()) {
     return std::nullopt;
@@ -91,7 +112,7 @@ std::optional<Period> find_common_period(std::span<const std::filesystem::path> 
   for (const std::optional<Period>& period : periods) {
     hull = hull.extend_over(*period);
   }
-  Period common{std::max(hull.begin, retained_begin), hull.end};
+  Period common = hull;
   for (const std::optional<Period>& period : periods) {
     if (period->begin - hull.begin <= kMaxEdgeDifference) {
       common.begin = std::max(common.begin, period->begin);
@@ -172,18 +193,27 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_directories,
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
-  const std::optional<Period> common_period = settings.begin && settings.end
-                                                  ? std::nullopt
-                                                  : find_common_period(state_directories, settings);
-  const Result<Period> period = select_period(settings, common_period);
-  AuditSettings host_settings = settings;
-  if (period) {
-    host_settings.begin = period->begin;
-    host_settings.end = period->end;
-  }
+  const RecordedPeriods recorded = settings.begin && settings.end
+                                       ? RecordedPeriods{}
+                                       : read_recorded_periods(state_directories, settings);
+  const Result<Period> period = select_period(settings, find_common_period(recorded.periods));
   std::vector<Result<AuditedHost>> results(state_directories.size());
   visit_in_parallel(results.size(), [&](std::size_t index) {
-    results[index] = summarize_host(state_directories[index], host_settings);
+    AuditSettings host_settings = settings;
+    const bool starts_late = period && !settings.begin &&
+                             recorded.retained_begins[index] > period->begin &&
+                             recorded.retained_begins[index] < period->end;
+    if (period) {
+      host_settings.begin = starts_late ? recorded.retained_begins[index] : period->begin;
+      host_settings.end = period->end;
+    }
+    Result<AuditedHost>& host = results[index] =
+        summarize_host(state_directories[index], host_settings);
+    if (host && starts_late) {
+      host->defects.push_back(
+          fmt::format("not audited before {}: the older history files were deleted",
+                      format_time(host->period.begin)));
+    }
   });
   if (!results.empty() &&
       std::ranges::none_of(results, [](const auto& result) { return result.has_value(); })) {

@@ -26,7 +26,8 @@ struct FleetReport {
   std::size_t failed_system_clock_count = 0;
   /// One for each UTC day. Consecutive days for which no host has a record share one element.
   std::vector<FleetTotals> days;
-  /// In the order of the state directories. All have the fleet's period.
+  /// In the order of the state directories. All have the fleet's period, except that by default a
+  /// host whose older files were deleted starts at its first record.
   std::vector<AuditedHost> hosts;
 };
 

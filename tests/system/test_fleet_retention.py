@@ -1,10 +1,23 @@
 """Tests the default period of a fleet audit after the size limit has deleted history files."""
 
+import json
 from pathlib import Path
 
 import pytest
 from history_files import Block, write_history
 from programs import run_program
+
+
+def write_short_history(state_directory: Path, first_number: int, file_count: int) -> Path:
+    """Writes files of 10 s each that end at second 200, and returns `state_directory`."""
+    history_directory = state_directory / "history"
+    history_directory.mkdir(parents=True)
+    for index in range(file_count):
+        begin_second = 200 - 10 * (file_count - index)
+        block = Block(begin_second, begin_second + 10, machine_id="bb", host_name="capture-2")
+        path = history_directory / f"{first_number + index:010}.history"
+        path.write_bytes(block.encode_block())
+    return state_directory
 
 
 @pytest.mark.parametrize(
@@ -16,14 +29,27 @@ def test_only_expired_history_shortens_the_period(
     tmp_path: Path, first_number: int, file_count: int, expected_exit_code: int
 ) -> None:
     complete_host = write_history(tmp_path / "complete", Block(0, 200))
-    history_directory = tmp_path / "short/history"
-    history_directory.mkdir(parents=True)
-    for index in range(file_count):
-        begin_second = 200 - 10 * (file_count - index)
-        block = Block(begin_second, begin_second + 10, machine_id="bb", host_name="capture-2")
-        path = history_directory / f"{first_number + index:010}.history"
-        path.write_bytes(block.encode_block())
-    result = run_program(
-        "curlewctl", "audit", "--fail-on-violation", complete_host, history_directory.parent
-    )
+    short_host = write_short_history(tmp_path / "short", first_number, file_count)
+    result = run_program("curlewctl", "audit", "--fail-on-violation", complete_host, short_host)
     assert result.returncode == expected_exit_code, result.stdout
+
+
+def test_deleted_files_hide_no_violation_of_another_host(tmp_path: Path) -> None:
+    failed_host = write_history(tmp_path / "failed", Block(0, 20, 500_000), Block(20, 200))
+    short_host = write_short_history(tmp_path / "short", 5, 16)
+    result = run_program(
+        "curlewctl", "audit", "--fail-on-violation", "--json", failed_host, short_host
+    )
+    assert result.returncode == 3
+    report = json.loads(result.stdout)
+    failed, short = report["hosts"]
+    assert failed["above_tolerance_ns"] == 20e9
+    assert short["proved_ns"] == short["duration_ns"] == short["days"][0]["duration_ns"] == 160e9
+    assert "not audited before 2027-01-15T08:00:40" in short["defects"][0]
+    assert report["failed_host_count"] == report["days"][0]["failed_host_count"] == 1
+
+
+def test_copy_with_fewer_files_is_no_second_host(tmp_path: Path) -> None:
+    original = write_short_history(tmp_path / "original", 5, 16)
+    copy = write_short_history(tmp_path / "copy", 8, 13)
+    assert run_program("curlewctl", "audit", "--fail-on-violation", original, copy).returncode == 3
