@@ -30,10 +30,13 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
                                           std::span<const SavedServer> servers) {
   const auto get_rank = [&previous](const SavedServer& candidate) {
     const ServerIdentity& server = candidate.identity;
+    const bool is_same_machine = server.has_machine_address(previous.path_address);
+    const bool is_same_name = server.configured_address == previous.configured_address;
+    // Another pool name that only lists the address polls a different machine.
     return std::array{server.source_address == previous.source_address &&
-                          server.lookup.has_address(previous.path_address),
-                      server.path_address == previous.path_address,
-                      server.configured_address == previous.configured_address};
+                          server.lookup.has_address(previous.path_address) &&
+                          (is_same_machine || is_same_name),
+                      server.path_address == previous.path_address, is_same_machine, is_same_name};
   };
   const auto best = std::ranges::max_element(servers, {}, get_rank);
   if (!get_rank(*best).front() || best->identity.is_duplicate) {
