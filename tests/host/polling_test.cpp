@@ -131,6 +131,31 @@ TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
   }
 }
 
+TEST_F(PollingTest, FlappingLinkIsNoRateLimit) {
+  for (Duration outage = 6s; outage < 30s && !HasFailure(); outage += 1s) {
+    for (int flap_count = 0; flap_count < 8; ++flap_count) {
+      stop_servers(6);
+      run_for(outage);
+      servers.assign(6, {});
+      run_for(11s);
+      for (const ServerStatus& server : get_status().servers) {
+        EXPECT_EQ(server.poll_interval, 1s) << to_seconds(outage);
+      }
+    }
+  }
+}
+
+TEST(RequestBackoffTest, RandomLossIsNoRateLimit) {
+  RequestBackoff backoff(1s, 0);
+  std::mt19937 random{1};
+  for (CounterTime now; now < CounterTime{2h}; now += 1s) {
+    if (backoff.admit_request(now) && random() % 100 >= 65) {
+      backoff.handle_valid_reply();
+    }
+  }
+  EXPECT_FALSE(backoff.has_rate_limit());
+}
+
 TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
   servers[0].server_error = 100us;
   run_for(10min);
