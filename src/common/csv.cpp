@@ -133,6 +133,12 @@ Result<std::size_t> CsvReader::find_column(std::string_view name) const {
   return std::ranges::find_if(column_names_, matches) - column_names_.begin();
 }
 
+bool CsvReader::has_column(std::string_view name) const {
+  return std::ranges::any_of(column_names_, [name](const std::string& column_name) {
+    return equals_ignoring_case(column_name, name);
+  });
+}
+
 Result<bool> CsvReader::read_row() {
   Result<bool> has_row = read_nonblank_row();
   if (has_row && *has_row && fields_.size() != column_names_.size()) {

@@ -43,6 +43,9 @@ class CsvReader {
   /// Returns the index of column `name`, in any letter case. Fails if it is missing or repeated.
   [[nodiscard]] Result<std::size_t> find_column(std::string_view name) const;
 
+  /// Returns whether any column has `name`, in any letter case.
+  [[nodiscard]] bool has_column(std::string_view name) const;
+
   /// Returns a suffix for the error about a missing column if the header has another separator.
   [[nodiscard]] std::string_view get_separator_hint() const;
 

@@ -167,3 +167,35 @@ def test_time_that_a_later_boot_contradicts_is_unknown(
         result = run_restamp(tmp_path, "--boot-id", boot_id, "-", text=text)
         assert (result.returncode, *read_column(result.stdout, "status")) == expected
         assert ("contradicted" in result.stderr) == (result.returncode == 1)
+
+
+def remove_first_column(text: str) -> str:
+    return "".join(line.partition(",")[2] for line in text.splitlines(keepends=True))
+
+
+def test_estimated_counters_of_an_earlier_output_are_refused(state_directory: Path) -> None:
+    text = f"system_time_ns\n{TRUE_TIMES_NS[1] + SYSTEM_ERROR_NS}\n"
+    output = run_restamp(state_directory, "-", text=text).stdout
+    result = run_restamp(state_directory, "-", text=output)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "remove the counter column" in result.stderr
+    result = run_restamp(state_directory, "-", text=remove_first_column(output))
+    assert read_column(result.stdout, "latest_ns") == read_column(output, "latest_ns")
+
+
+def test_earlier_output_for_a_capture_is_refused(state_directory: Path) -> None:
+    (state_directory / "input").write_bytes(encode_capture("pcap", TRUE_TIMES_NS))
+    output = run_restamp(state_directory, state_directory / "input").stdout
+    for text in (output, remove_first_column(output)):
+        result = run_restamp(state_directory, "-", text=text)
+        assert (result.returncode, result.stdout) == (2, "")
+        assert "restamp the capture" in result.stderr
+
+
+def test_recorded_counters_are_converted_again_or_beside_system_times(
+    state_directory: Path,
+) -> None:
+    output = run_restamp(state_directory, "-", text=f"counter\n{SECOND_NS}\n").stdout
+    for text in (output, f"counter,system_time_ns\n{SECOND_NS},1\n"):
+        result = run_restamp(state_directory, "-", text=text)
+        assert read_column(result.stdout, "time_ns") == [str(EPOCH_NS + SECOND_NS)]

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <future>
 #include <stop_token>
 
@@ -9,13 +8,11 @@
 #include "apps/curlewctl/history_option.h"
 #include "apps/curlewctl/restamp_table.h"
 #include "audit/batch_restamper.h"
-#include "common/text.h"
 #include "stream/capture_reader.h"
+#include "stream/restamp_columns.h"
 
 namespace curlew {
 namespace {
-
-constexpr std::string_view kSystemTimeColumn = "system_time_ns";
 
 struct RestampOptions {
   std::string input_path;
@@ -75,11 +72,20 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
   const auto read_bytes = [&file](std::span<char> buffer) { return file.read_bytes(buffer); };
   const std::string name = options.input_path == "-" ? "<stdin>" : options.input_path;
   CURLEW_ASSIGN_OR_RETURN(CsvReader reader, CsvReader::open_stream(name, read_bytes));
-  const auto has_column = [&reader](std::string_view column) {
-    return std::ranges::count(reader.get_column_names(), column, to_lower_case) != 0;
-  };
-  const bool has_counters = has_column("counter");
-  if (!has_counters && !has_column(kSystemTimeColumn)) {
+  if (has_restamped_packets(reader)) {
+    return make_input_error(
+        "{}: the header is that of restamp's output for a capture, which lacks the interfaces and "
+        "the timestamp resolution; restamp the capture",
+        reader.get_name());
+  }
+  const bool has_counters = reader.has_column("counter");
+  if (has_counters && has_restamped_system_times(reader)) {
+    return make_input_error(
+        "{0}: the header is that of restamp's output for {1}, in which counter is an estimate; "
+        "remove the counter column, or remove {1} if the application recorded the counter values",
+        reader.get_name(), kSystemTimeColumn);
+  }
+  if (!has_counters && !reader.has_column(kSystemTimeColumn)) {
     return make_input_error(
         "{}: expected a pcap file, a pcapng file, or CSV with a column named counter or {} in its "
         "comma-separated first row{}",
@@ -111,7 +117,7 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   }
   const bool is_regular_file = file.is_reopenable();
   CaptureFile capture(std::move(file), options.output_path);
-  RestampTable table(fmt::format(",packet,{}", kSystemTimeColumn));
+  RestampTable table(fmt::format(",{},{}", kPacketColumn, kSystemTimeColumn));
   Result<> read_result;
   const auto read_table = [&] {
     read_result = capture.read_timestamps(table);
