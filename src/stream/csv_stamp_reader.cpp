@@ -4,6 +4,7 @@
 #include "common/csv.h"
 #include "common/text.h"
 #include "stream/decimal_digits.h"
+#include "stream/restamp_columns.h"
 #include "stream/stamp_reader.h"
 
 namespace curlew {
@@ -69,6 +70,10 @@ class CsvStampReader final : public StampReader {
       has_more.error().message += fmt::format("; {}", kTruncationHint);
     }
     return has_more;
+  }
+
+  [[nodiscard]] bool has_ordered_overlaps() const override {
+    return !has_restamped_packets(reader_);
   }
 
   [[nodiscard]] bool has_line_terminator() const { return reader_.has_line_terminator(); }

@@ -15,6 +15,11 @@ namespace {
 template <typename Ends>
 constexpr bool kIsLatest = std::is_same_v<Ends, LatestEnds>;
 
+/// These two groups match neither a source index nor each other.
+template <typename Ends>
+constexpr std::uint32_t kUnorderedGroup =
+    StampedEvent::kMaxSourceCount* StampedEvent::kMaxInterfaceCount + (kIsLatest<Ends> ? 0 : 1);
+
 }  // namespace
 
 OverlapMarker::OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count)
@@ -26,19 +31,24 @@ OverlapMarker::OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_b
 }
 
 template <typename Ends>
+std::uint32_t OverlapMarker::get_overlap_group(std::uint32_t source_index) const {
+  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_overlaps
+             ? get_clock_index(source_index)
+             : kUnorderedGroup<Ends>;
+}
+
+template <typename Ends>
 std::uint32_t OverlapMarker::get_tie_group(std::uint32_t source_index) const {
-  // These two groups match neither a source index nor each other.
-  constexpr std::uint32_t kUnorderedGroup =
-      StampedEvent::kMaxSourceCount * StampedEvent::kMaxInterfaceCount + (kIsLatest<Ends> ? 0 : 1);
-  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_ties ? source_index
-                                                                                 : kUnorderedGroup;
+  return sources_[source_index % StampedEvent::kMaxSourceCount].has_ordered_ties
+             ? source_index
+             : kUnorderedGroup<Ends>;
 }
 
 template <typename Ends>
 [[gnu::always_inline]] inline void OverlapMarker::add_event(Frontier<Ends>& frontier,
                                                             const StampedEvent& event) const {
   frontier.intervals.add_end(kIsLatest<Ends> ? event.stamp.latest_ns : event.stamp.earliest_ns,
-                             get_clock_index(event.source_index));
+                             get_overlap_group<Ends>(event.source_index));
   if (checks_ties_) {
     frontier.times.add_end(event.stamp.time_ns, get_tie_group<Ends>(event.source_index));
   }
@@ -97,10 +107,12 @@ void OverlapMarker::mark_against(MarkedBatch& marked, const Frontier<Ends>& fron
 
 void OverlapMarker::add_outside_ends(const OutsideEnds& ends, std::uint32_t source_index) {
   ends.latest_before.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
-    earlier_events_.intervals.add_end(time_ns, get_clock_index(interface_bits | source_index));
+    earlier_events_.intervals.add_end(time_ns,
+                                      get_overlap_group<LatestEnds>(interface_bits | source_index));
   });
   ends.earliest_after.visit_ends([&](std::int64_t time_ns, std::uint32_t interface_bits) {
-    events_after_stream_.intervals.add_end(time_ns, get_clock_index(interface_bits | source_index));
+    events_after_stream_.intervals.add_end(
+        time_ns, get_overlap_group<EarliestEnds>(interface_bits | source_index));
   });
 }
 

@@ -21,7 +21,7 @@ class OverlapMarker {
   /// What decides whether a set of events conflicts with an event on one side of it.
   template <typename Ends>
   struct Frontier {
-    Ends intervals;  ///< Grouped by clock.
+    Ends intervals;  ///< Grouped by get_overlap_group().
     Ends times;      ///< Grouped by get_tie_group(). Empty unless `checks_ties_`.
 
     void add_frontier(const Frontier& other) {
@@ -51,6 +51,7 @@ class OverlapMarker {
   struct SourceOrder {
     std::uint32_t clock_index = 0;
     bool has_ordered_ties = true;
+    bool has_ordered_overlaps = true;
   };
 
   OverlapMarker(std::vector<SourceOrder> sources, std::size_t max_byte_count);
@@ -86,6 +87,9 @@ class OverlapMarker {
     const std::uint32_t file_index = source_index % StampedEvent::kMaxSourceCount;
     return source_index - file_index + sources_[file_index].clock_index;
   }
+  /// Events whose intervals overlap conflict unless their groups are equal.
+  template <typename Ends>
+  [[nodiscard]] std::uint32_t get_overlap_group(std::uint32_t source_index) const;
   /// Events with equal times conflict unless their groups are equal.
   template <typename Ends>
   [[nodiscard]] std::uint32_t get_tie_group(std::uint32_t source_index) const;

@@ -20,6 +20,7 @@ std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSou
     // Clones of a running virtual machine share a boot identifier.
     const std::pair clock_key{source.boot_id + source.host_name, source.page_id};
     orders[index].has_ordered_ties = sources[index].get_reader().has_ordered_ties();
+    orders[index].has_ordered_overlaps = sources[index].get_reader().has_ordered_overlaps();
     orders[index].clock_index =
         source.page_id != 0 ? host_clocks.emplace(clock_key, index).first->second : index;
   }

@@ -99,6 +99,8 @@ class StampReader {
 
   /// Returns whether the input has events with equal times in their true order.
   [[nodiscard]] virtual bool has_ordered_ties() const { return true; }
+  /// The same for events of one interface whose intervals overlap.
+  [[nodiscard]] virtual bool has_ordered_overlaps() const { return true; }
 
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return summary_; }

@@ -201,6 +201,22 @@ def list_uncertain_flags(directory: Path, *arguments: object) -> str:
     return "".join(row["uncertain"] for row in rows)
 
 
+def test_restamped_packets_are_ordered_only_by_their_intervals(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10))
+    start_ns = EPOCH_NS + 5 * SECOND_NS
+    capture = PcapngEncoder()
+    capture.add_interface()
+    capture.add_interface()
+    for interface_index, time_us in [(0, 0), (1, 0), (1, 1000), (0, 2000), (1, 2020)]:
+        capture.add_packet(interface_index, start_ns + time_us * 1000, make_frame(""))
+    (tmp_path / "feed").write_bytes(capture.contents)
+    command = ["curlewctl", "restamp", "--max-slew-ppm=10", "--state-dir=.", "feed"]
+    (tmp_path / "feed.csv").write_text(run_program(*command, cwd=tmp_path).stdout)
+    assert list_uncertain_flags(tmp_path, "feed.csv") == "11011"
+    assert list_uncertain_flags(tmp_path, "feed.csv", "--to", start_ns + 2_010_000) == "1101"
+    assert list_uncertain_flags(tmp_path, "feed.csv", "--from", start_ns + 2_010_000) == "1"
+
+
 def test_order_of_a_file_holds_only_within_one_interface(tmp_path: Path) -> None:
     write_history(tmp_path, Block(0, 10))
     capture = PcapngEncoder()
