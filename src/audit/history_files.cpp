@@ -177,8 +177,11 @@ std::uint64_t read_last_file_number(const std::filesystem::path& directory) {
 /// Overwrites the record in place, which needs no free space and is within one sector.
 Result<> write_last_file_number(const std::filesystem::path& directory, std::uint64_t number) {
   const std::filesystem::path path = get_number_path(directory);
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file,
-                          open_file(path, O_WRONLY | O_NOFOLLOW | O_CREAT));
+  Result<FileDescriptor> opened_file = open_file(path, O_WRONLY | O_NOFOLLOW | O_CREAT);
+  if (!opened_file && errno == EACCES) {
+    opened_file = recreate_file(path);  // A restored backup may be read-only.
+  }
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, std::move(opened_file));
   CURLEW_RETURN_IF_ERROR(write_all(file, view_as_bytes(fmt::format("{:31}\n", number)), path));
   return sync_descriptor(file, path);
 }
@@ -310,7 +313,7 @@ Result<> HistoryWriter::select_file() {
       {read_last_file_number(directory_), file_number_, files.empty() ? 0 : files.back().number});
   // Readers skip a torn block, so it is safe to append after one.
   if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
-      !has_space_after(files.back().size) ||
+      !has_space_after(files.back().size) || !open_file(files.back().path, O_WRONLY | O_NOFOLLOW) ||
       is_older(read_last_block(files.back()), read_early_block(files.front()))) {
     files.push_back({last_number + 1, directory_ / format_file_name(last_number + 1)});
   }

@@ -1,10 +1,15 @@
 #include "audit/history_files.h"
 
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <numeric>
+#include <thread>
 
 #include "platform/mapped_file.h"
 #include "support/fsync_hook.h"
@@ -236,6 +241,23 @@ TEST_F(HistoryFilesTest, CreatesNoFileBeforeItsNumberIsRecorded) {
   EXPECT_TRUE(std::filesystem::is_empty(history_directory));
   std::filesystem::remove(number_path);
   ASSERT_TRUE(writer.append_blocks(encode_block(2)));
+  EXPECT_THAT(read_run_ids(), ElementsAre(1, 2));
+}
+
+TEST_F(HistoryFilesTest, ContinuesAfterReadOnlyFilesOfABackup) {
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(1)));
+  for (const auto& path : {history_directory / "0000000001.history",
+                           state_directory.get_path() / kHistoryNumberFileName}) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_read);
+  }
+  std::thread([this] {
+    // Removes root's CAP_DAC_OVERRIDE from this thread only.
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    EXPECT_TRUE(
+        HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(2)));
+  }).join();
   EXPECT_THAT(read_run_ids(), ElementsAre(1, 2));
 }
 
