@@ -122,7 +122,9 @@ Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
   if (!std::exchange(has_skipped_blocks_, false) && !runs_.empty()) {
     Run& run = runs_.back();
     const ServedSpan& first_span = block.spans.front();
-    if (is_start_of_page(first_span, run.last_span)) {
+    // The values of two counters are not comparable.
+    if (run.key.source_name == block.counter_identity.source_name &&
+        is_start_of_page(first_span, run.last_span)) {
       run.unrecorded_end_counter = get_unrecorded_end(first_span, run.last_span);
     } else if (run.key == block.get_run_key()) {
       return run;

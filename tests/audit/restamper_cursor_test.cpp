@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <array>
 #include <limits>
 
 #include "audit/restamper.h"
@@ -39,6 +40,21 @@ TEST(RestamperCursorTest, EndsAtTheNextSpanGapOrOverlappingRun) {
   }
   EXPECT_EQ(forward, expected);
   EXPECT_EQ(backward, expected);
+}
+
+TEST(RestamperCursorTest, ChangeOfCounterAndBackKeepsEarlierAnswers) {
+  std::array blocks{make_constant_block(0, 300, 310, 7), make_constant_block(0, 110, 120, 8),
+                    make_constant_block(0, 400, 410, 0)};
+  blocks[0].counter_identity.source_name = blocks[2].counter_identity.source_name = "tsc";
+  blocks[1].counter_identity.source_name = "monotonic_raw";
+  blocks[2].spans[0].segment.span_ticks = 0;
+  Restamper restamper(0, std::numeric_limits<CounterTicks>::max());
+  for (const HistoryBlock& block : blocks) {
+    restamper.add_block(block);
+  }
+  EXPECT_EQ(restamper.convert_counter(305).time_ns, 7);
+  EXPECT_EQ(restamper.convert_counter(115).time_ns, 8);
+  EXPECT_EQ(restamper.convert_counter(125).status, ClockStatus::kUnknown);
 }
 
 }  // namespace
