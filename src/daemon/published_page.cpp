@@ -111,6 +111,20 @@ void end_answers(ClockPage& page, const std::filesystem::path& runtime_directory
   }
 }
 
+/// Both kinds of CLOCK_MONOTONIC_RAW have the same values, so the segments of one hold for the
+/// other.
+bool has_equivalent_counter(const ClockPage& page, const CounterDescription& counter) {
+  return is_monotonic_raw(page.counter_kind) && is_monotonic_raw(counter.kind) &&
+         page.counter_key == compute_counter_key(page.counter_kind, counter.boot_id);
+}
+
+/// Keeps the segments. The new key makes readers attach again.
+void set_counter_kind(ClockPage& page, const CounterDescription& counter) {
+  SharedMemory::store_and_fence(page.counter_key, 0);
+  SharedMemory::store(page.counter_kind, counter.kind);
+  SharedMemory::store(page.counter_key, compute_counter_key(counter.kind, counter.boot_id));
+}
+
 Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
   const std::optional<CounterKind> kind =
       config.counter_kind ? config.counter_kind : detect_counter_kind();
@@ -190,7 +204,11 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   std::this_thread::sleep_until(start_time);
   PublishedPage page{std::move(*counter), description, path, std::move(file), std::move(mapping)};
   if (page.get_page().counter_kind != kind) {
-    end_answers(page.get_page(), config.runtime_directory);
+    if (has_equivalent_counter(page.get_page(), description)) {
+      set_counter_kind(page.get_page(), description);
+    } else {
+      end_answers(page.get_page(), config.runtime_directory);
+    }
   }
   return page;
 }

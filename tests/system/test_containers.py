@@ -1,7 +1,10 @@
 """Readers and daemons in time namespaces, and with a private boot identifier."""
 
+import csv
 import json
+import os
 import shlex
+import signal
 import sys
 import time
 import uuid
@@ -11,7 +14,10 @@ import pytest
 from checked_readers import start_checked_readers
 from curlew_daemon import Host, start_local_servers
 from namespaces import requires_mount_namespace, wrap_in_mounts
-from programs import SOURCE_DIRECTORY, build_command, run_program, start_program
+from programs import SOURCE_DIRECTORY, build_command, run_program, start_program, wait_until
+
+# The field `first_sequence` of docs/reference/clock-page.md.
+FIRST_SEQUENCE_BYTES = slice(40, 48)
 
 READ_IN_NEW_NAMESPACE = """
 import ctypes, os, pathlib, sys, time, curlew
@@ -87,6 +93,39 @@ def test_time_namespaces_share_the_time_and_the_status(
                 status = json.loads(run_program(*make_time_prefix(offset_s), *query).stdout)
                 assert status["state"] == "serving"
                 assert 0 < status["status_age_ns"] < time.monotonic_ns() - start_ns
+
+
+@requires_time_namespace
+@pytest.mark.parametrize("offsets_s", [(0, 777), (777, 0)])
+def test_restart_in_another_time_namespace_continues_the_page(
+    tmp_path: Path, offsets_s: tuple[int, int]
+) -> None:
+    def read_answer() -> dict[str, int]:
+        answer = host.query_json("now")
+        return answer if answer["time_ns"] else {}
+
+    answers, first_sequences = [], []
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
+        command = build_command("curlewd", "--config", host.config_path)
+        for offset_s in offsets_s:
+            with start_program(*make_time_prefix(offset_s), *command) as parent:
+                host.wait_for_quorum()
+                host.wait_for_rate()
+                answers.append(wait_until(read_answer, "an answer"))
+                # unshare blocks the signal, and waits for the daemon.
+                os.killpg(parent.pid, signal.SIGTERM)
+                assert parent.wait(timeout=60) == 0
+            page = (host.runtime_directory / "clock").read_bytes()
+            first_sequences.append(page[FIRST_SEQUENCE_BYTES])
+    assert first_sequences[0] == first_sequences[1]
+    text = "counter\n" + "".join(f"{answer['counter']}\n" for answer in answers)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
+    assert [row["time_ns"] for row in csv.DictReader(result.stdout.splitlines())] == [
+        str(answer["time_ns"]) for answer in answers
+    ]
 
 
 @requires_time_namespace
