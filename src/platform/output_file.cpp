@@ -33,14 +33,14 @@ Result<FileDescriptor> duplicate_linked_descriptor(const std::filesystem::path& 
   if (!descriptor.is_open()) {
     return make_errno_failure("cannot write {}", link.string());
   }
-  // Stale bytes after the offset would follow a shorter output. The size is read before the offset,
-  // which another writer of the descriptor may advance.
+  // Bytes after the offset may be stale rows or a later slice, so neither keeping nor truncating
+  // them is safe. The size is read before the offset, which another writer may advance.
   struct stat status {};
   if (::fstat(*number, &status) == 0 && S_ISREG(status.st_mode) &&
       (::fcntl(*number, F_GETFL) & O_APPEND) == 0) {
-    if (const off_t offset = ::lseek(*number, 0, SEEK_CUR);
-        offset < status.st_size && ::ftruncate(*number, offset) != 0) {
-      return make_errno_failure("cannot truncate {}", link.string());
+    if (const off_t offset = ::lseek(*number, 0, SEEK_CUR); offset < status.st_size) {
+      return make_input_error("{} has {} bytes after its offset; open it with > or >>",
+                              link.string(), status.st_size - offset);
     }
   }
   return descriptor;

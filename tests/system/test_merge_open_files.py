@@ -47,9 +47,12 @@ def test_npy_header_is_written_only_at_the_start_of_a_descriptor(tmp_path: Path)
     assert np.load(tmp_path / "all")["time_ns"].tolist() == [10, 20]
 
 
-def test_output_to_a_descriptor_leaves_no_stale_rows(tmp_path: Path) -> None:
-    run_shell(tmp_path, "merge -o all; merge -o /dev/fd/7 --to 15 7<> all").check_returncode()
-    assert (tmp_path / "all").read_text().splitlines()[1:] == ["10,10,10,a,0"]
+@pytest.mark.parametrize("seek_command", [":", "read -r <&7"])
+def test_refuses_a_descriptor_with_data_after_its_offset(tmp_path: Path, seek_command: str) -> None:
+    script = f"merge -o all; cp all original; exec 7<> all; {seek_command}"
+    result = run_shell(tmp_path, f"{script}; merge -o /dev/fd/7 --no-header --to 15")
+    assert (tmp_path / "all").read_text() == (tmp_path / "original").read_text()
+    assert (result.returncode, "bytes after its offset" in result.stderr) == (2, True)
 
 
 @pytest.mark.parametrize(
