@@ -12,10 +12,6 @@ namespace {
 constexpr Duration kTransitionDuration = std::chrono::seconds{2};
 /// The first round trips of a start may include queueing and address resolution.
 constexpr Duration kRoundTripSettlingDuration = std::chrono::seconds{20};
-/// The host needs this long to check a change of route.
-constexpr Duration kMinRouteReviewDuration = std::chrono::seconds{4};
-/// A retraction of a change of route is recorded within this time.
-constexpr Duration kMaxRouteReviewDuration = std::chrono::minutes{1};
 
 bool is_same_path(const ServerRecord& left, const ServerRecord& right) {
   return left.name == right.name || (!left.address.empty() && left.address == right.address);
@@ -33,13 +29,6 @@ Duration get_declared_round_trip(const ServerRecord& server) {
 bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord& server) {
   const Duration declared_round_trip = get_declared_round_trip(server);
   return round_trip && *round_trip < declared_round_trip - declared_round_trip / 1000;
-}
-
-/// `is_continued` is also false before version 4, whose blocks have no round trips.
-bool is_orderly_stop(const HistoryBlock& block) {
-  return !block.is_continued && std::ranges::any_of(block.servers, [](const ServerRecord& server) {
-    return server.min_round_trip.has_value();
-  });
 }
 
 }  // namespace
@@ -60,7 +49,6 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
       }
     }
   }
-  check_dated_disproofs(block, transition, period, overlaps);
   if (!block.declarations) {
     return overlaps;
   }
@@ -85,17 +73,10 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     const std::size_t use_index =
         record_use(server, period, block.declarations->tolerated_liar_count);
     if (server.is_declaration_disproved) {
-      if (server.route_change_time) {
-        dated_disproofs_.push_back({use_index, period.begin, period.end, {}});
-      }
-      uses_[use_index].server.min_round_trip = server.min_round_trip;
-      add_disproof(use_index, server.route_change_time, server.min_round_trip, overlaps);
+      add_disproof(use_index, server.min_round_trip, overlaps);
     } else {
       trusted_use_indexes_.push_back(use_index);
     }
-  }
-  if (is_orderly_stop(block)) {
-    check_dated_disproofs(block, BlockTransition::kDaemonRestart, period, overlaps);
   }
   std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
     return check_interrupted_use(interrupted, block, period, overlaps);
@@ -138,7 +119,7 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
   };
   if (std::exchange(interrupted.has_lost_records, false) &&
       std::ranges::none_of(block.servers, keeps_declaration)) {
-    add_disproof(interrupted.use_index, std::nullopt, std::nullopt, overlaps);
+    add_disproof(interrupted.use_index, std::nullopt, overlaps);
     return true;
   }
   const auto server = std::ranges::find_if(block.servers, [&use](const ServerRecord& candidate) {
@@ -157,48 +138,16 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
   if (!is_below_declaration(server->min_round_trip, use.server)) {
     return false;
   }
-  add_disproof(interrupted.use_index, std::nullopt, server->min_round_trip, overlaps);
+  add_disproof(interrupted.use_index, server->min_round_trip, overlaps);
   return true;
 }
 
-void DeclarationTracker::check_dated_disproofs(const HistoryBlock& block,
-                                               BlockTransition transition, const Period& period,
-                                               std::vector<Period>& overlaps) {
-  std::erase_if(dated_disproofs_, [&](DatedDisproof& disproof) {
-    return check_dated_disproof(disproof, block, transition, period, overlaps);
-  });
-}
-
-bool DeclarationTracker::check_dated_disproof(DatedDisproof& disproof, const HistoryBlock& block,
-                                              BlockTransition transition, const Period& period,
-                                              std::vector<Period>& overlaps) {
-  const ServerRecord& disproved = uses_[disproof.use_index].server;
-  const auto server = std::ranges::find_if(block.servers, [&](const ServerRecord& candidate) {
-    return candidate.is_declaration_disproved && is_same_declaration(candidate, disproved);
-  });
-  const bool is_under_review =
-      transition == BlockTransition::kContinuation && server != block.servers.end();
-  if (is_under_review && server->route_change_time) {
-    disproof.end_time = period.end;
-    return disproof.end_time - disproof.begin_time > kMaxRouteReviewDuration;
-  }
-  if (is_under_review || disproof.end_time - disproof.begin_time < kMinRouteReviewDuration) {
-    for (const auto& [use_index, begin] : disproof.original_begins) {
-      uses_[use_index].period.begin = std::min(uses_[use_index].period.begin, begin);
-    }
-    add_disproof(disproof.use_index, std::nullopt, disproved.min_round_trip, overlaps);
-  }
-  return true;
-}
-
-void DeclarationTracker::add_disproof(std::size_t use_index,
-                                      std::optional<UnixTime> route_change_time,
-                                      std::optional<Duration> round_trip,
+void DeclarationTracker::add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
                                       std::vector<Period>& overlaps) {
   const ServerRecord& server = uses_[use_index].server;
   const std::set<std::string>& addresses = uses_[use_index].addresses;
   PeriodSet& liar_periods = liar_periods_[{server.group, server.group.empty() ? server.name : ""}];
-  for (Use& use : uses_) {
+  for (const Use& use : uses_) {
     // A name that an operator has given to another address has another path.
     const bool has_same_path =
         addresses.empty() || use.addresses.empty()
@@ -208,16 +157,9 @@ void DeclarationTracker::add_disproof(std::size_t use_index,
                            !is_below_declaration(round_trip, use.server))) {
       continue;
     }
-    // The change of route also answers any later disproof of this use.
-    if (route_change_time > use.period.begin) {
-      dated_disproofs_.back().original_begins.emplace_back(
-          &use - uses_.data(), std::exchange(use.period.begin, *route_change_time));
-    }
-    if (use.period.begin <= use.period.end) {
-      liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});
-      find_overlaps({use.period.begin, use.period.end + kTransitionDuration}, use.liar_count,
-                    overlaps);
-    }
+    liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});
+    find_overlaps({use.period.begin, use.period.end + kTransitionDuration}, use.liar_count,
+                  overlaps);
   }
 }
 

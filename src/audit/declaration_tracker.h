@@ -17,9 +17,8 @@ namespace curlew {
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
 ///
 /// A disproof applies to every declaration of its path that was at least as large, or larger than
-/// the round trip at the disproof. It reaches back to the change of route that caused it, or
-/// without one to the first use. The host checks a change of route with its next exchanges, so one
-/// that it retracts, or has no time to check, does not count.
+/// the round trip at the disproof. It reaches back to the first use, because a route that gets
+/// shorter has the same timestamps as the drain of a queue that hid a false declaration.
 ///
 /// A disproof may be in records that were never written. So the first round trips after an
 /// interruption also count against the declarations from before it, and a declaration that was
@@ -52,31 +51,14 @@ class DeclarationTracker {
     std::optional<UnixTime> deadline;
   };
 
-  /// A disproof with a change of route that the host may still retract.
-  struct DatedDisproof {
-    std::size_t use_index = 0;
-    UnixTime begin_time;
-    /// The end of the last block that had the change of route.
-    UnixTime end_time;
-    /// The index of each use that the change of route shortened, and its begin before that.
-    std::vector<std::pair<std::size_t, UnixTime>> original_begins;
-  };
-
   /// Returns the index in `uses_`.
   std::size_t record_use(const ServerRecord& server, const Period& period,
                          std::uint32_t liar_count);
   /// Returns whether `interrupted` needs no further check.
   bool check_interrupted_use(InterruptedUse& interrupted, const HistoryBlock& block,
                              const Period& period, std::vector<Period>& overlaps);
-  void check_dated_disproofs(const HistoryBlock& block, BlockTransition transition,
-                             const Period& period, std::vector<Period>& overlaps);
-  /// Returns whether `disproof` needs no further check.
-  bool check_dated_disproof(DatedDisproof& disproof, const HistoryBlock& block,
-                            BlockTransition transition, const Period& period,
-                            std::vector<Period>& overlaps);
-  /// With a `route_change_time`, the last of `dated_disproofs_` must be for this disproof.
-  void add_disproof(std::size_t use_index, std::optional<UnixTime> route_change_time,
-                    std::optional<Duration> round_trip, std::vector<Period>& overlaps);
+  void add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
+                    std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
 
@@ -85,7 +67,6 @@ class DeclarationTracker {
   CounterTicks last_end_counter_ = 0;
   std::vector<Use> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
-  std::vector<DatedDisproof> dated_disproofs_;
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;
   std::vector<ServerRecord> disproved_servers_;

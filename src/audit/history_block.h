@@ -89,7 +89,7 @@ struct ServerRecord {
   std::uint32_t reference_id = 0;
   /// The remaining fields are empty before version 3.
   std::string group;
-  /// If a change of route disproved the declaration, a time before that change.
+  /// Only earlier releases set it, and the audit ignores it.
   std::optional<UnixTime> route_change_time;
   /// Of the current route; from version 4.
   std::optional<Duration> min_round_trip;

@@ -29,11 +29,6 @@ std::size_t count_local_references(std::span<const ServerRecord> servers) {
   });
 }
 
-std::size_t count_route_changes(std::span<const ServerRecord> servers) {
-  return std::ranges::count_if(
-      servers, [](const ServerRecord& server) { return server.route_change_time.has_value(); });
-}
-
 bool has_declared_delays(const ServerRecord& server) {
   return server.declarations.min_delays != MinDelays{};
 }
@@ -136,7 +131,6 @@ void HistoryRecorder::record_servers(const HostStatus& status,
          .stratum = server.stratum,
          .reference_id = server.reference_id,
          .group = settings_.servers[index].group,
-         .route_change_time = server.route_change_time,
          .min_round_trip = server.diagnostics.min_round_trip});
   }
   const OscillatorEnvelope& envelope = settings_.envelope;
@@ -151,8 +145,6 @@ void HistoryRecorder::record_servers(const HostStatus& status,
     block_.statuses.clear();
     block_.servers.clear();
   }
-  // The audit passes the answers before a change of route until it reads the retraction.
-  has_unwritten_assumption_ |= count_route_changes(servers) < count_route_changes(current_servers_);
   current_servers_ = servers;
   // A block for each change of reference would let one server multiply the history's size.
   for (std::size_t index = 0; index < std::min(block_.servers.size(), servers.size()); ++index) {

@@ -9,15 +9,6 @@
 namespace curlew {
 namespace {
 
-/// A round trip this far below all earlier ones is a change of route. A smaller decrease is an
-/// exchange with less queueing on the same route.
-constexpr Duration kMinRouteStep = std::chrono::microseconds{20};
-/// Exchanges that establish a route, so that a later one can differ from it.
-constexpr std::uint64_t kMinRouteExchangeCount = 8;
-/// Exchanges from a step on, whose lowest delays give the midpoint of the new route.
-constexpr std::uint64_t kStepReviewExchangeCount = 4;
-/// A later change of the path says nothing about the step.
-constexpr Duration kMaxStepReviewDuration = std::chrono::seconds{30};
 /// Servers that limit time to a wider interval cannot tell how a round trip is split.
 constexpr Duration kMaxConfirmingWidth = std::chrono::microseconds{200};
 /// Queueing and rate uncertainty widen a path's limits. Beyond this much, they can hide a false
@@ -45,18 +36,6 @@ Interval<Duration> get_true_elapsed(const Bound& bound, CounterTime begin, Count
   const auto [min_gain_ns, max_gain_ns] = std::minmax({drift.low * seconds, drift.high * seconds});
   return {end - begin + round_to_duration(min_gain_ns - 1),
           end - begin + round_to_duration(max_gain_ns + 1)};
-}
-
-/// Returns the limits on true time at `exchange.counter_send` that follow from causality alone.
-TimeInterval get_causal_limits(const Bound& bound, const Exchange& exchange) {
-  const Duration elapsed =
-      get_true_elapsed(bound, exchange.counter_send, exchange.counter_receive).high;
-  return TimeInterval{exchange.server_transmit - elapsed, exchange.server_receive}.widen_by(
-      get_max_honest_error(exchange));
-}
-
-TimeInterval apply_min_delays(const TimeInterval& limits, const MinDelays& min_delays) {
-  return limits.advance_by(Interval<Duration>{min_delays.reverse, -min_delays.forward});
 }
 
 }  // namespace
@@ -107,9 +86,7 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   const CounterTime now = exchange.counter_receive;
   start_counter_ = start_counter_.value_or(now);
   const Duration round_trip = get_max_round_trip(exchange);
-  review_route_step(exchange);
   const bool has_conflict = compare_with_bound(exchange, round_trip);
-  ++path.exchange_count;
   path.server_error = get_max_honest_error(exchange);
   path.last_counter = exchange.counter_send;
   if (path.state == DeclarationState::kDisproved) {
@@ -161,7 +138,6 @@ DeclarationAction DeclarationMonitor::handle_short_round_trip(const Exchange& ex
 bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {
   const CounterTime now = exchange.counter_receive;
   if (!proved_bound_ || now - proved_bound_->counter > kMaxProvedBoundAge) {
-    paths_[exchange.server_index].declared_limits.reset();
     return false;
   }
   const Duration server_error = get_max_honest_error(exchange);
@@ -175,85 +151,8 @@ bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration r
     path.jump_counter = now;
   }
   // No declaration explains a negative delay.
-  const bool has_conflict =
-      distance <= Duration::zero() &&
-      (max_forward_delay < path.min_delays.forward || max_reverse_delay < path.min_delays.reverse);
-  if (path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
-    update_route_step(exchange, round_trip, has_conflict);
-    if (distance > Duration::zero()) {
-      path.forget_route();
-    }
-  }
-  return has_conflict;
-}
-
-/// A step excuses the earlier answers in the audit, so it must be a change of this path, and must
-/// not itself put them in doubt.
-void DeclarationMonitor::update_route_step(const Exchange& exchange, Duration round_trip,
-                                           bool has_conflict) {
-  Path& path = paths_[exchange.server_index];
-  const CounterTime counter = exchange.counter_send;
-  const TimeInterval measured = get_causal_limits(*proved_bound_, exchange);
-  const TimeInterval declared = apply_min_delays(measured, path.min_delays);
-  const std::optional<TimeInterval> previous = std::exchange(path.declared_limits, declared);
-  if (!previous || std::chrono::abs(counter - path.last_counter) > kMaxProvedBoundAge) {
-    path.exchange_count = 0;
-    return;
-  }
-  const TimeInterval current =
-      previous->advance_by(get_true_elapsed(*proved_bound_, path.last_counter, counter));
-  if (current.overlaps_with(declared)) {
-    path.declared_limits = current.intersect_with(declared);
-  }
-  const bool is_shorter = round_trip <= path.min_round_trip - kMinRouteStep;
-  const bool is_too_short = round_trip < path.min_delays.forward + path.min_delays.reverse;
-  if (!current.overlaps_with(measured)) {
-    path.forget_route();
-  } else if (path.exchange_count >= kMinRouteExchangeCount && !path.step &&
-             (is_shorter || (has_conflict && !current.overlaps_with(declared)))) {
-    path.step = {exchange.counter_receive, get_proved_interval(path.last_counter).low,
-                 *proved_bound_, current, measured};
-  }
-  if (path.step) {
-    path.step->has_shorter_round_trip |= is_shorter || is_too_short;
-  }
-  // A round trip that keeps falling, as in a gradual drain, establishes no route.
-  if (round_trip <= path.route_round_trip - kMinRouteStep) {
-    path.exchange_count = 0;
-    path.route_round_trip = round_trip;
-  }
-}
-
-/// A queue that has drained looks like a shorter route. If it had shifted the earlier limits, they
-/// exclude the midpoint of the later ones. One exchange cannot show that, because its own queueing
-/// shifts its midpoint too.
-void DeclarationMonitor::review_route_step(const Exchange& exchange) {
-  Path& path = paths_[exchange.server_index];
-  if (!path.step) {
-    return;
-  }
-  RouteStep& step = *path.step;
-  const Duration age = exchange.counter_receive - step.counter;
-  ++step.exchange_count;
-  if (path.state == DeclarationState::kTrusted &&
-      (step.exchange_count >= kStepReviewExchangeCount || age > kMaxStepReviewDuration)) {
-    // The declaration has outlasted the step, which therefore explains no later disproof.
-    path.step.reset();
-    return;
-  }
-  if (std::chrono::abs(age) > kMaxStepReviewDuration) {
-    return;
-  }
-  const Interval<Duration> elapsed =
-      get_true_elapsed(step.bound, path.last_counter, exchange.counter_send);
-  step.earlier_limits = step.earlier_limits.advance_by(elapsed);
-  step.later_limits =
-      step.later_limits.advance_by(elapsed).intersect_with(get_causal_limits(step.bound, exchange));
-  const TimeInterval declared = apply_min_delays(step.later_limits, path.min_delays);
-  if (step.has_shorter_round_trip && step.exchange_count >= kStepReviewExchangeCount &&
-      !step.earlier_limits.contains(declared.low + (declared.high - declared.low) / 2)) {
-    path.forget_route();
-  }
+  return distance <= Duration::zero() && (max_forward_delay < path.min_delays.forward ||
+                                          max_reverse_delay < path.min_delays.reverse);
 }
 
 void DeclarationMonitor::handle_contradiction(CounterTime now) {
@@ -272,7 +171,6 @@ void DeclarationMonitor::forget_proved_bound() {
   for (Path& path : paths_) {
     path.conflict_counter.reset();
     path.jump_counter.reset();
-    path.declared_limits.reset();
   }
 }
 
@@ -328,12 +226,6 @@ void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics>
   }
 }
 
-std::optional<UnixTime> DeclarationMonitor::get_route_change_time(std::size_t server_index) const {
-  const Path& path = paths_[server_index];
-  return path.state == DeclarationState::kDisproved && path.step ? std::optional{path.step->time}
-                                                                 : std::nullopt;
-}
-
 TimeInterval DeclarationMonitor::get_proved_interval(CounterTime counter) const {
   return TimeInterval{proved_bound_->earliest, proved_bound_->latest}.advance_by(
       get_true_elapsed(*proved_bound_, proved_bound_->counter, counter));
@@ -353,10 +245,6 @@ Duration DeclarationMonitor::get_max_round_trip(const Exchange& exchange) const 
 }
 
 void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
-  if (state == DeclarationState::kTrusted) {
-    path.step.reset();
-  }
-  path.declared_limits.reset();
   if (state == DeclarationState::kDisproved) {
     path.disproof_counter = path.last_counter;
   }

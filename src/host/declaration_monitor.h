@@ -74,42 +74,18 @@ class DeclarationMonitor {
     return path.state == DeclarationState::kTrusted ? path.min_delays : MinDelays{};
   }
 
-  /// For a declaration that became false when its route changed, returns a time before that change.
-  [[nodiscard]] std::optional<UnixTime> get_route_change_time(std::size_t server_index) const;
-
   /// Returns whether any state has changed since the last call.
   [[nodiscard]] bool take_state_change() { return std::exchange(has_state_change_, false); }
 
  private:
-  struct RouteStep {
-    CounterTime counter;
-    /// The earliest possible time of the last exchange on the old route.
-    UnixTime time;
-    /// The proved bound at the step. Its rates outlast a withdrawal.
-    Bound bound;
-    /// The limits on true time at the path's `last_counter`: from the declaration before the step,
-    /// and from causality alone since the step.
-    TimeInterval earlier_limits;
-    TimeInterval later_limits;
-    std::uint64_t exchange_count = 1;
-    bool has_shorter_round_trip = false;
-  };
-
   struct Path {
     MinDelays min_delays;
     DeclarationState state = DeclarationState::kTrusted;
-    /// Since `declared_limits` started, or `route_round_trip` fell.
-    std::uint64_t exchange_count = 0;
     CounterTime last_counter;
-    /// The limits on true time at `last_counter` that follow from this path's declaration.
-    std::optional<TimeInterval> declared_limits;
     /// Of the last exchange.
     Duration server_error{};
     /// Of the exchanges that were not below the declared sum.
     Duration min_round_trip = Duration::max();
-    /// Follows `min_round_trip` in steps of at least kMinRouteStep.
-    Duration route_round_trip = Duration::max();
-    std::optional<RouteStep> step;
     /// The exchange that made the declaration suspect, since the bound was acquired.
     std::optional<CounterTime> conflict_counter;
     /// The last exchange whose round trip was below the declared sum.
@@ -118,12 +94,6 @@ class DeclarationMonitor {
     std::optional<CounterTime> disproof_counter;
     /// The last exchange that was further from the proved bound than its own round trip.
     std::optional<CounterTime> jump_counter;
-
-    /// Call when the declaration may have been false before any step.
-    void forget_route() {
-      step.reset();
-      exchange_count = 0;
-    }
   };
 
   /// Returns the proved limits on true time at `counter`. Requires `proved_bound_`.
@@ -136,10 +106,6 @@ class DeclarationMonitor {
   [[nodiscard]] DeclarationAction handle_short_round_trip(const Exchange& exchange);
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
-  /// Sets or clears the path's step. `has_conflict` is the result of compare_with_bound().
-  void update_route_step(const Exchange& exchange, Duration round_trip, bool has_conflict);
-  /// Clears the path's step if the exchanges after it show that a queue may have drained.
-  void review_route_step(const Exchange& exchange);
   void set_state(Path& path, DeclarationState state);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
   [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;

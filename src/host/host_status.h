@@ -123,8 +123,6 @@ struct ServerStatus {
   /// Servers with the same index are one fault domain.
   std::size_t vote_index = 0;
   DeclarationState declaration_state = DeclarationState::kTrusted;
-  /// If a change of route disproved `min_delays`, a time before that change.
-  std::optional<UnixTime> route_change_time;
 
   [[nodiscard]] bool is_declaration_ignored() const {
     return declaration_state != DeclarationState::kTrusted;

@@ -65,9 +65,6 @@ void Timekeeper::fill_status(CounterTicks now, HostStatus& status) const {
        ++index) {
     ServerStatus& server = status.servers[index];
     SourceDiagnostics& source = server.diagnostics = diagnostics.sources[index];
-    if (const std::optional<UnixTime> time = declaration_monitor_.get_route_change_time(index)) {
-      server.route_change_time = leap_tracker_.to_utc(*time);
-    }
     if (!source.earliest || !source.latest) {
       continue;
     }

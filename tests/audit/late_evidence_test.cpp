@@ -298,39 +298,46 @@ TEST_F(LateEvidenceTest, QueueThatDrainsToJustBelowTheDeclarationsContradictsThe
   }
   run_for(1min);
   ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
-                       "journal/bug-audit-passes-gradual-drain.md");
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
-TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier) {
-  set_one_way_delay(2000us);
-  declare_delays(1980us);
-  record_audited_minute();
-  set_one_way_delay(1000us);
-  for (TestServer& server : servers) {
-    server.draw_queue_delay = [delay = Duration{600us}]() mutable {
-      return std::exchange(delay, 0us);
-    };
-  }
-  run_for(1min);
+TEST_F(LateEvidenceTest, OutageAfterADrainedQueueContradictsTheDeclarations) {
+  record_false_declarations();
+  set_one_way_delay(100us);
+  run_for(1s);
   ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  stop_servers(6);
+  run_for(2min);
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
-TEST_F(LateEvidenceTest, ShorterRouteWithQueueingContradictsNothingEarlier) {
-  for (int run_index = 0; run_index < 60; ++run_index) {
-    for (TestServer& server : servers) {
-      server.queue_mean = run_index % 2 == 0 ? 20us : 50us;
+TEST_F(LateEvidenceTest, RouteChangeTimeOfAnEarlierReleaseIsIgnored) {
+  record_false_declarations();
+  const UnixTime change_time = true_time;
+  set_one_way_delay(100us);
+  run_for(2min);
+  for (HistoryBlock& block : blocks) {
+    for (ServerRecord& server : block.servers) {
+      if (server.is_declaration_disproved) {
+        server.route_change_time = change_time;
+      }
     }
-    set_one_way_delay(400us);
-    // A changed declaration is trusted again.
-    declare_delays(380us + Duration{run_index});
-    record_audited_minute();
-    set_one_way_delay(200us);
-    run_for(1min);
-    ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
-    EXPECT_EQ(audit_minute(Grade::kContradicted), 0s) << run_index;
   }
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(LateEvidenceTest, ReloadWithoutDeclarationsBeforeAShorterRouteContradictsNothing) {
+  declare_delays(95us);
+  record_audited_minute();
+  declare_delays(0us);
+  host->reconfigure(settings, read_counter());
+  run_for(2s);
+  set_one_way_delay(50us);
+  run_for(10s);
+  declare_delays(45us);
+  host->reconfigure(settings, read_counter());
+  run_for(1min);
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
 TEST_F(LateEvidenceTest, StopBeforeTheReviewOfADrainedQueueContradictsTheDeclarations) {
@@ -360,8 +367,7 @@ TEST_F(LateEvidenceTest, QueuesThatDrainEquallyInBothDirectionsContradictAFalseS
     server.reverse_delay -= 50us;
   }
   run_for(1min);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kContradicted) == 1min,
-                       "journal/bug-audit-takes-drained-queue-for-new-route.md");
+  EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
 TEST_F(LateEvidenceTest, TrueDeclarationsThatAreRemovedAtARebootContradictNothing) {

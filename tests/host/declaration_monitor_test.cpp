@@ -64,16 +64,12 @@ class DeclaredRouteTest : public HostFixture {
 
 TEST_F(DeclaredRouteTest, OneDirectionDisprovesASharedCircuitBeforeAnyWrongAnswer) {
   synchronize_host();
-  const UnixTime change_time = get_utc();
   set_delays(2, 100us, 700us);
   run_for(5min);
   EXPECT_THAT(get_states(),
               ElementsAre(kTrusted, kTrusted, kDisproved, kDisproved, kDisproved, kDisproved));
   EXPECT_EQ(get_status().contradiction_count, 1U);
   EXPECT_TRUE(read_clock().has_time());
-  EXPECT_THAT(
-      get_status().servers[2].route_change_time,
-      testing::Optional(testing::AllOf(testing::Le(change_time), testing::Ge(change_time - 3s))));
 }
 
 TEST_F(DeclaredRouteTest, DeclarationsStayIgnoredWithoutANearServerAndAcrossAReboot) {
@@ -167,7 +163,6 @@ TEST_F(DeclaredRouteTest, LongFreezeIsNoEvidenceAgainstTheDeclarations) {
 
 TEST_F(DeclaredRouteTest, ShorterRouteIsDisprovedFromItsStepOn) {
   synchronize_host();
-  const UnixTime change_time = get_utc();
   set_delays(2, 200us, 200us);
   run_for(10s);
   set_delays(2, 400us, 400us);
@@ -175,7 +170,6 @@ TEST_F(DeclaredRouteTest, ShorterRouteIsDisprovedFromItsStepOn) {
   const HostStatus status = get_status();
   for (const ServerStatus& server : std::span(status.servers).subspan(2)) {
     EXPECT_EQ(server.declaration_state, kDisproved);
-    EXPECT_GE(server.route_change_time, change_time - 3s);
   }
   EXPECT_EQ(get_status().contradiction_count, 0U);
 }
@@ -190,20 +184,15 @@ TEST_F(DeclaredRouteTest, ShorterRouteThatExcludesTheBoundShowsAnOlderFault) {
   expected_error = 0s;
   run_for(10s);
   EXPECT_THAT(get_states(), Each(kDisproved));
-  EXPECT_GT(
-      std::ranges::count_if(get_status().servers,
-                            [](const ServerStatus& server) { return !server.route_change_time; }),
-      2);
 }
 
-TEST_F(DeclaredRouteTest, StepOfTheOtherDirectionDoesNotDateAFalseDeclaration) {
+TEST_F(DeclaredRouteTest, StepOfTheOtherDirectionDisprovesAFalseDeclaration) {
   servers[5].forward_delay = 700us;
   servers[5].reverse_delay = 100us;
   synchronize_host();
   servers[5].forward_delay = 100us;
   run_for(3s);
   EXPECT_EQ(get_states()[5], kDisproved);
-  EXPECT_EQ(get_status().servers[5].route_change_time, std::nullopt);
 }
 
 TEST_F(DeclaredRouteTest, ShortPathsThatChangeAlikeDoNotConfirmEachOther) {
