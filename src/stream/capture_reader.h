@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -12,6 +13,9 @@
 #include "stream/capture_format.h"
 
 namespace curlew {
+
+/// dumpcap writes the packets of several interfaces in turns of up to this long.
+inline constexpr std::chrono::nanoseconds kInterleavingDisorder = std::chrono::seconds{1};
 
 /// Streaming reader of pcap and pcapng. libpcap cannot do this job: it hides the resolution of the
 /// timestamps, and rejects a file whose interfaces differ.

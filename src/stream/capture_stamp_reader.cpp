@@ -9,9 +9,6 @@
 namespace curlew {
 namespace {
 
-/// dumpcap writes the packets of several interfaces in turns of up to this long.
-constexpr Duration kInterleavingDisorder = std::chrono::seconds{1};
-
 /// Gives each packet of a capture the bounded time of its timestamp.
 class CaptureStampReader final : public StampReader {
  public:

@@ -4,9 +4,11 @@
 #include <regex>
 #include <set>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "client/stamp_file_name.h"
+#include "curlew/reading.h"
 #include "stream/capture_reader.h"
 #include "stream/identified_input.h"
 
@@ -116,13 +118,19 @@ std::int64_t read_capture_start_ns(const std::string& path) {
   return packet ? packet->time_ns : 0;
 }
 
-/// Prefers the times of the first packets, because local time can go backward.
+/// Prefers the times of the first packets, because local time can go backward. Within
+/// kInterleavingDisorder the packets do not order the files, so the dates must agree.
 bool is_created_before(const NumberedInput& file, const CaptureRun& run) {
   const auto first_nonempty =
       std::ranges::find_if(run, [](const NumberedInput& other) { return other.start_ns != 0; });
-  return file.start_ns != 0 && first_nonempty != run.end()
-             ? file.start_ns < first_nonempty->start_ns
-             : file.date < run.front().date;
+  const bool has_earlier_date = file.date < run.front().date;
+  if (file.start_ns == 0 || first_nonempty == run.end()) {
+    return has_earlier_date;
+  }
+  return file.start_ns < first_nonempty->start_ns &&
+         (has_earlier_date ||
+          std::cmp_greater_equal(get_distance_ns(file.start_ns, first_nonempty->start_ns),
+                                 kInterleavingDisorder.count()));
 }
 
 /// Each start of dumpcap counts from 1. A file belongs to the last run that started before it

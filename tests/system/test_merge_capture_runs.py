@@ -1,0 +1,21 @@
+"""Tests how `curlewctl merge` assigns dumpcap's files to its runs."""
+
+from pathlib import Path
+
+import pytest
+from capture_files import encode_pcap, make_frame
+from history_files import EPOCH_NS, SECOND_NS
+from test_merge_captures import MILLISECOND_NS, run_merge, write_dumpcap_files
+
+
+@pytest.mark.parametrize("local_time", ["080000", "080001"])
+def test_later_file_with_an_earlier_first_packet_stays_in_its_run(
+    tmp_path: Path, local_time: str
+) -> None:
+    names = write_dumpcap_files(tmp_path, [(1, "080000"), (2, local_time)])
+    packet = (EPOCH_NS + 2 * SECOND_NS - 200 * MILLISECOND_NS, make_frame("second interface"))
+    (tmp_path / names[1]).write_bytes(encode_pcap([packet]))
+    result = run_merge(tmp_path, "--state-dir=.", names[0])
+    assert "1 rotated file(s) after this file" in result.stderr
+    result = run_merge(tmp_path, "--state-dir=.", *names)
+    assert "rotated file(s)" not in result.stderr
