@@ -86,6 +86,11 @@ struct curlew_stamp_file {
     return run_unless_failed([this] { files_.open_file(); });
   }
 
+  void prepare_user_change() {
+    const std::scoped_lock lock(files_mutex_);
+    files_.prepare_user_change();
+  }
+
   int append_stamp(const curlew_stamp* stamp, std::uint64_t event_id) {
     if (const int error_number = error_number_.load(std::memory_order_relaxed)) [[unlikely]] {
       return error_number;
@@ -352,6 +357,7 @@ class WriterRegistry {
 
   void add_writer(curlew_stamp_file* writer) {
     const std::scoped_lock lock(mutex_);
+    writer->prepare_user_change();
     writers_.push_back(writer);
   }
 

@@ -245,6 +245,22 @@ void StampFileSequence::open_file() {
   }
 }
 
+void StampFileSequence::prepare_user_change() {
+  struct stat status {};
+  if (!is_rotating() && ::geteuid() == 0 && ::fstat(descriptor_, &status) == 0 &&
+      (status.st_mode & (S_IRGRP | S_IROTH)) != (S_IRGRP | S_IROTH)) {
+    access_monitor_.open_instance();
+    const auto lock = arbiter_.lock_file_end();
+    renew_watch();
+  }
+}
+
+void StampFileSequence::renew_watch() {
+  if (const int watch_id = access_monitor_.watch_file(descriptor_); watch_id >= 0) {
+    arbiter_.set_watch_id(watch_id);
+  }
+}
+
 void StampFileSequence::prepare_fork() {
   arbiter_.track_processes();
   if (!is_rotating()) {
@@ -403,7 +419,7 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
   if (ends_series && is_rotating()) {
     write_metadata(descriptor_, mark_series_end(metadata_));
   }
-  arbiter_.set_watch_id(access_monitor_.watch_file(descriptor_));
+  renew_watch();
   write_end_record();
   lock.reset();
   check_error_number(pending_sync_.wait_for_result());

@@ -52,6 +52,10 @@ class StampFileSequence {
   /// Ensures that a file is open and that no other process continues it.
   void prepare_write();
 
+  /// Watches the open file now if setuid() could remove the read permission that a watch needs.
+  /// Must be serialized with this call and prepare_fork() of all sequences.
+  void prepare_user_change();
+
   void prepare_fork();
 
   /// Follows the last write before fork().
@@ -86,6 +90,8 @@ class StampFileSequence {
 
  private:
   [[nodiscard]] bool is_rotating() const;
+  /// A failure keeps the earlier watch. Needs the arbiter's lock_file_end().
+  void renew_watch();
   /// Opens a file under a number that no writer has used, and returns its path.
   std::filesystem::path create_rotated_file();
   void write_bytes(std::span<const std::byte> bytes);

@@ -178,3 +178,49 @@ writer.close()
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "private") == ([2], True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+@pytest.mark.parametrize(
+    ("read_time", "expected_ids"),
+    [
+        ("never", [1, 2]),
+        ("after_close", [1]),
+        pytest.param(
+            "before_close",
+            [1, 2],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-setuid-before-fork.md"
+            ),
+        ),
+    ],
+)
+def test_setuid_before_fork_resumes_a_file_whose_end_is_unread(
+    tmp_path: Path, read_time: str, expected_ids: list[int]
+) -> None:
+    script = f"""
+import errno
+os.umask(0o027)
+writer = curlew.StampWriter("private")
+append_event(1)
+if {read_time == "before_close"}:
+    open("private").close()
+os.setgroups([]); os.setgid(65534); os.seteuid(65534)
+parent_id = os.getpid()
+if os.fork():
+    writer.close()
+    if {read_time == "after_close"}:
+        os.seteuid(0)
+        open("private").close()
+    sys.exit()
+while os.getppid() == parent_id:
+    time.sleep(0.01)
+try:
+    append_event(2)
+    writer.close()
+except OSError as error:
+    assert error.errno == errno.EBUSY
+    os._exit(0)
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "private") == (expected_ids, True)
