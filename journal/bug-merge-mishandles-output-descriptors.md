@@ -8,9 +8,9 @@ and `-o /dev/stdout` failed for a socket.
 **Cause:** `OutputFile` never truncated a duplicated descriptor, and opened a socket by its path. `check_output` took `-` for a
 file name.
 
-**Fix:** Without `O_APPEND`, the file is truncated at the descriptor's offset. A socket's descriptor is duplicated. Standard input
+**Fix:** Without `O_APPEND`, a descriptor with data after its offset [is refused](bug-merge-truncates-later-slice.md). A socket's descriptor is duplicated. Standard input
 and standard output are part of the check that the output is no input.
 
 **Cost:** None.
 
-**Test:** `test_output_to_a_descriptor_leaves_no_stale_rows` and the two tests after it in `test_merge_open_files.py`.
+**Test:** `test_refuses_a_descriptor_with_data_after_its_offset` and the two tests after it in `test_merge_open_files.py`.

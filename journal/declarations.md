@@ -28,16 +28,13 @@ coverage stayed at 100%.
 
 ## Dating a disproof
 
-A route that gets shorter disproves a declaration that was true until then, so the audit needs the time of
-the step. The first rule accepted a step if the disproving exchange agreed with the host's bound. That fails when
-three false declarations are disproved one after another: the first disproof widens the bound, and the other two then
-agree with it. So the exchange must also agree with the path's own earlier declared limits. If it does not, the
-direction that did not change was already too fast.
+A route that gets shorter disproves a declaration that was true until then. The host cannot tell that from a drained queue, so
+the audit [does not date a disproof](bug-audit-passes-unreviewed-drain.md).
 
 ## What remains
 
 - A split that becomes false by less than the bound, or over minutes, is not detected.
-- Queues that [drain equally in both directions](bug-audit-takes-drained-queue-for-new-route.md) look like a shorter route.
+- A shorter route [contradicts earlier answers that were right](bug-audit-contradicts-shorter-route.md).
 
 [The first has no fix](bug-small-false-declaration.md). Two later fixes changed [what restores a declaration](bug-false-declarations-restored.md)
 and [what disproves one](bug-overstated-residence-time.md).

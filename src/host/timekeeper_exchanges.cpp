@@ -50,7 +50,6 @@ void Timekeeper::check_declaration(Exchange& exchange) {
     case DeclarationAction::kNone:
       break;
     case DeclarationAction::kWithdrawBound:
-      // The monitor keeps the old bound, to date the disproofs that follow.
       discard_bound();
       start_withdrawal();
       exchange_deadline_ = now_;

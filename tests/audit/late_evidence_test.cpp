@@ -301,6 +301,22 @@ TEST_F(LateEvidenceTest, QueueThatDrainsToJustBelowTheDeclarationsContradictsThe
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
 }
 
+TEST_F(LateEvidenceTest, LateFirstReplyOnAShorterRouteContradictsNothingEarlier) {
+  set_one_way_delay(2000us);
+  declare_delays(1980us);
+  record_audited_minute();
+  set_one_way_delay(1000us);
+  for (TestServer& server : servers) {
+    server.draw_queue_delay = [delay = Duration{600us}]() mutable {
+      return std::exchange(delay, 0us);
+    };
+  }
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
+                       "journal/bug-audit-contradicts-shorter-route.md");
+}
+
 TEST_F(LateEvidenceTest, OutageAfterADrainedQueueContradictsTheDeclarations) {
   record_false_declarations();
   set_one_way_delay(100us);
