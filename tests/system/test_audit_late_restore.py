@@ -1,0 +1,23 @@
+"""Audits a backup from before a step back of the servers, restored in the same boot."""
+
+import json
+from pathlib import Path
+
+import pytest
+from history_files import SECOND_NS, Block
+from programs import run_program
+
+KNOWN_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-late-restore-after-step-back.md"
+)
+
+
+@pytest.mark.parametrize("backup_number", [1, pytest.param(3, marks=KNOWN_FAILURE)])
+def test_backup_from_before_a_step_back_is_contradicted(tmp_path: Path, backup_number: int) -> None:
+    blocks = {backup_number: Block(10, 200, served_error_ns=3600 * SECOND_NS), 2: Block(210, 300)}
+    (tmp_path / "history").mkdir()
+    for number, block in blocks.items():
+        (tmp_path / f"history/{number:010}.history").write_bytes(block.encode_block())
+    period = ("--from=2027-01-15T09:00:20Z", "--to=2027-01-15T09:00:40Z")
+    result = run_program("curlewctl", "audit", "--state-dir", tmp_path, "--json", *period)
+    assert json.loads(result.stdout)["contradicted_ns"] == 20 * SECOND_NS
