@@ -45,6 +45,7 @@ In each healthy world the answer is right and required. Ordering threads would n
 page is read-only so that no application can harm another's time, and 2 million writes a second from several cores would contend for one cache line.
 
 The expected failures are `FreezeGivesNoWrongAnswerBeforeTheNextReply`, `RateStepBeyondTheEnvelopeGivesNoWrongAnswer`,
+`FreezeThatADetourHidesWidensTheCarriedEnd`, `FreezeAsLongAsAOneWayDetourWidensTheCarriedEnd`,
 `FreezeInATwoWayDetourEndsTheCarriedAnswers`, `FreezeThatLooksLikeARouteChangeIsDetectedAtOnce` and `AnotherThreadGetsNoEarlierTime`.
 
 ## Open: a short freeze costs minutes of answers

@@ -30,4 +30,4 @@ In one world the servers are honest, and at some time each request
 starts to take d longer. In the other, all servers were d behind until that time, and each reply takes d longer from then on. Every timestamp is the same, and true time
 differs by d. A carried bound that is right in the second world after 3 minutes is the proved one, which is the default.
 
-The expected failure is `test_lie_of_too_many_servers_leaves_no_wrong_carried_end`.
+The expected failure is `test_lie_of_too_many_servers_leaves_no_wrong_carried_end`, with both `excess-lie-*.json` in `scenarios/open-bugs`.

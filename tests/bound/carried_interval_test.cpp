@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -60,6 +61,33 @@ TEST(CarriedIntervalSwapTest, SwapToAnyDetourKeepsTheAnswersEvenAfterARestart) {
       EXPECT_EQ(driver.run_for(5min), 0) << has_restart << " " << reverse_detour.count();
     }
   }
+}
+
+TEST(CarriedIntervalFreezeTest, FreezeThatADetourHidesWidensTheCarriedEnd) {
+  for (const Duration forward_detour : {0ms, 1ms}) {
+    for (const Duration freeze : {900us, 1500us, 2500us}) {
+      BoundDriver driver;
+      driver.run_for(5min);
+      driver.add_delay_to_all_paths(forward_detour, 3ms);
+      driver.run_for(5min);
+      driver.true_time += freeze;
+      driver.checks_coverage = false;
+      driver.run_for(1min);
+      EXPECT_KNOWN_FAILURE(driver.is_covered(), "journal/bug-counter-jump.md")
+          << forward_detour.count() << " " << freeze.count();
+    }
+  }
+}
+
+TEST(CarriedIntervalFreezeTest, FreezeAsLongAsAOneWayDetourWidensTheCarriedEnd) {
+  BoundDriver driver;
+  driver.run_for(5min);
+  driver.add_delay_to_all_paths(0ms, 3ms);
+  driver.run_for(5min);
+  driver.true_time += 3ms;
+  driver.checks_coverage = false;
+  driver.run_for(1min);
+  EXPECT_KNOWN_FAILURE(driver.is_covered(), "journal/bug-counter-jump.md");
 }
 
 TEST_F(CarriedIntervalTest, DetourSurvivesOutage) {

@@ -144,6 +144,17 @@ TEST(StaggeredBoundTest, SteadierOscillatorKeepsItsLongerHoldover) {
   }
 }
 
+TEST(StaggeredBoundTest, SlowPollsKeepTheAnswers) {
+  BoundDriver network({.server_count = 6});
+  network.run_for(5min);
+  network.poll_interval = 32s;
+  network.run_for(20min);
+  EXPECT_EQ(network.run_for(1h), 0);
+  network.poll_interval = 48s;
+  network.run_for(20min);
+  EXPECT_EQ(network.run_for(1h), 0);
+}
+
 TEST(StaggeredBoundTest, RejectsSavedGenerationsThatAreOutOfOrder) {
   const auto is_valid = [](Duration start, Duration next_start, Duration next_counter) {
     const BoundSnapshot first{.counter = CounterTime{100s}};

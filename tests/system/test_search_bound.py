@@ -74,8 +74,11 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-excess-lie-outlasts-liar-window.md"
 )
-def test_lie_of_too_many_servers_leaves_no_wrong_carried_end() -> None:
-    path = SOURCE_DIRECTORY / "scenarios/open-bugs/excess-lie-moves-carried-end.json"
+@pytest.mark.parametrize(
+    "scenario_name", ["excess-lie-moves-carried-end", "excess-lie-ends-behind-queue"]
+)
+def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str) -> None:
+    path = SOURCE_DIRECTORY / f"scenarios/open-bugs/{scenario_name}.json"
     result = run_search("--route-floors", "check", path)
     if result.returncode not in (0, 1):
         raise RuntimeError(result.stderr)
