@@ -41,6 +41,7 @@ class FeedForwardEstimator final : public Estimator {
       estimate.bound = select_served_bound(estimate, point_estimator_.get_carried_limits(),
                                            point_estimator_.is_declared());
     }
+    estimate.time = select_served_time(estimate, point_estimator_.get_supported_corrections());
     is_route_compensated_ = estimate.bound.route_compensated;
     return estimate;
   }

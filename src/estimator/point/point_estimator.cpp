@@ -134,7 +134,20 @@ UncertainValue PointEstimator::find_offset(std::span<const PathHistory> historie
     offset.is_distrusted = is_silent || offset.is_known_liar ||
                            (is_tracking_ && clock_.get_paths()[index].is_outvoted);
   }
-  return vote_on_offset(offsets, votes_, range, drift_variance_us2, elapsed_s, *parameters_);
+  const UncertainValue offset_us =
+      vote_on_offset(offsets, votes_, range, drift_variance_us2, elapsed_s, *parameters_);
+  const double clamped_us = clamp_number(offset_us.value, range.min_us, range.max_us);
+  const auto find_correction_us = [&](double sign) {
+    const double limit_us = votes_.find_honest_limit([&](std::size_t index) {
+      const PathOffset& offset = offsets[index];
+      return offset.current_us.is_known() && !offset.is_distrusted
+                 ? sign * (offset.current_us.value - clamped_us)
+                 : kInfinity;
+    });
+    return sign * select_min(0.0, limit_us);
+  };
+  supported_corrections_ = {find_correction_us(1), find_correction_us(-1)};
+  return offset_us;
 }
 
 Estimate PointEstimator::update_estimate(const Bound& bound) {

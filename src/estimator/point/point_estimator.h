@@ -64,6 +64,10 @@ class PointEstimator {
   /// Returns the carried interval, relative to the result of the last update_estimate().
   [[nodiscard]] const CarriedLimits& get_carried_limits() const { return carried_limits_; }
 
+  /// Returns how far the result of the last update_estimate() can move in each direction before it
+  /// passes the offset of every honest server. The range includes zero.
+  [[nodiscard]] OffsetRange get_supported_corrections() const { return supported_corrections_; }
+
   /// Whether the operator has declared a minimum delay of any path.
   [[nodiscard]] bool is_declared() const;
 
@@ -168,6 +172,7 @@ class PointEstimator {
   double max_slope_ppm_ = kInfinity;
   /// Relative to the latest estimate.
   CarriedLimits carried_limits_;
+  OffsetRange supported_corrections_{0, 0};
   double range_time_s_ = 0;
 };
 
