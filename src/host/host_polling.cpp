@@ -109,8 +109,12 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
   ReplyResult reply = server.association.process_reply(packet, receive_counter, transmit_counter);
   // Even one such server counts, because the liars may have used up the tolerance.
   if (const auto suspect_counter = server.association.take_suspect_counter()) [[unlikely]] {
+    const bool had_answer = state.timekeeper.has_answer();
     state.timekeeper.retract_exchanges(
         server_index, state.timekeeper.get_scale().to_counter_time(*suspect_counter));
+    if (had_answer && !state.timekeeper.has_answer()) {
+      state.poll_scheduler.start_burst(counter_time);
+    }
     state.observe_timekeeper();
     state.save_scheduler.request_early_save();
   }

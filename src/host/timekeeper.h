@@ -120,6 +120,11 @@ class Timekeeper {
     return disagreeing_servers_[server_index];
   }
 
+  /// Whether the newest segment answers at the current counter value.
+  [[nodiscard]] bool has_answer() const {
+    return publisher_.predict_reading(now_ticks_).has_time();
+  }
+
  private:
   /// An answer of the previous boot was at most one bound ahead of true time, and a new one is at
   /// most one bound behind. The third bound covers the counter's frequency error.

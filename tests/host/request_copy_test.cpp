@@ -119,6 +119,24 @@ TEST_F(RequestCopyTest, LateDuplicateDoesNotDiscardTheBound) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+TEST_F(RequestCopyTest, DuplicateOfTheFirstRequestKeepsTheAnswers) {
+  settings.poll_interval = 16s;
+  start_host();
+  while (last_duplicate.get_bytes().empty() && !HasFailure()) {
+    run_for(1ms);
+  }
+  const NtpPacket duplicate = last_duplicate;
+  run_for(2s);
+  unanswered_probe_count = 0;
+  run_for(1s);
+  ASSERT_EQ(unanswered_probe_count, 0);
+  deliver_duplicate(duplicate);
+  run_for(5s);
+  // The probes are 20 ms apart.
+  EXPECT_LE(unanswered_probe_count, 5);
+  EXPECT_KNOWN_FAILURE(unanswered_probe_count == 0, "journal/bug-first-duplicate-ends-answers.md");
+}
+
 TEST_F(RequestCopyTest, CopiesFromTheStartMakeNoAnswerWrong) {
   has_copy = true;
   synchronize_host();
