@@ -8,3 +8,13 @@
 - **Cost.** A freeze within an eighth of a one-way detour's size [goes unseen](bug-counter-jump.md). A partial swap, or one in a detour that began before the daemon, still widens the
   proved bound for 3 minutes, because [liars that take turns](bug-liars-take-turns.md) give the same timestamps.
 - **Tests.** `OneWayDetourThatAlternatesKeepsTheProvedAnswers`; `LiesAsLargeAsATwoWayDetourDoNotOutvoteTrueTime` limits the exemption.
+
+## Open: a gap during the detour
+
+The next model tester of the bound added one outage or pause of 10 s to that case, and over 80% of the reads in 180 s had no answer. A gap of 5 s costs none, and 0.4.0 lost none.
+No answer is wrong. The limits grow during the gap, so the direct widths expire, and no exchange renews them while the detour lasts.
+
+Keeping each direct width, plus the growth, was tried and does not keep the answers: the swap then gives an opposite limit that is nearer than the direct width, as a lie would.
+Keeping it without the growth is unsound, because the oscillator may have drifted by that much while the direct path gained as much delay.
+
+The expected failure is `OneWayDetourThatAlternatesAfterAGapKeepsTheProvedAnswers`.

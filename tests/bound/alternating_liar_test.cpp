@@ -139,6 +139,27 @@ TEST_F(AlternatingLiarTest, OneWayDetourThatAlternatesKeepsTheProvedAnswers) {
   }
 }
 
+TEST_F(AlternatingLiarTest, OneWayDetourThatAlternatesAfterAGapKeepsTheProvedAnswers) {
+  const auto count_unanswered_updates = [](Duration gap) {
+    BoundDriver network({.server_count = 6});
+    network.run_for(1min);
+    network.add_delay_to_all_paths(3ms, 0ms);
+    network.run_for(2s);
+    network.advance_time(gap);
+    int unanswered_count = network.run_for(28s - gap);
+    for (int period = 0; period < 3; ++period) {
+      network.add_delay_to_all_paths(-3ms, 3ms);
+      unanswered_count += network.run_for(30s);
+      network.add_delay_to_all_paths(3ms, -3ms);
+      unanswered_count += network.run_for(30s);
+    }
+    return unanswered_count;
+  };
+  EXPECT_EQ(count_unanswered_updates(5s), 0);
+  EXPECT_KNOWN_FAILURE(count_unanswered_updates(10s) == 0,
+                       "journal/bug-detour-swap-ends-answers.md");
+}
+
 // The limits before and after each lie overlap by the shortest round trip, as those of a swap do.
 TEST_F(AlternatingLiarTest, LiesAsLargeAsATwoWayDetourDoNotOutvoteTrueTime) {
   run_for(2min);

@@ -98,6 +98,38 @@ TEST(SuccessiveLiarsTest, ThreeOutvotedLiesBesideADetouredServerCostOnlySeconds)
   EXPECT_LE(unanswered_count + network.run_for(5min), 4);
 }
 
+TEST(SuccessiveLiarsTest, ThreeOutvotedLiesInAWideBoundAreNoContradiction) {
+  for (const auto& [liar_delay, honest_delay, detour] :
+       {std::tuple{550us, 550us, 0ms}, {50us, 550us, 0ms}, {300us, 300us, 3ms}}) {
+    SCOPED_TRACE(liar_delay.count());
+    BoundDriver network({.server_count = 6});
+    for (std::size_t index = 0; index < 6; ++index) {
+      ScriptedPath& path = network.paths[index];
+      path.forward_delay = path.reverse_delay = index < 3 ? liar_delay : honest_delay;
+    }
+    network.run_for(1min);
+    EXPECT_EQ(run_three_large_lies(network), 0);
+    network.add_delay_to_all_paths(detour, 0ms);
+    EXPECT_EQ(network.run_for(40s), 0);
+    network.add_delay_to_all_paths(-detour, 0ms);
+    EXPECT_EQ(network.run_for(5min), 0);
+    EXPECT_EQ(network.get_diagnostics().contradiction_count, 0);
+  }
+}
+
+TEST(SuccessiveLiarsTest, ThreeOutvotedLiesOfSlightlyNearerServersAreNoContradiction) {
+  BoundDriver network({.server_count = 6});
+  for (std::size_t index = 0; index < 6; ++index) {
+    ScriptedPath& path = network.paths[index];
+    path.forward_delay = path.reverse_delay = index < 3 ? 450us : 650us;
+  }
+  network.run_for(1min);
+  const int unanswered_count = run_three_large_lies(network);
+  EXPECT_LE(unanswered_count + network.run_for(5min), 4);
+  EXPECT_KNOWN_FAILURE(network.get_diagnostics().contradiction_count == 0,
+                       "journal/bug-successive-lies-end-answers.md");
+}
+
 TEST(SuccessiveLiarsTest, LargeLiesOfFourServersInTurnAreNoContradiction) {
   BoundDriver network({.server_count = 6});
   network.run_for(1min);

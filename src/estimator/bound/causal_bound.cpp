@@ -8,6 +8,16 @@ namespace {
 
 constexpr TimeInterval kUnboundedTime{UnixTime::min(), UnixTime::max()};
 
+/// Returns whether the margins of shifted servers have moved an end of `widened` so far beyond that
+/// of `hull`, the vote without them, that it can be too far from the time to be served.
+bool has_excessive_margin(const TimeInterval& hull, const TimeInterval& widened) {
+  constexpr Duration kMaxServedDistance = std::chrono::milliseconds{1};
+  // The limits of equal paths differ by less, from their noise and their age.
+  constexpr Duration kMinMargin = std::chrono::microseconds{100};
+  const Duration margin = std::max(hull.low - widened.low, widened.high - hull.high);
+  return margin > kMinMargin && margin > kMaxServedDistance - hull.get_width();
+}
+
 }  // namespace
 
 CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime counter,
@@ -97,15 +107,12 @@ bool CausalBound::add_exchange(const Exchange& exchange) {
 
 // Marked servers vote with limits that their shifts have widened, so the others must give a bound.
 bool CausalBound::has_too_many_marks(CounterTime now) const {
-  // A wider proved interval can have an end that is too far from the time to be served.
-  constexpr Duration kMaxServedWidth = std::chrono::milliseconds{1};
   const auto is_marked = [&](std::size_t index) { return sources_[index].is_marked(now); };
   if (!votes_.has_quorum(is_marked)) {
     return false;
   }
   const bool is_resuming = now < resumption_deadline_;
-  const bool is_too_wide =
-      !is_resuming && !use_route_floors_ && time_ && time_->get_width() > kMaxServedWidth;
+  const bool is_too_wide = !is_resuming && !use_route_floors_ && has_excessive_margin_;
   return is_too_wide || votes_.has_quorum([&](std::size_t index) {
     return sources_[index].has_unexplained_mark(now);
   }) || !votes_.has_quorum([&](std::size_t index) {
@@ -181,6 +188,7 @@ bool CausalBound::update_limits(CounterTime now) {
         collect_votes(&CausalSource::get_widest_interval).find_hull(trusted_prior).value_or(*hull));
     drift = history_.measure_drift(*time_, integrator_.get_drift(), integrator_);
   }
+  has_excessive_margin_ = has_excessive_margin(*hull, *time_);
   history_.add_bound(now, *time_);
   return integrator_.narrow_drift(drift);
 }

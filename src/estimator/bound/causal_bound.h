@@ -107,6 +107,8 @@ class CausalBound {
   std::array<bool, kMaxServerCount> is_agreeing_{};
   Duration full_quorum_timeout_;
   bool use_route_floors_;
+  /// Whether the margins of shifted servers could cost the answer at the last update.
+  bool has_excessive_margin_ = false;
   /// After a start, a pause or an outage, no server counts as silent before this counter value.
   CounterTime resumption_deadline_;
   std::optional<CounterTime> first_exchange_counter_;
