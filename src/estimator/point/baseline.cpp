@@ -17,17 +17,35 @@ using OffsetGetter = double (*)(const Block&);
 double get_counter_offset_us(const Block& block) { return block.phase_us; }
 double get_clock_offset_us(const Block& block) { return block.get_offset_us(); }
 
-std::span<const Block> get_blocks_since(const ExchangeStore& store, double start_s) {
-  const std::span<const Block> blocks = store.get_blocks();
-  return {std::ranges::lower_bound(blocks, start_s, {}, &Block::time_s), blocks.end()};
-}
+/// The blocks from `start_s` until a quorum last answered. Later ones may all come from liars.
+class QuorumPeriod {
+ public:
+  QuorumPeriod(std::span<const PathHistory> histories, double start_s, const VoteMap& votes)
+      : start_s_(start_s), end_drift_variance_us2_(-votes.find_honest_limit([&](std::size_t index) {
+          const std::span<const Block> blocks = histories[index].get_store().get_blocks();
+          return blocks.empty() ? kInfinity : -blocks.back().drift_variance_us2;
+        })) {}
+
+  [[nodiscard]] std::span<const Block> get_blocks(const ExchangeStore& store) const {
+    std::span<const Block> blocks = store.get_blocks();
+    while (!blocks.empty() && blocks.back().drift_variance_us2 > end_drift_variance_us2_) {
+      blocks = blocks.first(blocks.size() - 1);
+    }
+    return {std::ranges::lower_bound(blocks, start_s_, {}, &Block::time_s), blocks.end()};
+  }
+
+ private:
+  double start_s_;
+  /// It grows with time, and unlike Block::time_s it is equal for blocks that closed together.
+  double end_drift_variance_us2_;
+};
 
 // A queue or a longer route moves an exchange's midpoint by at most half of its excess round trip,
 // so the best pair is on the shortest route.
-UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double server_error_us,
-                              OffsetGetter get_offset_us) {
+UncertainValue fit_path_slope(const ExchangeStore& store, const QuorumPeriod& period,
+                              double server_error_us, OffsetGetter get_offset_us) {
   UncertainValue best;
-  const std::span<const Block> blocks = get_blocks_since(store, start_s);
+  const std::span<const Block> blocks = period.get_blocks(store);
   const double min_round_trip_us = store.find_min_round_trip_us();
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const Block& older = blocks[index];
@@ -46,11 +64,11 @@ UncertainValue fit_path_slope(const ExchangeStore& store, double start_s, double
 using PathSlopes = std::array<UncertainValue, kMaxServerCount>;
 
 PathSlopes fit_path_slopes(std::span<const PathHistory> histories,
-                           std::span<const double> server_errors_us, double start_s,
+                           std::span<const double> server_errors_us, const QuorumPeriod& period,
                            OffsetGetter get_offset_us) {
   PathSlopes slopes;
   for (std::size_t index = 0; index < histories.size(); ++index) {
-    slopes[index] = fit_path_slope(histories[index].get_store(), start_s, server_errors_us[index],
+    slopes[index] = fit_path_slope(histories[index].get_store(), period, server_errors_us[index],
                                    get_offset_us);
   }
   return slopes;
@@ -72,17 +90,17 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                         std::span<const PathHistory> histories,
                                         std::span<const double> server_errors_us,
                                         double run_start_s, const VoteMap& votes) {
+  const QuorumPeriod period(histories, run_start_s, votes);
   double span_s = 0;
   for (const PathHistory& history : histories) {
     const ExchangeStore& store = history.get_store();
-    if (const std::span<const Block> blocks = get_blocks_since(store, run_start_s);
-        !blocks.empty()) {
+    if (const std::span<const Block> blocks = period.get_blocks(store); !blocks.empty()) {
       span_s =
           std::max(span_s, blocks.back().time_s - std::max(blocks.front().start_s, run_start_s));
     }
   }
   const PathSlopes slopes =
-      fit_path_slopes(histories, server_errors_us, run_start_s, get_counter_offset_us);
+      fit_path_slopes(histories, server_errors_us, period, get_counter_offset_us);
   Consensus consensus(kOutlierDensityPerPpm);
   for (const UncertainValue& path_slope : std::span(slopes).first(histories.size())) {
     consensus.add_voter(path_slope);
@@ -104,9 +122,10 @@ double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope
 bool is_clock_following_queue(std::span<const PathHistory> histories,
                               std::span<const double> server_errors_us, double start_s,
                               const VoteMap& votes) {
-  return is_slope_refuted(
-      0, kMaxClockDriftPpm,
-      fit_path_slopes(histories, server_errors_us, start_s, get_clock_offset_us), votes);
+  return is_slope_refuted(0, kMaxClockDriftPpm,
+                          fit_path_slopes(histories, server_errors_us, {histories, start_s, votes},
+                                          get_clock_offset_us),
+                          votes);
 }
 
 }  // namespace curlew::point

@@ -27,7 +27,7 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
 
 /// Fits the baseline to each path's best pair of low-delay exchanges since `run_start_s`, when the
 /// counter was last interrupted, and lets the paths vote. Returns `previous` while that has a much
-/// longer span and no quorum of paths contradicts it.
+/// longer span and no quorum of paths contradicts it. Exchanges after the last quorum do not count.
 [[nodiscard]] std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                                       std::span<const PathHistory> histories,
                                                       std::span<const double> server_errors_us,

@@ -34,13 +34,17 @@ struct LocalClock::WeightedResidual {
 LocalClock::LocalClock(const Parameters& parameters, const VoteMap& votes,
                        std::vector<PathLevels> paths, const Trajectory& trajectory,
                        double slope_error_ppm)
-    : parameters_(&parameters), votes_(votes), filter_(parameters, trajectory, slope_error_ppm) {
+    : parameters_(&parameters),
+      configured_votes_(votes),
+      votes_(votes),
+      filter_(parameters, trajectory, slope_error_ppm) {
   set_paths(votes, std::move(paths));
 }
 
 // As in CarriedInterval: a minority of paths that ramp must not move the clock, even if the
 // operator tolerates no liar.
 void LocalClock::set_paths(const VoteMap& votes, std::vector<PathLevels> paths) {
+  configured_votes_ = votes;
   votes_ = votes.tolerate_liars(get_tolerated_liar_count(votes.get_vote_count()));
   paths_ = std::move(paths);
 }
@@ -65,10 +69,15 @@ double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s
   shift_blocks(predicted_phase_us - old_phase_us);
 
   discard_impossible_levels(elapsed_s);
-  const double correction_us = vote_on_correction();
-  filter_.add_phase_error(parameters_->error_share * correction_us);
-  add_measurement(
-      {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
+  const bool has_quorum =
+      configured_votes_.has_quorum([&](std::size_t index) { return paths_[index].has_block(); });
+  holdover_duration_s_ = has_quorum ? 0 : holdover_duration_s_ + elapsed_s;
+  if (has_quorum) {
+    const double correction_us = vote_on_correction();
+    filter_.add_phase_error(parameters_->error_share * correction_us);
+    add_measurement(
+        {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
+  }
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
   shift_blocks(new_phase_us - predicted_phase_us);
 
@@ -80,7 +89,9 @@ double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s
       }
     }
   }
-  mark_outvoted_paths(time_s, elapsed_s);
+  if (has_quorum) {
+    mark_outvoted_paths(time_s, elapsed_s);
+  }
   return new_phase_us - old_phase_us;
 }
 

@@ -104,6 +104,10 @@ bool is_best_of_group(std::span<const PathOffset> paths, const VoteMap& votes, s
 UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes, OffsetRange range,
                               double drift_variance_us2, double elapsed_s,
                               const Parameters& parameters) {
+  // Without a quorum of trusted servers, all of them may be liars.
+  const bool lacks_quorum = elapsed_s > 0 && !votes.has_quorum([&](std::size_t index) {
+    return !paths[index].is_distrusted || paths[index].is_known_liar;
+  });
   follow_local_clock(paths, votes, parameters);
   // In choosing between groups of servers, no error counts as less than an honest server's.
   const double honest_error_us =
@@ -115,7 +119,7 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
     }
     const PathOffset& path = paths[index];
     const UncertainValue earlier_us = get_earlier_offset_us(path, drift_variance_us2);
-    if (path.is_distrusted && path.accepted_us) {
+    if ((path.is_distrusted || lacks_quorum) && path.accepted_us) {
       consensus.add_voter(earlier_us);
     } else {
       const double filled_share = select_min(1.0, path.accepted_duration_s / kMinHistoryS);
@@ -123,6 +127,9 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
     }
   }
   const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);
+  if (lacks_quorum) {
+    return offset_us;
+  }
   for (PathOffset& path : paths) {
     // A rival that the others cannot refute must keep a history, or the first winner would stay.
     const bool is_rival = honest_error_us < kInfinity && !may_be_creeping(path);
