@@ -1,6 +1,6 @@
 # One liar that advertised no error ended the answers
 
-**Fixed** for the answers. **Open** for the accuracy. The bound held throughout.
+**Fixed.** The bound held throughout.
 
 - **Found by** the third model tester of the core, on the real daemon.
 - **Showed as** no answers and no alarm when five exact servers advertised a root distance of 550 us, and a near one advertised 0 and was 600 us ahead.
@@ -11,9 +11,4 @@
   79.25% to 79.44%, and the share within 50 us stayed at 74.5%. With `route_floors = true` they went from 83.53% to 83.62%, and from 78.31% to 78.27%.
 - **Tests.** `LieInsideTheBoundKeepsTheAnswers`; `EndThatGrowsInADetourDoesNotMoveTheEstimate` limits the rule.
 
-## Open
-
-The liar still causes an error of hundreds of microseconds. The host has the same timestamps if the near server is exact and the five share an upstream error or an asymmetry, within what they advertise.
-The answers can also still end if fewer than f + 1 servers have an offset within 1 ms of the far end.
-
-The expected failure is `LieInsideTheBoundKeepsTheAccuracy`.
+The error that the liar caused has [its own fix](bug-precise-liars-steer-estimate.md).

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <utility>
 
 #include "common/min_max.h"
 #include "estimator/estimator.h"
@@ -59,6 +60,17 @@ class VoteMap {
   /// Returns whether enough of the servers voted on a saved bound to include an honest one.
   [[nodiscard]] bool has_saved_quorum(const StateIndexes& indexes) const {
     return has_quorum([&](std::size_t index) { return index < indexes.size() && indexes[index]; });
+  }
+
+  /// Returns whether `server_index` has the lowest `get_error(index)` of the servers with its vote.
+  [[nodiscard]] bool is_best_of_group(std::size_t server_index, const auto& get_error) const {
+    for (std::size_t index = 0; index < server_count_ && has_shared_vote_; ++index) {
+      if (vote_indexes_[index] == vote_indexes_[server_index] &&
+          std::pair(get_error(index), index) < std::pair(get_error(server_index), server_index)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Returns the lowest upper limit that holds if each honest server's `get_limit(index)` does.

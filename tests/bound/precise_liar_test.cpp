@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -58,8 +57,8 @@ TEST(PreciseLiarTest, LieInsideTheBoundKeepsTheAnswers) {
 
 TEST(PreciseLiarTest, LieInsideTheBoundKeepsTheAccuracy) {
   EXPECT_LT(run_precise_liars(1, 0us, false, false).max_error, 50us);
-  EXPECT_KNOWN_FAILURE(run_precise_liars(1, 600us, false, false).max_error < 50us,
-                       "journal/bug-precise-liar-ends-answers.md");
+  EXPECT_LT(run_precise_liars(1, 600us, false, false).max_error, 50us);
+  EXPECT_LT(run_precise_liars(2, -600us, true, false).max_error, 50us);
 }
 
 TEST(PreciseLiarTest, EndThatGrowsInADetourDoesNotMoveTheEstimate) {

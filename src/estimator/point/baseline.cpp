@@ -74,6 +74,12 @@ PathSlopes fit_path_slopes(std::span<const PathHistory> histories,
   return slopes;
 }
 
+UncertainValue vote_on_slope(const PathSlopes& slopes, const VoteMap& votes) {
+  Consensus consensus(kOutlierDensityPerPpm);
+  consensus.add_votes(slopes, votes);
+  return consensus.find_value();
+}
+
 // A shared queue or detour moves all paths alike, so their errors do not average out.
 bool is_slope_refuted(double slope_ppm, double tolerance_ppm, const PathSlopes& slopes,
                       const VoteMap& votes) {
@@ -101,11 +107,11 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
   }
   const PathSlopes slopes =
       fit_path_slopes(histories, server_errors_us, period, get_counter_offset_us);
-  Consensus consensus(kOutlierDensityPerPpm);
-  for (const UncertainValue& path_slope : std::span(slopes).first(histories.size())) {
-    consensus.add_voter(path_slope);
-  }
-  const UncertainValue slope = consensus.find_value();
+  const PathSlopes unweighted_slopes = fit_path_slopes(
+      histories, std::array<double, kMaxServerCount>{}, period, get_counter_offset_us);
+  UncertainValue slope = vote_on_slope(slopes, votes);
+  slope.value = limit_weighted_value(slope.value, vote_on_slope(unweighted_slopes, votes).value,
+                                     slopes, votes);
   const bool keeps_previous =
       previous && span_s < previous->span_s / 2 &&
       !is_slope_refuted(previous->slope_ppm, kMaxThermalDifferencePpm, slopes, votes);

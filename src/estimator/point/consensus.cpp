@@ -13,6 +13,14 @@ void Consensus::add_voter(UncertainValue primary, UncertainValue alternative,
   add_option(alternative, alternative_weight, true);
 }
 
+void Consensus::add_votes(std::span<const UncertainValue> values, const VoteMap& votes) {
+  for (std::size_t index = 0; index < votes.get_server_count(); ++index) {
+    if (votes.is_best_of_group(index, [&](std::size_t other) { return values[other].error; })) {
+      add_voter(values[index]);
+    }
+  }
+}
+
 void Consensus::add_option(UncertainValue value, double weight, bool is_last_of_voter) {
   if (value.is_known()) {
     const double inverse_error = 1 / value.error;
@@ -82,6 +90,18 @@ UncertainValue Consensus::find_value(double min_value, double max_value) const {
   const double share = rival.first > 0 ? rival.first / (rival.first + best_likelihood) : 0;
   return {std::clamp(mean.value + share * (rival.second - mean.value), min_value, max_value),
           mean.error};
+}
+
+double limit_weighted_value(double weighted, double unweighted,
+                            std::span<const UncertainValue> values, const VoteMap& votes) {
+  if (weighted == unweighted) {
+    return weighted;
+  }
+  const double sign = weighted < unweighted ? 1 : -1;
+  const double limit = votes.find_honest_limit([&](std::size_t index) {
+    return values[index].is_known() ? sign * values[index].value : kInfinity;
+  });
+  return sign * clamp_number(limit, sign * weighted, sign * unweighted);
 }
 
 }  // namespace curlew::point

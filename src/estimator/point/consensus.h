@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstddef>
+#include <span>
 
 #include "estimator/exchange.h"
 #include "estimator/point/sample.h"
+#include "estimator/vote_map.h"
 
 namespace curlew::point {
 
@@ -25,6 +27,9 @@ class Consensus {
   /// The voter supports `primary`, or `alternative` with the relative `alternative_weight`.
   void add_voter(UncertainValue primary, UncertainValue alternative = {},
                  double alternative_weight = 0);
+
+  /// Adds one voter for each vote: the most precise of its `values`, which are by server index.
+  void add_votes(std::span<const UncertainValue> values, const VoteMap& votes);
 
   /// The result is in [min_value, max_value], and unknown if no voter has a known value.
   [[nodiscard]] UncertainValue find_value(double min_value = -kInfinity,
@@ -56,5 +61,12 @@ class Consensus {
   /// Two options for each server, and a prior.
   std::array<Option, 2 * kMaxServerCount + 1> options_;
 };
+
+/// Limits the effect of advertised errors, which a liar chooses. `weighted` combines the servers'
+/// `values` with those errors, and `unweighted` without them. Moves `weighted` toward `unweighted`
+/// until more votes than may lie have a known value at or beyond it.
+[[nodiscard]] double limit_weighted_value(double weighted, double unweighted,
+                                          std::span<const UncertainValue> values,
+                                          const VoteMap& votes);
 
 }  // namespace curlew::point

@@ -6,6 +6,7 @@
 
 #include "common/min_max.h"
 #include "estimator/exchange.h"
+#include "estimator/point/consensus.h"
 #include "estimator/point/error_vote.h"
 
 namespace curlew::point {
@@ -28,6 +29,10 @@ struct LocalClock::WeightedResidual {
     weight += scale * other.weight;
     residual_us += scale * other.residual_us;
     time_s += scale * other.time_s;
+  }
+
+  [[nodiscard]] UncertainValue get_mean_us() const {
+    return {residual_us / weight, 1 / std::sqrt(weight)};
   }
 };
 
@@ -183,18 +188,17 @@ LocalClock::WeightedResidual LocalClock::measure_path(const PathLevels& path,
   return sum;
 }
 
-void LocalClock::add_measurement(UncertainValue expected_us) {
-  std::array<WeightedResidual, kMaxServerCount> residuals;
+LocalClock::WeightedResidual LocalClock::sum_residuals(std::span<const WeightedResidual> residuals,
+                                                       bool uses_server_errors) const {
   std::array<double, kMaxServerCount> server_weights{};
   std::array<double, kMaxServerCount> ranked_weights{};
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     const PathLevels& path = paths_[index];
-    if (path.has_block() && path.has_levels() && !path.is_outvoted) {
+    if (residuals[index].weight > 0) {
       const double variance_us2 = square(parameters_->min_noise_us) +
                                   square(select_min(path.levels[kForward].get_noise_us(),
                                                     path.levels[kReverse].get_noise_us()));
-      const double server_variance_us2 = square(path.server_error_us);
-      residuals[index] = measure_path(path, expected_us);
+      const double server_variance_us2 = uses_server_errors ? square(path.server_error_us) : 0;
       server_weights[index] = variance_us2 / (variance_us2 + server_variance_us2);
       // An imprecise server is expected to disagree, so it must not lower the limit on the others.
       ranked_weights[index] =
@@ -205,16 +209,39 @@ void LocalClock::add_measurement(UncertainValue expected_us) {
       -votes_.find_honest_limit([&](std::size_t index) { return -ranked_weights[index]; });
   const double max_weight =
       honest_weight > 0 ? parameters_->max_weight_ratio * honest_weight : kInfinity;
+  const auto get_negated_weight = [&](std::size_t index) {
+    return -server_weights[index] * residuals[index].weight;
+  };
   WeightedResidual sum;
   for (std::size_t index = 0; index < paths_.size(); ++index) {
-    if (residuals[index].weight > 0) {
+    if (residuals[index].weight > 0 && votes_.is_best_of_group(index, get_negated_weight)) {
       sum.add_scaled(residuals[index],
                      server_weights[index] * select_min(1.0, max_weight / residuals[index].weight));
     }
   }
+  return sum;
+}
+
+void LocalClock::add_measurement(UncertainValue expected_us) {
+  std::array<WeightedResidual, kMaxServerCount> residuals;
+  std::array<UncertainValue, kMaxServerCount> means_us;
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
+    const PathLevels& path = paths_[index];
+    if (path.has_block() && path.has_levels()) {
+      const WeightedResidual residual = measure_path(path, expected_us);
+      means_us[index] = residual.get_mean_us();
+      residuals[index] = path.is_outvoted ? WeightedResidual{} : residual;
+    }
+  }
+  const WeightedResidual sum = sum_residuals(residuals, true);
   if (sum.weight > 0) {
+    const UncertainValue mean_us = sum.get_mean_us();
+    const double limited_us =
+        limit_weighted_value(mean_us.value, sum_residuals(residuals, false).get_mean_us().value,
+                             means_us, configured_votes_);
     filter_.add_residual(sum.time_s / sum.weight,
-                         {sum.residual_us / sum.weight, 1 / std::sqrt(sum.weight)});
+                         {limited_us, mean_us.error + parameters_->error_share *
+                                                          std::abs(limited_us - mean_us.value)});
   }
 }
 

@@ -68,6 +68,8 @@ class LocalClock {
   [[nodiscard]] double vote_on_correction() const;
   [[nodiscard]] WeightedResidual measure_path(const PathLevels& path,
                                               UncertainValue expected_us) const;
+  [[nodiscard]] WeightedResidual sum_residuals(std::span<const WeightedResidual> residuals,
+                                               bool uses_server_errors) const;
   void add_measurement(UncertainValue expected_us);
   void mark_outvoted_paths(double time_s, double block_duration_s);
 

@@ -87,17 +87,40 @@ bool may_be_creeping(const PathOffset& path) {
            Consensus::kRivalErrorCount * path.current_us.error);
 }
 
-/// Returns whether no other path with the same vote is more precise.
-bool is_best_of_group(std::span<const PathOffset> paths, const VoteMap& votes, std::size_t index) {
-  for (std::size_t other = 0; other < paths.size() && votes.has_shared_vote(); ++other) {
-    if (votes.get_vote_index(other) == votes.get_vote_index(index) &&
-        std::pair(paths[other].current_us.error, other) <
-            std::pair(paths[index].current_us.error, index)) {
-      return false;
+/// The arguments of Consensus::add_voter() for each server, and the error of its current offset.
+struct OffsetVoters {
+  std::array<UncertainValue, kMaxServerCount> primaries_us;
+  std::array<UncertainValue, kMaxServerCount> alternatives_us;
+  std::array<double, kMaxServerCount> alternative_weights{};
+  std::array<double, kMaxServerCount> current_errors_us{};
+
+  [[nodiscard]] UncertainValue find_offset_us(const VoteMap& votes, OffsetRange range,
+                                              const Parameters& parameters) const {
+    const auto get_error_us = [&](std::size_t index) { return current_errors_us[index]; };
+    // In choosing between groups of servers, no error counts as less than an honest server's.
+    Consensus consensus(parameters.outlier_density_per_us, votes.find_honest_limit(get_error_us));
+    for (std::size_t index = 0; index < votes.get_server_count(); ++index) {
+      if (votes.is_best_of_group(index, get_error_us)) {
+        consensus.add_voter(primaries_us[index], alternatives_us[index],
+                            alternative_weights[index]);
+      }
+    }
+    return consensus.find_value(range.min_us, range.max_us);
+  }
+
+  void remove_advertised_errors(std::span<const PathOffset> paths) {
+    for (std::size_t index = 0; index < paths.size(); ++index) {
+      const WindowOffset& current_us = paths[index].current_us;
+      current_errors_us[index] = current_us.path_error_us;
+      for (double* error_us : {&primaries_us[index].error, &alternatives_us[index].error}) {
+        if (current_us.path_error_us < select_min(*error_us, current_us.error)) {
+          *error_us = std::sqrt(square(current_us.path_error_us) +
+                                select_max(0.0, square(*error_us) - square(current_us.error)));
+        }
+      }
     }
   }
-  return true;
-}
+};
 
 }  // namespace
 
@@ -109,27 +132,30 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
     return !paths[index].is_distrusted || paths[index].is_known_liar;
   });
   follow_local_clock(paths, votes, parameters);
-  // In choosing between groups of servers, no error counts as less than an honest server's.
-  const double honest_error_us =
-      votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; });
-  Consensus consensus(parameters.outlier_density_per_us, honest_error_us);
+  OffsetVoters voters;
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    if (!is_best_of_group(paths, votes, index)) {
-      continue;
-    }
     const PathOffset& path = paths[index];
     const UncertainValue earlier_us = get_earlier_offset_us(path, drift_variance_us2);
+    voters.current_errors_us[index] = path.current_us.error;
     if ((path.is_distrusted || lacks_quorum) && path.accepted_us) {
-      consensus.add_voter(earlier_us);
+      voters.primaries_us[index] = earlier_us;
     } else {
       const double filled_share = select_min(1.0, path.accepted_duration_s / kMinHistoryS);
-      consensus.add_voter(path.current_us, earlier_us, filled_share * parameters.history_weight);
+      voters.primaries_us[index] = {path.current_us.value, path.current_us.error};
+      voters.alternatives_us[index] = earlier_us;
+      voters.alternative_weights[index] = filled_share * parameters.history_weight;
     }
   }
-  const UncertainValue offset_us = consensus.find_value(range.min_us, range.max_us);
+  UncertainValue offset_us = voters.find_offset_us(votes, range, parameters);
+  voters.remove_advertised_errors(paths);
+  offset_us.value =
+      limit_weighted_value(offset_us.value, voters.find_offset_us(votes, range, parameters).value,
+                           voters.primaries_us, votes);
   if (lacks_quorum) {
     return offset_us;
   }
+  const double honest_error_us =
+      votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; });
   for (PathOffset& path : paths) {
     // A rival that the others cannot refute must keep a history, or the first winner would stay.
     const bool is_rival = honest_error_us < kInfinity && !may_be_creeping(path);

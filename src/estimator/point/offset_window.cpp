@@ -151,11 +151,14 @@ WindowOffset estimate_path_offset(std::span<const Block> blocks, double server_e
   const double inconsistency_us =
       std::max(0.0, floor.lowest_us - floor.unconfirmed_us - latest.get_round_trip_us());
   const double asymmetry_error_us = parameters.asymmetry_share * floor.lowest_us / 2;
+  const double path_variance_us2 = square(parameters.get_min_offset_error_us()) +
+                                   square(asymmetry_error_us) + square(inconsistency_us) +
+                                   square(window.fall_us) +
+                                   square(parameters.error_share * floor.doubtful_us);
   return {{offset_us - find_declared_asymmetry_us(min_delays, floor.lowest_us, asymmetry_error_us),
-           std::sqrt(square(parameters.get_min_offset_error_us()) + square(asymmetry_error_us) +
-                     square(server_error_us) + square(inconsistency_us) + square(window.fall_us) +
-                     square(parameters.error_share * floor.doubtful_us))},
-          window.fall_us};
+           std::sqrt(path_variance_us2 + square(server_error_us))},
+          window.fall_us,
+          std::sqrt(path_variance_us2)};
 }
 
 }  // namespace curlew::point

@@ -12,6 +12,8 @@ struct WindowOffset : UncertainValue {
   /// The part of the value that rests on a delay having fallen while the opposite one is raised.
   /// It is a drift of the local clock or a shorter route, and is included in the error.
   double fall_us = 0;
+  /// The error without the part that the server advertises.
+  double path_error_us = kInfinity;
 };
 
 /// Returns true time minus the local clock by one path's `blocks`, oldest first. The window reaches
