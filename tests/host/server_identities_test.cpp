@@ -229,8 +229,11 @@ TEST(ServerIdentitiesTest, OtherFamilyAliasRelatesOnlyAnEntryThatHasIt) {
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
   std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"a"}});
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", ""}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
   servers[2].lookup.addresses = {"a"};
-  EXPECT_EQ(count_used_votes(make_identities(servers)), 1U);
+  identities = make_identities(servers);
+  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", ""}));
+  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
 }
 
 TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAResolverGaveEveryNameAForeignAddress) {

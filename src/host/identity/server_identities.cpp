@@ -5,29 +5,16 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
-#include <numeric>
 #include <utility>
+
+#include "host/identity/alias_claims.h"
+#include "host/identity/connected_components.h"
+#include "host/identity/server_addresses.h"
 
 namespace curlew {
 namespace {
 
 using Servers = std::span<const ServerIdentity>;
-using Addresses = std::vector<std::string>;
-
-/// Returns, for each index, the lowest index of its connected component.
-std::vector<std::size_t> find_components(std::size_t count, const auto& is_related) {
-  std::vector<std::size_t> roots(count);
-  std::iota(roots.begin(), roots.end(), std::size_t{0});
-  for (std::size_t second = 1; second < count; ++second) {
-    for (std::size_t first = 0; first < second; ++first) {
-      if (is_related(first, second)) {
-        const auto [low, high] = std::minmax({roots[first], roots[second]});
-        std::ranges::replace(roots, high, low);
-      }
-    }
-  }
-  return roots;
-}
 
 /// Replaces the result of find_components() with numbers from 0 without gaps.
 std::vector<std::size_t> number_components(std::vector<std::size_t> roots) {
@@ -38,57 +25,9 @@ std::vector<std::size_t> number_components(std::vector<std::size_t> roots) {
   return roots;
 }
 
-bool contains_address(const Addresses& addresses, const std::string& address) {
-  return std::ranges::find(addresses, address) != addresses.end();
-}
-
-/// Returns an empty string if there is none.
-std::string find_common_address(const Addresses& left, const Addresses& right) {
-  const auto match = std::ranges::find_first_of(left, right);
-  return match != left.end() ? *match : "";
-}
-
-/// Appends each nonempty element of `further` that `addresses` lacks.
-Addresses join_addresses(Addresses addresses, const Addresses& further) {
-  for (const std::string& address : further) {
-    if (!address.empty() && !contains_address(addresses, address)) {
-      addresses.push_back(address);
-    }
-  }
-  return addresses;
-}
-
 bool is_same_configured_vote(const ServerIdentity& left, const ServerIdentity& right) {
   return left.configured_address == right.configured_address ||
          (!left.group.empty() && left.group == right.group);
-}
-
-/// The addresses that are known to be the server's machine.
-Addresses get_machine_addresses(const ServerIdentity& server) {
-  return join_addresses(
-      join_addresses({}, server.is_pool_name ? Addresses{server.address} : server.lookup.addresses),
-      {server.lookup.alias.value_or("")});
-}
-
-/// Those that may be, by the latest lookup.
-Addresses get_current_addresses(const ServerIdentity& server) {
-  return join_addresses(get_machine_addresses(server), server.lookup.possible_aliases);
-}
-
-/// Those that may be, by any lookup. Only another server's current addresses relate it by these.
-Addresses get_related_addresses(const ServerIdentity& server) {
-  return join_addresses(
-      join_addresses(get_current_addresses(server), server.lookup.other_family_aliases),
-      server.is_pool_name ? Addresses{} : server.former_addresses);
-}
-
-/// Returns an address by which the machines of the two servers may be one, or an empty string.
-std::string find_relating_address(const ServerIdentity& left, const ServerIdentity& right) {
-  const std::string address =
-      find_common_address(get_current_addresses(left), get_related_addresses(right));
-  return !address.empty()
-             ? address
-             : find_common_address(get_related_addresses(left), get_current_addresses(right));
 }
 
 /// Returns whether neither `lookup`, which lost `address`, nor a name that still has it can be out
@@ -264,38 +203,6 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
   return "";
 }
 
-/// Returns whether find_relating_address() relates `other` by an alias in `lookup`.
-bool claims_server(const LookupResult& lookup, const ServerIdentity& other) {
-  return !find_common_address(lookup.possible_aliases, get_related_addresses(other)).empty() ||
-         !find_common_address(lookup.other_family_aliases, get_current_addresses(other)).empty();
-}
-
-/// Returns whether a redirect or a reverse lookup of `server` names two other servers that nothing
-/// else relates. It comes from that server's side, so it must not join their votes.
-bool claims_several_servers(const ServerIdentity& server, Servers servers) {
-  std::vector<const ServerIdentity*> claimed;
-  for (const ServerIdentity& other : servers) {
-    if (&other == &server || !claims_server(server.lookup, other)) {
-      continue;
-    }
-    if (std::ranges::any_of(claimed, [&other](const ServerIdentity* earlier) {
-          return find_relating_address(*earlier, other).empty();
-        })) {
-      return true;
-    }
-    claimed.push_back(&other);
-  }
-  return false;
-}
-
-ServerMask find_excluded_servers(Servers servers) {
-  ServerMask excluded;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
-    excluded[index] = claims_several_servers(servers[index], servers);
-  }
-  return excluded;
-}
-
 /// Sets `is_duplicate`, `has_conflicting_aliases`, `vote_index` and `shared_vote_reason`.
 VoteTable assign_votes(std::span<ServerIdentity> servers,
                        std::optional<std::size_t> tolerated_liars) {
@@ -306,12 +213,11 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
         return !find_common_address(addresses[first], addresses[second]).empty();
       });
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
-  const ServerMask excluded = find_excluded_servers(servers);
+  const AliasClaims claims(servers, configured_votes);
+  const ServerMask excluded = claims.get_excluded_servers();
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
     return configured_votes[first] == configured_votes[second] ||
-           machines[first] == machines[second] ||
-           (!excluded[first] && !excluded[second] &&
-            !find_relating_address(servers[first], servers[second]).empty());
+           machines[first] == machines[second] || claims.must_share_vote(first, second);
   };
   std::vector<std::size_t> votes = number_components(find_components(servers.size(), is_same_vote));
 
@@ -326,11 +232,9 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
         (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
     server.has_conflicting_aliases = excluded[index];
     server.vote_index = static_cast<std::uint8_t>(votes[index]);
-    server.shared_vote_reason =
-        excluded[index]
-            ? fmt::format("its NTS redirect or reverse lookup names several other servers{}",
-                          kPoolAdvice)
-            : describe_shared_vote(servers, configured_votes, votes, index);
+    server.shared_vote_reason = excluded[index]
+                                    ? describe_exclusion(server)
+                                    : describe_shared_vote(servers, configured_votes, votes, index);
   }
   exclude_ambiguous_members(servers);
   return {std::move(votes), tolerated_liars.value_or(
@@ -383,7 +287,8 @@ void inherit_aliases(LookupResult& lookup, const LookupResult& earlier, Servers 
 /// Replaces the inherited aliases of each excluded server with those in `configured`, if all are
 /// known again before it votes. The first reply gives the redirect, but a reverse lookup can fail.
 void refresh_conflicting_aliases(std::span<ServerIdentity> servers, Servers configured) {
-  const ServerMask excluded = find_excluded_servers(servers);
+  const ServerMask excluded =
+      AliasClaims(servers, find_configured_votes(servers)).get_excluded_servers();
   for (std::size_t index = 0; index < servers.size(); ++index) {
     // The exchanges of a learned path vote before the first reply.
     if (!excluded[index] || !servers[index].path_address.empty()) {

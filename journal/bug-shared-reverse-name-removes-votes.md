@@ -1,0 +1,15 @@
+# A shared reverse name removed or joined all votes
+
+The model tester of the daemon's fixes gave six honest servers one round-robin reverse name. The host had no time in two configurations.
+
+| Entries | Effect | Cause |
+| --- | --- | --- |
+| Two by IPv6 address, four with NTS redirects | All six were excluded. | Being claimed by two entries counted as claiming both, even if those were excluded. |
+| Five by IPv6 address, one by IPv4 address | All six had one vote. | Each claimed only one entry, and votes were joined through it. |
+
+`AliasClaims` now excludes one entry at a time: the one that would join the most configured votes, by its own claims or by those of others. The exclusion
+of a dual-stack name does not separate the entries that redirect to its two addresses.
+
+The cost: an honest entry that two unrelated entries claim, and that is their only claim, is not polled. Nothing tells which of them is its machine.
+
+Test: `tests/host/alias_invariants_test.cpp` enumerates small configurations against the invariants in `alias_claims.h`.
