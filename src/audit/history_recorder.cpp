@@ -4,6 +4,8 @@
 
 #include "ntp/local_reference.h"
 
+#include "common/machine_id.h"
+
 namespace curlew {
 namespace {
 
@@ -43,6 +45,7 @@ HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& sett
              .host_name = std::move(host_name),
              .is_continued = true},
       last_flush_counter_(page.publish_counter) {
+  block_.counter_identity.machine_id = get_history_machine_id(settings.counter_identity.machine_id);
   start_run();
 }
 

@@ -11,7 +11,6 @@
 #include "daemon/nts_session_output.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
-#include "host/resume_plan.h"
 
 namespace curlew {
 namespace {
@@ -159,8 +158,6 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
   if (page_.description.kind != CounterKind::kExternal) {
     host_settings_.system_time = read_system_clock();
   }
-  context_.machine_id = select_machine_id(context_.machine_id, calibrations);
-  host_settings_.counter_identity.machine_id = context_.machine_id;
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
   distrust_file_.derive_missing_record(config_, calibrations);
   host_settings_.distrust_record = distrust_file_.get_record();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/machine_id.h"
 #include "common/min_max.h"
 #include "host/host_state.h"
 
@@ -95,6 +96,8 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
 
   Calibration& calibration = state_->calibration;
   calibration.counter_identity = settings.counter_identity;
+  calibration.counter_identity.machine_id =
+      get_calibration_machine_id(settings.counter_identity.machine_id);
   calibration.counter_identity.nominal_ticks_per_second = plan.ticks_per_second;
   for (const Calibration& generation : calibrations.generations) {
     calibration.sequence = std::max(calibration.sequence, generation.sequence);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/machine_id.h"
 #include "host/counter_scale.h"
 
 namespace curlew {
@@ -16,25 +17,7 @@ bool is_same_oscillator(const CounterIdentity& saved, const CounterIdentity& cur
   return saved.source_name == current.source_name && high - low <= low / kFrequencyToleranceDivisor;
 }
 
-/// Returns whether `machine_id` lacks the format of machine-id(5).
-bool is_host_name(const std::string& machine_id) {
-  constexpr std::size_t kMachineIdLength = 32;
-  return machine_id.size() != kMachineIdLength ||
-         machine_id.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos;
-}
-
 }  // namespace
-
-std::string select_machine_id(const std::string& machine_id,
-                              const LoadedCalibrations& calibrations) {
-  for (const Calibration& calibration : calibrations.generations) {
-    const std::string& saved_id = calibration.counter_identity.machine_id;
-    if (is_host_name(machine_id) && is_host_name(saved_id)) {
-      return saved_id;
-    }
-  }
-  return machine_id;
-}
 
 ResumePlan make_resume_plan(const CounterIdentity& identity, const LoadedCalibrations& calibrations,
                             CounterTicks now) {
@@ -42,7 +25,7 @@ ResumePlan make_resume_plan(const CounterIdentity& identity, const LoadedCalibra
                   .ticks_per_second = identity.nominal_ticks_per_second};
   for (const Calibration& calibration : calibrations.generations) {
     const CounterIdentity& saved = calibration.counter_identity;
-    if (saved.machine_id != identity.machine_id) {
+    if (!matches_saved_machine_id(identity.machine_id, saved.machine_id)) {
       continue;
     }
     plan.calibration = &calibration;

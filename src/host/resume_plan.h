@@ -27,9 +27,4 @@ struct ResumePlan {
 [[nodiscard]] ResumePlan make_resume_plan(const CounterIdentity& identity,
                                           const LoadedCalibrations& calibrations, CounterTicks now);
 
-/// A host name stands in for a missing machine ID, but can change. Returns the host name of the
-/// newest calibration that has one if `machine_id` is a host name, and otherwise `machine_id`.
-[[nodiscard]] std::string select_machine_id(const std::string& machine_id,
-                                            const LoadedCalibrations& calibrations);
-
 }  // namespace curlew

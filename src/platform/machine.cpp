@@ -3,6 +3,7 @@
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
 #include "client/time_namespace.h"
+#include "common/machine_id.h"
 #include "common/text.h"
 #include "platform/file_descriptor.h"
 
@@ -32,7 +33,8 @@ std::string read_host_name() { return read_identifier(kHostNamePath).value_or(""
 
 Result<std::string> read_machine_id() {
   const Result<std::string> machine_id = read_identifier("/etc/machine-id");
-  return machine_id && machine_id->empty() ? read_identifier(kHostNamePath) : machine_id;
+  return machine_id && machine_id->empty() ? read_identifier(kHostNamePath).map(make_host_name_id)
+                                           : machine_id;
 }
 
 Duration read_host_monotonic_clock() {

@@ -9,8 +9,8 @@ namespace curlew {
 
 [[nodiscard]] std::string read_host_name();
 
-/// Returns /etc/machine-id, or the host name where that file is missing or empty. A transient error
-/// is a failure, because another identifier would discard the calibration.
+/// Returns /etc/machine-id, or make_host_name_id() where that file is missing or empty. A transient
+/// error is a failure, because another identifier would discard the calibration.
 [[nodiscard]] Result<std::string> read_machine_id();
 
 /// Returns CLOCK_MONOTONIC of the initial time namespace, which all processes can compare.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/machine_id.h"
 #include "host/world/host_fixture.h"
 #include "support/fixture_file.h"
 
@@ -188,6 +189,13 @@ TEST_F(RestartTest, RejectsAnotherMachinesRateAndCeiling) {
   reboot_machine(1s);
   settings.counter_identity.machine_id = "other";
   expect_rejected_state();
+}
+
+TEST_F(RestartTest, HostNameDoesNotMatchASavedMachineId) {
+  EXPECT_FALSE(matches_saved_machine_id(make_host_name_id("clone"), std::string(32, 'a')));
+  // Release 0.4.0 saved this host name without a prefix.
+  EXPECT_TRUE(
+      matches_saved_machine_id(make_host_name_id(std::string(32, 'a')), std::string(32, 'a')));
 }
 
 TEST_F(RestartTest, RejectsTheRateOfAnotherCounterSource) {
