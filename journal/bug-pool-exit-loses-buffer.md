@@ -6,7 +6,7 @@
 
 **Cause:** `Pool.__exit__` sends SIGTERM, which raced with the worker's flush at exit.
 
-**Fix:** A pool worker's first append wraps the connection of its result queue, so that it flushes before each result.
+**Fix:** A pool worker that uses a writer wraps the lock of its result queue, so that it flushes before each result.
 Python has no public hook there.
 
 **Rejected:** A SIGTERM handler, with which `terminate()` could not end a worker that is blocked in C. A flush after

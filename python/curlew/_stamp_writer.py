@@ -4,6 +4,7 @@ import os
 import sys
 import threading
 import weakref
+from contextlib import AbstractContextManager
 from typing import Self
 
 from curlew._clock import Stamp
@@ -44,6 +45,7 @@ class StampWriter:
         self._close_results: list[int] = []
         weakref.finalize(self._owner, close_handle, self._handle, self._lock, self._close_results)
         writer_handles.add(weakref.ref(self._owner, writer_handles.discard))
+        install_pool_result_hook()
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
         """Buffers one event. A `stamp` of None records it as unsynchronized.
@@ -109,28 +111,48 @@ def flush_writers() -> None:
                 library.curlew_prepare_exit(handle.pointer)
 
 
-@functools.cache
+class FlushingLock:
+    """Flushes before it acquires `lock`, which all workers of a pool and terminate() need."""
+
+    def __init__(self, lock: AbstractContextManager[bool]) -> None:
+        self._lock = lock
+
+    def __enter__(self) -> None:
+        flush_writers()
+        self._lock.__enter__()
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._lock.__exit__(None, None, None)
+
+
 def install_pool_result_hook() -> None:
-    """Makes a worker of multiprocessing.Pool flush before each result. Runs once in each process.
+    """Makes a worker of multiprocessing.Pool flush before each result. Later calls do nothing.
 
     The parent may send SIGTERM as soon as it has the result, as Pool.__exit__() does.
     """
     # An import of multiprocessing's modules could change the order of the exit handlers.
     process = getattr(sys.modules.get("multiprocessing.process"), "_current_process", None)
-    target = getattr(process, "_target", None)
-    if process is None or getattr(target, "__module__", None) != "multiprocessing.pool":
+    if process is None:
         return
-    _, result_queue, *_ = process._args
-    send_bytes = result_queue._writer.send_bytes
-
-    def flush_and_send_bytes(message: bytes) -> None:
-        flush_writers()
-        send_bytes(message)
-
-    result_queue._writer.send_bytes = flush_and_send_bytes
+    if hasattr(process, "_inheriting"):
+        defer_pool_result_hook()
+    elif getattr(getattr(process, "_target", None), "__module__", None) == "multiprocessing.pool":
+        result_queue = process._args[1]
+        if not isinstance(result_queue._wlock, FlushingLock):
+            result_queue._wlock = FlushingLock(result_queue._wlock)
 
 
-os.register_at_fork(after_in_child=install_pool_result_hook.cache_clear)
+@functools.cache
+def defer_pool_result_hook() -> None:
+    """A spawned worker imports the main module before it has its Process object and queues."""
+    process_class = sys.modules["multiprocessing.process"].BaseProcess
+    run_target = process_class.run
+
+    def install_hook_and_run_target(process: object) -> None:
+        install_pool_result_hook()
+        run_target(process)
+
+    process_class.run = install_hook_and_run_target
 
 
 def join_threads_and_flush() -> None:

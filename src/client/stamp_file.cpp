@@ -27,6 +27,10 @@
 
 using curlew::StampRecord;
 
+/// The function of the Linux Standard Base behind pthread_atfork(). No header declares it.
+extern "C" int register_fork_handlers(void (*prepare)(), void (*parent)(), void (*child)(),
+                                      void* dso_handle) __asm__("__register_atfork");
+
 namespace {
 
 /// Two seconds at 2 million events a second.
@@ -381,7 +385,9 @@ class WriterRegistry {
 
  private:
   WriterRegistry() {
-    ::pthread_atfork(
+    // exit() unregisters the handlers of pthread_atfork(), even if another thread's fork() has run
+    // only the first, which would keep the locks. A null `dso_handle` makes them permanent.
+    register_fork_handlers(
         [] {
           get_instance().mutex_.lock();
           get_instance().flush_writers();
@@ -395,7 +401,8 @@ class WriterRegistry {
         [] {
           call_writers(&curlew_stamp_file::resume_in_child);
           get_instance().mutex_.unlock();
-        });
+        },
+        nullptr);
     std::ignore = std::atexit(prepare_exit);
     has_writer_registry = true;
   }

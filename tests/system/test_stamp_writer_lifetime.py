@@ -174,3 +174,87 @@ writer.close()
     result = run_program(*container, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
     assert len(list(tmp_path.glob("aged.*"))) == expected_file_count
+
+
+def test_exit_ends_while_another_thread_is_inside_fork(tmp_path: Path) -> None:
+    script = f"""
+import ctypes, signal, sys, threading, time
+sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
+import curlew
+is_forking = threading.Event()
+# Both handlers run after those of the library, which the first writer registers.
+@ctypes.CFUNCTYPE(None)
+def delay_fork():
+    writer.append_stamp(None, 2)
+    is_forking.set()
+    time.sleep(1)
+@ctypes.CFUNCTYPE(None)
+def start_fork():
+    threading.Thread(target=libc.fork).start()
+    is_forking.wait()
+libc = ctypes.CDLL(None)
+libc.__register_atfork(delay_fork, None, libc._exit, None)
+libc.on_exit(start_fork, None)
+writer = curlew.StampWriter("stamps")
+writer.append_stamp(None, 1)
+signal.alarm(60)
+libc.exit(0)
+"""
+    run_program(sys.executable, "-Bc", script, cwd=tmp_path).check_returncode()
+    assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2]
+
+
+def test_stalled_pool_worker_does_not_block_other_results(tmp_path: Path) -> None:
+    # The stall lasts until the test kills the tracer.
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=fsync:delay_enter=600s"]
+    tracer += [f"--trace-path={tmp_path / 'slow.00000000'}"]
+    script = """
+import multiprocessing
+context = multiprocessing.get_context("fork")
+is_flushing = context.Event()
+writer.close()
+del writer
+def append_to_stalled_disk():
+    global writer
+    writer = curlew.StampWriter("slow", max_file_size=168)
+    append_event(1)
+    append_event(2)
+    library = curlew._library.library
+    prepare_exit = library.curlew_prepare_exit
+    library.curlew_prepare_exit = lambda handle: is_flushing.set() or prepare_exit(handle)
+pool = context.Pool(2)
+stalled_result = pool.apply_async(append_to_stalled_disk)
+is_flushing.wait()
+assert pool.apply(abs, [-1]) == 1 and not stalled_result.ready()
+os.mkdir("returned")
+time.sleep(600)
+"""
+    with start_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path):
+        wait_until((tmp_path / "returned").exists, "the result of the other worker")
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_pool_worker_flushes_after_an_append_during_import(
+    tmp_path: Path, start_method: str
+) -> None:
+    script = f"""
+import multiprocessing, os, sys, time
+sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
+import curlew
+def append_event(event_id):
+    writer.append_stamp(None, event_id)
+if __name__ == "__main__":
+    with multiprocessing.get_context({start_method!r}).Pool(1) as pool:
+        for event_id in range(20):
+            # The first task does not append.
+            pool.apply(append_event if event_id else abs, [event_id])
+            assert os.path.getsize("stamps") == 144 + 24 * event_id
+else:
+    writer = curlew.StampWriter("stamps")
+    time.sleep(0.003)
+    append_event(0)
+"""
+    (tmp_path / "main.py").write_text(script)
+    result = run_program(sys.executable, "-B", "main.py", cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert merge_event_ids(tmp_path / "stamps")[0] == list(range(20))

@@ -1,0 +1,18 @@
+# `exit` hung while another thread was inside `fork`
+
+**Found by:** the model tester of the fixes to stamp files.
+
+**Symptom:** 12 of 25 exits never ended. The fix of [the lost events of an exit handler](bug-exit-handler-events-lost.md)
+introduced this.
+
+**Cause:** glibc unregisters a library's `pthread_atfork` handlers before its last ELF destructor. A `fork` that had run
+the prepare handler then kept the locks that the destructor needs.
+
+**Fix:** The library calls `__register_atfork` without a DSO handle, so the handlers stay. It is linked with
+`-z nodelete`, so their code stays too.
+
+**Rejected:** An earlier destructor. Any later use of a writer could still hang.
+
+**Cost:** None.
+
+**Test:** `test_exit_ends_while_another_thread_is_inside_fork` in `test_stamp_writer_lifetime.py`.
