@@ -1,19 +1,34 @@
 #include "platform/scratch_file.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <utility>
 
 namespace curlew {
+namespace {
+
+const char* get_scratch_directory() {
+  const char* const directory = std::getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/tmp";
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> ScratchFile::query_available_size() {
+  struct statvfs status {};
+  if (::statvfs(get_scratch_directory(), &status) != 0 || status.f_blocks == 0) {
+    return std::nullopt;
+  }
+  return std::uint64_t{status.f_bavail} * status.f_frsize;
+}
 
 Result<std::uint64_t> ScratchFile::allocate_range(std::uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);
   if (!descriptor_.is_open()) {
-    const char* const directory = std::getenv("TMPDIR");
-    path_ = fmt::format("{}/curlew-XXXXXX",
-                        directory != nullptr && *directory != '\0' ? directory : "/tmp");
+    path_ = fmt::format("{}/curlew-XXXXXX", get_scratch_directory());
     descriptor_ = FileDescriptor(::mkostemp(path_.data(), O_CLOEXEC));
     if (!descriptor_.is_open() || ::unlink(path_.c_str()) != 0) {
       return make_errno_failure("cannot create the temporary file {}", path_);
@@ -28,7 +43,9 @@ Result<std::uint64_t> ScratchFile::append_bytes(std::span<const std::byte> bytes
     const ssize_t byte_count = ::pwrite(descriptor_.get(), &bytes[index], bytes.size() - index,
                                         static_cast<off_t>(offset + index));
     if (byte_count < 0) {
-      return make_errno_failure("cannot write the temporary file {}", path_);
+      auto failure = make_errno_failure("cannot write the temporary file {}", path_);
+      release_bytes(offset, bytes.size());
+      return failure;
     }
     index += byte_count;
   }

@@ -11,13 +11,50 @@ namespace {
 
 using std::chrono::milliseconds;
 
+constexpr std::size_t kPipeCapacity = std::size_t{64} << 10;
+/// Exceeds what a reader buffers for a header, so that most pipes need no temporary file.
+constexpr std::size_t kMaxBufferedPipeSize = std::size_t{1} << 20;
+
 /// Also returns true at the end of the input, and after an error that read(2) will report.
 bool poll_input(const FileDescriptor& descriptor, milliseconds timeout) {
   pollfd request{.fd = descriptor.get(), .events = POLLIN};
   return TEMP_FAILURE_RETRY(::poll(&request, 1, static_cast<int>(timeout.count()))) > 0;
 }
 
+/// Does not block. Returns no bytes after an error, which the pipe's reader reports.
+std::string read_available_bytes(const FileDescriptor& descriptor) {
+  if (!poll_input(descriptor, milliseconds{})) {
+    return {};
+  }
+  std::string bytes(kPipeCapacity, '\0');
+  bytes.resize(std::max<ssize_t>(0, ::read(descriptor.get(), bytes.data(), bytes.size())));
+  return bytes;
+}
+
+void drain_unread_pipes(SharedPipe::Group& group) {
+  const std::scoped_lock lock(group.mutex);
+  for (const FileDescriptor& descriptor : group.unread_descriptors) {
+    read_available_bytes(descriptor);
+  }
+}
+
+std::shared_ptr<ScratchFile> acquire_spill_file(SharedPipe::Group& group) {
+  const std::scoped_lock lock(group.mutex);
+  std::shared_ptr<ScratchFile> file = group.spill_file.lock();
+  if (!file) {
+    file = std::make_shared<ScratchFile>();
+    group.spill_file = file;
+  }
+  return file;
+}
+
 }  // namespace
+
+SharedPipe::~SharedPipe() {
+  release_extents(spilled_size_);
+  const std::scoped_lock lock(group_->mutex);
+  group_->unread_descriptors.push_back(std::move(descriptor_));
+}
 
 Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char> buffer,
                                            bool has_other_readers) {
@@ -38,7 +75,7 @@ Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char>
     buffered_bytes_.append(buffer.data(), size);
   } else {
     stored_offset_ = offset + size;
-    spill_file_.reset();
+    release_extents(spilled_size_);
     spilled_size_ = 0;
     spill_result_ = {};
     std::string().swap(buffered_bytes_);
@@ -48,17 +85,30 @@ Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char>
 
 Result<std::size_t> SharedPipe::read_stored_bytes(std::uint64_t index, std::span<char> buffer,
                                                   bool has_other_readers) {
-  if (!spill_file_ || index >= spilled_size_) {
+  if (index >= spilled_size_) {
     return buffered_bytes_.copy(buffer.data(), buffer.size(), index - spilled_size_);
   }
-  buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), spilled_size_ - index));
-  CURLEW_RETURN_IF_ERROR(spill_file_->read_bytes(index, as_writable_bytes(buffer)));
+  const auto [end_index, extent] = *extents_.upper_bound(index);
+  const std::uint64_t remaining_size = end_index - index;
+  buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), remaining_size));
+  CURLEW_RETURN_IF_ERROR(spill_file_->read_bytes(extent.file_offset + extent.size - remaining_size,
+                                                 as_writable_bytes(buffer)));
   if (!has_other_readers) {
-    constexpr std::uint64_t kBlockMask = ~(ScratchFile::kBlockSize - 1);
-    const std::uint64_t begin_index = index & kBlockMask;
-    spill_file_->release_bytes(begin_index, ((index + buffer.size()) & kBlockMask) - begin_index);
+    release_extents(index + buffer.size());
   }
   return buffer.size();
+}
+
+void SharedPipe::release_extents(std::uint64_t end_index) {
+  while (!extents_.empty() && extents_.begin()->first <= end_index) {
+    const Extent extent = extents_.begin()->second;
+    extents_.erase(extents_.begin());
+    spill_file_->release_bytes(extent.file_offset, extent.size);
+    group_->spilled_size -= extent.size;
+  }
+  if (extents_.empty()) {
+    spill_file_.reset();
+  }
 }
 
 Result<> SharedPipe::wait_until_readable() {
@@ -67,16 +117,26 @@ Result<> SharedPipe::wait_until_readable() {
   constexpr milliseconds kStallTimeout{1'000};
   constexpr milliseconds kDrainInterval{10};
   constexpr milliseconds kStoreFailureTimeout{30'000};
+  constexpr milliseconds kStorageLimitTimeout{30'000};
   milliseconds failure_duration{};
+  milliseconds limited_duration{};
   while (!poll_input(descriptor_, group_->has_stalled ? kDrainInterval : kStallTimeout)) {
     group_->has_stalled = true;
+    drain_unread_pipes(*group_);
     Result<> store_result;
+    bool is_limited = false;
     for (const std::weak_ptr<SharedPipe>& entry : group_->pipes) {
       if (const auto pipe = entry.lock(); pipe && pipe.get() != this) {
-        if (Result<> result = pipe->store_available_bytes(); !result) {
-          store_result = std::move(result);
+        if (const Result<bool> is_stored = pipe->store_available_bytes(); !is_stored) {
+          store_result = tl::unexpected(is_stored.error());
+        } else if (!*is_stored) {
+          is_limited = true;
         }
       }
+    }
+    limited_duration += is_limited ? kDrainInterval : milliseconds{};
+    if (limited_duration >= kStorageLimitTimeout) {
+      group_->has_storage_limit = false;
     }
     failure_duration += store_result ? milliseconds{} : kDrainInterval;
     if (failure_duration >= kStoreFailureTimeout) {
@@ -86,32 +146,41 @@ Result<> SharedPipe::wait_until_readable() {
   return {};
 }
 
-Result<> SharedPipe::store_available_bytes() {
-  constexpr std::size_t kPipeCapacity = std::size_t{64} << 10;
+Result<bool> SharedPipe::store_available_bytes() {
   // A thread that holds the lock is reading this pipe.
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock || !poll_input(descriptor_, milliseconds{})) {
-    return {};
+    return true;
+  }
+  if (exceeds_storage_limit()) {
+    return false;
   }
   CURLEW_RETURN_IF_ERROR(spill_full_buffer());
-  std::string bytes(kPipeCapacity, '\0');
-  // read_bytes() reports a read error.
-  if (const ssize_t size = ::read(descriptor_.get(), bytes.data(), bytes.size()); size > 0) {
-    buffered_bytes_.append(bytes, 0, size);
+  buffered_bytes_ += read_available_bytes(descriptor_);
+  return true;
+}
+
+bool SharedPipe::exceeds_storage_limit() const {
+  constexpr std::uint64_t kSpaceDivisor = 8;
+  if (!group_->has_storage_limit || buffered_bytes_.size() <= kMaxBufferedPipeSize) {
+    return false;
   }
-  return {};
+  const std::uint64_t spilled_size = group_->spilled_size;
+  const auto available_size = ScratchFile::query_available_size();
+  return available_size &&
+         spilled_size + buffered_bytes_.size() > (spilled_size + *available_size) / kSpaceDivisor;
 }
 
 Result<> SharedPipe::spill_full_buffer() {
-  // Exceeds what a reader buffers for a header, so that most pipes need no temporary file.
-  constexpr std::size_t kMaxBufferedSize = std::size_t{1} << 20;
-  if (spill_result_ && buffered_bytes_.size() > kMaxBufferedSize) {
-    ScratchFile& file = spill_file_ ? *spill_file_ : spill_file_.emplace(1);
-    spill_result_ =
-        file.append_bytes(as_bytes(std::span(buffered_bytes_))).map([this](std::uint64_t offset) {
-          spilled_size_ = offset + buffered_bytes_.size();
-          buffered_bytes_.clear();
-        });
+  if (spill_result_ && buffered_bytes_.size() > kMaxBufferedPipeSize) {
+    spill_file_ = acquire_spill_file(*group_);
+    spill_result_ = spill_file_->append_bytes(as_bytes(std::span(buffered_bytes_)))
+                        .map([this](std::uint64_t offset) {
+                          spilled_size_ += buffered_bytes_.size();
+                          group_->spilled_size += buffered_bytes_.size();
+                          extents_.emplace(spilled_size_, Extent{offset, buffered_bytes_.size()});
+                          buffered_bytes_.clear();
+                        });
   }
   return spill_result_;
 }

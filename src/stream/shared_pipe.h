@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -23,12 +23,21 @@ class SharedPipe {
   struct Group {
     std::vector<std::weak_ptr<SharedPipe>> pipes;  ///< Complete before the first read.
     std::atomic<bool> has_stalled = false;
+    std::atomic<bool> has_storage_limit = true;  ///< See exceeds_storage_limit().
+    std::atomic<std::uint64_t> spilled_size = 0;
+    std::mutex mutex;  ///< Guards the members below.
+    std::weak_ptr<ScratchFile> spill_file;
+    /// Pipes without a reader. Closing one would send SIGPIPE to a producer of the others.
+    std::vector<FileDescriptor> unread_descriptors;
   };
 
   /// `path` is used in error messages. While a read waits for input, the pipes in `group` store
   /// theirs, because the producer may be blocked on one of them.
   SharedPipe(std::string path, FileDescriptor descriptor, std::shared_ptr<Group> group)
       : path_(std::move(path)), descriptor_(std::move(descriptor)), group_(std::move(group)) {}
+  SharedPipe(const SharedPipe&) = delete;
+  SharedPipe& operator=(const SharedPipe&) = delete;
+  ~SharedPipe();
 
   /// Fills a prefix of `buffer` from `offset`, and returns its size, which is 0 only at the end.
   /// `has_other_readers` must be true if any reader will need these or earlier bytes again.
@@ -36,11 +45,21 @@ class SharedPipe {
                                                bool has_other_readers);
 
  private:
+  struct Extent {
+    std::uint64_t file_offset;
+    std::uint64_t size;
+  };
+
   /// `index` is relative to `stored_offset_`.
   Result<std::size_t> read_stored_bytes(std::uint64_t index, std::span<char> buffer,
                                         bool has_other_readers);
   Result<> wait_until_readable();
-  Result<> store_available_bytes();
+  /// Returns false if the storage limit prevents it.
+  Result<bool> store_available_bytes();
+  /// Returns whether spill_full_buffer() would take space that the merge may need for its events.
+  [[nodiscard]] bool exceeds_storage_limit() const;
+  /// Releases the extents that end at or before `end_index`.
+  void release_extents(std::uint64_t end_index);
   /// Moves `buffered_bytes_` to `spill_file_` if they exceed 1 MiB. A failure loses no byte.
   Result<> spill_full_buffer();
 
@@ -50,9 +69,10 @@ class SharedPipe {
   std::shared_ptr<Group> group_;
   /// The bytes read from this offset on are in `spill_file_`, followed by `buffered_bytes_`.
   std::uint64_t stored_offset_ = 0;
-  std::optional<ScratchFile> spill_file_;
+  std::shared_ptr<ScratchFile> spill_file_;  ///< One for the group, to save descriptors.
+  std::map<std::uint64_t, Extent> extents_;  ///< By their end, relative to `stored_offset_`.
   std::uint64_t spilled_size_ = 0;
-  Result<> spill_result_;  ///< After a failure, a further append would leave a gap in the file.
+  Result<> spill_result_;  ///< A failure lasts until the stored bytes have been read.
   std::string buffered_bytes_;
   Result<> wait_result_;  ///< A failure is permanent, because the caller discards a partial read.
 };

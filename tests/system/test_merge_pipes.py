@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
+from namespaces import requires_mount_namespace
 from programs import build_command, run_program
 from test_stamp_writer import run_script
 
@@ -237,14 +238,21 @@ for time_ns in range(100):
     assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 100 * 1001)
 
 
-def run_with_large_inputs(directory: Path, script: str) -> "subprocess.CompletedProcess[str]":
+def run_with_large_inputs(
+    directory: Path, script: str, tmpdir_size: str | None = None
+) -> "subprocess.CompletedProcess[str]":
     """`script` can call `merge`. The files `a` and `b` have the even and odd times of 400,000."""
     for start_ns, name in enumerate("ab"):
         rows = (f"{time_ns},{time_ns},{time_ns}\n" for time_ns in range(start_ns, 400_000, 2))
         (directory / name).write_text("time_ns,earliest_ns,latest_ns\n" + "".join(rows))
     command = shlex.join(map(str, build_command("curlewctl", "merge")))
     script = f'merge() {{ timeout 240 {command} "$@"; }}; mkfifo first second; {script}'
-    return run_program("/bin/bash", "-c", script, cwd=directory, timeout=300)
+    shell = ["/bin/bash", "-c"]
+    if tmpdir_size:
+        shell = ["/usr/bin/unshare", "--mount", *shell]
+        mount = f"mkdir tmp && mount -t tmpfs -o size={tmpdir_size} none tmp"
+        script = f"{mount} || exit; export TMPDIR=tmp; {script}"
+    return run_program(*shell, script, cwd=directory, timeout=300)
 
 
 @pytest.mark.parametrize(
@@ -277,3 +285,48 @@ def test_restamp_does_not_store_its_pipe(tmp_path: Path) -> None:
     arguments = ["restamp", "--state-dir", tmp_path, "--max-slew-ppm=1", "-"]
     result = run_program("curlewctl", *arguments, input=text, env=environment)
     assert (result.returncode, result.stdout.count("\n")) == (0, 2)
+
+
+def test_stalled_pipes_share_one_temporary_file(tmp_path: Path) -> None:
+    (tmp_path / "rows").write_text(f"99,99,99,{'x' * 2000}\n" * 700)
+    script = """
+        write_rows() { echo time_ns,earliest_ns,latest_ns,note; echo $1,$1,$1,x; cat rows; }
+        mkfifo pipe{0..39}
+        for index in {39..0}; do write_rows $index > pipe$index; done 2>&- >&- &
+        trap "kill $! 2>&-" EXIT
+        ulimit -n 64
+        merge -o all.csv pipe{0..39} && wc -l < all.csv
+    """
+    result = run_with_large_inputs(tmp_path, script)
+    assert (result.returncode, result.stdout) == (0, f"{1 + 40 * 701}\n"), result.stderr
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize(
+    "script",
+    [
+        # The late producer stands for any other user of the file system.
+        "merge <(cat a) <(sleep 4; head -c 6M /dev/zero > tmp/other && cat b)",
+        # This producer is blocked until the merge exceeds its limit.
+        "{ cat b > second; cat a > first; } >&- 2>&- & merge first second",
+    ],
+)
+def test_stalled_pipes_leave_free_space_until_the_timeout(tmp_path: Path, script: str) -> None:
+    result = run_with_large_inputs(tmp_path, script, tmpdir_size="8m")
+    assert (result.returncode, result.stdout.count("\n")) == (0, 400_001), result.stderr
+
+
+@requires_mount_namespace
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-merge-fills-tmpdir.md")
+def test_waits_for_an_idle_producer_with_a_small_tmpdir(tmp_path: Path) -> None:
+    script = "merge <(cat a) <(timeout 220 tail --pid=$$ -f /dev/null; cat b)"
+    result = run_with_large_inputs(tmp_path, script, tmpdir_size="2m")
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("prefix", ["", r"\x1f\x8b"])
+def test_defective_pipe_does_not_end_a_shared_producer(tmp_path: Path, prefix: str) -> None:
+    producer = f"printf '{prefix}'; head -c 100 b >&3; head -c 3M /dev/zero && tail -c +101 b >&3"
+    script = f"{{ {producer}; }} > first 3> second & TMPDIR=absent merge first second"
+    result = run_with_large_inputs(tmp_path, script)
+    assert (result.returncode, result.stdout.count("\n")) == (2, 200_001), result.stderr
