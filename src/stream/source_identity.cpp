@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <numeric>
 #include <span>
 #include <tuple>
 
@@ -14,20 +15,33 @@ namespace curlew {
 namespace {
 
 /// Gives one name to a writer whose files were renamed, or moved to several directories.
+/// Inputs are connected by a writer or a source name, and take the name of the first one.
 void unify_source_names(std::span<IdentifiedInput> inputs) {
-  std::map<std::string, std::string> names_by_writer;
-  std::map<std::string, std::string> replacements;
-  for (const IdentifiedInput& input : inputs) {
-    if (const InputOrigin& origin = input.origin; !origin.writer_key.empty()) {
-      const auto known = replacements.find(origin.source);
-      const std::string& name = known != replacements.end() ? known->second : origin.source;
-      replacements.emplace(origin.source,
-                           names_by_writer.emplace(origin.writer_key, name).first->second);
+  std::vector<std::size_t> parents(inputs.size());
+  std::iota(parents.begin(), parents.end(), std::size_t{0});
+  const auto find_root = [&parents](std::size_t index) {
+    while (parents[index] != index) {
+      parents[index] = parents[parents[index]];
+      index = parents[index];
+    }
+    return index;
+  };
+  const auto join_sets = [&](std::size_t first_index, std::size_t second_index) {
+    const auto [root, child] = std::minmax({find_root(first_index), find_root(second_index)});
+    parents[child] = root;
+  };
+  std::map<std::string, std::size_t> indices_by_writer;
+  std::map<std::string, std::size_t> indices_by_source;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (const InputOrigin& origin = inputs[index].origin; !origin.writer_key.empty()) {
+      join_sets(index, indices_by_writer.emplace(origin.writer_key, index).first->second);
+      join_sets(index, indices_by_source.emplace(origin.source, index).first->second);
     }
   }
   for (IdentifiedInput& input : inputs) {
-    if (const auto entry = replacements.find(input.origin.source); entry != replacements.end()) {
-      input.origin.source = entry->second;
+    if (const auto entry = indices_by_source.find(input.origin.source);
+        entry != indices_by_source.end()) {
+      input.origin.source = inputs[find_root(entry->second)].origin.source;
     }
   }
 }

@@ -168,3 +168,17 @@ def test_unfinished_file_does_not_join_another_writer(
     result = run_program("curlewctl", "merge", "--json", *paths, path)
     assert len(json.loads(result.stderr)["sources"]) == 2
     assert "1 rotated file(s) before" in result.stderr
+
+
+@pytest.mark.parametrize("archive_name", ["archive", "old"])
+def test_unfinished_file_of_a_restarted_writer_belongs_to_its_archive(
+    tmp_path: Path, archive_name: str
+) -> None:
+    write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2)
+    *paths, last_path = write_rotated_stamps(tmp_path / "live/feed.stamps", 3, 4)
+    last_path.write_bytes(last_path.read_bytes()[:-RECORD_SIZE])
+    (tmp_path / archive_name).mkdir()
+    paths = [path.rename(tmp_path / archive_name / path.name) for path in paths]
+    result = run_program("curlewctl", "merge", "--json", last_path, *paths)
+    sources = json.loads(result.stderr)["sources"]
+    assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
