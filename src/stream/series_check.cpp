@@ -118,6 +118,12 @@ std::int64_t read_capture_start_ns(const std::string& path) {
   return packet ? packet->time_ns : 0;
 }
 
+bool are_starts_interleaved(const NumberedInput& first, const NumberedInput& second) {
+  return std::cmp_less(get_distance_ns(std::min(first.start_ns, second.start_ns),
+                                       std::max(first.start_ns, second.start_ns)),
+                       kInterleavingDisorder.count());
+}
+
 /// Prefers the times of the first packets, because local time can go backward. Within
 /// kInterleavingDisorder the packets do not order the files, so the dates must agree.
 bool is_created_before(const NumberedInput& file, const CaptureRun& run) {
@@ -128,9 +134,16 @@ bool is_created_before(const NumberedInput& file, const CaptureRun& run) {
     return has_earlier_date;
   }
   return file.start_ns < first_nonempty->start_ns &&
-         (has_earlier_date ||
-          std::cmp_greater_equal(get_distance_ns(file.start_ns, first_nonempty->start_ns),
-                                 kInterleavingDisorder.count()));
+         (has_earlier_date || !are_starts_interleaved(file, *first_nonempty));
+}
+
+/// editcap counts from 0 and takes the date from the first packet, so its dates order nothing.
+CaptureRun* find_editcap_run(std::vector<CaptureRun>& runs, const NumberedInput& file) {
+  const auto match = std::ranges::find_if(runs, [&file](const CaptureRun& run) {
+    return run.front().index == 0 && run.back().index < file.index &&
+           are_starts_interleaved(file, run.front());
+  });
+  return match != runs.end() && file.start_ns != 0 ? &*match : nullptr;
 }
 
 /// Each start of dumpcap counts from 1. A file belongs to the last run that started before it
@@ -150,6 +163,9 @@ std::vector<CaptureRun> split_into_runs(std::vector<NumberedInput> files) {
           (selected == nullptr || is_created_before(selected->front(), run))) {
         selected = &run;
       }
+    }
+    if (selected == nullptr) {
+      selected = find_editcap_run(runs, file);
     }
     (selected != nullptr ? *selected : runs.emplace_back()).push_back(std::move(file));
   }

@@ -19,3 +19,11 @@ def test_later_file_with_an_earlier_first_packet_stays_in_its_run(
     assert "1 rotated file(s) after this file" in result.stderr
     result = run_merge(tmp_path, "--state-dir=.", *names)
     assert "rotated file(s)" not in result.stderr
+
+
+def test_editcap_file_with_an_earlier_date_stays_in_its_run(tmp_path: Path) -> None:
+    names = write_dumpcap_files(tmp_path, [(0, "080002"), (1, "080001")])
+    packet = (EPOCH_NS + 2 * SECOND_NS - 200 * MILLISECOND_NS, make_frame("second interface"))
+    (tmp_path / names[1]).write_bytes(encode_pcap([packet]))
+    assert "1 rotated file(s) after this file" in run_merge(tmp_path, names[0]).stderr
+    assert "rotated file(s)" not in run_merge(tmp_path, *names).stderr
