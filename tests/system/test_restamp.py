@@ -199,3 +199,21 @@ def test_recorded_counters_are_converted_again_or_beside_system_times(
     for text in (output, f"counter,system_time_ns\n{SECOND_NS},1\n"):
         result = run_restamp(state_directory, "-", text=text)
         assert read_column(result.stdout, "time_ns") == [str(EPOCH_NS + SECOND_NS)]
+
+
+def test_packet_column_of_an_application_is_no_capture(state_directory: Path) -> None:
+    time_ns = TRUE_TIMES_NS[1] + SYSTEM_ERROR_NS
+    text = f"packet,system_time_ns\n1,{time_ns}\n2,{time_ns + 500}\n"
+    output = run_restamp(state_directory, "-", text=text).stdout
+    assert read_column(output, "packet") == ["1", "2"]
+    merged = run_program("curlewctl", "merge", "-", input=output).stdout
+    assert read_column(merged, "uncertain") == ["0", "0"]
+    result = run_restamp(state_directory, "-", text=remove_first_column(output))
+    assert read_column(result.stdout, "latest_ns") == read_column(output, "latest_ns")
+
+
+def test_rows_of_a_capture_are_refused_among_those_of_an_application(state_directory: Path) -> None:
+    text = "packet,system_time_ns,restamped_from\n1,5,csv\n1,6,\n"
+    result = run_restamp(state_directory, "-", text=text)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "restamp the capture" in result.stderr

@@ -8,6 +8,7 @@
 
 #include "apps/curlewctl/reading_csv.h"
 #include "common/text.h"
+#include "stream/restamp_columns.h"
 
 namespace curlew {
 namespace {
@@ -36,6 +37,13 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
     carried_indexes.push_back(index);
     append_csv_field(text += ',', name);
   }
+  std::string row_suffix;
+  if (has_capture_columns(reader)) {
+    append_csv_field(text += ',', kInputFormatColumn);
+    append_csv_field(row_suffix += ',', kCsvInputFormat);
+  }
+  const Result<std::size_t> format_index = reader.find_column(kInputFormatColumn);
+  const Result<std::size_t> packet_index = reader.find_column(kPacketColumn);
   RestampTable table(text);
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader.read_row());
@@ -58,11 +66,17 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
           reader.get_name(), reader.get_line_number(), value_column, value);
       return table;
     }
+    // A merge can put a capture's rows under the header of another input.
+    if (value_column == kSystemTimeColumn && format_index && packet_index &&
+        reader.get_fields()[*format_index].empty() && !reader.get_fields()[*packet_index].empty()) {
+      return reader.make_field_error(*format_index,
+                                     "is empty, so the row is from a capture; restamp the capture");
+    }
     text.clear();
     for (const std::size_t index : carried_indexes) {
       append_csv_field(text += ',', reader.get_fields()[index]);
     }
-    table.add_row({value}, text);
+    table.add_row({value}, text += row_suffix);
   }
 }
 
