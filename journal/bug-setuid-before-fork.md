@@ -10,7 +10,8 @@ lacked the read permission that inotify needs.
 
 **Fix:** Root also sets the watch when it creates a file that not every user can read. That watch counts if no later one can be set.
 
-**Cost:** One inotify instance in such a process, even if it never forks.
+**Cost:** One inotify instance in such a process, even if it never forks. Closing its last such writer destroys the instance,
+which takes about 10 ms.
 
 **Still open:** The child gets `EBUSY` if the file was opened before it was finished, or if a user other than root created it and
 then lost the read permission. No confirmed event is lost. The first event ends a one-shot watch, and it cannot be set again.

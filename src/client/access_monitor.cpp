@@ -43,6 +43,12 @@ int AccessMonitor::watch_file(int descriptor) const {
                              IN_OPEN | IN_ACCESS | IN_ONESHOT | IN_MASK_ADD);
 }
 
+void AccessMonitor::remove_watch(int watch_id) const {
+  if (instance_ && watch_id >= 0) {
+    ::inotify_rm_watch(instance_->descriptor, watch_id);
+  }
+}
+
 bool AccessMonitor::is_unread(int descriptor, int watch_id) const {
   if (!instance_ || watch_id < 0) {
     return false;

@@ -14,6 +14,9 @@ class AccessMonitor {
   /// Returns the identifier of a watch on the file of `descriptor`, or -1 on a failure.
   [[nodiscard]] int watch_file(int descriptor) const;
 
+  /// Removes the watch for all processes of a fork(). It may already have ended.
+  void remove_watch(int watch_id) const;
+
   /// Returns whether the file is known not to have been opened or read since `watch_id` was set.
   [[nodiscard]] bool is_unread(int descriptor, int watch_id) const;
 

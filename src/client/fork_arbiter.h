@@ -61,12 +61,14 @@ class ForkArbiter {
     }
   }
 
-  /// Returns whether this was the last process with the writer. Call it at most once.
+  /// Returns whether this was the last process with the writer.
   [[nodiscard]] bool leave_processes() {
     pollfd entry{pipe_[0], POLLIN};
-    return pipe_[1] >= 0 && ::close(std::exchange(pipe_[1], -1)) == 0 && ::poll(&entry, 1, 0) > 0 &&
-           (entry.revents & POLLHUP) != 0;
+    return (pipe_[1] < 0 || ::close(std::exchange(pipe_[1], -1)) == 0) &&
+           ::poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0;
   }
+
+  [[nodiscard]] bool has_forked() const { return has_forked_; }
 
   void announce_append() { ++shared_->announcement_count; }
 

@@ -163,7 +163,14 @@ StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_o
   }
 }
 
-StampFileSequence::~StampFileSequence() { close_descriptors(); }
+StampFileSequence::~StampFileSequence() {
+  close_descriptors();
+  // Any other process with this writer needs the watch to resume the file.
+  if (!arbiter_.has_forked() || arbiter_.leave_processes()) {
+    const auto lock = arbiter_.lock_file_end();
+    access_monitor_.remove_watch(arbiter_.get_watch_id());
+  }
+}
 
 void StampFileSequence::close_descriptors() {
   for (int* const descriptor : {&descriptor_, &directory_descriptor_}) {

@@ -224,3 +224,30 @@ except OSError as error:
 """
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "private") == (expected_ids, True)
+
+
+@pytest.mark.parametrize("last_process", ["only", "parent", "child"])
+def test_last_close_removes_the_inotify_watch(tmp_path: Path, last_process: str) -> None:
+    script = f"""
+import pathlib
+def count_watches():
+    paths = list(pathlib.Path("/proc/self/fdinfo").iterdir())
+    return sum(path.read_text().count("inotify wd:") for path in paths if path.exists())
+os.umask(0o027)
+open_writer = curlew.StampWriter("open")
+initial_count = count_watches()
+writer = curlew.StampWriter("private")
+parent_id = os.getpid()
+if {last_process == "parent"}:
+    os.waitpid(os.fork() or os._exit(0), 0)
+if {last_process == "child"}:
+    if os.fork():
+        sys.exit()
+    while os.getppid() == parent_id:
+        time.sleep(0.01)
+    initial_count = count_watches() - 1
+writer.close()
+pathlib.Path("leaked_count").write_text(str(count_watches() - initial_count))
+"""
+    run_script(tmp_path, script)
+    assert (tmp_path / "leaked_count").read_text() == "0"
