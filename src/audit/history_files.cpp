@@ -167,10 +167,14 @@ std::filesystem::path get_number_path(const std::filesystem::path& directory) {
   return directory.parent_path() / kHistoryNumberFileName;
 }
 
-/// Returns 0 if there is no valid record.
-std::uint64_t read_last_file_number(const std::filesystem::path& directory) {
+/// Returns 0 if the record is missing or invalid. An unreadable record may hold any number.
+Result<std::uint64_t> read_last_file_number(const std::filesystem::path& directory) {
   constexpr std::size_t kMaxTextSize = 32;
-  const Bytes text = read_file_range(get_number_path(directory), 0, kMaxTextSize).value_or(Bytes());
+  const std::filesystem::path path = get_number_path(directory);
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return 0;
+  }
+  CURLEW_ASSIGN_OR_RETURN(const Bytes text, read_file_range(path, 0, kMaxTextSize));
   return parse_integer<std::uint64_t>(trim_whitespace(view_as_text(text))).value_or(0);
 }
 
@@ -309,8 +313,13 @@ Result<> HistoryWriter::select_file() {
     return make_failure("cannot create {}: {}", directory_.string(), error.message());
   }
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files, list_history_files(directory_));
+  const Result<std::uint64_t> recorded_number = read_last_file_number(directory_);
+  // After the first selection, `file_number_` is what this writer recorded.
+  if (!recorded_number && file_number_ == 0) {
+    return tl::unexpected(recorded_number.error());
+  }
   const std::uint64_t last_number = std::max(
-      {read_last_file_number(directory_), file_number_, files.empty() ? 0 : files.back().number});
+      {recorded_number.value_or(0), file_number_, files.empty() ? 0 : files.back().number});
   // Readers skip a torn block, so it is safe to append after one.
   if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
       !has_space_after(files.back().size) || !open_file(files.back().path, O_WRONLY | O_NOFOLLOW) ||

@@ -244,21 +244,47 @@ TEST_F(HistoryFilesTest, CreatesNoFileBeforeItsNumberIsRecorded) {
   EXPECT_THAT(read_run_ids(), ElementsAre(1, 2));
 }
 
+/// Runs `action` in a thread that lacks root's CAP_DAC_OVERRIDE.
+void run_without_capabilities(const std::function<void()>& action) {
+  std::thread([&action] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+    action();
+  }).join();
+}
+
 TEST_F(HistoryFilesTest, ContinuesAfterReadOnlyFilesOfABackup) {
   ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(1)));
   for (const auto& path : {history_directory / "0000000001.history",
                            state_directory.get_path() / kHistoryNumberFileName}) {
     std::filesystem::permissions(path, std::filesystem::perms::owner_read);
   }
-  std::thread([this] {
-    // Removes root's CAP_DAC_OVERRIDE from this thread only.
-    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
-    std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
-    ASSERT_EQ(syscall(SYS_capset, &header, capabilities.data()), 0);
+  run_without_capabilities([this] {
     EXPECT_TRUE(
         HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(2)));
-  }).join();
+  });
   EXPECT_THAT(read_run_ids(), ElementsAre(1, 2));
+}
+
+TEST_F(HistoryFilesTest, DoesNotReuseANameWhileTheNumberIsUnreadable) {
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks(encode_block(1)));
+  std::filesystem::remove_all(history_directory);
+  const auto number_path = state_directory.get_path() / kHistoryNumberFileName;
+  run_without_capabilities([&] {
+    HistoryWriter writer(history_directory, kDefaultHistorySize);
+    for (const auto mode : {std::filesystem::perms::none, std::filesystem::perms::owner_write}) {
+      std::filesystem::permissions(number_path, mode);
+      EXPECT_FALSE(writer.append_blocks(encode_block(2)));
+    }
+    std::filesystem::permissions(number_path, std::filesystem::perms::owner_read);
+    EXPECT_TRUE(writer.append_blocks(encode_block(3)));
+    EXPECT_THAT(read_run_ids(), ElementsAre(2, 2, 3));
+    EXPECT_TRUE(std::filesystem::remove(history_directory / "0000000002.history"));
+    std::filesystem::permissions(number_path, std::filesystem::perms::none);
+    EXPECT_TRUE(writer.append_blocks(encode_block(4)));
+  });
+  EXPECT_TRUE(std::filesystem::exists(history_directory / "0000000003.history"));
 }
 
 TEST_F(HistoryFilesTest, DoesNotOverwriteABackupThatIsRestoredWhileItRuns) {
