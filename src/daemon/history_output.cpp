@@ -3,6 +3,7 @@
 #include "client/system_clock_map.h"
 #include "common/system_clock.h"
 #include "daemon/status_file.h"
+#include "host/counter_identification.h"
 #include "platform/machine.h"
 
 namespace curlew {
@@ -13,11 +14,13 @@ HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& set
                              CompletionQueue& completions)
     : Output(log, "history"),
       config_(config),
+      settings_(settings),
       daemon_status_(status),
       counter_(page.counter),
       page_writer_(page_writer),
       storage_(storage),
       completions_(completions),
+      ended_page_(std::move(page.ended_page)),
       recorder_(page.get_page(), settings, read_host_name()),
       writer_(std::make_shared<HistoryWriter>(
           config.state_directory / kHistoryDirectoryName,
@@ -38,12 +41,11 @@ void HistoryOutput::handle_alarm(const Alarm& alarm) {
 }
 
 void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
-  std::vector<std::string> addresses;
-  std::ranges::transform(daemon_status_.links, std::back_inserter(addresses), &LinkStatus::address);
-  recorder_.record_status(status, addresses, now);
+  recorder_.record_status(status, get_addresses(), now);
   record_clock_sample();
   // The write needs time too.
-  if (recorder_.is_flush_due(now, kMaxStatusInterval + std::chrono::milliseconds{250})) {
+  if (ended_page_ ||
+      recorder_.is_flush_due(now, kMaxStatusInterval + std::chrono::milliseconds{250})) {
     flush_blocks();
   }
 }
@@ -68,10 +70,38 @@ void HistoryOutput::record_stalled_commit() {
   }
 }
 
+std::vector<std::string> HistoryOutput::get_addresses() const {
+  std::vector<std::string> addresses;
+  std::ranges::transform(daemon_status_.links, std::back_inserter(addresses), &LinkStatus::address);
+  return addresses;
+}
+
+void HistoryOutput::write_ended_page(const EndedPage& ended_page) {
+  HostSettings settings = settings_;
+  settings.counter_identity =
+      identify_counter(ended_page.description, settings_.counter_identity.machine_id);
+  const ClockSample& sample = ended_page.clock_sample;
+  HistoryRecorder recorder(ended_page.page, settings, read_host_name());
+  recorder.record_status(daemon_status_.host, get_addresses(), sample.counter.latest);
+  recorder.record_max_slew(config_.max_slew_ppm);
+  recorder.record_clock_sample(sample);
+  if (ended_page.stalled_commit) {
+    recorder.record_stalled_commit(*ended_page.stalled_commit);
+  }
+  recorder.record_stop();
+  write_blocks(
+      recorder.take_blocks(sample.counter.latest, UnixTime{Duration{sample.system_time_ns}}));
+}
+
 void HistoryOutput::flush_blocks() {
-  auto take_batch =
-      batcher_.add_blocks(recorder_.take_blocks(counter_.read_ticks(), read_system_clock()),
-                          std::chrono::steady_clock::now());
+  if (ended_page_) {
+    write_ended_page(*std::exchange(ended_page_, nullptr));
+  }
+  write_blocks(recorder_.take_blocks(counter_.read_ticks(), read_system_clock()));
+}
+
+void HistoryOutput::write_blocks(Bytes blocks) {
+  auto take_batch = batcher_.add_blocks(std::move(blocks), std::chrono::steady_clock::now());
   if (take_batch) {
     start_write(storage_.get_worker(), completions_,
                 storage_.guard_write(

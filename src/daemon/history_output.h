@@ -31,14 +31,19 @@ class HistoryOutput final : public Output {
  private:
   void record_clock_sample(bool is_step_reported = false);
   void record_stalled_commit();
+  [[nodiscard]] std::vector<std::string> get_addresses() const;
+  void write_ended_page(const EndedPage& ended_page);
   void flush_blocks();
+  void write_blocks(Bytes blocks);
 
   const DaemonConfig& config_;
+  const HostSettings& settings_;
   const DaemonStatus& daemon_status_;
   const CounterSource& counter_;
   PageWriter& page_writer_;
   StateStorage& storage_;
   CompletionQueue& completions_;
+  std::unique_ptr<EndedPage> ended_page_;
   HistoryRecorder recorder_;
   HistoryBatcher batcher_;
   std::shared_ptr<HistoryWriter> writer_;

@@ -12,6 +12,7 @@
 #include "client/page_reader.h"
 #include "client/time_namespace.h"
 #include "curlew/clock.h"
+#include "daemon/status_file.h"
 #include "host/counter_identification.h"
 #include "platform/directory_lock.h"
 
@@ -100,15 +101,33 @@ Result<> check_renamed_pages(const DaemonConfig& config) {
   return {};
 }
 
+/// Release 0.1.0 leaves the offset of its time namespace in the values of kMonotonicRaw. Before its
+/// first exchange, it creates a status file that read_daemon_status() rejects.
+bool may_have_shifted_counter(const ClockPage& page,
+                              const std::filesystem::path& runtime_directory) {
+  return page.counter_kind == CounterKind::kMonotonicRaw &&
+         read_daemon_status(runtime_directory).value_or(DaemonReport{}).status.counter_name.empty();
+}
+
 /// Only the page's own counter tells how far it has run, so this precedes a change of counter.
-void end_answers(ClockPage& page, const std::filesystem::path& runtime_directory) {
+/// Returns nullptr unless the page is known to be defined on that counter.
+std::unique_ptr<EndedPage> end_answers(ClockPage& page,
+                                       const std::filesystem::path& runtime_directory) {
   const std::optional<CounterSource> counter =
       CounterSource::open_counter(page.counter_kind, runtime_directory);
-  if (counter && counter->get_key() == page.counter_key) {
-    PageWriter(page, counter->measure_description(), [&counter] {
-      return counter->read_ticks();
-    }).publish_unsynchronized();
+  if (!counter || counter->get_key() != page.counter_key) {
+    return nullptr;
   }
+  const CounterDescription description = counter->measure_description();
+  const auto read_ticks = [&counter] { return counter->read_ticks(); };
+  PageWriter writer(page, description, read_ticks);
+  writer.publish_unsynchronized();
+  if (may_have_shifted_counter(page, runtime_directory)) {
+    return nullptr;
+  }
+  return std::make_unique<EndedPage>(
+      EndedPage{page, description, writer.take_stalled_commit(),
+                sample_system_clock(read_ticks, description.ticks_per_second)});
 }
 
 /// Both kinds of CLOCK_MONOTONIC_RAW have the same values, so the segments of one hold for the
@@ -204,10 +223,11 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   std::this_thread::sleep_until(start_time);
   PublishedPage page{std::move(*counter), description, path, std::move(file), std::move(mapping)};
   if (page.get_page().counter_kind != kind) {
-    if (has_equivalent_counter(page.get_page(), description)) {
+    if (has_equivalent_counter(page.get_page(), description) &&
+        !may_have_shifted_counter(page.get_page(), config.runtime_directory)) {
       set_counter_kind(page.get_page(), description);
     } else {
-      end_answers(page.get_page(), config.runtime_directory);
+      page.ended_page = end_answers(page.get_page(), config.runtime_directory);
     }
   }
   return page;

@@ -12,6 +12,14 @@ struct PageReleaser {
   void operator()(ClockPage* page) const noexcept;
 };
 
+/// A copy of a page whose answers a change of counter has ended.
+struct EndedPage {
+  ClockPage page;
+  CounterDescription description;
+  std::optional<CounterRange> stalled_commit;
+  ClockSample clock_sample;  ///< Follows the last answer.
+};
+
 /// The mapped clock page and the counter on which it is defined.
 struct PublishedPage {
   CounterSource counter;
@@ -24,6 +32,8 @@ struct PublishedPage {
   /// answer would put a backward jump into the old file.
   bool needs_new_file = false;
   FileDescriptor reserved_file;
+  /// Set if the previous daemon used another counter. The history may lack its last answers.
+  std::unique_ptr<EndedPage> ended_page;
 
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());

@@ -1,0 +1,93 @@
+"""Restarts after which the daemon's counter differs from that of the page."""
+
+import csv
+import os
+import signal
+from pathlib import Path
+
+import curlew
+import pytest
+from curlew_daemon import Host, start_local_servers
+from programs import build_command, run_program, start_program, wait_until
+from test_containers import FIRST_SEQUENCE_BYTES, make_time_prefix, requires_time_namespace
+from test_upgrade import RELEASE_DIRECTORY, requires_releases
+
+
+@requires_releases
+@requires_time_namespace
+@pytest.mark.parametrize(
+    ("has_rollback", "new_offset_s"),
+    [
+        (False, -2),
+        (True, -2),
+        pytest.param(
+            False,
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-upgrade-continues-shifted-page.md",
+            ),
+        ),
+    ],
+)
+def test_upgrade_discards_a_page_with_shifted_counter_values(
+    tmp_path: Path, has_rollback: bool, new_offset_s: int
+) -> None:
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses, 'counter = "monotonic_raw"')
+        command = build_command("curlewd", "--config", host.config_path)
+        if has_rollback:
+            with host.start_daemon() as daemon:
+                host.wait_for_status(process_id=daemon.pid)
+            # Release 0.1.0 then has no saved ceiling to wait for.
+            host.state_directory.rename(tmp_path / "newer_state")
+            host.state_directory.mkdir()
+        previous_command = [RELEASE_DIRECTORY / "0.1.0/build/bin/curlewd", *command[1:]]
+        log_path = tmp_path / "previous.log"
+        with (
+            log_path.open("w") as log,
+            start_program(*make_time_prefix(-2), *previous_command, stderr=log) as parent,
+        ):
+            wait_until(lambda: "serving time" in log_path.read_text(), "an answer of release 0.1.0")
+            os.killpg(parent.pid, signal.SIGTERM)
+            parent.wait(timeout=60)
+    page_path = host.runtime_directory / "clock"
+    first_sequence = page_path.read_bytes()[FIRST_SEQUENCE_BYTES]
+    with start_program(*make_time_prefix(new_offset_s), *command):
+        wait_until(lambda: host.run_control("status", "--json").stdout, "a new status file")
+        assert page_path.read_bytes()[FIRST_SEQUENCE_BYTES] != first_sequence
+        assert curlew.Clock(host.runtime_directory).now() is None
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("counters", [("auto", "monotonic_raw"), ("monotonic_raw", "auto")])
+def test_change_of_counter_records_the_last_answers(
+    tmp_path: Path, counters: tuple[str, str], stop_signal: int
+) -> None:
+    def read_answer() -> dict[str, int]:
+        answer = host.query_json("now")
+        return answer if answer["time_ns"] else {}
+
+    with start_local_servers(3) as addresses:
+        old_setting, new_setting = (f'counter = "{counter}"' for counter in counters)
+        host = Host(tmp_path, addresses, old_setting)
+        with host.start_daemon() as daemon:
+            host.wait_for_rate()
+            answers = [wait_until(read_answer, "an answer")]
+            daemon.send_signal(stop_signal)
+            daemon.wait(60)
+        # The holdover may already have ended on a saturated machine.
+        answers += filter(None, [read_answer()])
+        host.config_path.write_text(host.config_path.read_text().replace(old_setting, new_setting))
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            daemon.terminate()
+            daemon.wait(60)
+    text = "counter\n" + "".join(f"{answer['counter']}\n" for answer in answers)
+    result = run_program(
+        "curlewctl", "restamp", "--state-dir", host.state_directory, "-", input=text
+    )
+    assert [row["time_ns"] for row in csv.DictReader(result.stdout.splitlines())] == [
+        str(answer["time_ns"]) for answer in answers
+    ]
