@@ -209,6 +209,27 @@ TEST_F(TraceabilityTest, UnwrittenHoldoverAfterLocalClocksIsUntraceable) {
   EXPECT_FALSE(is_traceable(true_time - 2s, true_time));
 }
 
+TEST_F(TraceabilityTest, QuorumWithOneLocalClockSupersedesSilentLocalClocks) {
+  set_references(5, "GPS");
+  stop_servers(3);
+  run_for(1min);
+  ASSERT_EQ(read_clock().status, ClockStatus::kSynchronized);
+  EXPECT_FALSE(is_traceable(true_time - 70s, true_time - 60s));
+  EXPECT_TRUE(is_traceable(true_time - 10s, true_time));
+}
+
+TEST_F(TraceabilityTest, LocalClocksThatFailOneByOneLeaveTheHoldoverFlagged) {
+  set_references(2, "GPS");
+  std::ranges::reverse(servers);
+  run_for(1min);
+  stop_servers(3);
+  run_for(2s);
+  stop_servers(4);
+  run_for(20s);
+  ASSERT_EQ(read_clock().status, ClockStatus::kHoldover);
+  EXPECT_NE(page->get_segment(page->head / 2).flags & kUntraceableFlag, 0U);
+}
+
 TEST_F(TraceabilityTest, LocalClocksBetweenTwoWritesAreRecorded) {
   set_references(6, "GPS");
   run_for(1min);
