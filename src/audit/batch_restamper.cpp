@@ -71,6 +71,10 @@ Result<> BatchRestamper::convert_part(std::span<const RestampValue> values, Part
   if (history_.get_value_kind() == ValueKind::kCounter) {
     CURLEW_ASSIGN_OR_RETURN(const Restamper restamper, history_.load_counters(part.range));
     convert_all(Restamper::Cursor{}, [&](RestampValue counter, Restamper::Cursor& cursor) {
+      if (history_.get_counter_jumps().may_repeat_value(counter.value)) {
+        return Reading{.counter = static_cast<CounterTicks>(counter.value),
+                       .status = ClockStatus::kUnknown};
+      }
       return restamper.convert_counter(counter.value, cursor);
     });
     return {};

@@ -85,7 +85,9 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
     }
     history.machine_id_ = block.counter_identity.machine_id;
     history.host_name_ = block.host_name;
-    if (!has_counters) {
+    if (has_counters) {
+      history.counter_jumps_.add_block(block);
+    } else {
       history.clock_steps_.add_block(block);
     }
     if (!block.spans.empty() || !block.clock_samples.empty()) {

@@ -8,6 +8,7 @@
 
 #include "audit/clock_step_index.h"
 #include "audit/contradiction_finder.h"
+#include "audit/counter_jump_index.h"
 #include "audit/history_files.h"
 #include "audit/restamper.h"
 #include "audit/value_range.h"
@@ -51,6 +52,8 @@ class IndexedHistory {
   [[nodiscard]] const ContradictionFinder& get_contradiction_finder() const { return finder_; }
   /// Is empty for counter values.
   [[nodiscard]] const ClockStepIndex& get_clock_steps() const { return clock_steps_; }
+  /// Is empty for system times.
+  [[nodiscard]] const CounterJumpIndex& get_counter_jumps() const { return counter_jumps_; }
   /// Of the last selected block.
   [[nodiscard]] const std::string& get_host_name() const { return host_name_; }
   [[nodiscard]] const std::vector<std::string>& get_defects() const { return defects_; }
@@ -69,6 +72,7 @@ class IndexedHistory {
   std::vector<Extent> extents_;
   ContradictionFinder finder_;
   ClockStepIndex clock_steps_;
+  CounterJumpIndex counter_jumps_;
   std::string host_name_;
   std::vector<std::string> defects_;
 };

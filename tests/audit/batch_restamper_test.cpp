@@ -5,6 +5,7 @@
 #include <limits>
 #include <random>
 
+#include "support/known_failure.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -55,10 +56,29 @@ class BatchRestamperTest : public testing::Test {
         EXPECT_TRUE(writer.append_blocks(std::exchange(bytes, {})));
       }
     }
-    return BatchRestamper(
-        IndexedHistory::create_index(
-            {.state_directory = directory.get_path(), .value_kind = value_kind, .extent_size = 1})
-            .value());
+    return BatchRestamper(create_index(value_kind));
+  }
+
+  IndexedHistory create_index(ValueKind value_kind) {
+    return IndexedHistory::create_index({.state_directory = directory.get_path(),
+                                         .value_kind = value_kind,
+                                         .extent_size = 1})
+        .value();
+  }
+
+  /// Records 100 s, a pause of 20 s in which the counter loses `jump_seconds`, and 100 s more.
+  void record_backward_jump(int jump_seconds) {
+    record_seconds(100);
+    skip_seconds(20);
+    counter -= jump_seconds * kSecondNs;
+    run_id += jump_seconds > 20 ? 1 : 0;
+    record_seconds(100);
+  }
+
+  void add_discontinuity_alarm(std::size_t block_index) {
+    HistoryBlock& block = blocks[block_index];
+    block.alarms.push_back(
+        {block.spans.front().begin_counter, {AlarmKind::kCounterDiscontinuity, true, ""}});
   }
 
   static Reading convert_value(BatchRestamper& restamper, std::int64_t value) {
@@ -92,18 +112,85 @@ TEST_F(BatchRestamperTest, CountersGetTheAnswersOfTheWholeHistoryAloneAndInAnyOr
   for (const HistoryBlock& block : blocks) {
     whole.add_block(block);
   }
+  const IndexedHistory history = create_index(ValueKind::kCounter);
+  // The second restart, between samples 1 s apart, may repeat every value from 51 - 1.3 s on.
+  const auto get_expected_reading = [&whole](CounterTicks value) {
+    return value < 50 * kSecondNs ? whole.convert_counter(value)
+                                  : Reading{.counter = value, .status = ClockStatus::kUnknown};
+  };
+  int unique_count = 0;
   std::vector<RestampValue> values;
   for (std::int64_t value = 0; value < 310 * kSecondNs; value += kSecondNs / 2) {
     values.push_back({value});
-    ASSERT_EQ(convert_value(restamper, value), whole.convert_counter(value)) << value;
+    const Reading reading = history.load_counters({value, value}).value().convert_counter(value);
+    ASSERT_EQ(reading, whole.convert_counter(value)) << value;
+    unique_count += reading.has_time() ? 1 : 0;
+    ASSERT_EQ(convert_value(restamper, value), get_expected_reading(value)) << value;
   }
   std::ranges::shuffle(values, std::mt19937(1));
   const std::span<const Reading> readings = restamper.convert_values(values).value();
   for (std::size_t index = 0; index < values.size(); ++index) {
-    ASSERT_EQ(readings[index], whole.convert_counter(values[index].value));
+    ASSERT_EQ(readings[index], get_expected_reading(values[index].value));
   }
   // 50 to 60 s and 200 to 230 s occurred twice, and a deleted page may have answered until 150 s.
-  EXPECT_EQ(std::ranges::count_if(readings, &Reading::has_time), 2 * (300 - 10 - 30 - 50));
+  EXPECT_EQ(unique_count, 2 * (300 - 10 - 30 - 50));
+}
+
+TEST_F(BatchRestamperTest, ValuesThatTheCounterMayHaveReachedBeforeAJumpAreUnknown) {
+  record_backward_jump(10);
+  BatchRestamper restamper = open_history(ValueKind::kCounter);
+  for (int second = 100; second < 200; ++second) {
+    EXPECT_EQ(convert_value(restamper, second * kSecondNs).has_time(), second > 127) << second;
+  }
+}
+
+TEST_F(BatchRestamperTest, ValuesThatTheCounterMayPassUnrecordedAfterAJumpAreUnknown) {
+  record_backward_jump(70);
+  blocks.resize(110);
+  BatchRestamper restamper = open_history(ValueKind::kCounter);
+  for (int second = 0; second < 100; ++second) {
+    EXPECT_EQ(convert_value(restamper, second * kSecondNs).has_time(), second < 24) << second;
+  }
+}
+
+TEST_F(BatchRestamperTest, AlarmRevealsAJumpThatASlewCouldExplain) {
+  record_backward_jump(3);
+  // The alarm precedes or follows the first sample after the jump.
+  for (const std::size_t block_index : {100, 101}) {
+    add_discontinuity_alarm(block_index);
+    BatchRestamper restamper = open_history(ValueKind::kCounter);
+    EXPECT_FALSE(convert_value(restamper, 120 * kSecondNs - 1).has_time()) << block_index;
+    EXPECT_TRUE(convert_value(restamper, 128 * kSecondNs).has_time()) << block_index;
+    blocks[block_index].alarms.clear();
+    std::filesystem::remove_all(history_directory);
+  }
+}
+
+TEST_F(BatchRestamperTest, SmallJumpWithinADowntimeMakesTheRepeatedValuesUnknown) {
+  record_backward_jump(3);
+  BatchRestamper restamper = open_history(ValueKind::kCounter);
+  EXPECT_KNOWN_FAILURE(!convert_value(restamper, 119 * kSecondNs).has_time(),
+                       "journal/bug-restamp-converts-repeated-counter.md");
+}
+
+TEST_F(BatchRestamperTest, StepsSlewsTimeNamespacesAndRestoredBlocksAreNoCounterJumps) {
+  record_seconds(50);
+  system_offset_ns = 1000 * kSecondNs;
+  record_seconds(150);
+  for (std::int64_t index = 100; index < 200; ++index) {
+    ClockSample& sample = blocks[index].clock_samples.front();
+    const std::int64_t slew_ns = (index - 100) * kSecondNs / 5;
+    sample.system_time_ns += slew_ns;
+    sample.monotonic_time_ns += slew_ns + 500 * kSecondNs;
+  }
+  const std::vector<HistoryBlock> backup(blocks.begin(), blocks.begin() + 10);
+  blocks.insert(blocks.begin() + 30, backup.begin(), backup.end());
+  BatchRestamper restamper = open_history(ValueKind::kCounter);
+  EXPECT_TRUE(convert_value(restamper, 100 * kSecondNs).has_time());
+  const IndexedHistory history = create_index(ValueKind::kCounter);
+  for (int second = 0; second < 200; ++second) {
+    EXPECT_FALSE(history.get_counter_jumps().may_repeat_value(second * kSecondNs)) << second;
+  }
 }
 
 TEST_F(BatchRestamperTest, SystemTimeThatAStepDuringDowntimeRepeatedIsUnknown) {
