@@ -1,6 +1,6 @@
 # Liars that advertised no error steered the estimate
 
-**Fixed**, except that the slope acquisition and the alignment still count entries (`GroupDoesNotSetTheAcquiredSlope`). The bound held throughout.
+**Fixed.** The bound held throughout.
 
 - **Found by** the third model tester of the core, on the real daemon.
 - **Showed as** an estimate that followed two drifting near servers, which advertised no error, against four exact ones that advertised 30 us or more. In a detour with `route_floors = true`,

@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "point/point_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew::point {
 namespace {
@@ -105,8 +104,7 @@ class SharedVoteWeightTest : public PointEstimatorTest {
 
 TEST_F(SharedVoteWeightTest, GroupDoesNotSetTheAcquiredSlope) {
   run_with_drift(14s, 10us);
-  EXPECT_KNOWN_FAILURE(std::abs(estimate.rate.ppb - rate.ppb) < 1000,
-                       "journal/bug-precise-liars-steer-estimate.md");
+  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 1000);
 }
 
 TEST_F(SharedVoteWeightTest, GroupDoesNotSetTheBaseline) {

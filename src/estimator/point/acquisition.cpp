@@ -140,9 +140,9 @@ UncertainValue acquire_slope(std::span<const std::vector<Sample>> samples, Uncer
     // Two exchanges cannot tell a slope from a step, so they must not overrule a calibration.
     if (!is_calibrated || samples[index].size() > 2) {
       server_slopes_ppm[index] = fit_margin_slope(samples[index], parameters);
-      consensus.add_voter(server_slopes_ppm[index]);
     }
   }
+  consensus.add_votes(server_slopes_ppm, votes);
   UncertainValue slope_ppm = consensus.find_value(min_ppm, max_ppm);
   if (is_calibrated && min_ppm <= prior_ppm.value && prior_ppm.value <= max_ppm) {
     slope_ppm = confirm_slope(slope_ppm, prior_ppm.value, server_slopes_ppm, votes);
@@ -179,8 +179,8 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
 /// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
 /// local clock, and so continues that clock.
 UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
-                                 const Parameters& parameters) {
-  Consensus consensus(parameters.outlier_density_per_us);
+                                 const VoteMap& votes, const Parameters& parameters) {
+  std::vector<UncertainValue> advances_us(paths.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if (blocks[index].is_empty() || !paths[index].has_levels()) {
       continue;
@@ -188,12 +188,14 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
     const auto& [forward, reverse] = paths[index].levels;
     const double forward_excess_us = blocks[index].delays_us[kForward] - forward.get_level_us();
     const double reverse_excess_us = blocks[index].delays_us[kReverse] - reverse.get_level_us();
-    consensus.add_voter(
-        {(forward_excess_us - reverse_excess_us) / 2,
-         parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
-                                    forward.get_noise_us() + reverse.get_noise_us()) /
-                                       2});
+    advances_us[index] = {
+        (forward_excess_us - reverse_excess_us) / 2,
+        parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
+                                   forward.get_noise_us() + reverse.get_noise_us()) /
+                                      2};
   }
+  Consensus consensus(parameters.outlier_density_per_us);
+  consensus.add_votes(advances_us, votes);
   const UncertainValue advance_us = consensus.find_value();
   return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
@@ -256,7 +258,8 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
     return acquire_block(path_samples, origin.time_s, slope_ppm.value);
   });
   const UncertainValue phase_us =
-      origin_ ? align_with_levels(blocks, clock_.get_paths(), *parameters_) : UncertainValue{0, 0};
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), votes_, *parameters_)
+              : UncertainValue{0, 0};
   const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
   std::vector<PathHistory> histories = histories_;
   for (std::size_t index = 0; index < histories.size(); ++index) {
