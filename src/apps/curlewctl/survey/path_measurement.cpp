@@ -75,7 +75,6 @@ class PathProbe {
         reply_timeout_(config.poll_interval) {
     if (auto addresses = resolve_addresses(server_.address)) {
       addresses_ = std::move(*addresses);
-      remove_unroutable_families();
       error_limits_.resize(addresses_.size());
       answered_ports_.resize(addresses_.size());
     } else {
@@ -123,11 +122,18 @@ class PathProbe {
     }
   }
 
+  /// Omits a family that never had a route, such as IPv6 on a host with only IPv4.
   void record_address_coverage() const {
-    if (addresses_.size() > 1) {
-      const auto ports = std::ranges::min_element(answered_ports_, {}, std::ranges::size);
-      output_.least_covered_addresses[server_index_] = {
-          addresses_[ports - answered_ports_.begin()].to_string(), ports->size()};
+    for (std::size_t index = 0; index < addresses_.size(); ++index) {
+      if (addresses_.size() > 1 && routable_families_.contains(addresses_[index].get_family())) {
+        const AddressCoverage coverage{addresses_[index].to_string(),
+                                       answered_ports_[index].size()};
+        AddressCoverage& lowest =
+            output_.least_covered_addresses.try_emplace(server_index_, coverage).first->second;
+        if (coverage.port_count < lowest.port_count) {
+          lowest = coverage;
+        }
+      }
     }
   }
 
@@ -138,17 +144,12 @@ class PathProbe {
                                  {.dscp = config_.dscp, .source_address = server_.source_address});
   }
 
-  /// The daemon cannot poll these addresses either, such as IPv6 ones on a host with only IPv4.
-  void remove_unroutable_families() {
-    std::set<int> families;
+  void update_routable_families() {
     for (const SocketAddress& address : addresses_) {
-      if (open_transport(address)) {
-        families.insert(address.get_family());
+      if (!routable_families_.contains(address.get_family()) && open_transport(address)) {
+        routable_families_.insert(address.get_family());
       }
     }
-    std::erase_if(addresses_, [&families](const SocketAddress& address) {
-      return !families.empty() && !families.contains(address.get_family());
-    });
   }
 
   static std::uint32_t get_port_index(std::uint32_t train_index) {
@@ -180,6 +181,7 @@ class PathProbe {
 
   void start_train(CounterTime now) {
     next_train_time_ = now + train_interval_;
+    update_routable_families();
     if (addresses_.empty() || is_denied_) {
       return;
     }
@@ -283,6 +285,8 @@ class PathProbe {
   ClientAssociation association_;
   SecureNonceSource nonce_source_;
   std::vector<SocketAddress> addresses_;
+  /// The families of `addresses_` that had a route at the start of any train.
+  std::set<int> routable_families_;
   /// By address index, because the addresses may be different machines.
   std::vector<ServerErrorLimit> error_limits_;
   /// By address index: the port indexes that have an exchange.
