@@ -70,10 +70,44 @@ struct RecordedPeriods {
   std::vector<UnixTime> retained_begins;
 };
 
+/// Gives the copies of one history the earliest of their `retained_begins`, so that a copy with
+/// fewer files cannot pass as a second host. Copies have the same block at the latest start of
+/// their machine ID, and clones of a machine do not.
+void align_begins_of_copies(std::span<const std::filesystem::path> state_directories,
+                            const AuditSettings& settings, std::span<const std::string> machine_ids,
+                            std::span<UnixTime> retained_begins) {
+  std::map<std::string, std::set<UnixTime>> begins_by_machine_id;
+  for (std::size_t index = 0; index < machine_ids.size(); ++index) {
+    const bool is_in_period = retained_begins[index] < settings.end.value_or(UnixTime::max());
+    begins_by_machine_id[machine_ids[index]].insert(is_in_period ? retained_begins[index]
+                                                                 : UnixTime::min());
+  }
+  std::vector<std::string> block_ids(machine_ids.size());
+  visit_in_parallel(block_ids.size(), [&](std::size_t index) {
+    const std::set<UnixTime>& begins = begins_by_machine_id.at(machine_ids[index]);
+    if (begins.size() > 1) {
+      AuditSettings overlap_settings = settings;
+      overlap_settings.begin = *begins.rbegin();
+      if (const auto report = audit_host(state_directories[index], overlap_settings)) {
+        block_ids[index] = report->host.first_block_id;
+      }
+    }
+  });
+  std::map<std::string, std::set<UnixTime>> begins_by_block_id;
+  for (std::size_t index = 0; index < block_ids.size(); ++index) {
+    begins_by_block_id[block_ids[index]].insert(retained_begins[index]);
+  }
+  for (std::size_t index = 0; index < block_ids.size(); ++index) {
+    if (!block_ids[index].empty()) {
+      retained_begins[index] = *begins_by_block_id[block_ids[index]].begin();
+    }
+  }
+}
+
 RecordedPeriods read_recorded_periods(std::span<const std::filesystem::path> state_directories,
                                       const AuditSettings& settings) {
   std::vector<std::optional<Period>> periods(state_directories.size());
-  std::vector<std::string> identities(periods.size());
+  std::vector<std::string> machine_ids(periods.size());
   std::vector<UnixTime> retained_begins(periods.size(), UnixTime::min());
   visit_in_parallel(periods.size(), [&](std::size_t index) {
     const Result<AuditReport> report =
@@ -82,21 +116,14 @@ RecordedPeriods read_recorded_periods(std::span<const std::filesystem::path> sta
     if (report) {
       const Period period = get_period_after_start(report->host);
       periods[index] = period;
-      identities[index] = report->host.machine_id + " " + report->host.host_name;
+      machine_ids[index] = report->host.machine_id;
       if (has_expired_files(state_directories[index] / kHistoryDirectoryName)) {
         retained_begins[index] = period.begin;
       }
     }
   });
-  // compare_identities() recognizes the copies of one history only within one period.
-  std::map<std::string, UnixTime> begins_by_identity;
-  for (std::size_t index = 0; index < periods.size(); ++index) {
-    UnixTime& begin =
-        begins_by_identity.try_emplace(identities[index], UnixTime::max()).first->second;
-    begin = std::min(begin, retained_begins[index]);
-  }
-  for (std::size_t index = 0; index < periods.size(); ++index) {
-    retained_begins[index] = begins_by_identity[identities[index]];
+  if (!settings.begin) {
+    align_begins_of_copies(state_directories, settings, machine_ids, retained_begins);
   }
   return {std::move(periods), std::move(retained_begins)};
 }

@@ -8,13 +8,17 @@ from history_files import Block, write_history
 from programs import run_program
 
 
-def write_short_history(state_directory: Path, first_number: int, file_count: int) -> Path:
+def write_short_history(
+    state_directory: Path, first_number: int, file_count: int, **fields: str
+) -> Path:
     """Writes files of 10 s each that end at second 200, and returns `state_directory`."""
     history_directory = state_directory / "history"
     history_directory.mkdir(parents=True)
     for index in range(file_count):
         begin_second = 200 - 10 * (file_count - index)
-        block = Block(begin_second, begin_second + 10, machine_id="bb", host_name="capture-2")
+        block = Block(
+            begin_second, begin_second + 10, machine_id="bb", host_name="capture-2", **fields
+        )
         path = history_directory / f"{first_number + index:010}.history"
         path.write_bytes(block.encode_block())
     return state_directory
@@ -53,3 +57,13 @@ def test_copy_with_fewer_files_is_no_second_host(tmp_path: Path) -> None:
     original = write_short_history(tmp_path / "original", 5, 16)
     copy = write_short_history(tmp_path / "copy", 8, 13)
     assert run_program("curlewctl", "audit", "--fail-on-violation", original, copy).returncode == 3
+
+
+@pytest.mark.parametrize("first_number", [1, 5])
+def test_clones_of_one_machine_have_their_own_starts(tmp_path: Path, first_number: int) -> None:
+    first = write_short_history(tmp_path / "first", first_number, 18, boot_id="first")
+    second = write_short_history(tmp_path / "second", 9, 16, boot_id="second")
+    arguments = ("audit", "--fail-on-violation", "--json", first, second)
+    assert run_program("curlewctl", *arguments).returncode == 0
+    copy = write_short_history(tmp_path / "copy", 12, 13, boot_id="second")
+    assert json.loads(run_program("curlewctl", *arguments, copy).stdout)["failed_host_count"] == 1
