@@ -32,7 +32,9 @@ CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives
 TABLE = "public.curlew_batches"
 SCHEMA_TABLE = "public.curlew_schema"
 COMPARED_COLUMNS = {TABLE: "run_id, shard, sequence, md5(payload)", SCHEMA_TABLE: "version"}
+KEY_COLUMNS = {TABLE: "run_id, shard, sequence", SCHEMA_TABLE: "version"}
 DATA_CORRUPTED_CODE = "XX001"
+UNIQUE_VIOLATION_CODE = "23505"
 LOCK_TIMEOUT_CODE = "55P03"
 READ_ERRORS = (ClusterError, OSError, psycopg.Error)
 # A transaction that has read a table keeps a lock on its indexes, which blocks REINDEX.
@@ -41,6 +43,19 @@ TERMINATE_LONG_READERS = """
     FROM pg_stat_activity JOIN pg_locks USING (pid) JOIN pg_index ON indexrelid = relation
     WHERE indrelid = %s::regclass AND datname = current_database() AND granted
     AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
+"""
+# One transaction, which fails if two rows of one key differ. It deletes every copy and inserts a
+# new one, because two versions of a row can share the TOAST value that a deletion removes.
+MERGE_DUPLICATES_AND_REINDEX = """
+    SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off;
+    SET LOCAL enable_bitmapscan = off;
+    LOCK TABLE {table} IN EXCLUSIVE MODE;
+    CREATE TEMPORARY TABLE merged ON COMMIT DROP AS
+        SELECT DISTINCT ON (to_jsonb(stored) - 'commit_count') * FROM {table} AS stored
+        WHERE ({key}) IN (SELECT {key} FROM {table} GROUP BY {key} HAVING count(*) > 1);
+    DELETE FROM {table} WHERE ({key}) IN (SELECT {key} FROM merged);
+    REINDEX TABLE {table};
+    INSERT INTO {table} SELECT * FROM merged
 """
 
 Result = TypeVar("Result")
@@ -94,6 +109,17 @@ def list_batches(connection: Any) -> dict[tuple[Any, ...], str]:
     }
 
 
+def rebuild_indexes(connection: Any, table: str) -> None:
+    try:
+        run_query(connection, f"REINDEX TABLE {table}")
+    except psycopg.Error as error:
+        if error.pgcode != UNIQUE_VIOLATION_CODE:
+            raise
+        # A repeated commit inserts a second row if the index lacks the first.
+        statement = MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=KEY_COLUMNS[table])
+        run_query(connection, statement)
+
+
 def deliver_file(login: dict[str, Any], path: Path) -> None:
     """Deletes `path` once the primary and its synchronous standby have its batches."""
     with connect_database(login) as connection, path.open(encoding="utf-8") as file:
@@ -101,7 +127,7 @@ def deliver_file(login: dict[str, Any], path: Path) -> None:
         run_query(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'")
         for table in list_tables(connection):
             run_query(connection, TERMINATE_LONG_READERS, table)
-            run_query(connection, f"REINDEX TABLE {table}")
+            rebuild_indexes(connection, table)
         for line in file:
             table = SCHEMA_TABLE if "version" in json.loads(line) else TABLE
             run_query(

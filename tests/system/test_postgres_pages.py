@@ -90,6 +90,38 @@ def test_copy_with_a_zeroed_page_in_a_catalog_index_replaces_no_data(cluster: Cl
     cluster.wait_for_url()
 
 
+@pytest.mark.parametrize("has_conflict", [False, True])
+def test_index_repair_merges_only_equal_rows_of_one_key(
+    cluster: Cluster, batches: set[BatchRow], has_conflict: bool
+) -> None:
+    primary, standby = cluster.find_primary(), cluster.find_standby("sync")
+    select_rows = "SELECT sequence, checksum, md5(payload) FROM curlew_batches ORDER BY 1, 2, 3"
+    expected_rows = cluster.query_node(primary, select_rows)
+    # The primary key gets no entry for the new rows, as if its page were stale.
+    set_ready = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'curlew_batches'::regclass"
+    payload = "CASE sequence WHEN 1 THEN 'other' ELSE payload END" if has_conflict else "payload"
+    for statement in (
+        set_ready.format("false"),
+        "INSERT INTO curlew_batches"
+        f" SELECT run_id, shard, sequence, is_last, checksum, 7, {payload} FROM curlew_batches",
+        set_ready.format("true"),
+    ):
+        assert cluster.query_node(primary, statement)
+    duplicated_rows = cluster.query_node(primary, select_rows)
+    assert len(duplicated_rows) == 2 * len(batches)
+    statement = "SELECT system_identifier FROM pg_control_system()"
+    ((identifier,),) = cluster.query_node(primary, statement)
+    path = cluster.get_node_directory(standby) / f"rescued-{identifier}-0.jsonl"
+    path.touch(0o644)
+    wait_until(
+        lambda: not path.exists() or "curlew_batches_pkey" in cluster.read_patroni_log(standby),
+        "the end of the repair",
+    )
+    assert path.exists() == has_conflict
+    rows = cluster.query_node(primary, select_rows)
+    assert rows == (duplicated_rows if has_conflict else expected_rows)
+
+
 def test_open_read_transaction_does_not_block_the_delivery_of_rescued_batches(
     cluster: Cluster, batches: set[BatchRow]
 ) -> None:
