@@ -18,6 +18,14 @@ Result<Batch> read_intact_batch(ResultStore& store, const BatchKey& key) {
                           batch ? "is damaged" : "cannot be read: " + batch.error().message);
 }
 
+/// Returns whether the row under the key of `batch` is damaged and belongs to the same run.
+bool has_damaged_copy(ResultStore& target, const Batch& batch, bool has_matching_header) {
+  const Result<Batch> stored = target.read_batch(batch.key);
+  return stored && stored->checksum != compute_checksum(*stored) &&
+         (has_matching_header || stored->checksum == batch.checksum ||
+          (batch.key.sequence == 0 && stored->payload == batch.payload));
+}
+
 class OutboxDelivery {
  public:
   OutboxDelivery(const StoreLocation& target, Duration timeout)
@@ -48,26 +56,34 @@ class OutboxDelivery {
       report_.errors.push_back(keys.error());
       return {};
     }
+    bool has_matching_header = false;
     for (const BatchKey& key : *keys) {
-      Result<Batch> batch = read_intact_batch(store, key);
+      const Result<Batch> batch = read_intact_batch(store, key);
       if (!batch) {
         report_.errors.push_back(batch.error());
         continue;
       }
       BatchSender& sender = sender_ ? *sender_ : sender_.emplace(target_, log_acknowledgement);
-      sender.enqueue_batch(std::move(*batch));
+      sender.enqueue_batch(*batch);
       Result<> outcome = sender.wait_until_acknowledged(timeout_);
-      if (!outcome) {
+      if (outcome) {
+        ++report_.batch_count;
+      } else {
         sender_.reset();
-        if (outcome.error().kind != ErrorKind::kBadInput ||
-            !ResultStore::open_store(target_, StoreAccess::kWrite)) {
+        if (outcome.error().kind != ErrorKind::kBadInput) {
           return outcome;
         }
-        // The target has another run under this id, which the later batches must not extend.
+        Result<ResultStore> target = ResultStore::open_store(target_, StoreAccess::kWrite);
+        if (!target) {
+          return outcome;
+        }
         report_.errors.push_back(outcome.error());
-        return {};
+        if (!has_damaged_copy(*target, *batch, has_matching_header)) {
+          // The target may have another run under this id, which the later batches must not extend.
+          return {};
+        }
       }
-      ++report_.batch_count;
+      has_matching_header = has_matching_header || key.sequence == 0;
     }
     return {};
   }
@@ -79,6 +95,19 @@ class OutboxDelivery {
 };
 
 }  // namespace
+
+Result<> check_delivery_target(const StoreLocation& target) {
+  if (target.is_remote()) {
+    return {};
+  }
+  // The delivery creates, waits for or reports a file that cannot be opened.
+  Result<ResultStore> store = ResultStore::open_store(target, StoreAccess::kRead);
+  Result<> integrity = store ? store->check_integrity() : Result<>();
+  if (!integrity && integrity.error().kind == ErrorKind::kBadInput) {
+    return make_input_error("{}; deliver to a new store", integrity.error().message);
+  }
+  return integrity;
+}
 
 Result<DeliveryReport> deliver_outbox(const StoreLocation& source, const StoreLocation& target,
                                       Duration timeout) {

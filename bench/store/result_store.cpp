@@ -3,8 +3,6 @@
 #include <array>
 #include <charconv>
 
-#include "bench/console/progress_display.h"
-
 namespace curlew {
 namespace {
 
@@ -100,36 +98,19 @@ Result<> ResultStore::commit_batch(const Batch& batch) {
       const std::vector<SqlRow> rows,
       execute_statement(kCommitBatch, {key.run_id, key.shard_index, key.sequence, batch.is_last,
                                        batch.checksum, batch.payload}));
-  return rows.empty() ? replace_damaged_batch(batch) : Result<>();
-}
-
-Result<> ResultStore::replace_damaged_batch(const Batch& batch) {
-  const BatchKey& key = batch.key;
+  if (!rows.empty()) {
+    return {};
+  }
   CURLEW_ASSIGN_OR_RETURN(const Batch stored, read_batch(key));
-  const bool has_same_checksum = stored.checksum == batch.checksum;
-  const bool has_same_payload = stored.payload == batch.payload;
-  // An intact row is equal to `batch` if a concurrent delivery has replaced it.
-  if (stored.checksum == compute_checksum(stored) && !(has_same_checksum && has_same_payload)) {
-    return make_input_error("{}: run {} already has a different batch {} of shard {}", name_,
-                            key.run_id, key.sequence, key.shard_index);
+  // The row is never replaced: a damaged index may have returned an intact row of another run.
+  if (stored.checksum != compute_checksum(stored)) {
+    return make_input_error(
+        "{}: batch {} of shard {} of run {} is damaged, or its index entry is; deliver to a new "
+        "store",
+        name_, key.sequence, key.shard_index, key.run_id);
   }
-  const std::string damage = fmt::format("{}: batch {} of shard {} of run {} is damaged", name_,
-                                         key.sequence, key.shard_index, key.run_id);
-  // Batches arrive in order, so the header has identified the run of each later one.
-  if (key.sequence == 0 && !has_same_checksum && !has_same_payload) {
-    return make_input_error("{}, and may belong to another run; deliver to a new store", damage);
-  }
-  CURLEW_ASSIGN_OR_RETURN(
-      const std::vector<SqlRow> rows,
-      execute_statement("UPDATE curlew_batches SET is_last = $1, checksum = $2, payload = $3"
-                        " WHERE run_id = $4 AND shard = $5 AND sequence = $6 RETURNING 1",
-                        {batch.is_last, batch.checksum, batch.payload, key.run_id, key.shard_index,
-                         key.sequence}));
-  if (rows.empty()) {
-    return make_failure("{}, and was deleted during its replacement", damage);
-  }
-  print_log_line(damage + "; replaced it with the intact copy");
-  return {};
+  return make_input_error("{}: run {} already has a different batch {} of shard {}", name_,
+                          key.run_id, key.sequence, key.shard_index);
 }
 
 Result<Batch> ResultStore::read_batch(const BatchKey& key) {

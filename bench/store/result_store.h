@@ -21,8 +21,8 @@ class ResultStore {
                                                       const std::stop_token& stop_token = {});
 
   /// Success is the acknowledgement: `batch` is durable, on the synchronous standby too. Committing
-  /// a batch again is harmless. Different contents under a stored key are an input error,
-  /// unless they fail their checksum: `batch` then replaces them.
+  /// a batch again is harmless. Different contents under a stored key are an input error, and are
+  /// never replaced, even if they fail their checksum.
   [[nodiscard]] Result<> commit_batch(const Batch& batch);
 
   /// Does not verify the checksum.
@@ -47,8 +47,6 @@ class ResultStore {
   Result<std::vector<SqlRow>> execute_statement(
       const char* statement, std::initializer_list<SqlParameter> parameters = {});
   Result<> prepare_schema(StoreAccess access);
-  /// Fails if the row under the key of `batch` is intact, or may be the header of another run.
-  Result<> replace_damaged_batch(const Batch& batch);
 
   std::string name_;
   std::unique_ptr<SqlConnection> connection_;

@@ -6,8 +6,9 @@ import shutil
 import signal
 import sqlite3
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from namespaces import requires_mount_namespace, wrap_in_mounts
@@ -30,6 +31,16 @@ def execute_sql(path: Path, statement: str) -> Iterator[None]:
     with contextlib.closing(sqlite3.connect(path, isolation_level=None, timeout=60)) as database:
         database.execute(statement)
         yield
+
+
+def query_rows(path: Path, statement: str) -> list[Any]:
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        return database.execute(statement).fetchall()
+
+
+def read_contents(path: Path) -> set[Any]:
+    columns = "run_id, shard, sequence, is_last, checksum, payload"
+    return set(query_rows(path, f"SELECT {columns} FROM curlew_batches NOT INDEXED"))
 
 
 def has_last_batch(path: Path) -> bool:
@@ -98,7 +109,7 @@ def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Pat
 
 
 @pytest.mark.parametrize(
-    ("damage", "is_repairable"),
+    ("damage", "is_run_identified"),
     [
         ("payload = x'00'", True),
         ("checksum = checksum + 1", True),
@@ -107,8 +118,8 @@ def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Pat
         ("payload = x'00', checksum = 0 WHERE sequence = 0", False),
     ],
 )
-def test_backup_replaces_its_damaged_batches(
-    tmp_path: Path, damage: str, is_repairable: bool
+def test_damaged_batches_of_a_backup_are_named_and_kept(
+    tmp_path: Path, damage: str, is_run_identified: bool
 ) -> None:
     batches = record_store(tmp_path, "run", "source.db")
     backup_path = tmp_path / "backup.db"
@@ -118,14 +129,67 @@ def test_backup_replaces_its_damaged_batches(
         execute_sql(backup_path, "DELETE FROM curlew_batches WHERE sequence > 2"),
         execute_sql(backup_path, f"UPDATE curlew_batches SET {damage}"),
     ):
-        result = run_program("curlew-bench", *arguments, cwd=tmp_path)
-    assert "of run run is damaged" in result.stderr
-    assert result.returncode == (0 if is_repairable else 2)
-    if is_repairable:
-        run_bench(tmp_path, "results", "deliver", backup_path, "--results", "restored.db")
-        assert read_sqlite_batches(tmp_path / "restored.db") == batches
-    else:
-        assert not parse_acknowledgements(result.stderr)
+        damaged_rows = read_contents(backup_path)
+        errors = run_bench(tmp_path, *arguments, exit_code=2)
+    assert "of run run is damaged" in errors
+    assert damaged_rows <= read_contents(backup_path)
+    assert len(read_contents(backup_path)) == len(batches if is_run_identified else damaged_rows)
+    names = ("source.db", backup_path)
+    run_bench(tmp_path, "results", "deliver", *names, "--results", "new.db", exit_code=2)
+    assert read_sqlite_batches(tmp_path / "new.db") == batches
+
+
+def redirect_index_entry(path: Path) -> None:
+    """Points the index entry of batch 2 of the newer run to the row of the older run."""
+    statement = "SELECT rowid, run_id FROM curlew_batches WHERE sequence = 2 ORDER BY rowid"
+    (old_row_id, _), (new_row_id, run_id) = query_rows(path, statement)
+    entry = run_id.encode() + bytes([2, new_row_id])
+    damaged_entry = run_id.encode() + bytes([2, old_row_id])
+    assert entry in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(entry, damaged_entry))
+
+
+def share_overflow_page(path: Path) -> None:
+    """Links an overflow page to an earlier page with the same contents as its successor."""
+    data = bytearray(path.read_bytes())
+    statement = (
+        "SELECT pageno, (pageno - 1) * pgsize, pgsize FROM dbstat WHERE pagetype = 'overflow'"
+    )
+    rows = query_rows(path, statement)
+    pages = {number: data[offset : offset + size] for number, offset, size in rows}
+    offset, earlier_number = next(
+        (offset, earlier_number)
+        for number, offset, _ in rows
+        for earlier_number in pages
+        if earlier_number < (next_number := int.from_bytes(pages[number][:4], "big"))
+        and pages[earlier_number] == pages[next_number]
+    )
+    data[offset : offset + 4] = earlier_number.to_bytes(4, "big")
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("damage_pointer", [redirect_index_entry, share_overflow_page])
+def test_delivery_overwrites_no_batch_through_a_damaged_pointer(
+    tmp_path: Path, damage_pointer: Callable[[Path], None]
+) -> None:
+    backup_path = tmp_path / "backup.db"
+    for name in ("old.db", "new.db"):
+        scenario_path = SOURCE_DIRECTORY / "scenarios/quiet.toml"
+        run_bench(
+            tmp_path, "simulate", scenario_path, "--hosts=3", "--threads=1", "--results", name
+        )
+        run_bench(tmp_path, "results", "deliver", name, "--results", backup_path)
+    old_rows = read_contents(tmp_path / "old.db")
+    damage_pointer(backup_path)
+    assert old_rows <= read_contents(backup_path)
+    arguments = ("results", "deliver", "new.db", "--results", backup_path)
+    result = run_program("curlew-bench", *arguments, cwd=tmp_path)
+    assert old_rows <= read_contents(backup_path)
+    assert result.returncode == 2
+    assert "deliver to a new store" in result.stderr
+    run_bench(tmp_path, "results", "deliver", "new.db", backup_path, exit_code=2)
+    expected_rows = old_rows | read_contents(tmp_path / "new.db")
+    assert read_contents(tmp_path / "curlew-results.db") == expected_rows
 
 
 @requires_mount_namespace

@@ -1,6 +1,7 @@
 """One disk of the replicated store is old or empty while another node lacks commits."""
 
 import signal
+import socket
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -104,6 +105,16 @@ def read_backup_script(url: str, output_directory: Path) -> str:
     manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
     commands = manual.partition("# PostgreSQL\n")[2].partition("# Restore")[0]
     return f"url='{url}'\n" + commands.replace("/backup", str(output_directory))
+
+
+def test_backup_skips_a_node_that_never_answers(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    record_batches(tmp_path, "first", url)
+    with socket.create_server(("127.0.0.1", 0)) as silent_node:
+        url = url.replace("curlew@", f"curlew@127.0.0.1:{silent_node.getsockname()[1]},")
+        script = read_backup_script(url, tmp_path)
+        assert run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode == 0
+    assert (tmp_path / "results.dump").exists()
 
 
 def test_backup_fails_on_a_deposed_primary(cluster: Cluster, tmp_path: Path) -> None:

@@ -73,6 +73,7 @@ Result<int> deliver_outboxes(const ResultsOptions& options) {
       return make_input_error("deliver reads SQLite files, got \"{}\"", path.native());
     }
   }
+  CURLEW_RETURN_IF_ERROR(check_delivery_target(target));
   for (const std::filesystem::path& path : options.outbox_paths) {
     CURLEW_ASSIGN_OR_RETURN(const DeliveryReport report,
                             deliver_outbox(StoreLocation(path), target, options.delivery_timeout));
