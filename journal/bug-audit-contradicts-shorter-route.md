@@ -10,4 +10,5 @@ drain of a queue that hid false ones.
 **Still open:** No fix is possible that does not pass wrong answers. Three rules that dated the disproof did so, and
 [were deleted](bug-audit-passes-unreviewed-drain.md). Remove the declarations by a reload before a route gets shorter.
 
-**Test:** The expected failure is `LateEvidenceTest.LateFirstReplyOnAShorterRouteContradictsNothingEarlier`.
+**Test:** The expected failures are `LateEvidenceTest.LateFirstReplyOnAShorterRouteContradictsNothingEarlier`,
+`ShorterRouteWithQueueingContradictsNothingEarlier` and `RecordedHistoryTest.RouteThatGetsShorterKeepsTheEarlierAnswers`.
