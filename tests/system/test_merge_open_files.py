@@ -182,3 +182,19 @@ def test_unfinished_file_of_a_restarted_writer_belongs_to_its_archive(
     result = run_program("curlewctl", "merge", "--json", last_path, *paths)
     sources = json.loads(result.stderr)["sources"]
     assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-merge-splits-series-archived-at-restart.md",
+)
+def test_series_archived_at_a_restart_has_one_source(tmp_path: Path) -> None:
+    (tmp_path / "archive").mkdir()
+    for path in write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2):
+        path.rename(tmp_path / "archive" / path.name)
+    write_rotated_stamps(tmp_path / "live/feed.stamps", 3, 4)
+    result = run_program("curlewctl", "merge", "--json", *tmp_path.glob("*/feed.*.stamps"))
+    result.check_returncode()
+    sources = json.loads(result.stderr)["sources"]
+    assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]

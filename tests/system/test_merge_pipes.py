@@ -330,3 +330,42 @@ def test_defective_pipe_does_not_end_a_shared_producer(tmp_path: Path, prefix: s
     script = f"{{ {producer}; }} > first 3> second & TMPDIR=absent merge first second"
     result = run_with_large_inputs(tmp_path, script)
     assert (result.returncode, result.stdout.count("\n")) == (2, 200_001), result.stderr
+
+
+def merge_with_file_size_limit(
+    directory: Path, limit_kib: int
+) -> "subprocess.CompletedProcess[str]":
+    """Merges four pipes of 1.5 MB, whose common prefix makes the copy check store them."""
+    (directory / "prefix").write_text("time_ns,earliest_ns,latest_ns\n" + ",,\n" * 500_000)
+    pipes = " ".join(f"<(cat prefix; echo {time_ns},0,9)" for time_ns in range(4))
+    return run_with_large_inputs(directory, f"ulimit -c 0 -f {limit_kib}; merge {pipes} >/dev/null")
+
+
+def test_reports_a_temporary_file_above_the_file_size_limit(tmp_path: Path) -> None:
+    result = merge_with_file_size_limit(tmp_path, 512)
+    assert result.returncode == 1
+    assert "cannot write the temporary file" in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-exceeds-file-size-limit.md"
+)
+def test_merges_pipes_that_are_each_below_the_file_size_limit(tmp_path: Path) -> None:
+    merge_with_file_size_limit(tmp_path, 65536).check_returncode()
+    result = merge_with_file_size_limit(tmp_path, 2048)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-merge-stores-defective-pipe.md"
+)
+def test_does_not_store_a_pipe_past_a_defective_record(tmp_path: Path) -> None:
+    run_script(tmp_path, "writer.close()")
+    (tmp_path / "tmp").mkdir()
+    os.utime(tmp_path / "tmp", ns=(0, 0))
+    producer = "{ head -c -24 stamps; head -c 8M /dev/zero; } > first && cat b > second"
+    script = f"{{ {producer}; }} >&- 2>&- & TMPDIR=tmp merge first second"
+    result = run_with_large_inputs(tmp_path, script)
+    if (result.returncode, result.stdout.count(",second")) != (2, 200_000):
+        pytest.fail(f"expected exit code 2 and 200,000 rows of the intact pipe: {result.stderr}")
+    assert (tmp_path / "tmp").stat().st_mtime_ns == 0, "the merge created a file in TMPDIR"

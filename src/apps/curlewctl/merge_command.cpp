@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 
 #include "apps/curlewctl/commands.h"
@@ -142,6 +143,8 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
 }
 
 void configure_process() {
+  // A write above RLIMIT_FSIZE then fails with EFBIG, which the merge reports.
+  std::signal(SIGXFSZ, SIG_IGN);
   ::mallopt(M_MMAP_THRESHOLD, kMinMappedAllocationSize);
   ::mallopt(M_TRIM_THRESHOLD, kMaxRetainedFreeSize);
   ::mallopt(M_ARENA_MAX, kMaxArenaCount);
