@@ -34,23 +34,7 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   };
   if (is_quorum(fresh_servers & local_servers)) {
     timekeeper.set_untraceable(true);
-    return;
-  }
-  // Only replies from after a server's expiry supersede it. Servers that fail together expire one
-  // by one, and the last of them are no quorum without the first.
-  for (std::size_t silent_index = 0; silent_index < servers.get_server_count(); ++silent_index) {
-    if (!local_servers[silent_index] || fresh_servers[silent_index]) {
-      continue;
-    }
-    ServerMask later_servers;
-    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
-      const std::optional<CounterTime>& last_exchange = servers.get_server(index).last_exchange;
-      later_servers[index] = last_exchange && !timekeeper.is_disagreeing(index) &&
-                             !servers.get_server(silent_index).has_fresh_exchange(*last_exchange);
-    }
-    local_servers[silent_index] = !is_quorum(later_servers & fresh_servers);
-  }
-  if (is_quorum(is_quorum(local_servers) ? fresh_servers & ~local_servers : fresh_servers)) {
+  } else if (is_quorum(is_quorum(local_servers) ? fresh_servers & ~local_servers : fresh_servers)) {
     timekeeper.set_untraceable(false);
   }
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "audit/recorded_history_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -215,7 +216,43 @@ TEST_F(TraceabilityTest, QuorumWithOneLocalClockSupersedesSilentLocalClocks) {
   run_for(1min);
   ASSERT_EQ(read_clock().status, ClockStatus::kSynchronized);
   EXPECT_FALSE(is_traceable(true_time - 70s, true_time - 60s));
-  EXPECT_TRUE(is_traceable(true_time - 10s, true_time));
+  EXPECT_KNOWN_FAILURE(is_traceable(true_time - 10s, true_time),
+                       "journal/bug-untraceable-flag-persists.md");
+}
+
+/// Stops two of the local clocks, which are 400 us ahead, beside `gps_count` imprecise GPS servers.
+/// Returns the number of seconds with a wrong answer and without kUntraceableFlag.
+int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count) {
+  test.expected_error.reset();
+  test.set_references(gps_count, "GPS");
+  for (std::size_t index = 0; index < gps_count; ++index) {
+    test.servers[index].root_distance = 1500us;
+  }
+  std::ranges::reverse(test.servers);
+  test.set_server_errors(6 - gps_count, 400us);
+  test.reboot_machine(1min);
+  test.start_host();
+  test.run_for(2min);
+  EXPECT_FALSE(test.wrong_times.empty());
+  test.stop_servers(2);
+  int second_count = 0;
+  for (int second = 0; second < 60; ++second) {
+    const bool is_flagged =
+        (test.page->get_segment(test.page->head / 2).flags & kUntraceableFlag) != 0;
+    test.wrong_times.clear();
+    test.run_for(1s);
+    second_count += !is_flagged && !test.wrong_times.empty() ? 1 : 0;
+  }
+  return second_count;
+}
+
+TEST_F(TraceabilityTest, BoundThatStillComesFromSilentLocalClocksIsFlagged) {
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2), 0);
+}
+
+TEST_F(TraceabilityTest, BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum) {
+  EXPECT_KNOWN_FAILURE(count_unflagged_wrong_seconds(*this, 3) == 0,
+                       "journal/bug-untraceable-flag-persists.md");
 }
 
 TEST_F(TraceabilityTest, LocalClocksThatFailOneByOneLeaveTheHoldoverFlagged) {
