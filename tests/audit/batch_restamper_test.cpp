@@ -136,6 +136,66 @@ TEST_F(BatchRestamperTest, CountersGetTheAnswersOfTheWholeHistoryAloneAndInAnyOr
   EXPECT_EQ(unique_count, 2 * (300 - 10 - 30 - 50));
 }
 
+TEST_F(BatchRestamperTest, CountersGetTheAnswersAcrossRunsAndADeletedPageAloneAndInAnyOrder) {
+  record_seconds(100);
+  skip_seconds(30);
+  starts_page = true;
+  record_seconds(100);
+  // Two restarts of the counter repeat values. The second also repeats the first run's ID.
+  counter = 200 * kSecondNs;
+  run_id = 2;
+  record_seconds(100);
+  counter = 290 * kSecondNs;
+  run_id = 1;
+  record_seconds(30);
+  BatchRestamper restamper = open_history(ValueKind::kCounter);
+  Restamper whole(0, std::numeric_limits<CounterTicks>::max());
+  for (const HistoryBlock& block : blocks) {
+    whole.add_block(block);
+  }
+  // The counter may have advanced by 1.3 s between the last sample of a run and the restart.
+  const auto get_expected_reading = [&whole](CounterTicks value) {
+    const bool is_in_margin = (230 * kSecondNs <= value && value <= 231 * kSecondNs) ||
+                              (300 * kSecondNs <= value && value <= 301 * kSecondNs);
+    return is_in_margin ? Reading{.counter = value, .status = ClockStatus::kUnknown}
+                        : whole.convert_counter(value);
+  };
+  std::vector<RestampValue> values;
+  for (std::int64_t value = 0; value < 330 * kSecondNs; value += kSecondNs / 2) {
+    values.push_back({value});
+    ASSERT_EQ(convert_value(restamper, value), get_expected_reading(value)) << value;
+  }
+  std::ranges::shuffle(values, std::mt19937(1));
+  const std::span<const Reading> readings = restamper.convert_values(values).value();
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    ASSERT_EQ(readings[index], get_expected_reading(values[index].value));
+  }
+  // 290 to 300 s and 200 to 230 s occurred twice, and a deleted page may have answered until 150 s.
+  // Each of the two margins has three values.
+  EXPECT_EQ(std::ranges::count_if(readings, &Reading::has_time), 2 * (320 - 10 - 30 - 50) - 6);
+}
+
+TEST_F(BatchRestamperTest, SystemTimeJustAfterACounterJumpGetsNoAnswerOfTheEarlierRun) {
+  constexpr std::int64_t kMillisecondNs = 1'000'000;
+  record_seconds(100);
+  skip_seconds(1);
+  counter -= 5 * kSecondNs;
+  run_id = 2;
+  const ClockSample first_sample{{counter, counter}, kEpochNs + elapsed_ns, elapsed_ns};
+  record_seconds(100);
+  // The new run's first span begins 3 ms after its first clock sample.
+  HistoryBlock& block = blocks[100];
+  block.clock_samples.insert(block.clock_samples.begin(), first_sample);
+  block.spans.front().begin_counter += 3 * kMillisecondNs;
+  BatchRestamper restamper = open_history(ValueKind::kSystemTime);
+  EXPECT_TRUE(convert_value(restamper, kEpochNs + 150 * kSecondNs).has_time());
+  const std::int64_t time_ns = first_sample.system_time_ns + kMillisecondNs;
+  const Reading reading = convert_value(restamper, time_ns);
+  EXPECT_KNOWN_FAILURE(
+      !reading.has_time() || (reading.earliest_ns <= time_ns && time_ns <= reading.latest_ns),
+      "journal/bug-restamp-system-time-after-counter-jump.md");
+}
+
 TEST_F(BatchRestamperTest, ValuesThatTheCounterMayHaveReachedBeforeAJumpAreUnknown) {
   record_backward_jump(10);
   BatchRestamper restamper = open_history(ValueKind::kCounter);
