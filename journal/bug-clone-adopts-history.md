@@ -9,6 +9,7 @@ The daemon adopted the calibration's ID for its history too, and recognized a ho
 The history's ID is again the current host name. Only the calibration is accepted across names. It marks a host name that has the format of a machine ID with `host-name:`.
 
 The cost: a rename is indistinguishable from a clone, so the audit lists the earlier history as a defect, and counts it only with `--machine-id`. With a hexadecimal name, a
-downgrade discards the calibration, and so does a rename at the upgrade from 0.4.0 or earlier.
+downgrade discards the calibration, and so does a rename at the upgrade from 0.4.0 or earlier. Evidence under the new name
+[contradicts no answer of the old one](bug-host-name-hides-contradiction.md).
 
 Test: `tests/system/test_host_name_change.py`.

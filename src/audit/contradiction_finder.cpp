@@ -104,6 +104,12 @@ void ContradictionFinder::check_declarations(const HistoryBlock& block, BlockTra
   }
 }
 
+void ContradictionFinder::add_periods(const ContradictionFinder& other) {
+  other.visit_periods([this](const Period& period, FailureCause cause) {
+    periods_by_cause_[cause].add_period(period);
+  });
+}
+
 bool ContradictionFinder::is_contradicted(UnixTime served_time) const {
   return served_time < get_stepped_period().end ||
          std::ranges::any_of(periods_by_cause_, [served_time](const auto& entry) {

@@ -18,6 +18,9 @@ class ContradictionFinder {
   /// Blocks are added in the order of the history, as EstimateLookahead passes them.
   void add_block(const HistoryBlock& block, const Segment& later_estimate);
 
+  /// Adds the contradicted periods of `other`. Call after the last add_block() of both.
+  void add_periods(const ContradictionFinder& other);
+
   [[nodiscard]] bool is_contradicted(UnixTime served_time) const;
 
   /// Returns `reading`, or the status kUnknown if its time is in doubt.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "audit/estimate_lookahead.h"
@@ -75,6 +76,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
+  std::set<std::string> selected_machine_ids;
   CounterRangeFinder counter_range_finder;
   SystemTimeRangeFinder time_range_finder;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
@@ -84,6 +86,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
       return;
     }
     history.machine_id_ = block.counter_identity.machine_id;
+    selected_machine_ids.insert(history.machine_id_);
     history.host_name_ = block.host_name;
     if (has_counters) {
       history.counter_jumps_.add_block(block);
@@ -105,6 +108,11 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
         boots.text);
   }
   history.finder_ = finders_by_machine_id[history.machine_id_].take_finder();
+  // Without /etc/machine-id, a new host name changes the machine ID within a boot.
+  selected_machine_ids.erase(history.machine_id_);
+  for (const std::string& machine_id : selected_machine_ids) {
+    history.finder_.add_periods(finders_by_machine_id[machine_id].take_finder());
+  }
   return history;
 }
 
