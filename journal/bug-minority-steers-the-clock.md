@@ -9,18 +9,14 @@ Only other servers limited a server's influence on the estimate. The local clock
 
 ## Fix
 
-A block with at most f votes does not correct the local clock, only accepted offsets vote in it, and the baseline ends at the last
-block that a quorum reaches. A quorum that returns after two minutes starts an acquisition, as after an outage. Without that, the holdover error
-lasted for one more block. In the tester's case, the error is now 10 us, and both saved rates are within 0.1 ppm.
-
-## Cost
-
-Two honest servers alone no longer follow the oscillator. If its rate changes by 1.8 ppm early in such a partition, the error after 100 s is
-170 us, as with no server at all.
+The baseline ends at the last block that a quorum reaches, so it does not grow in a partition. The test is `MinorityTest.LiarsDoNotMoveTheBaseline`.
 
 ## Open
 
-An acquisition still uses a minority. If two liars answer first after two minutes without any reply, they move the time inside the bound for the rest of the
-holdover, and a calibrated rate by up to 1 ppm. The rule above does not carry over: those replies also align the new local clock with the accepted offsets.
+The liars still move the time and the local rate inside the bound, also if they answer first after an outage.
 
-Tests: `MinorityTest`. Expected failure: `PointEstimatorTest.LiarsThatReturnFirstAfterAnOutageDoNotMoveTheTime`.
+Ignoring every block with at most f votes cut the error to 10 us, but was undone. The model tester of that fix showed two worse faults without any liar.
+A quorum of rate-limited servers that replied in different blocks froze the estimate, which drifted past 270 us. And a partition of two minutes
+started an acquisition, which [takes half of a new detour](bug-outage-adopts-half-detour.md). A fix must count a quorum over several polls, and keep the alignment.
+
+The expected failures are `MinorityTest.LiarsMoveNeitherTheTimeNorTheRate` and `PointEstimatorTest.LiarsThatReturnFirstAfterAnOutageDoNotMoveTheTime`.

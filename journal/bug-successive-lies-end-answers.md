@@ -30,4 +30,4 @@ Dropping the margin would let a large lie hide the start of a small one, which g
 The expected failure is `LargeLiesOfFourServersInTurnAreNoContradiction`.
 
 The bound does not read the estimate, so it assumes the worst position of the served time. Three lies of servers that are 450 us away, beside three at 650 us, therefore still cost a needless
-contradiction and 2 s. The expected failure is `ThreeOutvotedLiesOfSlightlyNearerServersAreNoContradiction`.
+contradiction and 2 s, or about 10 s if a detour follows. The expected failure is `ThreeOutvotedLiesOfSlightlyNearerServersAreNoContradiction`.

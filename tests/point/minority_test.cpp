@@ -38,12 +38,13 @@ INSTANTIATE_TEST_SUITE_P(PartitionSeconds, MinorityTest, testing::Values(100, 18
 
 TEST_P(MinorityTest, LiarsMoveNeitherTheTimeNorTheRate) {
   start_partition_after(40min);
-  EXPECT_LT(run_with_lie(100s), 20);
+  const bool is_time_kept = run_with_lie(100s) < 20;
   run_with_lie(partition_duration - 100s);
-  EXPECT_NEAR(estimate.rate.ppb, rate.ppb, 200);
+  const bool is_rate_kept = std::abs(estimate.rate.ppb - rate.ppb) <= 200;
   set_distant_reachability(true);
   run_with_lie(15s);
-  EXPECT_LT(run_with_lie(5min), 30);
+  EXPECT_KNOWN_FAILURE(is_time_kept && is_rate_kept && run_with_lie(5min) < 30,
+                       "journal/bug-minority-steers-the-clock.md");
 }
 
 TEST_P(MinorityTest, LiarsDoNotMoveTheBaseline) {
@@ -71,6 +72,35 @@ TEST_F(PointEstimatorTest, LiarsThatReturnFirstAfterAnOutageDoNotMoveTheTime) {
   paths[0].is_reachable = paths[1].is_reachable = true;
   shift_near_servers(500us);
   EXPECT_KNOWN_FAILURE(run_for(10s) < 50, "journal/bug-minority-steers-the-clock.md");
+}
+
+TEST_P(MinorityTest, DetourAtTheEndOfAPartitionDoesNotMoveTheTime) {
+  start_partition_after(1min);
+  run_for(partition_duration);
+  set_distant_reachability(true);
+  add_delay_to_all_paths(600us, 0us);
+  run_for(30s);
+  EXPECT_LT(run_for(1min), 50);
+}
+
+TEST_F(PointEstimatorTest, DetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
+  run_for(1min);
+  set_on_all_paths(&ScriptedPath::is_reachable, false);
+  run_for(140s);
+  set_on_all_paths(&ScriptedPath::is_reachable, true);
+  add_delay_to_all_paths(600us, 0us);
+  run_for(30s);
+  EXPECT_KNOWN_FAILURE(run_for(1min) < 50, "journal/bug-outage-adopts-half-detour.md");
+}
+
+TEST_F(PointEstimatorTest, TwoPreciseServersOutweighThreeImpreciseOnes) {
+  paths[2].is_reachable = false;
+  for (ScriptedPath& path : std::span(paths).subspan(3)) {
+    path.root_distance += 400us;
+    path.server_error = 300us;
+  }
+  run_for(3min);
+  EXPECT_KNOWN_FAILURE(run_for(1min) < 50, "journal/bug-precise-liars-steer-estimate.md");
 }
 
 }  // namespace

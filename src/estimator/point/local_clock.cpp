@@ -74,15 +74,10 @@ double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s
   shift_blocks(predicted_phase_us - old_phase_us);
 
   discard_impossible_levels(elapsed_s);
-  const bool has_quorum =
-      configured_votes_.has_quorum([&](std::size_t index) { return paths_[index].has_block(); });
-  holdover_duration_s_ = has_quorum ? 0 : holdover_duration_s_ + elapsed_s;
-  if (has_quorum) {
-    const double correction_us = vote_on_correction();
-    filter_.add_phase_error(parameters_->error_share * correction_us);
-    add_measurement(
-        {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
-  }
+  const double correction_us = vote_on_correction();
+  filter_.add_phase_error(parameters_->error_share * correction_us);
+  add_measurement(
+      {correction_us, std::sqrt(filter_.get_phase_variance_us2() + square(correction_us))});
   const double new_phase_us = get_trajectory().get_phase_us(middle_s);
   shift_blocks(new_phase_us - predicted_phase_us);
 
@@ -94,9 +89,7 @@ double LocalClock::fit_blocks(std::span<const RecentBlock> blocks, double time_s
       }
     }
   }
-  if (has_quorum) {
-    mark_outvoted_paths(time_s, elapsed_s);
-  }
+  mark_outvoted_paths(time_s, elapsed_s);
   return new_phase_us - old_phase_us;
 }
 

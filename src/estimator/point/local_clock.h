@@ -46,16 +46,13 @@ class LocalClock {
   void set_paths(const VoteMap& votes, std::vector<PathLevels> paths);
 
   /// Fits one of `blocks` for each path, which are measured with get_trajectory() and end at
-  /// `time_s`. Returns how far that advanced the clock at their time. Blocks without a quorum may
-  /// all come from liars, so they do not correct the clock.
+  /// `time_s`. Returns how far that advanced the clock at their time.
   double fit_blocks(std::span<const RecentBlock> blocks, double time_s, double baseline_slope_ppm,
                     std::span<const double> server_errors_us);
 
   [[nodiscard]] const ClockFilter& get_filter() const { return filter_; }
   [[nodiscard]] const Trajectory& get_trajectory() const { return filter_.get_trajectory(); }
   [[nodiscard]] const std::vector<PathLevels>& get_paths() const { return paths_; }
-  /// Returns the duration of the blocks since the last one with a quorum.
-  [[nodiscard]] double get_holdover_duration_s() const { return holdover_duration_s_; }
 
  private:
   /// Sums of weights, and of the residuals and times that they multiply.
@@ -79,7 +76,6 @@ class LocalClock {
   VoteMap votes_;
   std::vector<PathLevels> paths_;
   ClockFilter filter_;
-  double holdover_duration_s_ = 0;
 };
 
 }  // namespace curlew::point

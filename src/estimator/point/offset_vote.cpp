@@ -127,17 +127,13 @@ struct OffsetVoters {
 UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes, OffsetRange range,
                               double drift_variance_us2, double elapsed_s,
                               const Parameters& parameters) {
-  // Without a quorum of trusted servers, all of them may be liars.
-  const bool lacks_quorum = elapsed_s > 0 && !votes.has_quorum([&](std::size_t index) {
-    return !paths[index].is_distrusted || paths[index].is_known_liar;
-  });
   follow_local_clock(paths, votes, parameters);
   OffsetVoters voters;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     const PathOffset& path = paths[index];
     const UncertainValue earlier_us = get_earlier_offset_us(path, drift_variance_us2);
     voters.current_errors_us[index] = path.current_us.error;
-    if ((path.is_distrusted || lacks_quorum) && path.accepted_us) {
+    if (path.is_distrusted && path.accepted_us) {
       voters.primaries_us[index] = earlier_us;
     } else {
       const double filled_share = select_min(1.0, path.accepted_duration_s / kMinHistoryS);
@@ -151,9 +147,6 @@ UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
   offset_us.value =
       limit_weighted_value(offset_us.value, voters.find_offset_us(votes, range, parameters).value,
                            voters.primaries_us, votes);
-  if (lacks_quorum) {
-    return offset_us;
-  }
   const double honest_error_us =
       votes.find_honest_limit([&](std::size_t index) { return paths[index].current_us.error; });
   for (PathOffset& path : paths) {

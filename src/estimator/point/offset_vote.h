@@ -30,7 +30,6 @@ void visit_fields(MaybeConst<PathOffset> auto& offset, auto& visitor) {
 
 /// Returns the offset that the paths agree on, which is unknown if none has one. Adds those that
 /// agree with it to their `accepted_us`, with the weight of `elapsed_s`, and marks the others.
-/// If `elapsed_s` is positive and no quorum is trusted, only the accepted offsets vote.
 [[nodiscard]] UncertainValue vote_on_offset(std::span<PathOffset> paths, const VoteMap& votes,
                                             OffsetRange range, double drift_variance_us2,
                                             double elapsed_s, const Parameters& parameters);

@@ -42,13 +42,8 @@ void PointEstimator::add_exchange(const Exchange& exchange) {
   server_errors_.add_exchange(exchange);
   min_delays_[exchange.server_index] = exchange.min_delays;
   root_distances_us_[exchange.server_index] = to_microseconds(exchange.root_distance);
-  const double max_gap_s = std::max(kMaxGapS, 3 * block_interval_s_);
-  const auto has_answered = [&](std::size_t index) {
-    return index == exchange.server_index || !histories_[index].get_open_block().is_empty();
-  };
-  if (is_tracking_ &&
-      (origin_->get_time_s(exchange.counter_receive) > block_end_s_ + max_gap_s ||
-       (clock_.get_holdover_duration_s() > max_gap_s && votes_.has_quorum(has_answered)))) {
+  if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
+                          block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
   }
   if (is_tracking_) {

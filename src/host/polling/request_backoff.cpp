@@ -41,7 +41,9 @@ bool RequestBackoff::admit_request(CounterTime now) {
     effective_pause_count_ = 0;
     pause_exponent_ = (pause_exponent_ + 1) % kPauseExponentCount;
   }
-  const bool is_pause_due = unanswered_count_ >= get_request_count_before_pause();
+  const bool is_pause_due =
+      unanswered_count_ >= (kMinSilentRequestCount + server_index_)
+                               << (effective_pause_count_ == 0 ? pause_exponent_ : 0);
   // A counter that ran backward must not extend the wait.
   if (now >= last_request_ &&
       now - last_request_ <
@@ -111,15 +113,13 @@ void RequestBackoff::decrease_interval() {
 }
 
 bool RequestBackoff::end_silence() {
-  const bool was_silent = has_paused_ || unanswered_count_ > kMinSilentRequestCount;
   const bool is_ended_by_pause = std::exchange(has_paused_, false) && unanswered_count_ == 1;
   unanswered_count_ = 0;
   if (is_ended_by_pause) {
     reply_count_since_pause_ = 0;
     return ++effective_pause_count_ >= kMinEffectivePauseCount;
   }
-  if (was_silent || effective_pause_count_ == 0 ||
-      ++reply_count_since_pause_ > kMaxReplyCountBetweenPauses) {
+  if (effective_pause_count_ == 0 || ++reply_count_since_pause_ > kMaxReplyCountBetweenPauses) {
     effective_pause_count_ = pause_exponent_ = 0;
   }
   return false;
@@ -133,16 +133,6 @@ Duration RequestBackoff::get_hold_duration() const {
     return kLongIntervalHoldCount * min_interval_;
   }
   return limit_count_ == 2 ? kFirstHoldDuration : kMaxHoldDuration;
-}
-
-// A rate limit lasts until the pause, however late that is. Each confirmation therefore pauses
-// later, so that outages of similar length cannot all end in a pause.
-int RequestBackoff::get_request_count_before_pause() const {
-  const int request_count = kMinSilentRequestCount + server_index_;
-  if (effective_pause_count_ >= kMinEffectivePauseCount) {
-    return request_count;
-  }
-  return request_count << (effective_pause_count_ == 0 ? pause_exponent_ : effective_pause_count_);
 }
 
 Duration RequestBackoff::get_pause_duration() const {

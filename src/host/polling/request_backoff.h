@@ -36,7 +36,6 @@ class RequestBackoff {
   [[nodiscard]] bool end_silence();
   /// Returns the time with valid replies that the next decrease needs.
   [[nodiscard]] Duration get_hold_duration() const;
-  [[nodiscard]] int get_request_count_before_pause() const;
   [[nodiscard]] Duration get_pause_duration() const;
 
   Duration poll_interval_;
