@@ -10,6 +10,8 @@ The model tester of the daemon's fixes gave six honest servers one round-robin r
 `AliasClaims` now excludes one entry at a time: the one that would join the most configured votes, by its own claims or by those of others. The exclusion
 of a dual-stack name does not separate the entries that redirect to its two addresses.
 
-The cost: an honest entry that two unrelated entries claim, and that is their only claim, is not polled. Nothing tells which of them is its machine.
+The second configuration is still open: the host has no time. Its lookups equal those of one machine with several addresses, to which separate votes
+[gave wrong answers](bug-two-ipv6-addresses-vote-twice.md). List all servers in one family, or give each its own reverse name.
+`SharedReverseNameCostsAtMostTheLessUsedFamily` has this case as an expected failure.
 
 Test: `tests/host/alias_invariants_test.cpp` enumerates small configurations against the invariants in `alias_claims.h`.

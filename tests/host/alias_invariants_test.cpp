@@ -9,6 +9,7 @@
 
 #include "host/identity/server_addresses.h"
 #include "host/identity/server_identities.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -127,6 +128,23 @@ TEST_F(AliasInvariantsTest, HonestDualStackMachineHasOneVote) {
   }
 }
 
+TEST_F(AliasInvariantsTest, MachineWithSeveralIpv6EntriesHasOneVote) {
+  for (const std::size_t kind : {kIpv4, kDualStack, kIpv4Redirect, kIpv4NameRedirect}) {
+    for (const Addresses& aliases : {Addresses{"0"}, Addresses{"0", "unlisted"}}) {
+      Lookups ipv6_lookups;
+      for (int ipv6_count = 1; ipv6_count <= 3; ++ipv6_count) {
+        ipv6_lookups.push_back({{fmt::format("[0:{}]", ipv6_count)}, "", {}, aliases});
+        for (int ipv4_index = 0; ipv4_index <= ipv6_count; ++ipv4_index) {
+          Lookups lookups = ipv6_lookups;
+          lookups.insert(lookups.begin() + ipv4_index, make_honest_lookup(kind, 0, 0));
+          lookups.push_back(make_honest_lookup(kIpv4, 1, 1));
+          EXPECT_EQ(count_polled_votes(assign_entries(lookups)), 2U) << kind << " " << ipv6_count;
+        }
+      }
+    }
+  }
+}
+
 TEST_F(AliasInvariantsTest, FalseClaimsGiveADualStackMachineNoSecondVote) {
   for (Lookups lookups : enumerate_lookups(2, true)) {
     lookups.push_back(make_honest_lookup(kDualStack, 0, 2));
@@ -188,7 +206,12 @@ TEST_F(AliasInvariantsTest, SharedReverseNameCostsAtMostTheLessUsedFamily) {
         }
       }
       const std::size_t ipv4_count = 6 - std::popcount(ipv6_mask);
-      EXPECT_EQ(count_polled_votes(assign_entries(lookups)), std::max(ipv4_count, 6 - ipv4_count));
+      const std::size_t vote_count = count_polled_votes(assign_entries(lookups));
+      if (ipv4_count == 1) {
+        EXPECT_KNOWN_FAILURE(vote_count == 5, "journal/bug-shared-reverse-name-removes-votes.md");
+      } else {
+        EXPECT_EQ(vote_count, std::max(ipv4_count, 6 - ipv4_count));
+      }
       EXPECT_GE(count_polled_votes(assign_entries(lookups, groups)), ipv4_count);
     }
   }

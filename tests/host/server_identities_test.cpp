@@ -228,12 +228,9 @@ TEST(ServerIdentitiesTest, OtherFamilyAliasRelatesOnlyAnEntryThatHasIt) {
   ServerIdentities identities = make_identities(servers);
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
   std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"a"}});
-  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", ""}));
-  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+  EXPECT_EQ(count_used_votes(identities), 1U);
   servers[2].lookup.addresses = {"a"};
-  identities = make_identities(servers);
-  EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", ""}));
-  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+  EXPECT_EQ(count_used_votes(make_identities(servers)), 1U);
 }
 
 TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAResolverGaveEveryNameAForeignAddress) {

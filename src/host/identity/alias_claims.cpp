@@ -86,6 +86,37 @@ std::size_t count_conflicting_votes(ServerMask neighbors, std::span<const Server
   return votes.count();
 }
 
+/// Relates the servers whose `other_family_aliases` name only one machine, and the same one. They
+/// may all be that machine, so its exclusion would give it several votes.
+void relate_claimants(std::span<const ServerIdentity> servers,
+                      std::span<const std::size_t> configured_votes,
+                      std::span<ServerMask> related) {
+  std::vector<ServerMask> targets(servers.size());
+  // A redirect to several addresses may cover the aliases of several machines.
+  ServerMask single_machines;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const LookupResult& lookup = servers[index].lookup;
+    single_machines[index] = lookup.possible_aliases.size() <= 1;
+    for (std::size_t target = 0; target < servers.size(); ++target) {
+      targets[index][target] =
+          target != index &&
+          !find_common_address(lookup.other_family_aliases, get_current_addresses(servers[target]))
+               .empty();
+    }
+    if (count_conflicting_votes(targets[index], related, configured_votes) > 0) {
+      targets[index].reset();
+    }
+  }
+  for (std::size_t second = 1; second < servers.size(); ++second) {
+    for (std::size_t first = 0; first < second; ++first) {
+      if ((targets[first] & targets[second] & single_machines).any()) {
+        related[first].set(second);
+        related[second].set(first);
+      }
+    }
+  }
+}
+
 /// Returns whether `server` claims more than a dual-stack machine's one address in each family.
 bool claims_several_machines(const ServerIdentity& server) {
   const Addresses aliases =
@@ -100,6 +131,7 @@ AliasClaims::AliasClaims(std::span<const ServerIdentity> servers,
                          std::span<const std::size_t> configured_votes) {
   const std::vector<MachineReferences> references = find_machine_references(servers);
   related_ = find_related_servers(servers, references);
+  relate_claimants(servers, configured_votes, related_);
   // Each iteration excludes only the server that would join the most votes, because that may
   // resolve the conflicts of its neighbors.
   while (excluded_.count() < servers.size()) {

@@ -17,7 +17,9 @@ namespace curlew {
 /// 1. Two polled servers that an address relates share a vote, whichever others are excluded. A
 ///    claim on one address of a configured name applies to all of its addresses.
 /// 2. The claims of one server cost at most one polled vote, and join no two other votes.
-/// 3. A reverse name that all servers share costs at most the votes of the less used family.
+/// 3. A reverse name that all servers share costs at most the votes of the less used family,
+///    unless 4 applies.
+/// 4. Servers that claim only one machine in the other family, and the same one, share a vote.
 class AliasClaims {
  public:
   /// `configured_votes` is the result of find_configured_votes().
