@@ -73,10 +73,7 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     const std::size_t use_index =
         record_use(server, period, block.declarations->tolerated_liar_count);
     if (server.is_declaration_disproved) {
-      const bool is_new_route = uses_[use_index].address_change_time &&
-                                is_below_declaration(server.min_round_trip, server);
-      add_disproof(is_new_route ? split_use(use_index) : use_index, server.min_round_trip,
-                   overlaps);
+      add_disproof(use_index, server.min_round_trip, overlaps);
     } else {
       trusted_use_indexes_.push_back(use_index);
     }
@@ -84,7 +81,6 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
   std::erase_if(interrupted_uses_, [&](InterruptedUse& interrupted) {
     return check_interrupted_use(interrupted, block, period, overlaps);
   });
-  check_split_uses(block, overlaps);
   return overlaps;
 }
 
@@ -102,48 +98,13 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Per
   if (is_new || use->server.address != server.address || use->server.name != server.name ||
       use->server.group != server.group) {
     use->server = server;
-    use->address_change_time.reset();
-    if (!server.address.empty() && use->addresses.insert(server.address).second &&
-        use->addresses.size() > 1 && !use->has_short_round_trip) {
-      use->address_change_time = period.begin;
-    }
-  }
-  if (server.min_round_trip) {
-    use->has_short_round_trip |= *server.min_round_trip < get_declared_round_trip(server);
-    if (!is_below_declaration(server.min_round_trip, server)) {
-      use->address_change_time.reset();
+    if (!server.address.empty()) {
+      use->addresses.insert(server.address);
     }
   }
   use->period = use->period.extend_over(period);
   use->last_block_number = block_count_;
   return uses_.rend() - use - 1;
-}
-
-std::size_t DeclarationTracker::split_use(std::size_t use_index) {
-  Use& earlier = uses_[use_index];
-  const UnixTime change_time = *std::exchange(earlier.address_change_time, std::nullopt);
-  Use later = earlier;
-  later.period.begin = change_time - kTransitionDuration;
-  later.addresses = {later.server.address};
-  earlier.period.end = change_time;
-  earlier.addresses.erase(later.server.address);
-  split_use_indexes_.push_back(use_index);
-  uses_.push_back(std::move(later));
-  return uses_.size() - 1;
-}
-
-void DeclarationTracker::check_split_uses(const HistoryBlock& block,
-                                          std::vector<Period>& overlaps) {
-  std::erase_if(split_use_indexes_, [&](std::size_t use_index) {
-    const Use& use = uses_[use_index];
-    const auto server = std::ranges::find_if(block.servers, [&use](const ServerRecord& candidate) {
-      return candidate.is_declaration_disproved && use.addresses.contains(candidate.address);
-    });
-    if (server != block.servers.end()) {
-      add_disproof(use_index, server->min_round_trip, overlaps);
-    }
-    return server != block.servers.end();
-  });
 }
 
 bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,

@@ -40,11 +40,6 @@ class DeclarationTracker {
     std::uint64_t last_block_number = 0;
     /// Every known address that the server had meanwhile.
     std::set<std::string> addresses;
-    /// When the server changed to its current address. Unset if that may have the route of an
-    /// earlier one: its round trip has met the declaration, or an earlier one's has not.
-    std::optional<UnixTime> address_change_time;
-    /// Whether any round trip was below the declaration.
-    bool has_short_round_trip = false;
   };
 
   /// A use that was in effect when the records were interrupted.
@@ -59,11 +54,6 @@ class DeclarationTracker {
   /// Returns the index in `uses_`.
   std::size_t record_use(const ServerRecord& server, const Period& period,
                          std::uint32_t liar_count);
-  /// Moves the time since `address_change_time` to a new use, and returns its index in `uses_`.
-  std::size_t split_use(std::size_t use_index);
-  /// Applies a disproof to an earlier address to which its server has returned, because the host
-  /// does not check a disproved declaration again.
-  void check_split_uses(const HistoryBlock& block, std::vector<Period>& overlaps);
   /// Returns whether `interrupted` needs no further check.
   bool check_interrupted_use(InterruptedUse& interrupted, const HistoryBlock& block,
                              const Period& period, std::vector<Period>& overlaps);
@@ -77,8 +67,6 @@ class DeclarationTracker {
   CounterTicks last_end_counter_ = 0;
   std::vector<Use> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
-  /// The earlier parts of split uses, until a disproof applies to them.
-  std::vector<std::size_t> split_use_indexes_;
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;
   std::vector<ServerRecord> disproved_servers_;

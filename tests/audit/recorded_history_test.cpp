@@ -210,6 +210,8 @@ TEST_F(RecordedHistoryTest, RouteThatGetsShorterKeepsTheEarlierAnswers) {
   EXPECT_KNOWN_FAILURE(get_duration(report, Grade::kContradicted) == 0s,
                        "journal/bug-audit-contradicts-shorter-route.md");
   EXPECT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
+  EXPECT_EQ(get_duration(audit_history({.end = change_time - 10min - 3s}), Grade::kContradicted),
+            0s);
 }
 
 TEST_F(RecordedHistoryTest, ServersThatStepBackContradictEveryEarlierAnswer) {
