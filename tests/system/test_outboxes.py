@@ -134,6 +134,16 @@ def test_damaged_batches_of_a_backup_are_named_and_kept(
     assert "of run run is damaged" in errors
     assert damaged_rows <= read_contents(backup_path)
     assert len(read_contents(backup_path)) == len(batches if is_run_identified else damaged_rows)
+    added_batches = {row for row in batches if is_run_identified and int(row[2]) > 2}
+    source_rows = read_contents(tmp_path / "source.db")
+    added_rows = {row for row in source_rows if is_run_identified and row[2] > 2}
+    assert read_contents(backup_path) == damaged_rows | added_rows
+    assert added_batches <= parse_acknowledgements(errors)
+    if is_run_identified:
+        run_bench(tmp_path, "results", "deliver", backup_path, "--results", "copy.db", exit_code=2)
+        assert read_contents(tmp_path / "copy.db") == (damaged_rows & source_rows) | added_rows
+    else:
+        assert not parse_acknowledgements(errors)
     names = ("source.db", backup_path)
     run_bench(tmp_path, "results", "deliver", *names, "--results", "new.db", exit_code=2)
     assert read_sqlite_batches(tmp_path / "new.db") == batches
@@ -295,6 +305,26 @@ def test_damaged_index_fails_the_delivery(tmp_path: Path, page_offset: int) -> N
     path.write_bytes(contents)
     arguments = ("results", "deliver", path, "--results", "backup.db")
     assert "not delivered" in run_bench(tmp_path, *arguments, exit_code=2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-deliver-needs-intact-index.md"
+)
+def test_intact_batches_are_delivered_despite_a_damaged_index(tmp_path: Path) -> None:
+    batches = record_store(tmp_path, "old", "backup.db") | record_store(tmp_path, "new", "new.db")
+    path = tmp_path / "backup.db"
+    rows, contents = read_contents(path), bytearray(path.read_bytes())
+    ((page_number,),) = query_rows(
+        path, "SELECT rootpage FROM sqlite_schema WHERE name = 'sqlite_autoindex_curlew_batches_1'"
+    )
+    contents[(page_number - 1) * 4096] ^= 1
+    path.write_bytes(contents)
+    if read_contents(path) != rows:
+        pytest.fail("the bit flip changed a row of curlew_batches")
+    arguments = ("results", "deliver", path, "--results", "new.db")
+    result = run_program("curlew-bench", *arguments, cwd=tmp_path)
+    assert read_sqlite_batches(tmp_path / "new.db") == batches, result.stderr
+    assert "another process" not in result.stderr
 
 
 def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path) -> None:

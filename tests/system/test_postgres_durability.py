@@ -10,7 +10,7 @@ import pytest
 from postgres_cluster.founding import create_offer
 from postgres_cluster.node import POSTGRESQL_PROGRAMS, Address, ClusterError, Node, assign_owner
 from postgres_nodes import NODE_INDEXES, PSQL, SCRIPT, run_query, start_cluster
-from programs import run_program, wait_until
+from programs import SOURCE_DIRECTORY, run_program, wait_until
 from recorded_runs import (
     SELECT_BATCHES,
     read_sqlite_batches,
@@ -63,6 +63,41 @@ def test_failed_check_is_an_error_and_no_lost_disk(node: Node, name: str) -> Non
     (node.data_directory / name).chmod(0)
     with pytest.raises((ClusterError, PermissionError), match="Permission denied"):
         create_offer(node)
+
+
+def execute_in_single_user_mode(node: Node, statements: str) -> None:
+    """Runs one transaction and stops. Only the known TOAST error raises AssertionError."""
+    options = ("--single", "-j", "-D", node.data_directory, "--exit_on_error=on", "--jit=off")
+    program = f"{POSTGRESQL_PROGRAMS}/postgres"
+    result = node.run_tool(program, *options, "postgres", input_text=statements)
+    assert "tuple already updated by self" not in result.stderr
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-store-shared-toast-blocks-rescue.md"
+)
+def test_index_repair_merges_rows_that_share_a_toast_value(node: Node) -> None:
+    execute_in_single_user_mode(
+        node,
+        "CREATE TABLE batches (id int PRIMARY KEY, commit_count int, payload text);"
+        "ALTER TABLE batches ALTER payload SET STORAGE EXTERNAL;"
+        "INSERT INTO batches SELECT generate_series(1, 200), 1, repeat('x', 3000);"
+        f"COPY (SELECT pg_relation_filepath('batches')) TO '{node.data_directory}/table_path'",
+    )
+    path = node.data_directory / (node.data_directory / "table_path").read_text().strip()
+    stale_page = path.read_bytes()[:8192]
+    # Page 0 is full, so the new row version is in page 1.
+    execute_in_single_user_mode(node, "UPDATE batches SET commit_count = 2 WHERE id = 1")
+    path.write_bytes(stale_page + path.read_bytes()[8192:])
+    # Importing the module requires Patroni.
+    source = (SOURCE_DIRECTORY / "deploy/postgres_cluster/batch_rescue.py").read_text()
+    statements = source.split('MERGE_DUPLICATES_AND_REINDEX = """')[1].split('"""')[0]
+    execute_in_single_user_mode(node, statements.format(table="batches", key="id"))
+    execute_in_single_user_mode(
+        node, "DO $$ BEGIN ASSERT (SELECT sum(length(payload)) FROM batches) = 600000; END $$"
+    )
 
 
 def test_disk_counts_as_lost_only_while_the_reported_file_is_unreadable(node: Node) -> None:
