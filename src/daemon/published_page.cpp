@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "client/page_reader.h"
+#include "client/system_clock_map.h"
 #include "client/time_namespace.h"
 #include "curlew/clock.h"
 #include "daemon/status_file.h"
