@@ -15,3 +15,5 @@ The second configuration is still open: the host has no time. Its lookups equal 
 `SharedReverseNameCostsAtMostTheLessUsedFamily` has this case as an expected failure.
 
 Test: `tests/host/alias_invariants_test.cpp` enumerates small configurations against the invariants in `alias_claims.h`.
+
+A dual-stack name, or a `group` of IPv4 addresses, acts as that one IPv4 entry, even if it is polled over IPv6.

@@ -8,6 +8,8 @@
 namespace curlew {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// Returns the bound's larger error after an honest route has changed. From 10 s before that, two
 /// servers lie by `error` for `lie_duration`. Without `error`, they are always silent.
 Duration measure_error_after_route_change(std::optional<Duration> error,

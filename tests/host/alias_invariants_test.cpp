@@ -145,6 +145,12 @@ TEST_F(AliasInvariantsTest, MachineWithSeveralIpv6EntriesHasOneVote) {
   }
 }
 
+TEST_F(AliasInvariantsTest, MachineWithTwoIpv4EntriesHasOneVote) {
+  const Lookups lookups{{{"0"}}, {{"1"}}, {{"[0]"}, "", {}, {"0", "1"}}};
+  EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries(lookups)) == 1U,
+                       "journal/bug-two-ipv4-addresses-vote-twice.md");
+}
+
 TEST_F(AliasInvariantsTest, FalseClaimsGiveADualStackMachineNoSecondVote) {
   for (Lookups lookups : enumerate_lookups(2, true)) {
     lookups.push_back(make_honest_lookup(kDualStack, 0, 2));

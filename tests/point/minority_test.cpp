@@ -38,13 +38,19 @@ INSTANTIATE_TEST_SUITE_P(PartitionSeconds, MinorityTest, testing::Values(100, 18
 
 TEST_P(MinorityTest, LiarsMoveNeitherTheTimeNorTheRate) {
   start_partition_after(40min);
-  const bool is_time_kept = run_with_lie(100s) < 20;
+  EXPECT_KNOWN_FAILURE(run_with_lie(100s) < 20, "journal/bug-minority-steers-the-clock.md");
   run_with_lie(partition_duration - 100s);
-  const bool is_rate_kept = std::abs(estimate.rate.ppb - rate.ppb) <= 200;
+  const double rate_error_ppb = std::abs(estimate.rate.ppb - rate.ppb);
   set_distant_reachability(true);
   run_with_lie(15s);
-  EXPECT_KNOWN_FAILURE(is_time_kept && is_rate_kept && run_with_lie(5min) < 30,
-                       "journal/bug-minority-steers-the-clock.md");
+  const double recovery_error_us = run_with_lie(5min);
+  if (partition_duration > 1h) {
+    EXPECT_LE(rate_error_ppb, 200);
+    EXPECT_LT(recovery_error_us, 30);
+  } else {
+    EXPECT_KNOWN_FAILURE(rate_error_ppb <= 200, "journal/bug-minority-steers-the-clock.md");
+    EXPECT_KNOWN_FAILURE(recovery_error_us < 30, "journal/bug-minority-steers-the-clock.md");
+  }
 }
 
 TEST_P(MinorityTest, LiarsDoNotMoveTheBaseline) {
