@@ -1,4 +1,4 @@
-# Rows that share a TOAST value block the rescue of batches (open)
+# Rows that share a TOAST value block the rescue of batches
 
 - **Found by** the model tester of the store's fixes.
 - **Shows as** 27 of 72 acknowledged batches missing and 18 stored twice, on all three nodes. An outbox was delivered again while
@@ -6,7 +6,10 @@
   `tuple already updated by self`, and a manual `REINDEX` fails.
 - **Cause.** The stale page revives the old version of each updated row, and both versions share one TOAST value. The single
   `DELETE` of [the merge](bug-store-duplicate-keys-block-repair.md) deletes its chunks twice, and fails before any batch is rescued.
-- **The batches remain** in the standbys' `rescued-*.jsonl` files, and in the outboxes if those were kept. Keep both.
-- **No fix was attempted**, for lack of time. Untried options: one `DELETE` for each `ctid`, or a rewrite of the table.
-- **Test.** The expected failure `test_index_repair_merges_rows_that_share_a_toast_value` in
-  `tests/system/test_postgres_durability.py` runs the merge on one PostgreSQL with a stale page.
+- **Fix.** The merge keeps the oldest of equal rows, and removes the others with `heap_force_kill` of PostgreSQL's `pg_surgery`, which
+  leaves TOAST values alone. If a merge fails, the other batches are still inserted.
+- **Rejected by reading.** One `DELETE` for each `ctid` finds the deleted chunks again. After `TRUNCATE` and a reinsertion, a
+  backup with an earlier snapshot would see an empty table.
+- **Cost.** The unshared TOAST value of a removed row takes space until a `VACUUM FULL`.
+- **Tests.** `test_index_repair_merges_rows_that_share_a_toast_value` in `test_postgres_durability.py`, and
+  `test_failed_merge_does_not_block_the_delivery_of_other_batches` in `test_postgres_pages.py`.

@@ -14,7 +14,7 @@ import shutil
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -44,18 +44,23 @@ TERMINATE_LONG_READERS = """
     WHERE indrelid = %s::regclass AND datname = current_database() AND granted
     AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
 """
-# One transaction, which fails if two rows of one key differ. It deletes every copy and inserts a
-# new one, because two versions of a row can share the TOAST value that a deletion removes.
+# Keeps the oldest of equal rows, which every snapshot sees. It fails if rows of one key differ.
+# Two versions of a row can share a TOAST value, which DELETE removes and heap_force_kill does not.
 MERGE_DUPLICATES_AND_REINDEX = """
     SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off;
     SET LOCAL enable_bitmapscan = off;
     LOCK TABLE {table} IN EXCLUSIVE MODE;
-    CREATE TEMPORARY TABLE merged ON COMMIT DROP AS
-        SELECT DISTINCT ON (to_jsonb(stored) - 'commit_count') * FROM {table} AS stored
-        WHERE ({key}) IN (SELECT {key} FROM {table} GROUP BY {key} HAVING count(*) > 1);
-    DELETE FROM {table} WHERE ({key}) IN (SELECT {key} FROM merged);
-    REINDEX TABLE {table};
-    INSERT INTO {table} SELECT * FROM merged
+    CREATE OR REPLACE FUNCTION pg_temp.heap_force_kill(regclass, tid[]) RETURNS void
+        AS 'pg_surgery' LANGUAGE C STRICT;
+    WITH duplicates AS (
+        SELECT ctid, age(xmin), {key}, to_jsonb(stored) - 'commit_count' AS contents
+        FROM {table} AS stored
+        WHERE ({key}) IN (SELECT {key} FROM {table} GROUP BY {key} HAVING count(*) > 1))
+    SELECT pg_temp.heap_force_kill('{table}', (array_agg(ctid ORDER BY age DESC))[2:])
+        FROM duplicates
+        WHERE NOT EXISTS (SELECT FROM duplicates GROUP BY {key} HAVING count(DISTINCT contents) > 1)
+        GROUP BY {key};
+    REINDEX TABLE {table}
 """
 
 Result = TypeVar("Result")
@@ -120,22 +125,31 @@ def rebuild_indexes(connection: Any, table: str) -> None:
         run_query(connection, statement)
 
 
+def insert_rows(connection: Any, rows: Iterable[str]) -> None:
+    for row in rows:
+        table = SCHEMA_TABLE if "version" in json.loads(row) else TABLE
+        run_query(
+            connection,
+            f"INSERT INTO {table} SELECT * FROM json_populate_record(NULL::{table}, %s)"
+            " ON CONFLICT DO NOTHING",
+            row,
+        )
+
+
 def deliver_file(login: dict[str, Any], path: Path) -> None:
     """Deletes `path` once the primary and its synchronous standby have its batches."""
     with connect_database(login) as connection, path.open(encoding="utf-8") as file:
         # The index may still point to a lost row. No lock is held during a wait for the standby.
         run_query(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'")
-        for table in list_tables(connection):
-            run_query(connection, TERMINATE_LONG_READERS, table)
-            rebuild_indexes(connection, table)
-        for line in file:
-            table = SCHEMA_TABLE if "version" in json.loads(line) else TABLE
-            run_query(
-                connection,
-                f"INSERT INTO {table} SELECT * FROM json_populate_record(NULL::{table}, %s)"
-                " ON CONFLICT DO NOTHING",
-                line,
-            )
+        try:
+            for table in list_tables(connection):
+                run_query(connection, TERMINATE_LONG_READERS, table)
+                rebuild_indexes(connection, table)
+        except psycopg.Error as error:
+            if error.pgcode != LOCK_TIMEOUT_CODE:
+                insert_rows(connection, file)  # The file stays, because the index may hide a loss.
+            raise
+        insert_rows(connection, file)
         run_query(connection, "SET synchronous_commit = on")
         run_query(connection, "SELECT pg_logical_emit_message(true, '', '')")
         if connection.notices:  # A cancelled wait for the standby is only a warning.

@@ -66,18 +66,13 @@ def test_failed_check_is_an_error_and_no_lost_disk(node: Node, name: str) -> Non
 
 
 def execute_in_single_user_mode(node: Node, statements: str) -> None:
-    """Runs one transaction and stops. Only the known TOAST error raises AssertionError."""
+    """Runs one transaction and stops."""
     options = ("--single", "-j", "-D", node.data_directory, "--exit_on_error=on", "--jit=off")
     program = f"{POSTGRESQL_PROGRAMS}/postgres"
     result = node.run_tool(program, *options, "postgres", input_text=statements)
-    assert "tuple already updated by self" not in result.stderr
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-store-shared-toast-blocks-rescue.md"
-)
 def test_index_repair_merges_rows_that_share_a_toast_value(node: Node) -> None:
     execute_in_single_user_mode(
         node,

@@ -122,6 +122,27 @@ def test_index_repair_merges_only_equal_rows_of_one_key(
     assert rows == (duplicated_rows if has_conflict else expected_rows)
 
 
+def test_failed_merge_does_not_block_the_delivery_of_other_batches(
+    cluster: Cluster, batches: set[BatchRow]
+) -> None:
+    primary = cluster.find_primary()
+    set_ready = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'curlew_batches'::regclass"
+    row = cluster.query_node(
+        primary,
+        "DELETE FROM curlew_batches batch WHERE sequence = 2 RETURNING to_json(batch);"
+        f" {set_ready.format('false')}; INSERT INTO curlew_batches"
+        " SELECT run_id, shard, sequence, is_last, checksum, 1, 'other' FROM curlew_batches"
+        f" WHERE sequence = 1; {set_ready.format('true')}",
+    )[0][0]
+    statement = "SELECT system_identifier FROM pg_control_system()"
+    ((identifier,),) = cluster.query_node(primary, statement)
+    path = cluster.get_node_directory(cluster.find_standby("sync")) / "rescued.new"
+    path.write_text(f"{row}\n")
+    path.chmod(0o644)
+    path.rename(path.with_name(f"rescued-{identifier}-0.jsonl"))
+    wait_for_batches_on_every_node(cluster, batches)
+
+
 def test_open_read_transaction_does_not_block_the_delivery_of_rescued_batches(
     cluster: Cluster, batches: set[BatchRow]
 ) -> None:
