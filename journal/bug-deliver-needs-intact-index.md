@@ -1,10 +1,13 @@
-# A damaged SQLite index keeps intact batches from being delivered (open)
+# A damaged SQLite index kept intact batches from being delivered
 
 - **Found by** the model tester of the store's fixes.
-- **Shows as** no delivered batch from a backup with one flipped bit in an index page. `results deliver` exits with 2 and
-  reports "another process wrote the file during each of 100 reads", although there is no other process.
-- **Cause.** The source is read only through its index. After an error, `SqliteReader` takes its own `-wal` and `-shm` files
+- **Showed as** no delivered batch from a backup with one flipped bit in an index page. `results deliver` exited with 2 and
+  reported "another process wrote the file during each of 100 reads", although there was no other process.
+- **Cause.** The source was read only through its index. After an error, `SqliteReader` took its own `-wal` and `-shm` files
   for a writer's.
-- **The batches remain** in the damaged file, where `SELECT * FROM curlew_batches NOT INDEXED` returns all of them. Keep that file.
-- **No fix was attempted**, for lack of time.
-- **Test.** The expected failure `test_intact_batches_are_delivered_despite_a_damaged_index` in `tests/system/test_outboxes.py`.
+- **Fix.** If the source fails `integrity_check`, its table is scanned too, and each batch is delivered from whichever read passes
+  its checksum. The reader closes the file before it looks for a writer.
+- **Result.** The tester's random bit flips left out intact batches in 74 of 396 cases, and now in 4 of 328. Those four damage the schema's
+  version, without which `deliver` refuses the file with an error.
+- **Cost.** One more read of a damaged file.
+- **Test.** `test_intact_batches_are_delivered_despite_a_damaged_index` in `tests/system/test_outboxes.py`.

@@ -14,6 +14,8 @@ struct BatchKey {
   std::string run_id;
   std::uint32_t shard_index = 0;
   std::uint32_t sequence = 0;
+
+  auto operator<=>(const BatchKey&) const = default;
 };
 
 /// The unit that a store commits. A shard's batch 0 holds a ShardHeader, its last batch holds its

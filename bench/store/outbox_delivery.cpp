@@ -1,6 +1,8 @@
 #include "bench/store/outbox_delivery.h"
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include "bench/console/progress_display.h"
 #include "bench/store/batch_sender.h"
@@ -8,8 +10,9 @@
 namespace curlew {
 namespace {
 
-Result<Batch> read_intact_batch(ResultStore& store, const BatchKey& key) {
-  Result<Batch> batch = store.read_batch(key);
+Result<Batch> read_intact_batch(ResultStore& store, const BatchReference& reference) {
+  const BatchKey& key = reference.key;
+  Result<Batch> batch = store.read_batch(key, reference.row_id);
   if (batch && batch->checksum == compute_checksum(*batch)) {
     return batch;
   }
@@ -33,36 +36,62 @@ class OutboxDelivery {
 
   Result<DeliveryReport> deliver_store(const StoreLocation& source) {
     Result<ResultStore> store = ResultStore::open_store(source, StoreAccess::kRead);
-    const auto run_ids = store.and_then(&ResultStore::list_run_ids);
-    if (!run_ids) {
-      return DeliveryReport{.errors = {run_ids.error()}};
+    if (!store) {
+      return DeliveryReport{.errors = {store.error()}};
     }
-    if (run_ids->empty()) {
-      print_log_line(source.get_name() + ": no run is recorded");
-    }
-    for (const std::string& run_id : *run_ids) {
-      CURLEW_RETURN_IF_ERROR(deliver_run(*store, run_id));
-    }
+    RunBatches runs = list_indexed_batches(*store);
     if (const Result<> integrity = store->check_integrity(); !integrity) {
       report_.errors.push_back(integrity.error());
+      // Either the index or the table may be the damaged one, so both lists are delivered.
+      for (const BatchReference& reference : report_error(store->scan_table())) {
+        runs[reference.key.run_id].push_back(reference);
+      }
+    } else if (runs.empty() && report_.errors.empty()) {
+      print_log_line(source.get_name() + ": no run is recorded");
+    }
+    for (const auto& [run_id, references] : runs) {
+      CURLEW_RETURN_IF_ERROR(deliver_run(*store, references));
     }
     return report_;
   }
 
  private:
-  Result<> deliver_run(ResultStore& store, const std::string& run_id) {
-    const Result<std::vector<BatchKey>> keys = store.list_batch_keys(run_id);
-    if (!keys) {
-      report_.errors.push_back(keys.error());
+  using RunBatches = std::map<std::string, std::vector<BatchReference>>;
+
+  /// Returns an empty list after adding the error of `list` to the report.
+  template <typename Element>
+  std::vector<Element> report_error(Result<std::vector<Element>> list) {
+    if (!list) {
+      report_.errors.push_back(list.error());
       return {};
     }
+    return std::move(*list);
+  }
+
+  RunBatches list_indexed_batches(ResultStore& store) {
+    RunBatches runs;
+    for (const std::string& run_id : report_error(store.list_run_ids())) {
+      for (const BatchKey& key : report_error(store.list_batch_keys(run_id))) {
+        runs[run_id].push_back({key, std::nullopt});
+      }
+    }
+    return runs;
+  }
+
+  Result<> deliver_run(ResultStore& store, const std::vector<BatchReference>& references) {
     bool has_matching_header = false;
-    for (const BatchKey& key : *keys) {
-      const Result<Batch> batch = read_intact_batch(store, key);
+    std::set<BatchKey> intact_keys;
+    for (const BatchReference& reference : references) {
+      const BatchKey& key = reference.key;
+      if (intact_keys.contains(key)) {
+        continue;
+      }
+      const Result<Batch> batch = read_intact_batch(store, reference);
       if (!batch) {
         report_.errors.push_back(batch.error());
         continue;
       }
+      intact_keys.insert(key);
       BatchSender& sender = sender_ ? *sender_ : sender_.emplace(target_, log_acknowledgement);
       sender.enqueue_batch(*batch);
       Result<> outcome = sender.wait_until_acknowledged(timeout_);
@@ -95,19 +124,6 @@ class OutboxDelivery {
 };
 
 }  // namespace
-
-Result<> check_delivery_target(const StoreLocation& target) {
-  if (target.is_remote()) {
-    return {};
-  }
-  // The delivery creates, waits for or reports a file that cannot be opened.
-  Result<ResultStore> store = ResultStore::open_store(target, StoreAccess::kRead);
-  Result<> integrity = store ? store->check_integrity() : Result<>();
-  if (!integrity && integrity.error().kind == ErrorKind::kBadInput) {
-    return make_input_error("{}; deliver to a new store", integrity.error().message);
-  }
-  return integrity;
-}
 
 Result<DeliveryReport> deliver_outbox(const StoreLocation& source, const StoreLocation& target,
                                       Duration timeout) {

@@ -14,10 +14,6 @@ struct DeliveryReport {
   std::vector<Error> errors;
 };
 
-/// Fails if `target` is a SQLite file with a damaged structure, in which any write may overwrite
-/// the pages of intact batches. Reads the whole file.
-[[nodiscard]] Result<> check_delivery_target(const StoreLocation& target);
-
 /// Commits every intact batch of `source`, an outbox or any other store, to `target`. Batches that
 /// `target` has already are acknowledged again. Fails only if `target` is unusable, or does not
 /// acknowledge a batch within `timeout`. Leaves `source` unchanged.

@@ -113,11 +113,15 @@ Result<> ResultStore::commit_batch(const Batch& batch) {
                           key.run_id, key.sequence, key.shard_index);
 }
 
-Result<Batch> ResultStore::read_batch(const BatchKey& key) {
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          execute_statement("SELECT is_last, checksum, payload FROM curlew_batches"
-                                            " WHERE run_id = $1 AND shard = $2 AND sequence = $3",
-                                            {key.run_id, key.shard_index, key.sequence}));
+Result<Batch> ResultStore::read_batch(const BatchKey& key,
+                                      const std::optional<std::string>& row_id) {
+  const std::string statement =
+      fmt::format("SELECT is_last, checksum, payload FROM curlew_batches WHERE {}",
+                  row_id ? "rowid = $1" : "run_id = $1 AND shard = $2 AND sequence = $3");
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      row_id ? execute_statement(statement.c_str(), {*row_id})
+             : execute_statement(statement.c_str(), {key.run_id, key.shard_index, key.sequence}));
   if (rows.empty()) {
     return make_failure("{}: run {} has no batch {} of shard {}", name_, key.run_id, key.sequence,
                         key.shard_index);
@@ -159,6 +163,18 @@ Result<std::vector<BatchKey>> ResultStore::list_batch_keys(const std::string& ru
   return keys;
 }
 
+Result<std::vector<BatchReference>> ResultStore::scan_table() {
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
+                          execute_statement("SELECT run_id, shard, sequence, rowid"
+                                            " FROM curlew_batches NOT INDEXED ORDER BY 1, 2, 3"));
+  std::vector<BatchReference> references;
+  references.reserve(rows.size());
+  for (const SqlRow& row : rows) {
+    references.push_back({{row[0], parse_column(row[1]), parse_column(row[2])}, row[3]});
+  }
+  return references;
+}
+
 Result<> ResultStore::check_integrity() {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
                           execute_statement("PRAGMA integrity_check(1)"));
@@ -173,6 +189,19 @@ Result<std::size_t> ResultStore::count_finished_shards(const std::string& run_id
   return execute_statement("SELECT shard FROM curlew_batches WHERE run_id = $1 AND is_last = 1",
                            {run_id})
       .map([](const std::vector<SqlRow>& rows) { return rows.size(); });
+}
+
+Result<> check_delivery_target(const StoreLocation& target) {
+  if (target.is_remote()) {
+    return {};
+  }
+  // The delivery creates, waits for or reports a file that cannot be opened.
+  Result<ResultStore> store = ResultStore::open_store(target, StoreAccess::kRead);
+  Result<> integrity = store ? store->check_integrity() : Result<>();
+  if (!integrity && integrity.error().kind == ErrorKind::kBadInput) {
+    return make_input_error("{}; deliver to a new store", integrity.error().message);
+  }
+  return integrity;
 }
 
 }  // namespace curlew

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -10,6 +11,13 @@
 #include "bench/store/store_location.h"
 
 namespace curlew {
+
+/// Where to read a batch: in the SQLite row `row_id` if that is set, and otherwise through the
+/// index.
+struct BatchReference {
+  BatchKey key;
+  std::optional<std::string> row_id;
+};
 
 /// The batches in a SQLite or PostgreSQL database, through one connection. Not thread-safe. Error
 /// messages start with the location's name; after an error, open the store again.
@@ -26,12 +34,16 @@ class ResultStore {
   [[nodiscard]] Result<> commit_batch(const Batch& batch);
 
   /// Does not verify the checksum.
-  [[nodiscard]] Result<Batch> read_batch(const BatchKey& key);
+  [[nodiscard]] Result<Batch> read_batch(const BatchKey& key,
+                                         const std::optional<std::string>& row_id = std::nullopt);
 
   [[nodiscard]] Result<std::vector<std::string>> list_run_ids();
 
   /// Returns the keys in order of shard and sequence.
   [[nodiscard]] Result<std::vector<BatchKey>> list_batch_keys(const std::string& run_id);
+
+  /// Lists all batches in the order of their keys, without using the index. SQLite only.
+  [[nodiscard]] Result<std::vector<BatchReference>> scan_table();
 
   [[nodiscard]] Result<std::size_t> count_finished_shards(const std::string& run_id);
 
@@ -52,5 +64,9 @@ class ResultStore {
   std::unique_ptr<SqlConnection> connection_;
   bool has_tables_ = true;
 };
+
+/// Fails if `target` is a SQLite file with a damaged structure, in which any write may overwrite
+/// the pages of intact batches. That error is an ErrorKind::kBadInput. Reads the whole file.
+[[nodiscard]] Result<> check_delivery_target(const StoreLocation& target);
 
 }  // namespace curlew

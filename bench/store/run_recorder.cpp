@@ -233,6 +233,10 @@ Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& op
     return make_input_error("the shard index must be less than {}, got {}", shard_count,
                             options.shard_index);
   }
+  // The recorder waits for a store that is only locked or unavailable.
+  if (const Result<> integrity = check_delivery_target(location); is_input_error(integrity)) {
+    return tl::unexpected(integrity.error());
+  }
   auto recorder = std::make_unique<ShardRecorder>(
       location, BatchKey{.run_id = run_id, .shard_index = options.shard_index}, shard_count,
       select_outbox_directory(options, location) /

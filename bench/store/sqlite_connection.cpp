@@ -141,6 +141,10 @@ class SqliteReader final : public SqlConnection {
       const char* statement, std::initializer_list<SqlParameter> parameters) override {
     for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
       Result<std::vector<SqlRow>> rows = run_query(statement, parameters);
+      if (!rows) {
+        // Closing removes this reader's own log files, which are no sign of a writer.
+        connection_.reset();
+      }
       if ((rows && !read_only_uri_) || read_database_file_state(real_path_) == file_state_) {
         return rows;
       }

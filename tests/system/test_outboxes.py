@@ -307,9 +307,6 @@ def test_damaged_index_fails_the_delivery(tmp_path: Path, page_offset: int) -> N
     assert "not delivered" in run_bench(tmp_path, *arguments, exit_code=2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-deliver-needs-intact-index.md"
-)
 def test_intact_batches_are_delivered_despite_a_damaged_index(tmp_path: Path) -> None:
     batches = record_store(tmp_path, "old", "backup.db") | record_store(tmp_path, "new", "new.db")
     path = tmp_path / "backup.db"
@@ -325,6 +322,24 @@ def test_intact_batches_are_delivered_despite_a_damaged_index(tmp_path: Path) ->
     result = run_program("curlew-bench", *arguments, cwd=tmp_path)
     assert read_sqlite_batches(tmp_path / "new.db") == batches, result.stderr
     assert "another process" not in result.stderr
+
+
+def test_bench_overwrites_no_batch_through_a_damaged_free_list(tmp_path: Path) -> None:
+    run_bench(tmp_path, *SIMULATE)
+    path = tmp_path / "curlew-results.db"
+    rows = read_contents(path)
+    ((used_page,),) = query_rows(path, "SELECT min(pageno) FROM dbstat WHERE pagetype = 'overflow'")
+    query_rows(path, "CREATE TABLE removed AS SELECT zeroblob(20000)")
+    query_rows(path, "DROP TABLE removed")
+    contents = bytearray(path.read_bytes())
+    # The header has the first trunk page of the free list at 32, and that page has its leaves at 8.
+    offset = (int.from_bytes(contents[32:36], "big") - 1) * 4096 + 8
+    contents[offset : offset + 4] = used_page.to_bytes(4, "big")
+    path.write_bytes(contents)
+    result = run_program("curlew-bench", *SIMULATE, cwd=tmp_path)
+    assert read_contents(path) == rows
+    assert result.returncode == 2
+    assert "the file is damaged" in result.stderr
 
 
 def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path) -> None:

@@ -6,6 +6,7 @@
 #include "bench/report/csv_export.h"
 #include "bench/score/score_format.h"
 #include "bench/store/outbox_delivery.h"
+#include "bench/store/result_store.h"
 #include "common/number_text.h"
 
 namespace curlew {
