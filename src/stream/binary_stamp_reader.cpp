@@ -135,6 +135,10 @@ class BinaryStampReader final : public StampReader {
     return declared_limits_ ? declared_limits_->max_distance_ns : 0;
   }
 
+  /// Only unchanged reads are known to be in the order of their events. Converted timestamps of
+  /// two sockets are not, and neither are their times.
+  [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
+
  private:
   /// Applies the fields that tell which events the output lacks.
   void apply_completeness(const StampFileMetadata& metadata) {

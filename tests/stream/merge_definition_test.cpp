@@ -59,7 +59,9 @@ bool have_uncertain_order(const TestEvent& left, const TestEvent& right) {
     return false;
   }
   const bool is_tie = left.sort_key_ns == right.sort_key_ns;
-  if (left.source_index == right.source_index) {
+  if (left.source_index == right.source_index &&
+      (left.input_index == right.input_index || left.input_kind == InputKind::kCsv ||
+       left.input_kind == InputKind::kThisHost)) {
     return !is_tie &&
            (left.sort_key_ns < right.sort_key_ns) != (left.input_index < right.input_index);
   }

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <thread>
 
+#include "curlew/clock.h"
 #include "stream/merge_fixture.h"
 
 namespace curlew {
@@ -52,6 +53,12 @@ class StampWriterTest : public MergeFixture {
     return writer.append_stamp(Stamp{time_ns, time_ns - 5, time_ns + 5}, time_ns);
   }
 
+  /// Appends `stamp` as the result of the thread's latest now().
+  std::error_code append_read(const Stamp& stamp, std::uint64_t event_id) {
+    thread_last_read = {stamp, page_id};
+    return writer.append_stamp(stamp, event_id);
+  }
+
   std::string merge_directory(const MergeOptions& options = {}) {
     paths.clear();
     for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
@@ -63,6 +70,7 @@ class StampWriterTest : public MergeFixture {
 
   std::filesystem::path path = directory.get_path() / "a.stamps";
   StampWriter writer;
+  std::uint32_t page_id = 1;
 };
 
 TEST_F(StampWriterTest, KeepsAnExistingFileAndRemembersAFailure) {
@@ -228,10 +236,11 @@ TEST_F(StampWriterTest, OverlappingWritersDoNotReuseAnArchivedNumber) {
 TEST_F(StampWriterTest, MergeLooksAsFarAheadAsTheHeaderDeclares) {
   for (const std::int64_t offset_ns : {0, 500}) {
     ASSERT_FALSE(writer.create_file(directory.get_path() / std::to_string(offset_ns)));
+    ++page_id;
     for (std::int64_t index = 0; index < 1000; ++index) {
       const std::int64_t time_ns = index * 1'000'000 + offset_ns;
       const std::int64_t bound_ns = index == 990 && offset_ns == 0 ? 1'500'000'000 : 100;
-      writer.append_stamp(Stamp{time_ns, time_ns - bound_ns, time_ns + bound_ns}, index);
+      append_read({time_ns, time_ns - bound_ns, time_ns + bound_ns}, index);
     }
     ASSERT_FALSE(writer.close_file());
   }
@@ -260,7 +269,8 @@ TEST_F(StampWriterTest, MergeOmitsARecordThatAPowerLossTore) {
 TEST_F(StampWriterTest, SliceSeeksPastEventsAndUnsynchronizedRuns) {
   ASSERT_FALSE(writer.create_file(path));
   for (std::int64_t time_ns = 10; time_ns < 300'000; ++time_ns) {
-    time_ns / 100'000 == 1 ? writer.append_stamp(std::nullopt, 0) : append_event(time_ns);
+    time_ns / 100'000 == 1 ? writer.append_stamp(std::nullopt, 0)
+                           : append_read({time_ns, time_ns - 5, time_ns + 5}, time_ns);
   }
   ASSERT_FALSE(writer.close_file());
   const std::uint64_t initial_byte_count = count_read_bytes();

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 from programs import build_command, run_program
 from test_merge import HEADER, write_rotated_stamps, write_stamps, write_times
+from test_stamp_writer import run_script
 
 RECORD_SIZE = 24
 REFUSED_COUNT_OFFSET = 32
@@ -198,3 +199,34 @@ def test_series_archived_at_a_restart_has_one_source(tmp_path: Path) -> None:
     result.check_returncode()
     sources = json.loads(result.stderr)["sources"]
     assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "feed",
+        pytest.param(
+            "feed.csv",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-merge-trusts-converted-stamps.md",
+            ),
+        ),
+    ],
+)
+def test_converted_stamps_of_one_file_are_uncertain_if_they_overlap(
+    tmp_path: Path, name: str
+) -> None:
+    script = f"""
+with curlew.StampWriter("feed") as writer, open("feed.csv", "w") as file:
+    file.write({HEADER!r})
+    for time_ns in (100, 100, 200, 210, 300):
+        stamp = curlew.Stamp(time_ns, time_ns - 5, time_ns + 5)
+        writer.append_stamp(stamp, time_ns)
+        print(*stamp, sep=",", file=file)
+"""
+    run_script(tmp_path, script)
+    result = run_program("curlewctl", "merge", tmp_path / name)
+    result.check_returncode()
+    assert "".join(row[-1] for row in result.stdout.splitlines()[1:]) == "11110"
