@@ -10,10 +10,13 @@
 - **Cost.** With honest servers, the answers after a backward jump resume up to one timer interval later, or 2% of a pause. After a
   jump without a daemon, they resume up to 30 s later. One more clock read for each event. A daemon of the live bench now notices a
   `freeze`, because the kernel's clock keeps running there.
-- **Open** if the daemon is dead for so long that the counter passes its last publication again, if the jump is below 1 ms plus 2% of a
-  pause, or if the kernel's clock loses the same time. A new daemon would need a reading of that clock from the last publication. The page's
-  header has no free field for it, and a separate record was not built. Ending every contradiction at the end of
-  the segment's span would cost minutes of answers each time. Until the daemon runs again, [only the library's check](bug-counter-jump.md) applies.
-- **Test.** In `tests/host/jump_model_test.cpp`: `BackwardCounterJumpWithServersBehindKeepsTheOrder`, `BackwardCounterJumpAfterAPauseKeepsTheOrder`,
-  `BackwardCounterJumpWithoutADaemonKeepsTheOrder`, `BackwardCounterJumpWithinAPauseKeepsTheOrder`, and the expected failure
-  `BackwardCounterJumpWithinADowntimeKeepsTheOrder`. Also `CounterMonitorTest` and `tests/system/test_counter_jump.py`.
+- **Second fix**, for a dead daemon. A new daemon saw no jump once the counter had passed its last publication again. After a larger jump it
+  waited only for the ceiling, which holdover can have passed. Every 2 s, the daemon now writes a paired reading of the counter and
+  `CLOCK_MONOTONIC_RAW` to the runtime file `counter`. A start checks it before it opens the page, and again after the calibration's load.
+  That costs one write of 36 bytes, and no format changes. A restart within 2 s of such a start repeats the wait.
+- **Open** if the jump is below 1 ms plus 2% of a pause or downtime, which an emulated oscillator's frequency error must not trigger. Also open
+  if the kernel's clock loses the same time, or if the file is missing, as after a daemon of 0.4.0. The inputs are then those of a shorter
+  downtime without a jump. Ending every contradiction at the end of the segment's span would cost minutes of answers each time.
+  Until the daemon runs again, [only the library's check](bug-counter-jump.md) applies.
+- **Test.** `tests/host/backward_counter_jump_test.cpp`, with the expected failure `UndetectedCounterJumpWithinADowntimeKeepsTheOrder`.
+  Also `CounterMonitorTest`, `CounterFileTest` and `tests/system/test_counter_jump.py`, where time went back by 0.8 s without the second fix.

@@ -26,16 +26,20 @@ class BasicPageWriter {
   using ReadTicks = std::function<std::uint64_t()>;
 
   /// `page` may hold anything, and must outlive the writer. A page of the same counter keeps
-  /// answering. Any other becomes unsynchronized.
-  BasicPageWriter(ClockPage& page, const CounterDescription& counter, ReadTicks read_ticks)
+  /// answering. Any other becomes unsynchronized. `max_counter` is set if the counter has jumped
+  /// backward since the previous writer, and has the effect of end_counter_run().
+  BasicPageWriter(ClockPage& page, const CounterDescription& counter, ReadTicks read_ticks,
+                  std::optional<std::uint64_t> max_counter = std::nullopt)
       : page_(&page),
         counter_(counter),
         nominal_ns_per_tick_(1e9 / static_cast<double>(counter.ticks_per_second)),
         read_ticks_(std::move(read_ticks)) {
     const std::uint64_t now = read_ticks_();
     if (!is_intact() || page.counter_key != compute_counter_key(counter.kind, counter.boot_id) ||
-        page.counter_kind != counter.kind || is_counter_before(now, page.publish_counter)) {
+        page.counter_kind != counter.kind) {
       reset_page(now);
+    } else if (is_counter_before(now, page.publish_counter)) {
+      reset_page(now, max_counter);
     } else if (page.head % 2 == 1) {
       // The previous writer died while committing. Repeating its last segment withdraws the end.
       const std::uint64_t end_counter = page.get_segment(get_sequence() + 1).start_counter;
@@ -44,6 +48,9 @@ class BasicPageWriter {
       record_stall(end_counter);
     }
     Memory::store(page.ticks_per_second, counter.ticks_per_second);
+    if (max_counter) {
+      end_counter_run(*max_counter);
+    }
   }
 
   /// `publication.counter` must not be in the future.
@@ -65,13 +72,8 @@ class BasicPageWriter {
   /// Stops answering after a backward jump of the counter. Readers may have had answers up to
   /// `max_counter`, a value from before the jump, so no later answer is below those.
   const Segment& end_counter_run(std::uint64_t max_counter) {
-    const Segment& last = get_newest_segment();
-    const std::int64_t served_time_ns =
-        find_successor_start(last, is_counter_before(max_counter, last.start_counter)
-                                       ? last.start_counter
-                                       : max_counter)
-            .min_time_ns;
-    if (last.span_ticks == 0) {
+    const std::int64_t served_time_ns = find_served_time(max_counter);
+    if (get_newest_segment().span_ticks == 0) {
       return publish_unsynchronized();
     }
     return replace_segment(false, [served_time_ns](const SegmentStart& start) {
@@ -123,6 +125,13 @@ class BasicPageWriter {
            get_newest_segment().checksum == compute_segment_checksum(get_newest_segment());
   }
 
+  /// Returns the latest time that the page has served up to `max_counter`.
+  [[nodiscard]] std::int64_t find_served_time(std::uint64_t max_counter) const {
+    const Segment& last = get_newest_segment();
+    const bool has_started = !is_counter_before(max_counter, last.start_counter);
+    return find_successor_start(last, has_started ? max_counter : last.start_counter).min_time_ns;
+  }
+
   template <typename Build>
   const Segment& replace_segment(bool allows_lead, const Build& build, int retry_count = 2) {
     const std::uint64_t now = read_ticks_();
@@ -167,14 +176,15 @@ class BasicPageWriter {
   }
 
   /// Starts a new ring, for a counter that is unrelated to that of the existing segments.
-  void reset_page(std::uint64_t now) {
+  void reset_page(std::uint64_t now, std::optional<std::uint64_t> max_counter = std::nullopt) {
     Memory::store_and_fence(page_->counter_key, 0);
     SegmentStart start{.counter = now};
     if (is_intact()) {
-      // How far the old counter ran is unknown. Times served on it were at most 1 ms ahead of true
-      // time and new ones are at most 1 ms behind, so a wait of over 2 ms orders them.
+      // Times served on the old counter were at most 1 ms ahead of true time and new ones are at
+      // most 1 ms behind, so a wait of over 2 ms orders them even without `max_counter`.
       start = {.counter = read_ticks_() + 3 * get_millisecond_ticks(),
-               .min_time_ns = get_newest_segment().start_time_ns};
+               .min_time_ns = max_counter ? find_served_time(*max_counter)
+                                          : get_newest_segment().start_time_ns};
     }
     prepare_successor(build_unsynchronized_segment(start));
     commit_successor();

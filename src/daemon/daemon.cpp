@@ -45,7 +45,8 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
                   config_.hardware_timestamps.empty()
                       ? nullptr
                       : std::make_shared<HardwareTimestamper>(scale_.get_ticks_per_second())},
-      page_writer_(page_.get_page(), page_.description, clocks_.read_counter),
+      page_writer_(page_.get_page(), page_.description, clocks_.read_counter,
+                   detect_startup_jump()),
       storage_(config_.state_directory,
                context.platform.open_state_directory(config_.state_directory), context.state_lock,
                completions_),
@@ -60,13 +61,19 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
   links_.start_lookups(config_);
   links_.wait_for_lookups(steady_clock::now() + kLookupTimeout);
   links_.assign_servers(config_);
-  start_host(storage_.load_calibrations(
-      load_deadline,
-      [this](const LoadedCalibrations& calibrations) { restart_host(calibrations); }));
+  const LoadedCalibrations calibrations = storage_.load_calibrations(
+      load_deadline, [this](const LoadedCalibrations& loaded) { restart_host(loaded); });
+  if (const std::optional<CounterTicks> max_counter = detect_startup_jump()) {
+    page_writer_.end_counter_run(*max_counter);
+  }
+  start_host(calibrations);
   add_outputs();
 }
 
 Result<Daemon::StopReason> Daemon::serve_time() {
+  if (has_startup_jump_) {
+    host_->handle_counter_discontinuity(Duration::zero(), read_event_counter());
+  }
   completions_.run_completions();
   links_.synchronize_addresses(*host_, read_event_counter());
   collect_status(read_event_counter());
@@ -216,12 +223,26 @@ Daemon::EventCounter Daemon::sample_counter() const {
   return {ticks, {raw_before, scale_.to_counter_time(ticks), raw_after}};
 }
 
+std::optional<CounterTicks> Daemon::detect_startup_jump() {
+  const CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
+  if (!has_counter_lost_time(previous, last_event_.sample)) {
+    return std::nullopt;
+  }
+  has_startup_jump_ = true;
+  log_.write_line(LogLevel::kWarn, "the counter stopped or jumped backward before this start");
+  const CounterTime max_counter =
+      previous.counter + get_max_counter_advance(previous, last_event_.sample);
+  return scale_.to_ticks(max_counter.time_since_epoch());
+}
+
 CounterTicks Daemon::read_event_counter() {
   CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
   const auto report_discontinuity = [&](Duration suspended_duration) {
     host_->handle_counter_discontinuity(suspended_duration, last_event_.ticks,
                                         get_max_counter_advance(previous, last_event_.sample));
     previous = last_event_.sample;
+    // The next daemon must not find this jump again.
+    next_file_check_time_ = {};
   };
   while (const std::optional<Duration> suspension = suspend_monitor_.take_suspension()) {
     last_event_ = sample_counter();
@@ -383,8 +404,14 @@ Result<> Daemon::restore_runtime_files() {
     page_settings_.write_file();
     distrust_file_.write_file();
   }
-  return status_writer_.has_file(directory) ? Result<>{}
-                                            : status_writer_.create_file(directory, status_);
+  if (!status_writer_.has_file(directory)) {
+    CURLEW_RETURN_IF_ERROR(status_writer_.create_file(directory, status_));
+  }
+  // Until the history has the alarm, the next daemon must find the jump again.
+  if (!std::exchange(has_startup_jump_, false)) {
+    counter_file_.write_sample(last_event_.sample);
+  }
+  return {};
 }
 
 void Daemon::collect_status(CounterTicks now) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/config_reload.h"
+#include "daemon/counter_file.h"
 #include "daemon/counter_monitor.h"
 #include "daemon/daemon_platform.h"
 #include "daemon/distrust_file.h"
@@ -69,6 +70,9 @@ class Daemon final : private HostActions {
   [[nodiscard]] LinkEnvironment make_link_environment();
   void add_outputs();
   [[nodiscard]] EventCounter sample_counter() const;
+  /// For the time without a host. If the counter has jumped backward since the last check, returns
+  /// the highest value that it can have reached.
+  [[nodiscard]] std::optional<CounterTicks> detect_startup_jump();
   /// Returns the counter for the host's next event, after it has reported any discontinuity.
   [[nodiscard]] CounterTicks read_event_counter();
   void wait_for_events();
@@ -96,6 +100,11 @@ class Daemon final : private HostActions {
   PublishedPage page_;
   CounterScale scale_;
   TransportClocks clocks_;
+  CounterFile counter_file_{config_.runtime_directory, page_.description};
+  /// Of the last check for a jump. At first, the sample is that of the previous daemon.
+  EventCounter last_event_{.sample = counter_file_.read_sample().value_or(sample_counter().sample)};
+  /// Set by detect_startup_jump(), until the first check of the runtime files.
+  bool has_startup_jump_ = false;
   PageWriter page_writer_;
   PageSettingsFile page_settings_{config_};
   DistrustFile distrust_file_{config_.runtime_directory};
@@ -124,8 +133,6 @@ class Daemon final : private HostActions {
   SteadyTime next_status_time_;
   SteadyTime next_counter_check_time_;
   SteadyTime next_file_check_time_;
-  /// Of the last read_event_counter().
-  EventCounter last_event_ = sample_counter();
   bool is_page_answering_ = false;
   std::int64_t page_time_ns_ = page_writer_.get_newest_segment().start_time_ns;
   std::optional<StopReason> stop_reason_;

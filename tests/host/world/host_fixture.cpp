@@ -21,7 +21,9 @@ HostFixture::HostFixture() {
 void HostFixture::start_host() {
   const CounterDescription description{.ticks_per_second =
                                            settings.counter_identity.nominal_ticks_per_second};
-  page_writer_.emplace(*page, description, [this] { return read_counter(); });
+  page_writer_.emplace(
+      *page, description, [this] { return read_counter(); },
+      std::exchange(max_counter_before_jump, std::nullopt));
   store_.emplace(disk);
   host.emplace(settings,
                is_load_stalled ? LoadedCalibrations{.has_unread_calibration = true}

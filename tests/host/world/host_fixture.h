@@ -101,6 +101,8 @@ class HostFixture : public testing::Test, public HostActions {
   /// While set, the host gets no event and replies wait in its socket.
   bool is_paused = false;
   bool is_load_stalled = false;
+  /// For the PageWriter of the next start, as the daemon derives it from its CounterFile.
+  std::optional<CounterTicks> max_counter_before_jump;
 
  private:
   struct Reply {

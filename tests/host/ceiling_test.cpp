@@ -1,0 +1,219 @@
+// The order of served time across a lost page or a reboot.
+
+#include "host/jump_fixture.h"
+#include "support/known_failure.h"
+
+namespace curlew {
+namespace {
+
+TEST_F(JumpInvariantTest, LostPageDoesNotLetServersTurnTimeBack) {
+  set_server_errors(6, -300s);
+  expect_limit(ServiceLimit::kBehindServedTime);
+  restart_without_page();
+  expect_limit(ServiceLimit::kBehindServedTime);
+}
+
+TEST_F(JumpInvariantTest, LostPageStillOrdersHoldoverPastTheCeiling) {
+  kill_host();
+  run_for(60s);
+  ASSERT_TRUE(read_clock().has_time());
+  set_server_errors(6, -25s);
+  restart_without_page();
+  expect_limit(ServiceLimit::kBehindServedTime);
+}
+
+TEST_F(JumpInvariantTest, LostPageIsOrderedAfterSavesHaveFailed) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(1h);
+  set_server_errors(6, -30s);
+  restart_without_page();
+  expect_limit(ServiceLimit::kBehindServedTime);
+}
+
+TEST_F(JumpInvariantTest, LostPageCostsMillisecondsWithHonestServers) {
+  restart_without_page();
+  EXPECT_LT(run_until_answer(), 100ms);
+}
+
+TEST_F(JumpInvariantTest, UnreadCalibrationDoesNotStopAPageThatAnsweredLongAgo) {
+  set_one_way_delay(3ms);
+  run_for(10min);
+  ASSERT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);
+  kill_host();
+  set_one_way_delay(100us);
+  is_load_stalled = true;
+  start_host();
+  EXPECT_LT(run_until_answer(), 1s);
+}
+
+TEST_F(JumpInvariantTest, KillAfterAContradictionDoesNotRestoreTheSavedBound) {
+  run_until_save();
+  counter_origin += 60'000'000'000;
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  expected_error.reset();
+  run_for(8s);
+  ASSERT_EQ(get_status().limit, ServiceLimit::kBehindServedTime);
+  expected_error = 0s;
+  set_reachability(false);
+  restart_host();
+  EXPECT_EQ(run_until_answer(10s), 10s);
+  restart_without_page();
+  EXPECT_EQ(run_until_answer(10s), 10s);
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterAnOutage) {
+  set_reachability(false);
+  run_for(10min);
+  run_until_save();
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  set_reachability(true);
+  run_until_answer();
+  run_for(1s);
+  reboot_machine(1s);
+  set_server_errors(6, -5s);
+  expected_error = -5s;
+  start_host();
+  EXPECT_LT(run_until_answer(), 40s);
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheHoldoverOfAnInheritedSegment) {
+  set_reachability(false);
+  settings.servers[0].name = "d1";
+  host->reconfigure(settings, read_counter());
+  run_for(45s);
+  ASSERT_TRUE(read_clock().has_time());
+  const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+  EXPECT_GT(saved.ceiling, true_time);
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheHoldoverAfterARestartIntoAnOutage) {
+  for (const Duration run_duration : {25'000ms, 500ms}) {
+    set_reachability(true);
+    run_for(2min);
+    run_until_save();
+    run_for(7s);
+    set_reachability(false);
+    for (Duration elapsed{}; elapsed < 50s; elapsed += run_duration) {
+      restart_host();
+      run_for(run_duration);
+      ASSERT_TRUE(read_clock().has_time());
+      const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+      ASSERT_GT(saved.ceiling, true_time);
+      ASSERT_NEAR(saved.rate.value().ppb, kTrueRatePpb, 100);
+    }
+  }
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARebootAndAfterAStep) {
+  for (const bool is_reboot : {true, false}) {
+    expected_error.reset();
+    if (is_reboot) {
+      reboot_machine(1h);
+      start_host();
+    } else {
+      run_until_save();
+      set_server_errors(6, 500s);
+      run_for(2s);
+    }
+    run_until_answer();
+    run_for(100ms);
+    const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+    EXPECT_GT(saved.ceiling.time_since_epoch().count(), last_served_time_ns) << is_reboot;
+  }
+}
+
+TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARejectedCalibration) {
+  reboot_machine(1h);
+  disk.restore_image({{"calibration", {1, 2, 3}}});
+  start_host();
+  run_until_answer();
+  run_for(100ms);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kCalibrationRejected));
+  reboot_machine(1s);
+  set_server_errors(6, -5s);
+  expected_error = -5s;
+  start_host();
+  EXPECT_LT(run_until_answer(), 40s);
+}
+
+TEST_F(JumpInvariantTest, OrderSurvivesARebootAfterTheDiskHasFailed) {
+  disk.set_fault_mode(sim::DiskFaultMode::kError);
+  run_for(2min);
+  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+  reboot_machine(10s);
+  set_server_errors(6, -60s);
+  expected_error.reset();
+  start_host();
+  run_until_answer();
+  EXPECT_KNOWN_FAILURE(read_clock().time_ns >= last_time_ns,
+                       "journal/bug-ceiling-without-a-disk.md");
+}
+
+TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
+  for (const bool is_daemon_dead : {false, true}) {
+    set_server_errors(6, 0s);
+    disk.set_fault_mode(std::nullopt);
+    settings.system_time = true_time;
+    restart_host();
+    run_for(2min);
+    is_daemon_dead ? kill_host() : disk.set_fault_mode(sim::DiskFaultMode::kFull);
+    run_for(70s);
+    ASSERT_TRUE(read_clock().has_time());
+    reboot_machine(10s);
+    set_server_errors(6, -30s);
+    expected_error.reset();
+    settings.system_time = true_time;
+    start_host();
+    EXPECT_LT(run_until_answer(), 30s);
+  }
+}
+
+TEST_F(JumpInvariantTest, WrongSystemClockDoesNotDelayTheAnswersAfterAReboot) {
+  // An error of 5 minutes is small enough to count, but follows a boot with a wrong system clock.
+  for (const Duration error : {0min, 30min, 5min, 5min, 0min, 0min}) {
+    reboot_machine(1min);
+    settings.system_time = true_time + error;
+    start_host();
+    EXPECT_LT(run_until_answer(), 100ms);
+    run_for(20s);
+  }
+}
+
+TEST_F(JumpInvariantTest, LateFirstAnswerKeepsTheCeilingExtension) {
+  reboot_machine(1min);
+  set_reachability(false);
+  settings.system_time = true_time;
+  start_host();
+  run_for(2h);
+  set_reachability(true);
+  run_for(2min);
+  EXPECT_TRUE(decode_calibration(disk.get_image().at("calibration"))->has_accurate_system_clock);
+}
+
+TEST_F(JumpInvariantTest, SuspendBeforeTheFirstAnswerKeepsTheCeilingExtension) {
+  reboot_machine(1min);
+  settings.system_time = true_time;
+  start_host();
+  freeze_machine(1h);
+  host->handle_counter_discontinuity(1h, read_counter());
+  run_for(1min);
+  EXPECT_TRUE(decode_calibration(disk.get_image().at("calibration"))->has_accurate_system_clock);
+}
+
+TEST_F(JumpInvariantTest, PreviousCalibrationCoversTheAnswersAfterAStep) {
+  expected_error.reset();
+  run_until_save();
+  set_server_errors(6, 500s);
+  run_for(2s);
+  run_until_answer();
+  run_for(100ms);
+  reboot_machine(1s);
+  disk.restore_image(
+      {{"calibration", {1, 2, 3}}, {"calibration.old", disk.get_image().at("calibration.old")}});
+  set_server_errors(6, 490s);
+  start_host();
+  EXPECT_LT(run_until_answer(), 45s);
+}
+
+}  // namespace
+}  // namespace curlew
