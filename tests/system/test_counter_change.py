@@ -20,15 +20,8 @@ from test_upgrade import RELEASE_DIRECTORY, requires_releases
     [
         (False, -2),
         (True, -2),
-        pytest.param(
-            False,
-            0,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-upgrade-continues-shifted-page.md",
-            ),
-        ),
+        (False, 0),
+        (True, 0),
     ],
 )
 def test_upgrade_discards_a_page_with_shifted_counter_values(
