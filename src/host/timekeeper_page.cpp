@@ -41,8 +41,9 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
-  if (has_inherited_segment_ && (withdrawal_deadline_ ? defer_withdrawal(*estimate)
-                                                      : is_inherited_segment_better(*estimate))) {
+  if (has_inherited_segment_ && !ignores_leap_second(publisher_.get_segment()) &&
+      (withdrawal_deadline_ ? defer_withdrawal(*estimate)
+                            : is_inherited_segment_better(*estimate))) {
     schedule_update(withdrawal_deadline_.value_or(now_ + kUpdateTimeout) - now_);
   } else {
     publish_estimate(*estimate);
@@ -123,6 +124,16 @@ void Timekeeper::withhold_time(ServiceLimit limit) {
 
 void Timekeeper::schedule_update(Duration delay) {
   timer_deadline_ = std::min(timer_deadline_, now_ + delay);
+}
+
+/// Returns whether `segment` runs through the pending leap second, which was announced after it.
+bool Timekeeper::ignores_leap_second(const Segment& segment) const {
+  const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
+  const UnixTime start_time = get_start_time(segment);
+  const SegmentStart end =
+      find_successor_start(segment, segment.start_counter + segment.span_ticks);
+  return leap_start && start_time < *leap_start &&
+         *leap_start < start_time + Duration{end.min_time_ns - segment.start_time_ns};
 }
 
 bool Timekeeper::agrees_with_page(const Bound& bound) const {

@@ -216,5 +216,18 @@ TEST_F(LeapSecondTest, FalseAnnouncersDoNotOverrideADenialAfterARestart) {
   expect_undisturbed_service(0, 0);
 }
 
+TEST_F(LeapSecondTest, InheritedSegmentEndsAtALeapSecondThatIsAnnouncedAfterIt) {
+  start_before_midnight(0);
+  run_for(3min - 5s);
+  kill_host();
+  disk.restore_image({});
+  leap_second.direction = 1;
+  // The inherited segment is narrower than the new bound.
+  set_one_way_delay(400us);
+  start_host();
+  run_for(20s);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 }  // namespace
 }  // namespace curlew
