@@ -31,12 +31,14 @@ struct PollResult {
 
 /// Polls each server at its own phase for 4 hours. A server with an interval of zero is silent.
 PollResult run_polls(const std::vector<Duration>& poll_intervals, Duration queue_mean = 5us,
-                     double loss_probability = 0) {
+                     double loss_probability = 0,
+                     const std::vector<std::size_t>& vote_indexes = {}) {
   constexpr Duration kWarmup = 10min;
   constexpr Duration kDuration = 4h;
   ScriptedNetwork network(poll_intervals.size());
   network.set_on_all_paths(&ScriptedPath::queue_mean, queue_mean);
-  StaggeredBound bound({.server_count = poll_intervals.size()}, network.counter, Duration{});
+  StaggeredBound bound({.server_count = poll_intervals.size(), .vote_indexes = vote_indexes},
+                       network.counter, Duration{});
   std::vector<Duration> next_polls(poll_intervals.size());
   PollResult result;
   for (Duration elapsed{}; elapsed < kDuration; elapsed += 1s) {
@@ -68,6 +70,17 @@ PollResult run_polls(const std::vector<Duration>& poll_intervals, Duration queue
 TEST(StaggeredBoundTest, LongPollIntervalsWithIndependentPhasesKeepTheAnswers) {
   EXPECT_LT(run_polls(std::vector<Duration>(6, 16s), 300us, 0.3).unanswered_share, 0.01);
   EXPECT_LT(run_polls(std::vector<Duration>(6, 64s)).unanswered_share, 0.01);
+}
+
+TEST(StaggeredBoundTest, SilentSecondPathsDoNotShortenTheLifetime) {
+  const std::vector<std::size_t> vote_indexes{0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 4, 5};
+  std::vector<Duration> poll_intervals(6, 16s);
+  poll_intervals.resize(12, 0s);
+  const PollResult result = run_polls(poll_intervals, 300us, 0.3, vote_indexes);
+  EXPECT_LT(result.unanswered_share, 0.01);
+  EXPECT_NEAR(to_seconds(result.max_age), 576, 2);
+  std::ranges::replace(poll_intervals, Duration{}, Duration{1s});
+  EXPECT_LT(run_polls(poll_intervals, 300us, 0, vote_indexes).max_age, kLiarWindow);
 }
 
 TEST(StaggeredBoundTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {

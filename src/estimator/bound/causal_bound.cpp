@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 
 namespace curlew {
 namespace {
@@ -121,8 +122,16 @@ bool CausalBound::has_too_many_marks(CounterTime now) const {
 }
 
 Duration CausalBound::get_quorum_poll_interval() const {
-  return round_to_duration(votes_.find_honest_limit(
-      [this](std::size_t index) { return to_nanoseconds(sources_[index].get_poll_interval()); }));
+  return round_to_duration(votes_.find_honest_limit([this](std::size_t index) {
+    // A vote has the shortest interval of its servers that still reply.
+    for (std::size_t other = 0; votes_.has_shared_vote() && other < sources_.size(); ++other) {
+      if (votes_.get_vote_index(other) == votes_.get_vote_index(index) &&
+          sources_[index].is_superseded_by(sources_[other])) {
+        return std::numeric_limits<double>::infinity();
+      }
+    }
+    return to_nanoseconds(sources_[index].get_poll_interval());
+  }));
 }
 
 IntervalVote<UnixTime> CausalBound::collect_votes(const auto& get_interval) const {

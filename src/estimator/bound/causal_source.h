@@ -91,6 +91,11 @@ class CausalSource {
 
   [[nodiscard]] Duration get_poll_interval() const { return poll_interval_; }
 
+  /// Whether `other` has replied since this server stopped being fresh.
+  [[nodiscard]] bool is_superseded_by(const CausalSource& other) const {
+    return get_fresh_until() < other.last_counter_;
+  }
+
  private:
   static constexpr int kFreshPollCount = 4;
   static constexpr Duration kMinPollInterval = std::chrono::seconds{1};
