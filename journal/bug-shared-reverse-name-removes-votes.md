@@ -14,6 +14,9 @@ The second configuration is still open: the host has no time. Its lookups equal 
 [gave wrong answers](bug-two-ipv6-addresses-vote-twice.md). List all servers in one family, or give each its own reverse name.
 `SharedReverseNameCostsAtMostTheLessUsedFamily` has this case as an expected failure.
 
+Taking a name with three or more IPv4 addresses for several machines would restore the time. It would also give two votes to a machine on three networks that is listed by one
+IPv4 and two IPv6 addresses, so the entries still share a vote (`MachineWithThreeAddressesInEachFamilyAndOneIpv4EntryHasOneVote`).
+
 Test: `tests/host/alias_invariants_test.cpp` enumerates small configurations against the invariants in `alias_claims.h`.
 
 A dual-stack name, or a `group` of IPv4 addresses, acts as that one IPv4 entry, even if it is polled over IPv6.

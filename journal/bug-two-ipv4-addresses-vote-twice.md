@@ -1,9 +1,24 @@
-# A machine that is listed by two IPv4 addresses and an IPv6 address has two votes
+# A machine that was listed by two IPv4 addresses and an IPv6 address had two votes
 
-**Open.** A `group` avoids it.
+**Fixed** if its name has at most two IPv4 addresses. With more, it needs a `group`.
 
 - **Found by** the model tester of the identity fixes, on the real daemon.
-- **Shows as** answers that are 200 ms wrong, when that machine and one other lie and two honest ones are down.
-- **Cause.** Only the reverse name of the IPv6 entry relates the IPv4 entries. `AliasClaims` excludes that entry, because one entry's claims must not join the votes of others.
-- **Tried.** Trusting such claims [let one key server join all votes](bug-nts-redirect-to-dual-stack.md). Trusting a reverse name with at most two IPv4 addresses is untried.
-- **Test.** The expected failure is `AliasInvariantsTest.MachineWithTwoIpv4EntriesHasOneVote`.
+- **Showed as** answers that were 200 ms wrong, when that machine and one other lied and two honest ones were down.
+- **Cause.** Only the reverse name of the IPv6 entry relates the IPv4 entries. `AliasClaims` treated it as a key server's claim, which
+  [must not join the votes of others](bug-nts-redirect-to-dual-stack.md), and excluded that entry.
+- **Fix.** No key server selects the reverse name of a configured address. If it has at most two IPv4 addresses (`reverse_aliases`), the entries that have or
+  redirect to them share a vote, whichever entries are excluded. The calibration stores them behind a flag.
+- **Cost.** Two machines whose common reverse name has two IPv4 addresses share a vote if they are listed in both families. A corrected name separates them after an hour.
+- **Tests.** `MachineWithTwoIpv4EntriesHasOneVote` enumerates the kinds of entry beside one liar's claims. `ReverseAliasesShareAVoteUntilAStableReverseLookupLacksThem`
+  and `check_reverse_name_relates_two_ipv4_addresses` cover restarts.
+
+## The order of the entries changed the result
+
+Ties between exclusions went by index, and now go by configured address. An excluded entry also made a later entry of its machine a duplicate, so that
+neither was polled. Test: `EntryOrderChangesNeitherTheExclusionsNorTheVotes`.
+
+## Open
+
+A machine whose name has three or more IPv4 addresses gives the same lookups as that many machines with a round-robin reverse name. Joining those would
+[leave such hosts without time](bug-shared-reverse-name-removes-votes.md), so its IPv4 entries keep separate votes, as they do without an IPv6 entry.
+The expected failure is `AliasInvariantsTest.MachineWithThreeIpv4EntriesHasOneVote`.

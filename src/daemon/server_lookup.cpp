@@ -105,6 +105,9 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
     result_.has_reverse_name = true;
     std::ranges::sort(ipv4_addresses);
     reverse_addresses_ = is_pair ? std::vector<std::string>{} : std::move(ipv4_addresses);
+    result_.reverse_aliases = reverse_addresses_.size() <= kMaxReverseAliasCount
+                                  ? reverse_addresses_
+                                  : std::vector<std::string>{};
     update_possible_aliases();
   }
 }

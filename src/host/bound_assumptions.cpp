@@ -25,7 +25,7 @@ bool implies_declarations(const SavedServer& current, const SavedServer& previou
              previous.max_error.value_or(Duration::max());
 }
 
-/// Returns the index of the polled server that stands for the path of `previous`, if any.
+/// Returns the index of the server that stands for the path of `previous`, if any.
 std::optional<std::size_t> find_successor(const ServerIdentity& previous,
                                           std::span<const SavedServer> servers) {
   const auto get_rank = [&previous](const SavedServer& candidate) {
@@ -39,7 +39,7 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
                       server.path_address == previous.path_address, is_same_machine, is_same_name};
   };
   const auto best = std::ranges::max_element(servers, {}, get_rank);
-  if (!get_rank(*best).front() || best->identity.is_duplicate) {
+  if (!get_rank(*best).front()) {
     return std::nullopt;
   }
   return best - servers.begin();
@@ -65,7 +65,13 @@ Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) co
       continue;
     }
     const SavedServer& successor = current.servers[*index];
-    if (!implies_declarations(successor, previous)) {
+    if (successor.identity.has_conflicting_aliases) {
+      // It may be the machine of another vote, although it does not join that vote.
+      return {kMaxServerCount};
+    }
+    if (successor.identity.is_duplicate) {
+      withdrawn_votes.set(previous_vote);
+    } else if (!implies_declarations(successor, previous)) {
       withdrawn_votes.set(previous_vote);
       corrected_servers.set(*index);
     }

@@ -50,6 +50,7 @@ constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
 constexpr std::uint8_t kContradictedFlag = 4;
 constexpr std::uint8_t kAccurateSystemClockFlag = 8;
+constexpr std::uint8_t kHasReverseAliasesFlag = 16;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -136,6 +137,11 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   if (version >= 4) {
     calibration.disputed_jump = read_time<Duration>(reader);
   }
+  if ((flags & kHasReverseAliasesFlag) != 0) {
+    for (SavedServer& server : calibration.servers) {
+      FieldDecoder{reader}(server.identity.lookup.reverse_aliases);
+    }
+  }
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -147,6 +153,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   output.clear();
   ByteWriter writer(output);
   const TimeAnchor anchor = calibration.anchor.value_or(TimeAnchor{});
+  const bool has_reverse_aliases = std::ranges::any_of(
+      calibration.servers,
+      [](const SavedServer& server) { return !server.identity.lookup.reverse_aliases.empty(); });
   writer.write_number(kMagic);
   writer.write_number(kCalibrationVersion);
   writer.write_number(calibration.sequence);
@@ -163,10 +172,16 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   writer.write_number(static_cast<std::uint8_t>(
       (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
       (calibration.is_contradicted ? kContradictedFlag : 0) |
-      (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0)));
+      (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0) |
+      (has_reverse_aliases ? kHasReverseAliasesFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
   writer.write_number(calibration.disputed_jump.count());
+  if (has_reverse_aliases) {
+    for (const SavedServer& server : calibration.servers) {
+      FieldEncoder{writer}(server.identity.lookup.reverse_aliases);
+    }
+  }
   if (estimator != nullptr) {
     append_sized_state(*estimator, output);
   } else {

@@ -5,7 +5,9 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <random>
 #include <set>
+#include <tuple>
 
 #include "host/identity/server_addresses.h"
 #include "host/identity/server_identities.h"
@@ -100,6 +102,15 @@ class AliasInvariantsTest : public testing::Test {
     return entries;
   }
 
+  static std::string format_lookups(const Lookups& lookups) {
+    std::string text;
+    for (const LookupResult& lookup : lookups) {
+      text += testing::PrintToString(
+          std::tie(lookup.addresses, lookup.possible_aliases, lookup.other_family_aliases));
+    }
+    return text;
+  }
+
   static std::size_t count_polled_votes(std::span<const ServerIdentity> entries) {
     std::set<std::size_t> votes;
     for (const ServerIdentity& entry : entries) {
@@ -146,9 +157,82 @@ TEST_F(AliasInvariantsTest, MachineWithSeveralIpv6EntriesHasOneVote) {
 }
 
 TEST_F(AliasInvariantsTest, MachineWithTwoIpv4EntriesHasOneVote) {
-  const Lookups lookups{{{"0"}}, {{"1"}}, {{"[0]"}, "", {}, {"0", "1"}}};
+  // The machine has the addresses of machines 0 and 1.
+  for (Lookups lookups : enumerate_lookups(2, false)) {
+    // A reverse name relates two IPv6 addresses only through an IPv4 entry.
+    if (is_ipv6_address(lookups[0].addresses[0]) && is_ipv6_address(lookups[1].addresses[0])) {
+      continue;
+    }
+    lookups.push_back({{"[0]"}});
+    for (LookupResult& lookup : lookups) {
+      if (lookup.addresses == Addresses{"[0]"} || lookup.addresses == Addresses{"[1]"}) {
+        lookup.other_family_aliases = lookup.reverse_aliases = {"0", "1"};
+      } else if (is_ipv6_address(lookup.addresses.front())) {
+        lookup.other_family_aliases = {"0", "1"};
+      }
+    }
+    lookups.push_back(make_honest_lookup(kIpv4, 2, 3));
+    lookups.emplace_back();
+    for (unsigned mask = 0; mask < 128; ++mask) {
+      lookups.back() = make_claims(mask < 64 ? "[liar]" : "liar", mask % 64);
+      const Entries entries = assign_entries(lookups);
+      ASSERT_EQ(count_polled_votes(std::span(entries).first(3)), 1U) << format_lookups(lookups);
+      ASSERT_EQ(count_polled_votes(std::span(entries).first(4)), 2U) << format_lookups(lookups);
+    }
+  }
+}
+
+TEST_F(AliasInvariantsTest, MachineWithThreeIpv4EntriesHasOneVote) {
+  const Lookups lookups{{{"0"}}, {{"1"}}, {{"2"}}, {{"[0]"}, "", {}, {"0", "1", "2"}}};
   EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries(lookups)) == 1U,
                        "journal/bug-two-ipv4-addresses-vote-twice.md");
+}
+
+TEST_F(AliasInvariantsTest, MachineWithThreeAddressesInEachFamilyAndOneIpv4EntryHasOneVote) {
+  const Addresses aliases{"0", "1", "2"};
+  const Lookups lookups{{{"0"}}, {{"[1]"}, "", {}, aliases}, {{"[2]"}, "", {}, aliases}};
+  EXPECT_EQ(count_polled_votes(assign_entries(lookups)), 1U);
+}
+
+TEST_F(AliasInvariantsTest, EntryOrderChangesNeitherTheExclusionsNorTheVotes) {
+  const auto get_outcome = [](const Entries& entries) {
+    ServerIdentities identities({}, 0);
+    std::ignore = identities.assign_servers(entries, std::nullopt);
+    std::set<std::tuple<std::string, std::string, bool>> shared_votes;
+    for (const ServerIdentity& first : identities.get_servers()) {
+      for (const ServerIdentity& second : identities.get_servers()) {
+        if (first.vote_index == second.vote_index) {
+          shared_votes.emplace(first.configured_address, second.configured_address,
+                               first.has_conflicting_aliases);
+        }
+      }
+    }
+    return std::pair{shared_votes, count_polled_votes(identities.get_servers())};
+  };
+  std::mt19937 random{1};
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    Entries entries(6);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      const std::size_t kind = random() % kKindCount;
+      LookupResult lookup = make_honest_lookup(kind, random() % 6, index);
+      const unsigned first_mask = random() % 4096;
+      const unsigned mask = first_mask & static_cast<unsigned>(random());
+      if (random() % 3 == 0) {
+        lookup = make_claims(lookup.addresses.front(), mask);
+      } else if (kind == kIpv6) {
+        lookup.other_family_aliases = select_addresses(mask & 0x555);
+        if (lookup.other_family_aliases.size() <= kMaxReverseAliasCount) {
+          lookup.reverse_aliases = lookup.other_family_aliases;
+        }
+      }
+      entries[index] = {.configured_address = std::to_string(index),
+                        .group = random() % 5 == 0 ? "group" : "",
+                        .lookup = lookup};
+    }
+    const auto expected = get_outcome(entries);
+    std::ranges::shuffle(entries, random);
+    ASSERT_EQ(get_outcome(entries), expected) << iteration;
+  }
 }
 
 TEST_F(AliasInvariantsTest, FalseClaimsGiveADualStackMachineNoSecondVote) {

@@ -223,14 +223,22 @@ TEST(ServerIdentitiesTest, SwapAndItsReversalKeepVotesAndPaths) {
 }
 
 TEST(ServerIdentitiesTest, OtherFamilyAliasRelatesOnlyAnEntryThatHasIt) {
-  std::vector<ServerIdentity> servers = make_resolved_servers({{"[a]"}, {"[b]"}, {"c"}});
-  servers[0].lookup.other_family_aliases = servers[1].lookup.other_family_aliases = {"a", "b"};
-  ServerIdentities identities = make_identities(servers);
-  EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
-  std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"a"}});
-  EXPECT_EQ(count_used_votes(identities), 1U);
-  servers[2].lookup.addresses = {"a"};
-  EXPECT_EQ(count_used_votes(make_identities(servers)), 1U);
+  for (const Addresses& reverse_aliases : {Addresses{}, Addresses{"a", "b"}}) {
+    std::vector<ServerIdentity> servers = make_resolved_servers({{"[a]"}, {"[b]"}, {"c"}});
+    servers[0].lookup.other_family_aliases = servers[1].lookup.other_family_aliases = {"a", "b"};
+    servers[0].lookup.reverse_aliases = servers[1].lookup.reverse_aliases = reverse_aliases;
+    ServerIdentities identities = make_identities(servers);
+    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", "c"}));
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
+    std::ignore = identities.set_lookup(2, {.addresses = {"c"}, .possible_aliases = {"a"}});
+    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", "c"}));
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 0}, 1}));
+    servers[2].lookup.addresses = {"a"};
+    servers.push_back({.configured_address = "unrelated", .lookup = {{"d"}}});
+    identities = make_identities(servers);
+    EXPECT_EQ(get_polled_addresses(identities), (Addresses{"[a]", "[b]", "a", "d"}));
+    EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 0, 0, 1}, 1}));
+  }
 }
 
 TEST(ServerIdentitiesTest, VotesReturnAtOnceAfterAResolverGaveEveryNameAForeignAddress) {

@@ -10,15 +10,15 @@
 namespace curlew {
 namespace {
 
-/// Sends each request to the machine at the server's address. Machine M has the addresses "M.0"
-/// and "M.1".
+/// Sends each request to the machine at the server's address. Machine M has the addresses "M.0",
+/// "M.1" and "[M]".
 class ServerVotesTest : public HostFixture {
  protected:
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override {
     if (const std::string& address = host->get_server_identities()[server_index].address;
         !address.empty()) {
       servers.resize(kMaxServerCount);
-      TestServer& machine = machines.at(address.front() - '0');
+      TestServer& machine = machines.at(address[is_ipv6_address(address) ? 1 : 0] - '0');
       servers[server_index] = machine;
       ++machine.request_count;
       HostFixture::send_packet(server_index, flow_id, packet);
@@ -87,6 +87,28 @@ TEST_F(ServerVotesTest, AliasInTheOtherFamilyOutlastsARestart) {
   EXPECT_EQ(get_status().vote_count, 2U);
 }
 
+TEST_F(ServerVotesTest, ReverseAliasesShareAVoteUntilAStableReverseLookupLacksThem) {
+  list_machines("01234");
+  settings.servers[0].lookup = {.addresses = {"[0]"},
+                                .other_family_aliases = {"1.0", "2.0"},
+                                .reverse_aliases = {"1.0", "2.0"},
+                                .has_reverse_name = true};
+  synchronize_host();
+  kill_host();
+  settings.servers[0].lookup = {{"[0]"}};
+  settings.servers[1].lookup.is_stable = settings.servers[2].lookup.is_stable = true;
+  start_host();
+  EXPECT_EQ(get_status().vote_count, 3U);
+  for (const bool has_reverse_name : {false, true}) {
+    for (const bool is_stable : {false, true}) {
+      host->set_server_lookup(
+          0, {.addresses = {"[0]"}, .has_reverse_name = has_reverse_name, .is_stable = is_stable},
+          read_counter());
+      EXPECT_EQ(get_status().vote_count, has_reverse_name && is_stable ? 5U : 3U);
+    }
+  }
+}
+
 TEST_F(ServerVotesTest, GroupCannotAnnounceALeapSecond) {
   list_machines("01234");
   true_time = UnixTime{1'814'400'000s} - 10min;
@@ -144,6 +166,38 @@ TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
     for (const ServerStatus& server : get_status().servers) {
       EXPECT_EQ(server.verdict, ServerVerdict::kSilent);
     }
+  }
+}
+
+/// The parameter is a lookup that makes server 1 a duplicate after it has voted.
+class LateDuplicateTest : public ServerVotesTest,
+                          public testing::WithParamInterface<LookupResult> {};
+
+INSTANTIATE_TEST_SUITE_P(Lookups, LateDuplicateTest,
+                         testing::Values(LookupResult{.addresses = {"[0]", "0.0"}},
+                                         LookupResult{.addresses = {"[0]"}, .alias = "0.0"},
+                                         LookupResult{
+                                             .addresses = {"[0]"},
+                                             .other_family_aliases = {"0.0", "2.0", "3.0"}}),
+                         [](const auto& parameter) { return std::to_string(parameter.index); });
+
+TEST_P(LateDuplicateTest, BoundFromBothVotesIsWithdrawn) {
+  list_machines("0012345");
+  settings.tolerated_liars = 2;
+  settings.servers[1].lookup = {{"[0]"}};
+  for (std::size_t index = 0; index < machines.size(); ++index) {
+    machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 500us;
+    machines[index].server_error = index < 2 ? 400us : 0us;
+  }
+  expected_error.reset();
+  synchronize_host();
+  ASSERT_GT(read_clock().earliest_ns, get_utc().time_since_epoch().count());
+  host->set_server_lookup(1, GetParam(), read_counter());
+  run_for(1500ms);
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_TRUE(read_clock().has_time());
+    ASSERT_LE(read_clock().earliest_ns, get_utc().time_since_epoch().count());
+    run_for(1s);
   }
 }
 

@@ -51,6 +51,26 @@ def check_common_reverse_name_relates_no_ipv6_servers(directory: Path) -> None:
         assert find_shared_votes(Host(directory, addresses[2:4])) == [True] * 2
 
 
+def check_reverse_name_relates_two_ipv4_addresses(directory: Path) -> None:
+    machine = ["127.0.0.2", "127.0.0.3", IPV6_ADDRESSES[0]]
+    set_up_network(directory, "".join(f"{address} time.invalid\n" for address in machine))
+    with contextlib.ExitStack() as stack:
+        servers = [ScriptedServer(address, 1123) for address in (*machine, "127.0.0.4")]
+        host = Host(directory, [stack.enter_context(server).address for server in servers])
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            wait_until(
+                lambda: "shares a vote" in host.query_json("sources")["sources"][0]["reason"],
+                "the reverse lookup",
+            )
+            wait_until(lambda: host.query_json("status")["saved_calibration"], "a calibration")
+            daemon.terminate()
+            daemon.wait()
+        # The calibration alone must relate the three addresses.
+        (directory / "hosts").write_text("")
+        assert find_shared_votes(host) == [True, True, True, False]
+
+
 def check_redirect(directory: Path, target: str) -> None:
     """One chronyd has two key server addresses, and names `target` as its NTP server."""
     set_up_network(directory, "127.0.0.2 time.invalid\nfd00::1 time.invalid\n")
@@ -104,6 +124,7 @@ def check_restart_resolves_a_conflicting_redirect_again(directory: Path) -> None
     "check",
     [
         check_common_reverse_name_relates_no_ipv6_servers,
+        check_reverse_name_relates_two_ipv4_addresses,
         check_redirect_to_a_dual_stack_name,
         check_redirect_to_the_ipv6_address_of_a_listed_server,
         check_restart_resolves_a_conflicting_redirect_again,

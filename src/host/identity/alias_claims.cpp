@@ -3,7 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <utility>
+#include <string_view>
+#include <tuple>
 
 #include "host/identity/connected_components.h"
 #include "host/identity/server_addresses.h"
@@ -22,6 +23,7 @@ struct MachineReferences {
 /// Returns whether `addresses` has one that `server` has or had without any claim.
 bool contains_resolved_address(const Addresses& addresses, const ServerIdentity& server) {
   return !find_common_address(addresses, get_machine_addresses(server)).empty() ||
+         !find_common_address(addresses, server.lookup.reverse_aliases).empty() ||
          (!server.is_pool_name && !find_common_address(addresses, server.former_addresses).empty());
 }
 
@@ -133,18 +135,21 @@ AliasClaims::AliasClaims(std::span<const ServerIdentity> servers,
   related_ = find_related_servers(servers, references);
   relate_claimants(servers, configured_votes, related_);
   // Each iteration excludes only the server that would join the most votes, because that may
-  // resolve the conflicts of its neighbors.
+  // resolve the conflicts of its neighbors. The configured addresses break ties, so that the order
+  // of `servers` has no effect.
+  using Priority = std::tuple<std::size_t, bool, std::string_view, std::string_view>;
   while (excluded_.count() < servers.size()) {
-    std::vector<std::pair<std::size_t, bool>> priorities(servers.size());
+    std::vector<Priority> priorities(servers.size());
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (!excluded_[index]) {
         const ServerMask neighbors = related_[index] & ~excluded_ & ~references[index].definite;
         priorities[index] = {count_conflicting_votes(neighbors, related_, configured_votes),
-                             claims_several_machines(servers[index])};
+                             claims_several_machines(servers[index]),
+                             servers[index].configured_address, servers[index].source_address};
       }
     }
     const auto highest = std::ranges::max_element(priorities);
-    if (highest->first == 0) {
+    if (std::get<0>(*highest) == 0) {
       break;
     }
     excluded_.set(highest - priorities.begin());

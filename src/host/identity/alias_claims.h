@@ -11,15 +11,19 @@
 namespace curlew {
 
 /// Decides which servers may be one machine, and which are excluded from polling. A *claim* is an
-/// alias from an NTS redirect or an ambiguous reverse lookup. It comes from the server's side, so
-/// it may be false. tests/host/alias_invariants_test.cpp checks these invariants:
+/// alias from an NTS redirect, which a liar can select, or from a reverse name that may have
+/// several machines. `reverse_aliases` are no claims. tests/host/alias_invariants_test.cpp checks
+/// these invariants:
 ///
 /// 1. Two polled servers that an address relates share a vote, whichever others are excluded. A
-///    claim on one address of a configured name applies to all of its addresses.
+///    claim on one address of a configured name or of `reverse_aliases` applies to all of its
+///    addresses.
 /// 2. The claims of one server cost at most one polled vote, and join no two other votes.
 /// 3. A reverse name that all servers share costs at most the votes of the less used family,
 ///    unless 4 applies.
 /// 4. Servers that claim only one machine in the other family, and the same one, share a vote.
+/// 5. Polled servers at the addresses in one server's `reverse_aliases` share a vote.
+/// 6. The order of the servers changes neither the exclusions nor the number of polled votes.
 class AliasClaims {
  public:
   /// `configured_votes` is the result of find_configured_votes().

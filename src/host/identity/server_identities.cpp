@@ -227,8 +227,14 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
       return !other.is_duplicate && other.address == server.address &&
              other.source_address == server.source_address;
     };
+    // An excluded server does not represent its machine.
+    std::size_t first_index = machines[index];
+    while (first_index < index &&
+           (excluded[first_index] || machines[first_index] != machines[index])) {
+      ++first_index;
+    }
     server.is_duplicate =
-        excluded[index] || configured_votes[machines[index]] != configured_votes[index] ||
+        excluded[index] || configured_votes[first_index] != configured_votes[index] ||
         (!server.address.empty() && std::ranges::any_of(servers.first(index), is_same_path));
     server.has_conflicting_aliases = excluded[index];
     server.vote_index = static_cast<std::uint8_t>(votes[index]);
@@ -275,13 +281,17 @@ bool awaits_reverse_lookup(const std::string& alias, const LookupResult& lookup)
 /// Keeps the aliases of `earlier` until they expire. They remain aliases, because a former address
 /// can join the votes of other servers.
 void inherit_aliases(LookupResult& lookup, const LookupResult& earlier, Servers previous) {
+  const auto is_expired = [&](const std::string& address) {
+    return is_address_expired(address, lookup, previous) && !awaits_reverse_lookup(address, lookup);
+  };
   Addresses aliases = join_addresses(earlier.possible_aliases, earlier.other_family_aliases);
   std::erase_if(aliases, [&](const std::string& address) {
-    return contains_address(lookup.possible_aliases, address) ||
-           (is_address_expired(address, lookup, previous) &&
-            !awaits_reverse_lookup(address, lookup));
+    return contains_address(lookup.possible_aliases, address) || is_expired(address);
   });
   lookup.other_family_aliases = join_addresses(std::move(lookup.other_family_aliases), aliases);
+  Addresses reverse_aliases = earlier.reverse_aliases;
+  std::erase_if(reverse_aliases, is_expired);
+  lookup.reverse_aliases = join_addresses(std::move(lookup.reverse_aliases), reverse_aliases);
 }
 
 /// Replaces the inherited aliases of each excluded server with those in `configured`, if all are
@@ -324,6 +334,9 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
     }
     if (lookup.other_family_aliases.empty() && !lookup.is_stable) {
       lookup.other_family_aliases = earlier.other_family_aliases;
+    }
+    if (lookup.reverse_aliases.empty() && !lookup.has_reverse_name) {
+      lookup.reverse_aliases = earlier.reverse_aliases;
     }
   }
   Addresses former = earlier.addresses;
@@ -418,8 +431,9 @@ StateIndexes ServerIdentities::confirm_path(std::size_t server_index) {
 
 StateIndexes ServerIdentities::apply_servers(std::vector<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
-    for (Addresses* const addresses : {&server.lookup.addresses, &server.lookup.possible_aliases,
-                                       &server.lookup.other_family_aliases}) {
+    for (Addresses* const addresses :
+         {&server.lookup.addresses, &server.lookup.possible_aliases,
+          &server.lookup.other_family_aliases, &server.lookup.reverse_aliases}) {
       addresses->resize(std::min(addresses->size(), kMaxAddressCount));
     }
   }

@@ -16,6 +16,9 @@ inline constexpr std::string_view kSharedVotePrefix = "shares a vote with ";
 inline constexpr std::string_view kPoolAdvice =
     "; set pool = true if the name has several machines";
 
+/// A reverse name with more IPv4 addresses may be a round-robin name of several machines.
+inline constexpr std::size_t kMaxReverseAliasCount = 2;
+
 [[nodiscard]] inline bool is_ipv6_address(const std::string& address) {
   return address.starts_with('[');
 }
@@ -34,6 +37,9 @@ struct LookupResult {
   /// reverse lookup or of a redirect's name. Two entries that both list one are not related by it.
   /// ServerIdentities appends the aliases of earlier results, in either family.
   std::vector<std::string> other_family_aliases;
+  /// The IPv4 addresses of a reverse name that has at most kMaxReverseAliasCount. No key server
+  /// selects that name, so they count as one machine. `other_family_aliases` has them too.
+  std::vector<std::string> reverse_aliases;
   /// Whether a reverse lookup has succeeded in this process. Calibrations do not store it.
   bool has_reverse_name = false;
   /// Whether the resolver has given this result for so long that no cache should hold an older one.
