@@ -17,6 +17,6 @@ The liars still move the time and the local rate inside the bound, also if they 
 
 Ignoring every block with at most f votes cut the error to 10 us, but was undone. The model tester of that fix showed two worse faults without any liar.
 A quorum of rate-limited servers that replied in different blocks froze the estimate, which drifted past 270 us. And a partition of two minutes
-started an acquisition, which [takes half of a new detour](bug-outage-adopts-half-detour.md). A fix must count a quorum over several polls, and keep the alignment.
+started an acquisition, which then [took half of a new detour](bug-outage-adopts-half-detour.md). A fix must count a quorum over several polls, and keep the alignment.
 
 The expected failures are `MinorityTest.LiarsMoveNeitherTheTimeNorTheRate` and `PointEstimatorTest.LiarsThatReturnFirstAfterAnOutageDoNotMoveTheTime`.

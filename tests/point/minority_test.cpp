@@ -96,7 +96,16 @@ TEST_F(PointEstimatorTest, DetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
   set_on_all_paths(&ScriptedPath::is_reachable, true);
   add_delay_to_all_paths(600us, 0us);
   run_for(30s);
-  EXPECT_KNOWN_FAILURE(run_for(1min) < 50, "journal/bug-outage-adopts-half-detour.md");
+  EXPECT_LT(run_for(1min), 50);
+}
+
+TEST_F(PointEstimatorTest, TwoWayDetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
+  run_for(40min);
+  set_on_all_paths(&ScriptedPath::is_reachable, false);
+  run_for(140s);
+  set_on_all_paths(&ScriptedPath::is_reachable, true);
+  add_delay_to_all_paths(100us, 700us);
+  EXPECT_LT(run_for(2min), 50);
 }
 
 TEST_F(PointEstimatorTest, TwoPreciseServersOutweighThreeImpreciseOnes) {

@@ -177,9 +177,11 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
 }
 
 /// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
-/// local clock, and so continues that clock.
+/// local clock, and so continues that clock. A longer round trip allows a range of advances,
+/// in which `predicted_us` decides as far as it is precise.
 UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
-                                 const VoteMap& votes, const Parameters& parameters) {
+                                 UncertainValue predicted_us, const VoteMap& votes,
+                                 const Parameters& parameters) {
   std::vector<UncertainValue> advances_us(paths.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if (blocks[index].is_empty() || !paths[index].has_levels()) {
@@ -188,16 +190,23 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
     const auto& [forward, reverse] = paths[index].levels;
     const double forward_excess_us = blocks[index].delays_us[kForward] - forward.get_level_us();
     const double reverse_excess_us = blocks[index].delays_us[kReverse] - reverse.get_level_us();
+    double advance_us = (forward_excess_us - reverse_excess_us) / 2;
+    if (const double radius_us = (forward_excess_us + reverse_excess_us) / 2;
+        radius_us > 0 && predicted_us.is_known()) {
+      advance_us += clamp_number(predicted_us.value - advance_us, -radius_us, radius_us) /
+                    (1 + square(predicted_us.error / radius_us));
+    }
     advances_us[index] = {
-        (forward_excess_us - reverse_excess_us) / 2,
-        parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
-                                   forward.get_noise_us() + reverse.get_noise_us()) /
-                                      2};
+        advance_us, parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
+                                               forward.get_noise_us() + reverse.get_noise_us()) /
+                                                  2};
   }
   Consensus consensus(parameters.outlier_density_per_us);
   consensus.add_votes(advances_us, votes);
   const UncertainValue advance_us = consensus.find_value();
-  return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
+  const double holdover_error_us =
+      std::hypot(predicted_us.error, advance_us.value - predicted_us.value);
+  return {advance_us.value, std::min({advance_us.error, holdover_error_us, kUnalignedErrorUs})};
 }
 
 Estimate extrapolate_estimate(const Estimate& estimate, const Bound& bound) {
@@ -258,7 +267,8 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
     return acquire_block(path_samples, origin.time_s, slope_ppm.value);
   });
   const UncertainValue phase_us =
-      origin_ ? align_with_levels(blocks, clock_.get_paths(), votes_, *parameters_)
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), predict_phase(bound), votes_,
+                                  *parameters_)
               : UncertainValue{0, 0};
   const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
   std::vector<PathHistory> histories = histories_;
@@ -297,6 +307,16 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
                    slope_ppm.error);
   }
   return acquired_estimate_;
+}
+
+UncertainValue PointEstimator::predict_phase(const Bound& bound) const {
+  if (!is_holdover_valid_) {
+    return {};
+  }
+  ClockFilter filter = clock_.get_filter();
+  filter.advance_time(origin_->get_time_s(bound.counter), get_long_term_slope_ppm());
+  const OffsetRange range = origin_->get_offset_range(bound, filter.get_trajectory().phase_us);
+  return {-(range.min_us + range.max_us) / 2, std::sqrt(filter.get_phase_variance_us2())};
 }
 
 double PointEstimator::get_downtime_s(UnixTime time) const {

@@ -45,6 +45,7 @@ void PointEstimator::add_exchange(const Exchange& exchange) {
   if (is_tracking_ && origin_->get_time_s(exchange.counter_receive) >
                           block_end_s_ + std::max(kMaxGapS, 3 * block_interval_s_)) {
     discard_offset();
+    is_holdover_valid_ = true;
   }
   if (is_tracking_) {
     track_exchange(exchange);
@@ -240,6 +241,7 @@ void PointEstimator::set_rate(UncertainValue slope_ppm) {
 
 void PointEstimator::discard_offset() {
   is_tracking_ = false;
+  is_holdover_valid_ = false;
   first_exchanges_.clear();
   supported_limits_us_ = {kInfinity, kInfinity};
   std::ranges::fill(excluded_histories_, PathHistory{});
