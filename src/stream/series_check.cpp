@@ -146,20 +146,32 @@ CaptureRun* find_editcap_run(std::vector<CaptureRun>& runs, const NumberedInput&
   return match != runs.end() && file.start_ns != 0 ? &*match : nullptr;
 }
 
+/// Returns whether `file` is the only candidate among `files` for the next file of an editcap run,
+/// although its first packet may be slightly earlier than the run's.
+bool continues_editcap_run(const CaptureRun& run, const NumberedInput& file,
+                           std::span<const NumberedInput> files) {
+  return run.front().index == 0 && run.back().index + 1 == file.index && file.start_ns != 0 &&
+         are_starts_interleaved(file, run.front()) &&
+         std::ranges::all_of(
+             std::ranges::equal_range(files, file.index, {}, &NumberedInput::index),
+             [&run](const NumberedInput& other) { return is_created_before(other, run); });
+}
+
 /// Each start of dumpcap counts from 1. A file belongs to the last run that started before it
 /// and has no other file with its index. Names without a date form one run.
 std::vector<CaptureRun> split_into_runs(std::vector<NumberedInput> files) {
   std::ranges::stable_sort(
       files, {}, [](const NumberedInput& file) { return std::tie(file.index, file.date); });
   std::vector<CaptureRun> runs;
-  for (NumberedInput& file : files) {
+  for (const NumberedInput& file : files) {
     CaptureRun* selected = nullptr;
     for (CaptureRun& run : runs) {
       if (file.date.empty() || (run.back().index == file.index && run.back().date == file.date)) {
         selected = &run;
         break;
       }
-      if (run.back().index < file.index && !is_created_before(file, run) &&
+      if (run.back().index < file.index &&
+          (!is_created_before(file, run) || continues_editcap_run(run, file, files)) &&
           (selected == nullptr || is_created_before(selected->front(), run))) {
         selected = &run;
       }
@@ -167,7 +179,7 @@ std::vector<CaptureRun> split_into_runs(std::vector<NumberedInput> files) {
     if (selected == nullptr) {
       selected = find_editcap_run(runs, file);
     }
-    (selected != nullptr ? *selected : runs.emplace_back()).push_back(std::move(file));
+    (selected != nullptr ? *selected : runs.emplace_back()).push_back(file);
   }
   return runs;
 }
@@ -215,11 +227,12 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
     }
   }
   for (CaptureRun& run : split_into_runs(std::move(files))) {
+    // dumpcap counts from 1, and editcap from 0.
+    const std::uint64_t start_index = run.front().date.empty() || run.front().index == 0 ? 0 : 1;
     const std::uint64_t end_index = run.back().index + 1;
     std::erase_if(run, [](const NumberedInput& file) { return file.input == nullptr; });
     if (!run.empty()) {
-      // dumpcap counts from 1, and editcap from 0.
-      check_file_numbers(run, run.front().date.empty() ? 0 : 1, end_index);
+      check_file_numbers(run, start_index, end_index);
     }
   }
 }

@@ -29,9 +29,6 @@ def test_editcap_file_with_an_earlier_date_stays_in_its_run(tmp_path: Path) -> N
     assert "rotated file(s)" not in run_merge(tmp_path, *names).stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-misreports-editcap-files.md"
-)
 def test_reports_an_omitted_first_editcap_file(tmp_path: Path) -> None:
     names = write_dumpcap_files(tmp_path, [(0, "080002"), (1, "080003")])
     result = run_merge(tmp_path, names[1])
@@ -39,9 +36,6 @@ def test_reports_an_omitted_first_editcap_file(tmp_path: Path) -> None:
     assert "1 rotated file(s) before" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-misreports-editcap-files.md"
-)
 def test_editcap_file_with_an_earlier_date_does_not_join_a_shorter_run(tmp_path: Path) -> None:
     files = [(0, "080002"), (0, "080003"), (1, "080002"), (2, "080005")]
     names = write_dumpcap_files(tmp_path, files)
