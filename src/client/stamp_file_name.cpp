@@ -169,4 +169,26 @@ int record_next_file_number(const std::filesystem::path& writer_path, std::uint6
   return descriptor;
 }
 
+std::uint64_t inherit_writer_id(const std::filesystem::path& writer_path, std::uint64_t new_id) {
+  const std::filesystem::path directory = get_writer_directory(writer_path);
+  const std::string attribute = "user.curlew.id." + writer_path.filename().string();
+  struct stat status {};
+  if (::stat(directory.c_str(), &status) != 0) {
+    return new_id;
+  }
+  // A copy of the directory has the attributes, but starts another series.
+  struct {
+    std::uint64_t device;
+    std::uint64_t inode;
+    std::uint64_t writer_id;
+  } value{};
+  if (::getxattr(directory.c_str(), attribute.c_str(), &value, sizeof value) != sizeof value ||
+      value.device != status.st_dev || value.inode != status.st_ino ||
+      read_number_attribute(writer_path) == 0) {
+    value = {status.st_dev, status.st_ino, new_id};
+    ::setxattr(directory.c_str(), attribute.c_str(), &value, sizeof value, 0);
+  }
+  return value.writer_id;
+}
+
 }  // namespace curlew

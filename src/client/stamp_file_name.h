@@ -31,4 +31,9 @@ struct RotatedFileName {
 [[nodiscard]] int record_next_file_number(const std::filesystem::path& writer_path,
                                           std::uint64_t file_number, bool has_lock);
 
+/// Returns the identifier of the earlier writer whose numbers this one continues. Without one, it
+/// returns `new_id`, and records it in an extended attribute of the directory if it can.
+[[nodiscard]] std::uint64_t inherit_writer_id(const std::filesystem::path& writer_path,
+                                              std::uint64_t new_id);
+
 }  // namespace curlew

@@ -160,6 +160,7 @@ StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_o
   if (is_rotating()) {
     path_ = std::filesystem::absolute(path_);  // The working directory may change.
     next_file_number_ = find_next_file_number(path_);
+    writer_id_ = inherit_writer_id(path_, writer_id_);
   }
 }
 

@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import shutil
 import socket
 import struct
 import subprocess
@@ -16,6 +17,7 @@ from test_stamp_writer import run_script
 
 RECORD_SIZE = 24
 REFUSED_COUNT_OFFSET = 32
+BOOT_ID_OFFSET = 40
 WRITER_ID_OFFSET = 110
 SERIES_MARK_OFFSET = 119
 
@@ -185,14 +187,26 @@ def test_unfinished_file_of_a_restarted_writer_belongs_to_its_archive(
     assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-merge-splits-series-archived-at-restart.md",
+@pytest.mark.parametrize(
+    "has_rebooted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-merge-splits-series-archived-at-restart.md",
+            ),
+        ),
+    ],
 )
-def test_series_archived_at_a_restart_has_one_source(tmp_path: Path) -> None:
+def test_series_archived_at_a_restart_has_one_source(tmp_path: Path, has_rebooted: bool) -> None:
     (tmp_path / "archive").mkdir()
     for path in write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2):
+        if has_rebooted:
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), b"an earlier boot", BOOT_ID_OFFSET)
         path.rename(tmp_path / "archive" / path.name)
     write_rotated_stamps(tmp_path / "live/feed.stamps", 3, 4)
     result = run_program("curlewctl", "merge", "--json", *tmp_path.glob("*/feed.*.stamps"))
@@ -230,3 +244,11 @@ with curlew.StampWriter("feed") as writer, open("feed.csv", "w") as file:
     result = run_program("curlewctl", "merge", tmp_path / name)
     result.check_returncode()
     assert "".join(row[-1] for row in result.stdout.splitlines()[1:]) == "11110"
+
+
+def test_copied_directory_starts_another_series(tmp_path: Path) -> None:
+    write_rotated_stamps(tmp_path / "a/feed.stamps", 1)[0].unlink()
+    shutil.copytree(tmp_path / "a", tmp_path / "b")  # With the extended attributes.
+    paths = [write_rotated_stamps(tmp_path / name / "feed.stamps", 2)[0] for name in "ab"]
+    result = run_program("curlewctl", "merge", "--json", *paths)
+    assert (result.returncode, len(json.loads(result.stderr)["sources"])) == (0, 2)
