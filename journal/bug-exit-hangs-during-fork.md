@@ -16,3 +16,6 @@ the prepare handler then kept the locks that the destructor needs.
 **Cost:** None.
 
 **Test:** `test_exit_ends_while_another_thread_is_inside_fork` in `test_stamp_writer_lifetime.py`.
+
+**Not Curlew's:** A child that is forked during `exit` can hang if it calls `exit` too. In 1,000 runs each, 120 children of a C program
+without libcurlew hung, 89 of one with a writer, and none of those that called `_exit`.

@@ -125,9 +125,10 @@ struct curlew_stamp_file {
 
   /// The thread that syncs a rotated file would end with the process.
   int prepare_exit() {
-    const std::scoped_lock lock(files_mutex_);
-    drain_ring();
-    return wait_for_sync();
+    flush_file();
+    lock_files();
+    unlock_files();
+    return error_number_;
   }
 
   int close_file() {
@@ -145,6 +146,7 @@ struct curlew_stamp_file {
 
   /// Locks the files, and waits until no thread uses them.
   void lock_files() {
+    files_.await_running_sync();  // Events must reach the next file meanwhile.
     files_mutex_.lock();
     wait_for_sync();
   }

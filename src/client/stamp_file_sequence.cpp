@@ -142,11 +142,18 @@ StampFileMetadata mark_series_end(StampFileMetadata metadata) {
 void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
   const auto sync = [=, this] {
     error_number_ = sync_and_close(file_descriptor, directory_descriptor);
-    is_running_ = false;
+    ++transition_count_;
+    transition_count_.notify_all();
   };
-  is_running_ = true;
+  ++transition_count_;
   if (thread_.start_thread(sync) != 0) {
     sync();
+  }
+}
+
+void SyncTask::await_running_task() const {
+  if (const std::uint32_t count = transition_count_; count % 2 != 0) {
+    transition_count_.wait(count);
   }
 }
 

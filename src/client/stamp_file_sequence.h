@@ -25,11 +25,14 @@ class SyncTask {
   /// Returns 0, or the first error number since the previous call.
   [[nodiscard]] int wait_for_result();
 
-  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] bool is_running() const { return transition_count_ % 2 != 0; }
+
+  /// Waits for the task that is running now, if any. Thread-safe.
+  void await_running_task() const;
 
  private:
   int error_number_ = 0;
-  std::atomic<bool> is_running_ = false;
+  std::atomic<std::uint32_t> transition_count_ = 0;  ///< Odd while a task runs.
   BackgroundThread thread_;
 };
 
@@ -86,6 +89,12 @@ class StampFileSequence {
   /// Returns whether wait_for_sync() would wait for the disk.
   [[nodiscard]] bool is_syncing() const {
     return pending_sync_.is_running() || pending_number_sync_.is_running();
+  }
+
+  /// Waits for the syncs that are running now, but does not report their errors. Thread-safe.
+  void await_running_sync() const {
+    pending_sync_.await_running_task();
+    pending_number_sync_.await_running_task();
   }
 
  private:

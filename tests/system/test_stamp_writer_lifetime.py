@@ -149,6 +149,28 @@ os._exit(0)
         wait_until(lambda: merge_event_ids(path)[0] == list(range(10)), "the timed flush")
 
 
+def test_fork_that_waits_for_a_sync_does_not_stop_the_same_writer(tmp_path: Path) -> None:
+    # The stall lasts until the test kills the tracer.
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=fsync:delay_enter=600s"]
+    tracer += [f"--trace-path={tmp_path / 'feed.00000000'}"]
+    script = """
+import threading
+writer = curlew.StampWriter("feed", max_file_size=144 + 24 * 20)
+for _ in range(20):
+    append_event(1)
+def append_events():
+    for event_id in range(10):
+        time.sleep(0.1)
+        append_event(event_id)
+threading.Thread(target=append_events).start()
+ctypes.CDLL(None).fork()  # Unlike os.fork(), it releases the GIL.
+os._exit(0)
+"""
+    path = tmp_path / "feed.00000001"
+    with start_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path):
+        wait_until(lambda: merge_event_ids(path)[0] == list(range(10)), "the timed flush")
+
+
 @pytest.mark.parametrize(
     ("offset_s", "max_age_s", "expected_file_count"), [(-10, 1, 2), (7200, 3600, 1)]
 )
