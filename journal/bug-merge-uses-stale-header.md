@@ -11,14 +11,15 @@ accepted.
 **Fix:** The reader loads the refused count and the series mark again after it looks for the end record, and after its
 last event. If an input is unfinished at the start, the series are checked at the end.
 
-**Open:** A pipe that was fed from an open file has the bytes of a finished file without refused events. A fix needs a new
-file format with the count in its end record. `test_reports_events_that_are_refused_after_the_header_was_piped` in
-`test_merge_pipes.py` is the expected failure.
+A pipe or a copy of an open file cannot be read again. So the low 32 bits of the refused count are XORed into the end record's clock
+identifier, and into the header's if that is not 0. A mismatch of the two is an error if the header has an identifier, and otherwise a warning.
 
-**Rejected:** The end record of version 2 has no spare bit. The merge of 0.4.0 checks its event count and clock identifier,
-rejects data after it, and takes a further record before it for an event or a defect. A count folded into the writer's
-identifier would make that merge split the series, and miss copies. None of these was built.
+**Rejected:** A new field or record, because the merge of 0.4.0 would refuse such files.
 
-**Cost:** Two more reads of each header.
+**Cost:** Three more reads of each header. The merge of 0.4.0 takes a file with refused events for another clock's, so it marks more
+events as uncertain. A header that was piped before the first synchronized event gives the warning even without refused events.
+The pipe of an open file from 0.4.0 or earlier still shows nothing.
 
-**Test:** `test_reports_the_final_header_of_a_file_that_is_finished_meanwhile` in `test_merge_open_files.py`.
+**Test:** `test_reports_the_final_header_of_a_file_that_is_finished_meanwhile` in `test_merge_open_files.py`,
+`test_reports_events_that_are_refused_after_the_header_was_piped` in `test_merge_pipes.py`, and
+`RefusedEventsKeepTheClockAndExposeAStaleHeader`.

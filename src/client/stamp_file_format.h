@@ -19,7 +19,7 @@ struct StampRecord {
   std::int64_t time_ns = 0;
   std::uint32_t earliest_distance_ns = 0;
   /// If unsynchronized, from version 2: the number of synchronized events so far, modulo 2^32.
-  /// In the end record, the final StampFileMetadata::page_id.
+  /// In the end record, the final StampFileMetadata::get_checksum().
   std::uint32_t latest_distance_ns = 0;
   std::uint64_t event_id = 0;  ///< In the end record, the number of events.
 
@@ -50,7 +50,8 @@ static_assert(sizeof(StampFileHeader) == 16);
 /// The writer updates this before it writes the records that it covers.
 struct StampFileMetadata {
   std::uint32_t max_distance_ns = 0;
-  /// LastRead::page_id if every stamp is a monotonic read of that page, or else 0.
+  /// LastRead::page_id if every stamp is a monotonic read of that page, or else 0. A nonzero one
+  /// is stored through mask_page_id().
   std::uint32_t page_id = 0;
   /// The largest amount by which a record's time is below that of an earlier record.
   std::uint64_t max_disorder_ns = 0;
@@ -66,6 +67,17 @@ struct StampFileMetadata {
   /// StampFileId::writer_id there in hexadecimal, which identifies a file without an end record.
   static constexpr std::size_t kWriterIdIndex = 54;
   static constexpr std::size_t kWriterIdSize = 9;
+
+  /// Converts a LastRead::page_id to `page_id`, and back. Releases up to 0.4.0 stored it unchanged.
+  [[nodiscard]] std::uint32_t mask_page_id(std::uint32_t id) const {
+    return id != 0 ? id ^ static_cast<std::uint32_t>(refused_event_count) : 0;
+  }
+
+  /// Changes with `page_id` and `refused_event_count`, so the end record exposes a stale header.
+  /// The merge of 0.4.0 requires it to equal a nonzero `page_id`.
+  [[nodiscard]] std::uint32_t get_checksum() const {
+    return page_id != 0 ? page_id : static_cast<std::uint32_t>(refused_event_count);
+  }
 
   bool operator==(const StampFileMetadata&) const = default;
 };

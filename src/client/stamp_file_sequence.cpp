@@ -343,7 +343,8 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
     prepare_write();
     const auto part = records.first(std::min(records.size(), max_event_count - event_count_));
     StampFileMetadata metadata = metadata_;
-    metadata.page_id = page_event_index <= total_event_count_ - event_count_ ? page_id : 0;
+    metadata.page_id =
+        page_event_index <= total_event_count_ - event_count_ ? metadata.mask_page_id(page_id) : 0;
     for (const StampRecord& record : part) {
       max_time_ns_ = std::max(max_time_ns_, record.time_ns);
       metadata.max_disorder_ns =
@@ -369,6 +370,7 @@ void StampFileSequence::record_refused_events(std::uint64_t event_count) {
     prepare_write();
     StampFileMetadata metadata = metadata_;
     metadata.refused_event_count += event_count;
+    metadata.page_id = metadata.mask_page_id(metadata_.mask_page_id(metadata_.page_id));
     update_metadata(metadata);
   }
 }
@@ -412,7 +414,7 @@ StampRecord StampFileSequence::make_end_record() const {
                             .writer_id = writer_id_ & StampFileId::kMaxWriterId};
   return {.time_ns = std::bit_cast<std::int64_t>(file_id),
           .earliest_distance_ns = StampRecord::kEnd,
-          .latest_distance_ns = metadata_.page_id,
+          .latest_distance_ns = metadata_.get_checksum(),
           .event_id = event_count_};
 }
 

@@ -50,6 +50,7 @@ class BinaryStampReader final : public StampReader {
     if (metadata.boot_id != StampFileMetadata{}.boot_id) {
       summary.boot_id = fmt::format("{:02x}", fmt::join(metadata.boot_id, ""));
       summary.page_id = metadata.page_id;
+      summary.unmasked_page_id = metadata.mask_page_id(metadata.page_id);
     }
   }
 
@@ -144,6 +145,7 @@ class BinaryStampReader final : public StampReader {
   void apply_completeness(const StampFileMetadata& metadata) {
     is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
     get_summary().refused_event_count = metadata.refused_event_count;
+    latest_metadata_ = metadata;
   }
 
   /// The writer changes the header until it writes the end record.
@@ -319,16 +321,32 @@ class BinaryStampReader final : public StampReader {
       return make_record_error(fmt::format("the end record counts {} events, but the file has {}",
                                            end.event_id, record_index_));
     }
-    if (get_summary().page_id != 0 && get_summary().page_id != end.latest_distance_ns) {
-      return make_record_error(
-          "the header changed during the merge, so uncertain may be wrong; merge again");
-    }
+    CURLEW_RETURN_IF_ERROR(check_header(end.latest_distance_ns));
     CURLEW_ASSIGN_OR_RETURN(const std::string next_bytes, file_.peek_bytes(1));
     if (has_buffered_bytes || !next_bytes.empty()) {
       return make_record_error("data follows the end record");
     }
     final_end_ = end;
     return false;
+  }
+
+  /// A pipe or a copy of an open file can have an early header and the final end record.
+  Result<> check_header(std::uint32_t checksum) {
+    CURLEW_RETURN_IF_ERROR(reload_completeness());
+    SourceSummary& summary = get_summary();
+    if (summary.page_id != 0 && checksum != summary.page_id &&
+        checksum != latest_metadata_.mask_page_id(summary.unmasked_page_id)) {
+      return make_record_error(
+          "the header changed during the merge, so uncertain and the number of refused events may "
+          "be wrong; merge again");
+    }
+    if (checksum != 0 && checksum != latest_metadata_.get_checksum()) {
+      summary.warnings.push_back(
+          fmt::format("{}: the header changed after it was read, so the number of refused events "
+                      "may be too low",
+                      file_.get_path()));
+    }
+    return {};
   }
 
   void check_seek_limits(StampFileIndex::Limits limits) {
@@ -349,6 +367,7 @@ class BinaryStampReader final : public StampReader {
   InputFile file_;
   std::uint32_t version_;
   std::size_t event_id_column_;
+  StampFileMetadata latest_metadata_;
   bool is_series_continued_ = false;
   std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
   std::optional<StampRecord> final_end_;

@@ -24,6 +24,8 @@ struct SourceSummary {
   std::string host_name;  ///< Empty if the file does not record it, like `boot_id`.
   std::string boot_id;
   std::uint32_t page_id = 0;  ///< Nonzero if the stamps are monotonic reads of one clock page.
+  /// This or `page_id` identifies the page; see StampFileMetadata::mask_page_id().
+  std::uint32_t unmasked_page_id = 0;
   std::uint64_t refused_event_count = 0;
 
   /// The defect, with its position, at which the merge stopped reading the file. Empty if none.

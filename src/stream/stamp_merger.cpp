@@ -17,12 +17,17 @@ std::vector<OverlapMarker::SourceOrder> identify_clocks(std::span<const MergeSou
   std::vector<OverlapMarker::SourceOrder> orders(sources.size());
   for (std::uint32_t index = 0; index < sources.size(); ++index) {
     const SourceSummary& source = sources[index].get_summary();
-    // Clones of a running virtual machine share a boot identifier.
-    const std::pair clock_key{source.boot_id + source.host_name, source.page_id};
     orders[index].has_ordered_ties = sources[index].get_reader().has_ordered_ties();
     orders[index].has_ordered_overlaps = sources[index].get_reader().has_ordered_overlaps();
-    orders[index].clock_index =
-        source.page_id != 0 ? host_clocks.emplace(clock_key, index).first->second : index;
+    orders[index].clock_index = index;
+    if (source.page_id != 0) {
+      // Clones of a running virtual machine share a boot identifier.
+      const std::string host_key = source.boot_id + source.host_name;
+      auto& stored = host_clocks.try_emplace({host_key, source.page_id}, index).first->second;
+      auto& unmasked =
+          host_clocks.try_emplace({host_key, source.unmasked_page_id}, index).first->second;
+      orders[index].clock_index = stored = unmasked = std::min(stored, unmasked);
+    }
   }
   return orders;
 }

@@ -147,5 +147,41 @@ TEST_F(SharedClockTest, ReportsAFileThatLostItsOrderAfterItsHeaderWasRead) {
   EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("header changed"));
 }
 
+TEST_F(SharedClockTest, RefusedEventsKeepTheClockAndExposeAStaleHeader) {
+  const auto append_read = [](StampWriter& writer, std::int64_t time_ns) {
+    thread_last_read = {{time_ns, time_ns - 5, time_ns + 5}, 0x8000'0000};
+    return writer.append_stamp(thread_last_read.stamp, time_ns);
+  };
+  paths = {directory.get_path() / "a", directory.get_path() / "b"};
+  for (const int index : {0, 1}) {
+    ASSERT_FALSE(writers[index].create_file(paths[index],
+                                            {.buffer_event_count = 1, .refuses_when_full = 1}));
+    ASSERT_FALSE(append_read(writers[index], 10 + index));
+    ASSERT_FALSE(writers[index].flush_file());
+  }
+  std::array<char, 40> initial_header{};
+  std::ifstream(paths[0]).read(initial_header.data(), initial_header.size());
+  for (std::int64_t time_ns = 12; !append_read(writers[0], time_ns); ++time_ns) {
+  }
+  writers = {};
+  merge_files();
+  EXPECT_EQ(summary.sources[0].refused_event_count, 1);
+  EXPECT_EQ(summary.uncertain_count, 0);
+  EXPECT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("header changed")));
+
+  std::fstream file(paths[0]);
+  file.write(initial_header.data(), initial_header.size()).flush();
+  merge_files();
+  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("refused events"));
+
+  // Release 0.4.0 wrote the refused count, and the unmasked identifier in the header and at the
+  // end.
+  file.seekp(32).put(1).seekp(-12, std::ios::end).write(&initial_header[20], 4).flush();
+  merge_files();
+  EXPECT_EQ(summary.sources[0].refused_event_count, 1);
+  EXPECT_EQ(summary.uncertain_count, 0);
+  EXPECT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("header changed")));
+}
+
 }  // namespace
 }  // namespace curlew

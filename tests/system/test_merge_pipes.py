@@ -201,9 +201,6 @@ for descriptor in descriptors:
     assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 3 * 20_001)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-uses-stale-header.md"
-)
 def test_reports_events_that_are_refused_after_the_header_was_piped(tmp_path: Path) -> None:
     script = """
 import contextlib, pathlib
