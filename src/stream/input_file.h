@@ -70,6 +70,8 @@ class InputFile {
   [[nodiscard]] Result<std::string> skip_to_suffix(std::size_t byte_count);
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
+  /// Returns null if is_reopenable().
+  [[nodiscard]] const std::shared_ptr<SharedPipe>& get_pipe() const { return pipe_; }
   [[nodiscard]] bool is_seekable() const { return is_reopenable_ && !decoder_; }
   /// Returns whether open_input() can read the same bytes again.
   [[nodiscard]] bool is_reopenable() const { return is_reopenable_; }

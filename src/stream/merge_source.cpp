@@ -102,6 +102,7 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
       return tl::unexpected(has_more.error());
     }
     summary.defect = has_more.error().message;
+    reader_->discard_input();
   }
   if (summary.reordered_count > previous_reordered_count) {
     for (StampedEvent& event : std::span(batch.events).subspan(previous_count)) {

@@ -1,10 +1,15 @@
 #include "stream/shared_pipe.h"
 
 #include <poll.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
+#include <set>
+
+#include "client/stamp_file_format.h"
 
 namespace curlew {
 namespace {
@@ -38,14 +43,47 @@ void drain_unread_pipes(SharedPipe::Group& group) {
   }
 }
 
-std::shared_ptr<ScratchFile> acquire_spill_file(SharedPipe::Group& group) {
+/// Returns a file for one append of `byte_count` bytes. RLIMIT_FSIZE can require a new one.
+std::shared_ptr<ScratchFile> acquire_spill_file(SharedPipe::Group& group,
+                                                std::uint64_t byte_count) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
   const std::scoped_lock lock(group.mutex);
   std::shared_ptr<ScratchFile> file = group.spill_file.lock();
-  if (!file) {
+  if (!file || group.spill_file_size + byte_count + ScratchFile::kBlockSize > limit.rlim_cur) {
     file = std::make_shared<ScratchFile>();
     group.spill_file = file;
+    group.spill_file_size = 0;
   }
+  group.spill_file_size += byte_count + ScratchFile::kBlockSize;
   return file;
+}
+
+/// `bytes` are at `offset` of a stamp file. Truncates them after a record of zeros, which is a
+/// defect that ends the file, and returns whether they have one.
+bool truncate_after_zero_record(std::string& bytes, std::uint64_t offset) {
+  constexpr std::uint64_t kHeaderSize = sizeof(StampFileHeader) + sizeof(StampFileMetadata);
+  // These contain a whole record at any alignment.
+  const std::string zeros(2 * sizeof(StampRecord), '\0');
+  const std::size_t index = bytes.find(zeros, kHeaderSize - std::min(offset, kHeaderSize));
+  if (index != std::string::npos) {
+    bytes.resize(index + zeros.size());
+  }
+  return index != std::string::npos;
+}
+
+/// Returns the targets of the descriptors that a process can write. `process_path` is in /proc.
+std::set<std::filesystem::path> list_write_targets(const std::filesystem::path& process_path) {
+  using std::filesystem::perms;
+  std::set<std::filesystem::path> targets;
+  std::error_code error;
+  for (std::filesystem::directory_iterator link(process_path / "fd", error), end;
+       !error && link != end; link.increment(error)) {
+    if ((link->symlink_status(error).permissions() & perms::owner_write) != perms::none) {
+      targets.insert(read_symlink(link->path(), error));
+    }
+  }
+  return targets;
 }
 
 }  // namespace
@@ -56,11 +94,21 @@ SharedPipe::~SharedPipe() {
   group_->unread_descriptors.push_back(std::move(descriptor_));
 }
 
+void SharedPipe::discard_input() {
+  const std::scoped_lock lock(mutex_);
+  discards_input_ = true;
+  release_extents(spilled_size_);
+  std::string().swap(buffered_bytes_);
+}
+
 Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char> buffer,
                                            bool has_other_readers) {
   const std::scoped_lock lock(mutex_);
   if (offset - stored_offset_ < spilled_size_ + buffered_bytes_.size()) {
     return read_stored_bytes(offset - stored_offset_, buffer, has_other_readers);
+  }
+  if (discards_input_) {
+    return 0;
   }
   if (has_other_readers) {
     CURLEW_RETURN_IF_ERROR(spill_full_buffer());
@@ -70,6 +118,9 @@ Result<std::size_t> SharedPipe::read_bytes(std::uint64_t offset, std::span<char>
   const ssize_t size = TEMP_FAILURE_RETRY(::read(descriptor_.get(), buffer.data(), buffer.size()));
   if (size < 0) {
     return make_read_error(path_);
+  }
+  if (!first_byte_ && size > 0) {
+    first_byte_ = buffer[0];
   }
   if (has_other_readers) {
     buffered_bytes_.append(buffer.data(), size);
@@ -88,10 +139,10 @@ Result<std::size_t> SharedPipe::read_stored_bytes(std::uint64_t index, std::span
   if (index >= spilled_size_) {
     return buffered_bytes_.copy(buffer.data(), buffer.size(), index - spilled_size_);
   }
-  const auto [end_index, extent] = *extents_.upper_bound(index);
+  const auto& [end_index, extent] = *extents_.upper_bound(index);
   const std::uint64_t remaining_size = end_index - index;
   buffer = buffer.first(std::min<std::uint64_t>(buffer.size(), remaining_size));
-  CURLEW_RETURN_IF_ERROR(spill_file_->read_bytes(extent.file_offset + extent.size - remaining_size,
+  CURLEW_RETURN_IF_ERROR(extent.file->read_bytes(extent.file_offset + extent.size - remaining_size,
                                                  as_writable_bytes(buffer)));
   if (!has_other_readers) {
     release_extents(index + buffer.size());
@@ -103,11 +154,8 @@ void SharedPipe::release_extents(std::uint64_t end_index) {
   while (!extents_.empty() && extents_.begin()->first <= end_index) {
     const Extent extent = extents_.begin()->second;
     extents_.erase(extents_.begin());
-    spill_file_->release_bytes(extent.file_offset, extent.size);
+    extent.file->release_bytes(extent.file_offset, extent.size);
     group_->spilled_size -= extent.size;
-  }
-  if (extents_.empty()) {
-    spill_file_.reset();
   }
 }
 
@@ -123,27 +171,64 @@ Result<> SharedPipe::wait_until_readable() {
   while (!poll_input(descriptor_, group_->has_stalled ? kDrainInterval : kStallTimeout)) {
     group_->has_stalled = true;
     drain_unread_pipes(*group_);
-    Result<> store_result;
-    bool is_limited = false;
-    for (const std::weak_ptr<SharedPipe>& entry : group_->pipes) {
-      if (const auto pipe = entry.lock(); pipe && pipe.get() != this) {
-        if (const Result<bool> is_stored = pipe->store_available_bytes(); !is_stored) {
-          store_result = tl::unexpected(is_stored.error());
-        } else if (!*is_stored) {
-          is_limited = true;
-        }
-      }
-    }
+    auto [store_result, is_limited] = store_other_pipes();
     limited_duration += is_limited ? kDrainInterval : milliseconds{};
-    if (limited_duration >= kStorageLimitTimeout) {
+    failure_duration += store_result ? milliseconds{} : kDrainInterval;
+    if (limited_duration < kStorageLimitTimeout && failure_duration < kStoreFailureTimeout) {
+      continue;
+    }
+    if (has_separate_producer()) {
+      // It is probably idle, but may be a filter whose own producer is blocked on another input.
+      if (group_->space_divisor.exchange(2) != 2 && group_->prints_warnings) {
+        fmt::print(stderr,
+                   "warning: {}: still waiting for input; if its producer depends on another "
+                   "input, TMPDIR may need more space\n",
+                   path_);
+      }
+      failure_duration = {};
+    } else if (failure_duration >= kStoreFailureTimeout) {
+      return store_result;
+    } else {
       group_->has_storage_limit = false;
     }
-    failure_duration += store_result ? milliseconds{} : kDrainInterval;
-    if (failure_duration >= kStoreFailureTimeout) {
-      return store_result;
-    }
+    limited_duration = {};
   }
   return {};
+}
+
+std::pair<Result<>, bool> SharedPipe::store_other_pipes() {
+  Result<> store_result;
+  bool is_limited = false;
+  for (const std::weak_ptr<SharedPipe>& entry : group_->pipes) {
+    if (const auto pipe = entry.lock(); pipe && pipe.get() != this) {
+      if (const Result<bool> is_stored = pipe->store_available_bytes(); !is_stored) {
+        store_result = tl::unexpected(is_stored.error());
+      } else if (!*is_stored) {
+        is_limited = true;
+      }
+    }
+  }
+  return {store_result, is_limited};
+}
+
+bool SharedPipe::has_separate_producer() const {
+  std::error_code error;
+  const auto read_target = [&error](const SharedPipe& pipe) {
+    return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", pipe.descriptor_.get()),
+                                         error);
+  };
+  const std::filesystem::path own_target = read_target(*this);
+  std::set<std::filesystem::path> producer_targets;
+  for (std::filesystem::directory_iterator process("/proc", error), end; !error && process != end;
+       process.increment(error)) {
+    if (auto targets = list_write_targets(process->path()); targets.contains(own_target)) {
+      producer_targets.merge(targets);
+    }
+  }
+  return !producer_targets.empty() && std::ranges::none_of(group_->pipes, [&](const auto& entry) {
+    const auto pipe = entry.lock();
+    return pipe && pipe.get() != this && producer_targets.contains(read_target(*pipe));
+  });
 }
 
 Result<bool> SharedPipe::store_available_bytes() {
@@ -152,35 +237,45 @@ Result<bool> SharedPipe::store_available_bytes() {
   if (!lock || !poll_input(descriptor_, milliseconds{})) {
     return true;
   }
+  if (discards_input_) {
+    read_available_bytes(descriptor_);
+    return true;
+  }
   if (exceeds_storage_limit()) {
     return false;
   }
   CURLEW_RETURN_IF_ERROR(spill_full_buffer());
-  buffered_bytes_ += read_available_bytes(descriptor_);
+  std::string bytes = read_available_bytes(descriptor_);
+  if (!first_byte_ && !bytes.empty()) {
+    first_byte_ = bytes[0];
+  }
+  discards_input_ =
+      first_byte_ == StampFileHeader{}.magic[0] &&
+      truncate_after_zero_record(bytes, stored_offset_ + spilled_size_ + buffered_bytes_.size());
+  buffered_bytes_ += bytes;
   return true;
 }
 
 bool SharedPipe::exceeds_storage_limit() const {
-  constexpr std::uint64_t kSpaceDivisor = 8;
   if (!group_->has_storage_limit || buffered_bytes_.size() <= kMaxBufferedPipeSize) {
     return false;
   }
   const std::uint64_t spilled_size = group_->spilled_size;
   const auto available_size = ScratchFile::query_available_size();
-  return available_size &&
-         spilled_size + buffered_bytes_.size() > (spilled_size + *available_size) / kSpaceDivisor;
+  return available_size && spilled_size + buffered_bytes_.size() >
+                               (spilled_size + *available_size) / group_->space_divisor;
 }
 
 Result<> SharedPipe::spill_full_buffer() {
   if (spill_result_ && buffered_bytes_.size() > kMaxBufferedPipeSize) {
-    spill_file_ = acquire_spill_file(*group_);
-    spill_result_ = spill_file_->append_bytes(as_bytes(std::span(buffered_bytes_)))
-                        .map([this](std::uint64_t offset) {
-                          spilled_size_ += buffered_bytes_.size();
-                          group_->spilled_size += buffered_bytes_.size();
-                          extents_.emplace(spilled_size_, Extent{offset, buffered_bytes_.size()});
-                          buffered_bytes_.clear();
-                        });
+    const auto file = acquire_spill_file(*group_, buffered_bytes_.size());
+    spill_result_ =
+        file->append_bytes(as_bytes(std::span(buffered_bytes_))).map([&](std::uint64_t offset) {
+          spilled_size_ += buffered_bytes_.size();
+          group_->spilled_size += buffered_bytes_.size();
+          extents_.emplace(spilled_size_, Extent{file, offset, buffered_bytes_.size()});
+          buffered_bytes_.clear();
+        });
   }
   return spill_result_;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -23,10 +24,14 @@ class SharedPipe {
   struct Group {
     std::vector<std::weak_ptr<SharedPipe>> pipes;  ///< Complete before the first read.
     std::atomic<bool> has_stalled = false;
-    std::atomic<bool> has_storage_limit = true;  ///< See exceeds_storage_limit().
+    bool prints_warnings = false;
+    /// See exceeds_storage_limit().
+    std::atomic<bool> has_storage_limit = true;
+    std::atomic<std::uint64_t> space_divisor = 8;
     std::atomic<std::uint64_t> spilled_size = 0;
-    std::mutex mutex;  ///< Guards the members below.
-    std::weak_ptr<ScratchFile> spill_file;
+    std::mutex mutex;                       ///< Guards the members below.
+    std::weak_ptr<ScratchFile> spill_file;  ///< Shared, to save descriptors.
+    std::uint64_t spill_file_size = 0;
     /// Pipes without a reader. Closing one would send SIGPIPE to a producer of the others.
     std::vector<FileDescriptor> unread_descriptors;
   };
@@ -44,8 +49,12 @@ class SharedPipe {
   [[nodiscard]] Result<std::size_t> read_bytes(std::uint64_t offset, std::span<char> buffer,
                                                bool has_other_readers);
 
+  /// Frees the stored bytes, and stores no more. No read may follow.
+  void discard_input();
+
  private:
   struct Extent {
+    std::shared_ptr<ScratchFile> file;
     std::uint64_t file_offset;
     std::uint64_t size;
   };
@@ -54,26 +63,31 @@ class SharedPipe {
   Result<std::size_t> read_stored_bytes(std::uint64_t index, std::span<char> buffer,
                                         bool has_other_readers);
   Result<> wait_until_readable();
+  /// Returns any failure, and whether the storage limit stopped a pipe.
+  std::pair<Result<>, bool> store_other_pipes();
+  /// Returns whether /proc shows writers of this pipe, none of which writes another of the group.
+  [[nodiscard]] bool has_separate_producer() const;
   /// Returns false if the storage limit prevents it.
   Result<bool> store_available_bytes();
   /// Returns whether spill_full_buffer() would take space that the merge may need for its events.
   [[nodiscard]] bool exceeds_storage_limit() const;
   /// Releases the extents that end at or before `end_index`.
   void release_extents(std::uint64_t end_index);
-  /// Moves `buffered_bytes_` to `spill_file_` if they exceed 1 MiB. A failure loses no byte.
+  /// Moves `buffered_bytes_` to a spill file if they exceed 1 MiB. A failure loses no byte.
   Result<> spill_full_buffer();
 
   std::mutex mutex_;
   std::string path_;
   FileDescriptor descriptor_;
   std::shared_ptr<Group> group_;
-  /// The bytes read from this offset on are in `spill_file_`, followed by `buffered_bytes_`.
+  /// The bytes read from this offset on are in `extents_`, followed by `buffered_bytes_`.
   std::uint64_t stored_offset_ = 0;
-  std::shared_ptr<ScratchFile> spill_file_;  ///< One for the group, to save descriptors.
   std::map<std::uint64_t, Extent> extents_;  ///< By their end, relative to `stored_offset_`.
   std::uint64_t spilled_size_ = 0;
   Result<> spill_result_;  ///< A failure lasts until the stored bytes have been read.
   std::string buffered_bytes_;
+  std::optional<char> first_byte_;
+  bool discards_input_ = false;  ///< For readers, the pipe ends after the stored bytes.
   Result<> wait_result_;  ///< A failure is permanent, because the caller discards a partial read.
 };
 

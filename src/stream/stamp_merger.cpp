@@ -68,6 +68,7 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   std::vector<std::unique_ptr<StampReader>> readers;
   std::map<InputFile::Identity, std::string_view> opened_paths;
   const auto pipe_group = std::make_shared<SharedPipe::Group>();
+  pipe_group->prints_warnings = options.prints_warnings;
   std::map<std::size_t, InputFile> unread_files;
   const auto open_file = [&](std::size_t index) -> Result<> {
     const std::string& path = paths[index];

@@ -117,9 +117,11 @@ Result<std::unique_ptr<StampReader>> open_stamps(InputFile file, CarriedColumns&
                                                  CaptureCatalog& catalog,
                                                  const MergeOptions& options) {
   const std::string path = file.get_path();
+  const std::weak_ptr<SharedPipe> pipe = file.get_pipe();
   auto reader = select_reader(std::move(file), columns, catalog, options);
   if (reader) {
     (*reader)->get_summary().name = path;
+    (*reader)->set_pipe(pipe);
   }
   return reader;
 }

@@ -102,6 +102,14 @@ class StampReader {
   /// The same for events of one interface whose intervals overlap.
   [[nodiscard]] virtual bool has_ordered_overlaps() const { return true; }
 
+  void set_pipe(std::weak_ptr<SharedPipe> pipe) { pipe_ = std::move(pipe); }
+  /// Keeps a piped input from storing the bytes after a defect. No read may follow.
+  void discard_input() {
+    if (const auto pipe = pipe_.lock()) {
+      pipe->discard_input();
+    }
+  }
+
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return summary_; }
   /// These return the last and the largest time of the decoded events.
@@ -148,6 +156,7 @@ class StampReader {
   std::int64_t last_time_ns_ = TimeSlice::kMinNs;
   std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
+  std::weak_ptr<SharedPipe> pipe_;
 };
 
 /// Returns `path` without the extension that a compression program adds.

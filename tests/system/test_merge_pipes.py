@@ -314,11 +314,24 @@ def test_stalled_pipes_leave_free_space_until_the_timeout(tmp_path: Path, script
 
 
 @requires_mount_namespace
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-merge-fills-tmpdir.md")
 def test_waits_for_an_idle_producer_with_a_small_tmpdir(tmp_path: Path) -> None:
     script = "merge <(cat a) <(timeout 220 tail --pid=$$ -f /dev/null; cat b)"
     result = run_with_large_inputs(tmp_path, script, tmpdir_size="2m")
     assert result.returncode == 0, result.stderr
+
+
+def test_warns_of_a_long_wait_without_storage(tmp_path: Path) -> None:
+    producer = "timeout 200 sh -c 'until grep -qs waiting errors; do sleep 0.1; done' && cat b"
+    script = f"TMPDIR=absent merge <(cat a) <({producer}) 2> errors"
+    result = run_with_large_inputs(tmp_path, script)
+    assert (result.returncode, result.stdout.count("\n")) == (0, 400_001)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-merge-fills-tmpdir.md")
+def test_stops_if_a_producer_behind_a_filter_is_blocked(tmp_path: Path) -> None:
+    producer = "{ head -c 100 a; timeout 60 cat b >&3; } 3> second | cat > first"
+    result = run_with_large_inputs(tmp_path, f"{producer} & TMPDIR=absent merge first second")
+    assert "cannot create the temporary file" in result.stderr
 
 
 @pytest.mark.parametrize("prefix", ["", r"\x1f\x8b"])
@@ -344,25 +357,54 @@ def test_reports_a_temporary_file_above_the_file_size_limit(tmp_path: Path) -> N
     assert "cannot write the temporary file" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-exceeds-file-size-limit.md"
-)
 def test_merges_pipes_that_are_each_below_the_file_size_limit(tmp_path: Path) -> None:
     merge_with_file_size_limit(tmp_path, 65536).check_returncode()
     result = merge_with_file_size_limit(tmp_path, 2048)
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-stores-defective-pipe.md"
+@pytest.mark.parametrize(
+    ("name", "filter_command"),
+    [
+        ("first", "cat"),
+        # Its header is read after that of `second`.
+        ("third", "cat"),
+        pytest.param(
+            "first",
+            "{ gzip; head -c 8M /dev/zero; }",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-merge-stores-defective-pipe.md",
+            ),
+        ),
+    ],
 )
-def test_does_not_store_a_pipe_past_a_defective_record(tmp_path: Path) -> None:
+def test_does_not_store_a_pipe_past_a_defective_record(
+    tmp_path: Path, name: str, filter_command: str
+) -> None:
     run_script(tmp_path, "writer.close()")
     (tmp_path / "tmp").mkdir()
     os.utime(tmp_path / "tmp", ns=(0, 0))
-    producer = "{ head -c -24 stamps; head -c 8M /dev/zero; } > first && cat b > second"
-    script = f"{{ {producer}; }} >&- 2>&- & TMPDIR=tmp merge first second"
+    producer = "{ head -c -24 stamps; head -c 8M /dev/zero; }"
+    producer += f" | {filter_command} > {name} && cat b > second"
+    script = f"mkfifo third; {{ {producer}; }} &>/dev/null & TMPDIR=tmp merge {name} second"
     result = run_with_large_inputs(tmp_path, script)
     if (result.returncode, result.stdout.count(",second")) != (2, 200_000):
         pytest.fail(f"expected exit code 2 and 200,000 rows of the intact pipe: {result.stderr}")
+    assert (tmp_path / "tmp").stat().st_mtime_ns == 0, "the merge created a file in TMPDIR"
+
+
+def test_does_not_store_a_pipe_after_its_reader_found_a_defect(tmp_path: Path) -> None:
+    (tmp_path / "tmp").mkdir()
+    os.utime(tmp_path / "tmp", ns=(0, 0))
+    # The merge has read the defect before it outputs a row, for which it needs a full buffer.
+    producer = """
+        head -n 1000 a; echo x,x,x; yes 1,1,1 | head -c 900K
+        cat b >&3; until [ -s all ]; do yes 400000,400000,400000 | head -n 50000; done >&3
+        head -c 8M /dev/zero
+    """
+    script = f"{{ {producer} }} > first 3> second & TMPDIR=tmp merge first second > all"
+    result = run_with_large_inputs(tmp_path, script)
+    assert (result.returncode, "first:1001: time_ns" in result.stderr) == (2, True), result.stderr
     assert (tmp_path / "tmp").stat().st_mtime_ns == 0, "the merge created a file in TMPDIR"

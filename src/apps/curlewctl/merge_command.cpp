@@ -160,6 +160,7 @@ Result<int> run_merge(MergeArguments& arguments, bool use_json) {
   CURLEW_RETURN_IF_ERROR(check_output(arguments));
   arguments.options.carries_only_event_ids = arguments.has_format("npy");
   arguments.options.carries_packets = arguments.has_format("pcapng");
+  arguments.options.prints_warnings = !use_json;
   CURLEW_RETURN_IF_ERROR(assign_state_directories(arguments));
   // The order of the arguments must not affect that of the columns and interfaces.
   std::ranges::sort(arguments.paths);
