@@ -1,17 +1,36 @@
-# A flapping link is taken for a silent rate limit
+# A flapping link was taken for a silent rate limit
+
+**Partly fixed.** No answer is wrong.
 
 The model tester of the core cut a link six times for 8 to 11 s. Two or three healthy servers then got one poll in 3 s, for an hour or more, and the share of bounds within
 50 us fell from 100% to as little as 43%. Random loss of 65% could do the same.
 
 ## Cause
 
-Three silences that end in a pause count as a rate limit. The pause always follows the same number of lost requests, so outages of
-similar length end in it every time. A silence that ends without a pause does not reset the count.
+Three silences that end in a pause count as a rate limit. The pause always followed the same number of lost requests, so outages of
+similar length ended in it every time. A silence that ended without a pause did not reset the count.
+
+## Fix
+
+The second pause now follows only two lost requests. It ends a rate limit as a later one does, but not an outage as long as the first. The count is reset when three or more
+lost requests end without a pause, and while over 35% of recent replies follow a loss.
+
+Making the second and third pause *later* was tried first, and undone: against a model of NTPsec's default limit, it gave 55 s of holdover in place of 15 s.
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| Servers that are still slowed 5 minutes after 20 outages of 8 to 11 s | 77% | 0% |
+| The same with outages of 3 to 12 s | 64% | 8% |
+| Servers that are taken for limited within 2 hours of 65% loss | 78% | 1% |
+| Holdover in the first 20 minutes, with an average limit of 1 request a second | 19 s | 17 s |
+| The same with 0.8 requests a second | 52 s | 29 s |
+| The same with 0.5 requests a second and 30% loss | 542 s | 804 s |
+
+The last row is the cost: a limit behind heavy loss is found later.
+
+Tests: `PollingTest.FlappingLinkIsNoRateLimit`, `RandomLossIsNoRateLimit` and `SilentLimitIsFoundWithinFourteenLostRequests`.
 
 ## Open
 
-Making the second and third pause after two and four times as many lost requests fixed both cases, but was undone. Against a model of NTPsec's default limit,
-the model tester of that fix measured 55 s of holdover in place of 15 s, and 203 s in place of 56 s under a stricter one.
-Comparing the servers with each other would let a liar hide an honest server's limit.
-
-The expected failures are `PollingTest.FlappingLinkIsNoRateLimit` and `RequestBackoffTest.RandomLossIsNoRateLimit`.
+Outages that happen to end in all three pauses, such as 8, 4 and 8 s, give the same requests and replies as a rate limit.
+The expected failure is `RequestBackoffTest.OutagesThatEachEndInAPauseAreNoRateLimit`.

@@ -133,19 +133,33 @@ TEST_F(PollingTest, OutageOfAnyLengthIsNoRateLimit) {
 }
 
 TEST_F(PollingTest, FlappingLinkIsNoRateLimit) {
-  bool is_interval_kept = true;
-  for (Duration outage = 6s; outage < 30s && is_interval_kept; outage += 1s) {
+  for (Duration outage = 6s; outage < 30s; outage += 1s) {
     for (int flap_count = 0; flap_count < 8; ++flap_count) {
       stop_servers(6);
       run_for(outage);
       servers.assign(6, {});
       run_for(11s);
       for (const ServerStatus& server : get_status().servers) {
-        is_interval_kept &= server.poll_interval == 1s;
+        ASSERT_EQ(server.poll_interval, 1s) << to_seconds(outage);
       }
     }
   }
-  EXPECT_KNOWN_FAILURE(is_interval_kept, "journal/bug-link-flaps-become-rate-limit.md");
+}
+
+TEST(RequestBackoffTest, SilentLimitIsFoundWithinFourteenLostRequests) {
+  RequestBackoff backoff(1s, 0);
+  int lost_count = 0;
+  CounterTime request_time;
+  for (CounterTime now; !backoff.has_rate_limit(); now += 1s) {
+    if (!backoff.admit_request(now)) {
+      continue;
+    }
+    if (now - std::exchange(request_time, now) >= 2s) {
+      backoff.handle_valid_reply();
+    } else {
+      ASSERT_LE(++lost_count, 14);
+    }
+  }
 }
 
 TEST(RequestBackoffTest, RandomLossIsNoRateLimit) {
@@ -154,6 +168,19 @@ TEST(RequestBackoffTest, RandomLossIsNoRateLimit) {
   for (CounterTime now; now < CounterTime{2h}; now += 1s) {
     if (backoff.admit_request(now) && random() % 100 >= 65) {
       backoff.handle_valid_reply();
+    }
+  }
+  EXPECT_FALSE(backoff.has_rate_limit());
+}
+
+TEST(RequestBackoffTest, OutagesThatEachEndInAPauseAreNoRateLimit) {
+  RequestBackoff backoff(1s, 0);
+  CounterTime now;
+  for (const Duration outage : {8s, 4s, 8s}) {
+    for (Duration elapsed{}; elapsed < 20s; elapsed += 1s, now += 1s) {
+      if (backoff.admit_request(now) && elapsed >= outage) {
+        backoff.handle_valid_reply();
+      }
     }
   }
   EXPECT_KNOWN_FAILURE(!backoff.has_rate_limit(), "journal/bug-link-flaps-become-rate-limit.md");

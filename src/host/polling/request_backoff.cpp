@@ -26,12 +26,19 @@ constexpr int kLongIntervalHoldCount = 4;
 /// Unanswered requests before the first pause. The count doubles with the pause, so that an outage
 /// rarely ends while several servers are paused.
 constexpr int kMinSilentRequestCount = 6;
+/// Replaces that count in the second silence of a series. A pause ends a rate limit whenever it
+/// is made, but outages of similar length do not end in both a late pause and an early one.
+constexpr int kEarlyPauseRequestCount = 2;
 /// Pauses last 2, 4, 8 and 16 poll intervals.
 constexpr int kPauseExponentCount = 4;
 /// One silence can end after a pause by chance. This many in a row are a rate limit.
 constexpr int kMinEffectivePauseCount = 3;
 /// Two silences with this many replies between them are unrelated.
 constexpr int kMaxReplyCountBetweenPauses = 128;
+/// Above this `loss_share_`, silences end so often that a reply after a pause is no evidence.
+constexpr double kMaxLossShare = 0.35;
+/// The weight of each reply in `loss_share_`.
+constexpr double kLossShareWeight = 1.0 / 32;
 
 }  // namespace
 
@@ -41,9 +48,7 @@ bool RequestBackoff::admit_request(CounterTime now) {
     effective_pause_count_ = 0;
     pause_exponent_ = (pause_exponent_ + 1) % kPauseExponentCount;
   }
-  const bool is_pause_due =
-      unanswered_count_ >= (kMinSilentRequestCount + server_index_)
-                               << (effective_pause_count_ == 0 ? pause_exponent_ : 0);
+  const bool is_pause_due = unanswered_count_ >= get_request_count_before_pause();
   // A counter that ran backward must not extend the wait.
   if (now >= last_request_ &&
       now - last_request_ <
@@ -114,8 +119,12 @@ void RequestBackoff::decrease_interval() {
 
 bool RequestBackoff::end_silence() {
   const bool is_ended_by_pause = std::exchange(has_paused_, false) && unanswered_count_ == 1;
-  unanswered_count_ = 0;
-  if (is_ended_by_pause) {
+  const int lost_count = std::exchange(unanswered_count_, 0) - 1;
+  loss_share_ += kLossShareWeight * ((lost_count > 0 ? 1 : 0) - loss_share_);
+  if (lost_count > kEarlyPauseRequestCount || loss_share_ > kMaxLossShare) {
+    // Silences on this path also end without a pause.
+    effective_pause_count_ = 0;
+  } else if (is_ended_by_pause) {
     reply_count_since_pause_ = 0;
     return ++effective_pause_count_ >= kMinEffectivePauseCount;
   }
@@ -133,6 +142,14 @@ Duration RequestBackoff::get_hold_duration() const {
     return kLongIntervalHoldCount * min_interval_;
   }
   return limit_count_ == 2 ? kFirstHoldDuration : kMaxHoldDuration;
+}
+
+int RequestBackoff::get_request_count_before_pause() const {
+  if (effective_pause_count_ == 1) {
+    return kEarlyPauseRequestCount;
+  }
+  return (kMinSilentRequestCount + server_index_)
+         << (effective_pause_count_ == 0 ? pause_exponent_ : 0);
 }
 
 Duration RequestBackoff::get_pause_duration() const {

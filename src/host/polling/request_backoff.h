@@ -36,6 +36,7 @@ class RequestBackoff {
   [[nodiscard]] bool end_silence();
   /// Returns the time with valid replies that the next decrease needs.
   [[nodiscard]] Duration get_hold_duration() const;
+  [[nodiscard]] int get_request_count_before_pause() const;
   [[nodiscard]] Duration get_pause_duration() const;
 
   Duration poll_interval_;
@@ -59,6 +60,8 @@ class RequestBackoff {
   /// Consecutive silences that a pause ended, and the replies since the last of them.
   int effective_pause_count_ = 0;
   int reply_count_since_pause_ = 0;
+  /// The share of recent replies that ended a silence without a pause.
+  double loss_share_ = 0;
 };
 
 }  // namespace curlew
