@@ -21,6 +21,7 @@ kept the exclusion across the restart. The same test covers both. That correctio
 
 A key server that names only one other entry still shares that entry's vote, and can spoil it by lying. Two such liars leave two honest votes, and so no answer,
 but never a wrong one. Not polling such an entry would also cost a dual-stack machine that two key servers name both of its entries.
+If the honest entry has a redirect too, a liar can name the same target, and the two entries then have identical aliases.
 The expected failure is `RedirectToOneOtherServerLeavesItsVoteAlone`.
 
 Tests: the two redirect checks of `tests/system/test_dual_stack_votes.py`, and `SessionFileTest`.
