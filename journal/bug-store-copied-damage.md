@@ -15,8 +15,8 @@ Before a copy replaces its data, a node replays each of the two directories in a
 
 - It refuses a copy that it cannot read, or that fails `pg_checksums`. If both other nodes report a checksum failure, the primary steps down.
 - If it cannot read its own data, it keeps that directory for good, as `postgresql.kept-*`.
-- It saves the batches that only its own data has to `rescued-*.jsonl`. It then rebuilds the primary's index, which may
-  point to lost rows, inserts them, waits for the standby, and deletes the file.
+- It adds the batches of both to [its archive](bug-store-running-primary-damage.md). Its next comparison rebuilds the primary's index,
+  which may point to lost rows, and inserts those that the primary lacks.
 
 Batches are never changed or deleted, so the union is correct. It can include a batch that was never acknowledged, as a retry would.
 

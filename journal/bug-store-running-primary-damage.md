@@ -1,20 +1,15 @@
 # A zeroed, truncated or stale page under the running primary loses batches on all nodes
 
-**Open.** Found while testing [the comparison of copies](bug-store-copied-damage.md). The last page of the running primary's table was
+Found while testing [the comparison of copies](bug-store-copied-damage.md). The last page of the running primary's table was
 evicted from its cache and zeroed. After a further run, 2 of 21 acknowledged batches were on no node.
 
 ## Cause
 
 PostgreSQL takes a page of zeros, or a shorter file, for unused space, and an older version of a page has a valid checksum.
 Replication is physical, so a log record that initializes, replaces or truncates that page does the same on both standbys.
-Nodes compare their batches only when one copies the primary.
+Nodes compared their batches only when one copied the primary.
 
-## Effect
-
-A run that lacks a batch is incomplete, and never passes. Until the primary logs such a record, a failover or a restart brings
-the batches back. Afterwards only the outboxes of `--outbox-dir` and backups have them.
-
-## Attempts
+## Failed attempts
 
 Each guard ran on a PostgreSQL 15 primary with checksums and one standby. It counted the table's rows, and raised an error below the
 known 20. The damaged page was not cached, and the stale one had 10 rows. Each cell has the rows that the standby kept. Without damage it kept 20.
@@ -33,13 +28,42 @@ known 20. The damaged page was not cached, and the stale one had 10 rows. Each c
 
 None was kept.
 
-## What a fix needs
+## Fix
 
-A second copy that physical replay cannot change, made before the acknowledgement: for example a synchronous logical subscriber,
-which the rules for commits and for promotion would have to cover. It was not built. By reading, a periodic comparison only
-narrows the window, and so does a delayed standby, whose pending log can hold both a batch and its overwrite.
+- A trigger logs each row as a logical message, so this covers older benches and `pg_restore`. The message depends on no page, and precedes
+  the commit that the standby flushes. The primary installs the trigger before it names a standby, and terminates writers that predate
+  the trigger or the standby's connection, whose messages that standby may lack.
+- With `archive_mode=always`, each node keeps its log until it has moved the committed messages to an append-only SQLite file.
+  It reads them with `pg_waldump`, so a replay that fails does not matter. It also archives each copy, and the data that the copy replaces.
+- Each node periodically compares its archive with the primary's tables, and repairs them. This replaces the `rescued-*.jsonl` files.
+  The archive accepts only rows that pass their own checksum, so a damaged TOAST value cannot enter it.
+
+| Other option | Why not, by reading |
+| --- | --- |
+| A synchronous logical subscriber | Creating its slot waits for running transactions, which wait for a standby. The rules of promotion would change. |
+| Logical decoding on the standby | It needs PostgreSQL 16. |
+| A slot to keep the standby's log | It can be created only after the replay has started. |
+| A periodic comparison alone, or a delayed standby | It only narrows the window. |
+
+## Cost
+
+Measured with random payloads of 10 kB, and three nodes on one saturated machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Log for each batch | 11.2 kB | 31.5 kB |
+| Delivery of 3,000 batches, three alternating runs | 11.8, 9.0, 9.8 s | 11.1, 11.0, 7.7 s |
+| Archive of a 377 MB table, on each node | | 372 MB |
+| Return of 101 rows to that table, three runs | Never | 12.4, 4.4, 8.0 s |
+
+Each node reads the primary's whole table for up to a tenth of the time. A node with an empty disk writes its whole archive before it can confirm
+commits. Deleted rows always come back. After a change of standby, a bench may have to repeat a waiting commit, and a `pg_restore` can fail.
+
+[Readers miss the rows until the repair](bug-store-read-before-repair.md). If a TOAST file is truncated while all its pages are cached,
+no row is missing and nothing is repaired, but commits of large batches fail until the pages leave the cache or the primary restarts.
 
 ## Tests
 
-`test_page_that_the_primary_reuses_loses_no_batch` in `test_postgres_pages.py` (the loss) and
-`test_table_that_is_truncated_under_the_primary_loses_no_batch` in `test_postgres_copies.py` (hidden batches) are expected failures.
+`test_postgres_running_primary.py` zeroes, reverts and truncates the table, its TOAST table and both indexes. In `test_postgres_archive.py`,
+batches leave all three tables before any node has archived them, the primary loses its disk, and they return. That file also upgrades a cluster of 0.4.0.
+`test_page_that_the_primary_reuses_loses_no_batch` in `test_postgres_pages.py` is the first case.

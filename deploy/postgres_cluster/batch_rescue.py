@@ -1,67 +1,36 @@
-"""Keeps the batches that a copy of the primary lacks, and commits them again.
+"""Keeps every batch in the node's archive, and commits again those that the primary has lost.
 
-No checksum detects a wrong commit status, a zeroed page or a truncated table on the primary.
-Batches are never changed or deleted, so the union of two disks is correct. It may include
-batches that were not acknowledged. Schema versions are kept in the same way, and a damaged index
-is rebuilt. This module runs inside Patroni.
+No checksum detects a wrong commit status, a zeroed or stale page or a truncated table on the
+primary, and both a copy and a replay spread such damage. This module runs inside Patroni.
 """
 
-import json
 import logging
-import os
-import secrets
 import shutil
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 from patroni import psycopg
 
-from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, has_data, rename_durably
-from .index_check import list_tables_with_damaged_index
+from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, has_data
+from .index_check import list_damaged_catalogs
+from .log_reader import LogReader
 from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
+from .row_archive import open_archive
+from .table_repair import LOCK_TIMEOUT_CODE, archive_table, list_tables, repair_tables
 
 # It doubles each time that it expires.
 REPLAY_TIMEOUT_SECONDS = 60
-RETRY_INTERVAL_SECONDS = 10
+MIN_CHECK_INTERVAL_SECONDS = 4
+# The interval between two checks of a large store, as a multiple of the duration of one.
+CHECK_INTERVAL_FACTOR = 10
 CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
-TABLE = "public.curlew_batches"
-SCHEMA_TABLE = "public.curlew_schema"
-COMPARED_COLUMNS = {TABLE: "run_id, shard, sequence, md5(payload)", SCHEMA_TABLE: "version"}
-KEY_COLUMNS = {TABLE: "run_id, shard, sequence", SCHEMA_TABLE: "version"}
 DATA_CORRUPTED_CODE = "XX001"
-UNIQUE_VIOLATION_CODE = "23505"
-LOCK_TIMEOUT_CODE = "55P03"
-READ_ERRORS = (ClusterError, OSError, psycopg.Error)
-# A transaction that has read a table keeps a lock on its indexes, which blocks REINDEX.
-TERMINATE_LONG_READERS = """
-    SELECT pg_terminate_backend(pid)
-    FROM pg_stat_activity JOIN pg_locks USING (pid) JOIN pg_index ON indexrelid = relation
-    WHERE indrelid = %s::regclass AND datname = current_database() AND granted
-    AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
-"""
-# Keeps the oldest of equal rows, which every snapshot sees. It fails if rows of one key differ.
-# Two versions of a row can share a TOAST value, which DELETE removes and heap_force_kill does not.
-MERGE_DUPLICATES_AND_REINDEX = """
-    SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off;
-    SET LOCAL enable_bitmapscan = off;
-    LOCK TABLE {table} IN EXCLUSIVE MODE;
-    CREATE OR REPLACE FUNCTION pg_temp.heap_force_kill(regclass, tid[]) RETURNS void
-        AS 'pg_surgery' LANGUAGE C STRICT;
-    WITH duplicates AS (
-        SELECT ctid, age(xmin), {key}, to_jsonb(stored) - 'commit_count' AS contents
-        FROM {table} AS stored
-        WHERE ({key}) IN (SELECT {key} FROM {table} GROUP BY {key} HAVING count(*) > 1))
-    SELECT pg_temp.heap_force_kill('{table}', (array_agg(ctid ORDER BY age DESC))[2:])
-        FROM duplicates
-        WHERE NOT EXISTS (SELECT FROM duplicates GROUP BY {key} HAVING count(DISTINCT contents) > 1)
-        GROUP BY {key};
-    REINDEX TABLE {table}
-"""
+READ_ERRORS = (ClusterError, OSError, ValueError, psycopg.Error)
 
 Result = TypeVar("Result")
 
@@ -100,70 +69,25 @@ def read_identifier(connection: Any) -> int:
     return int(run_query(connection, "SELECT system_identifier FROM pg_control_system()")[0][0])
 
 
-def list_tables(connection: Any) -> list[str]:
-    statement = "SELECT to_regclass(%s)"
-    return [table for table in COMPARED_COLUMNS if run_query(connection, statement, table)[0][0]]
-
-
-def list_batches(connection: Any) -> dict[tuple[Any, ...], str]:
-    """Returns the tuple identifier of each row by its table and contents. It uses no index."""
-    return {
-        (table, *row[1:]): row[0]
-        for table in list_tables(connection)
-        for row in run_query(connection, f"SELECT ctid, {COMPARED_COLUMNS[table]} FROM {table}")
-    }
-
-
-def rebuild_indexes(connection: Any, table: str) -> None:
-    try:
-        run_query(connection, f"REINDEX TABLE {table}")
-    except psycopg.Error as error:
-        if error.pgcode != UNIQUE_VIOLATION_CODE:
-            raise
-        # A repeated commit inserts a second row if the index lacks the first.
-        statement = MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=KEY_COLUMNS[table])
-        run_query(connection, statement)
-
-
-def insert_rows(connection: Any, rows: Iterable[str]) -> None:
-    for row in rows:
-        table = SCHEMA_TABLE if "version" in json.loads(row) else TABLE
-        run_query(
-            connection,
-            f"INSERT INTO {table} SELECT * FROM json_populate_record(NULL::{table}, %s)"
-            " ON CONFLICT DO NOTHING",
-            row,
-        )
-
-
-def deliver_file(login: dict[str, Any], path: Path) -> None:
-    """Deletes `path` once the primary and its synchronous standby have its batches."""
-    with connect_database(login) as connection, path.open(encoding="utf-8") as file:
-        # The index may still point to a lost row. No lock is held during a wait for the standby.
-        run_query(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'")
-        try:
-            for table in list_tables(connection):
-                run_query(connection, TERMINATE_LONG_READERS, table)
-                rebuild_indexes(connection, table)
-        except psycopg.Error as error:
-            if error.pgcode != LOCK_TIMEOUT_CODE:
-                insert_rows(connection, file)  # The file stays, because the index may hide a loss.
-            raise
-        insert_rows(connection, file)
-        run_query(connection, "SET synchronous_commit = on")
-        run_query(connection, "SELECT pg_logical_emit_message(true, '', '')")
-        if connection.notices:  # A cancelled wait for the standby is only a warning.
-            raise ClusterError("".join(connection.notices))
-    path.unlink(missing_ok=True)
-
-
 class BatchRescue:
     def __init__(self, postgresql: Any) -> None:
         self.postgresql = postgresql
         self.data_directory = Path(postgresql.data_dir)
         self.timeout_seconds = REPLAY_TIMEOUT_SECONDS
         self.has_failed_comparison = False
-        self.delivery_threads: dict[str, threading.Thread] = {}
+        self.log_reader = LogReader(postgresql)
+        self.check_threads: dict[str, threading.Thread] = {}
+        self.next_check_time = 0.0
+        self.last_check_seconds = 0.0
+
+    def archive_tables(self, connection: Any) -> int:
+        """Returns the system identifier of the data, which selects the archive."""
+        identifier = read_identifier(connection)
+        with open_archive(self.data_directory.parent, identifier) as archive:
+            archived = set(archive.list_rows())
+            for table in list_tables(connection):
+                archive_table(connection, table, archive, archived)
+        return identifier
 
     def save_missing_batches(self, copy_directory: Path) -> bool:
         """Returns whether the copy may replace the data directory. PostgreSQL must be stopped.
@@ -171,32 +95,26 @@ class BatchRescue:
         Raises DamagedCopyError only for damage that PostgreSQL has identified as such.
         """
         try:
-            identifier, copied_batches, damaged_tables = read_directory(
+            identifier, catalogs = read_directory(
                 self.postgresql,
                 copy_directory,
                 self.timeout_seconds,
-                lambda copy: (
-                    read_identifier(copy),
-                    list_batches(copy),
-                    list_tables_with_damaged_index(copy, list(COMPARED_COLUMNS)),
-                ),
+                lambda copy: (self.archive_tables(copy), list_damaged_catalogs(copy)),
             )
             self.verify_checksums(copy_directory)
-            if catalogs := damaged_tables - COMPARED_COLUMNS.keys():
+            if catalogs:
                 raise ClusterError(f"an index of {', '.join(sorted(catalogs))} is damaged")
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
             if getattr(error, "pgcode", None) == DATA_CORRUPTED_CODE:
                 raise DamagedCopyError(error) from error
             return False
-        if damaged_tables:
-            self.write_rows(identifier, [])  # Each delivery rebuilds the indexes.
         if not any(self.data_directory.glob("*")):
             return True
         marker_path = self.data_directory / UNCOMPARED_FILE_NAME
         is_retry, self.has_failed_comparison = self.has_failed_comparison, False
         try:
-            rows = self.read_missing_rows(identifier, copied_batches)
+            self.archive_own_data(identifier)
         except READ_ERRORS as error:
             # A signal may have ended the private server. A node that is stopping never retries.
             if not (is_retry or isinstance(error, TimeoutError)):
@@ -207,8 +125,6 @@ class BatchRescue:
             marker_path.touch()
             synchronize_directory(self.data_directory)
             return True
-        if rows:
-            self.write_rows(identifier, rows)
         marker_path.unlink(missing_ok=True)
         return True
 
@@ -226,50 +142,49 @@ class BatchRescue:
         if isinstance(error, TimeoutError):
             self.timeout_seconds *= 2
 
-    def read_missing_rows(
-        self, identifier: int, copied_batches: dict[tuple[Any, ...], str]
-    ) -> list[str]:
-        statement = "SELECT to_json(batch)::text FROM {} batch WHERE ctid = %s"
+    def archive_own_data(self, expected_identifier: int) -> None:
+        """The tables may have rows that predate the archive, and the log rows that they lost."""
+        try:
+            self.log_reader.archive_new_rows()
+        finally:
+            identifier = read_directory(
+                self.postgresql, self.data_directory, self.timeout_seconds, self.archive_tables
+            )
+        if identifier != expected_identifier:
+            raise ClusterError("it has the data of another cluster")
 
-        def read_rows(own: Any) -> list[str]:
-            if read_identifier(own) != identifier:
-                raise ClusterError("it has the data of another cluster")
-            return [
-                run_query(own, statement.format(batch[0]), tuple_id)[0][0]
-                for batch, tuple_id in list_batches(own).items()
-                if batch not in copied_batches
-            ]
-
-        return read_directory(self.postgresql, self.data_directory, self.timeout_seconds, read_rows)
-
-    def write_rows(self, identifier: int, rows: list[str]) -> None:
-        temporary_path = self.data_directory.with_name("rescued.new")
-        with temporary_path.open("w", encoding="utf-8") as file:
-            file.writelines(f"{row}\n" for row in rows)
-            file.flush()
-            os.fsync(file.fileno())
-        path = temporary_path.with_name(f"rescued-{identifier}-{secrets.token_hex(8)}.jsonl")
-        rename_durably(temporary_path, path)
-        logger.warning("Saved %d batches that the primary lacks to %s", len(rows), path)
-
-    def start_delivery(self, cluster: Any) -> None:
-        """Call it in each cycle. A delivery to a paused primary does not block one to the next."""
-        paths = list(self.data_directory.parent.glob(f"rescued-{cluster.initialize}-*.jsonl"))
-        leader = cluster.leader
-        if not (paths and leader and leader.conn_url):
+    def start_check(self, leader: Any) -> None:
+        """Call it in each cycle. A check of a paused primary does not block one of the next."""
+        if not (leader and leader.conn_url):
+            self.next_check_time = 0
             return
-        thread = self.delivery_threads.get(leader.name)
-        if not thread or not thread.is_alive():
+        thread = self.check_threads.get(leader.name)
+        if time.monotonic() >= self.next_check_time and not (thread and thread.is_alive()):
             login = leader.conn_kwargs(self.postgresql.config.superuser) | CONNECTION_TIMEOUTS
-            thread = threading.Thread(target=self.deliver_files, args=(login, paths), daemon=True)
-            self.delivery_threads[leader.name] = thread
+            thread = threading.Thread(target=self.check_primary, args=(login,), daemon=True)
+            self.check_threads[leader.name] = thread
             thread.start()
 
-    def deliver_files(self, login: dict[str, Any], paths: list[Path]) -> None:
-        for path in paths:
-            try:
-                deliver_file(login, path)
-            except (*READ_ERRORS, ValueError) as error:
-                logger.error("Cannot commit the batches of %s yet: %s", path, error)
-                if getattr(error, "pgcode", None) != LOCK_TIMEOUT_CODE:
-                    time.sleep(RETRY_INTERVAL_SECONDS)
+    def check_primary(self, login: dict[str, Any]) -> None:
+        try:
+            if has_data(self.data_directory):
+                self.log_reader.archive_new_rows()
+        except READ_ERRORS as error:
+            logger.error("Keeping the log, because its batches cannot be archived: %s", error)
+        start_time = time.monotonic()
+        try:
+            with (
+                connect_database(login) as connection,
+                open_archive(self.data_directory.parent, read_identifier(connection)) as archive,
+            ):
+                if not repair_tables(connection, archive):
+                    return
+        except READ_ERRORS as error:
+            logger.error("Cannot compare or repair the primary's tables yet: %s", error)
+            if getattr(error, "pgcode", None) in (None, LOCK_TIMEOUT_CODE):
+                return
+        # The shorter of two durations excludes a single pause or repair.
+        duration_seconds = time.monotonic() - start_time
+        interval_seconds = CHECK_INTERVAL_FACTOR * min(duration_seconds, self.last_check_seconds)
+        self.last_check_seconds = duration_seconds
+        self.next_check_time = time.monotonic() + max(interval_seconds, MIN_CHECK_INTERVAL_SECONDS)

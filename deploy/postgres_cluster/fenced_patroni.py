@@ -19,6 +19,7 @@ from typing import Any, NoReturn
 
 import patroni.dcs
 import patroni.ha
+from patroni import psycopg
 from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
 from patroni.postgresql.postmaster import PostmasterProcess
@@ -33,6 +34,8 @@ from .data_directory import (
     read_term,
 )
 from .node import DURABILITY_SETTINGS
+from .private_server import connect_database
+from .row_logging import prepare_row_logging
 from .standby_repair import StandbyRepair
 
 # The subclasses override private methods, which another version might never call.
@@ -291,7 +294,7 @@ class FencedHa(patroni.ha.Ha):
             # `self.cluster` may predate the replay.
             sync_state = self.dcs.get_cluster(force=True).sync
             self.dcs.has_unverified_log = sync_state.matches(self.state_handler.name)
-        self.standby_repair.batch_rescue.start_delivery(self.cluster)
+        self.standby_repair.batch_rescue.start_check(self.cluster.leader)
         leader = self.cluster.leader
         if leader and not self.has_lock(False) and (cause := self.find_cause_to_copy(leader)):
             message = f"copying the data of {leader.name}, because {cause}"
@@ -371,8 +374,16 @@ class FencedHa(patroni.ha.Ha):
                 self.record_standby(None, acknowledged_lsn)
             return
         standby = self.commit_gate.find_standby_with_lsn(candidates, acknowledged_lsn)
+        if not standby:
+            return
+        try:
+            with connect_database(self.state_handler.config.local_connect_kwargs) as connection:
+                prepare_row_logging(connection, standby)
+        except psycopg.Error as error:
+            logger.error("Commits wait, because rows cannot be logged yet: %s", error)
+            return
         # An unchanged value is written too: the new revision invalidates any delayed request.
-        if standby and self.record_standby(standby, acknowledged_lsn):
+        if self.record_standby(standby, acknowledged_lsn):
             self.commit_gate.set_standby(standby)
             logger.info("%s is the synchronous standby from LSN %s", standby, acknowledged_lsn)
 

@@ -4,10 +4,12 @@ A damaged record ends the replay, so a damaged log has the position of an old on
 """
 
 import collections
+import contextlib
 import re
+import shutil
 import struct
 import subprocess
-import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from .data_directory import (
@@ -65,28 +67,45 @@ def has_header(path: Path, segment_size: int) -> bool:
         return SEGMENT_HEADER.unpack(file.read(SEGMENT_HEADER.size)) == (segment_size,)
 
 
+def parse_segment_start(path: Path, segment_size: int) -> int:
+    _, high_digits, index_digits, *_ = re.findall(".{8}", path.name)
+    return (int(high_digits, 16) << 32) + int(index_digits, 16) * segment_size
+
+
 def select_segments(
     log_directory: Path, timeline_starts: dict[int, int], segment_size: int
 ) -> dict[str, Path]:
     """Returns the file that recovery reads for each segment, by its name without the timeline."""
     segments = {}
     for path in sorted(log_directory.glob(SEGMENT_PATTERN)):
-        timeline, high_bits, index = (int(digits, 16) for digits in re.findall(".{8}", path.name))
-        end_lsn = (high_bits << 32) + (index + 1) * segment_size
+        timeline = int(path.name[:TIMELINE_DIGIT_COUNT], 16)
+        end_lsn = parse_segment_start(path, segment_size) + segment_size
         if timeline_starts.get(timeline, end_lsn) < end_lsn:
             segments[path.name[TIMELINE_DIGIT_COUNT:]] = path
     # pg_waldump takes the segment size from any one file, and a preallocated one has only zeros.
     return {name: path for name, path in segments.items() if has_header(path, segment_size)}
 
 
+@contextlib.contextmanager
+def link_segments(parent_directory: Path, segments: dict[str, Path]) -> Iterator[Path]:
+    """pg_waldump follows no change of timeline, so it gets all segments under the names of one."""
+    directory = parent_directory / "segment-links"
+    shutil.rmtree(directory, ignore_errors=True)  # A killed process may have left it.
+    directory.mkdir()
+    try:
+        assign_owner(directory)
+        for suffix, path in segments.items():
+            (directory / f"00000001{suffix}").symlink_to(path)
+        yield directory
+    finally:
+        shutil.rmtree(directory)
+
+
 def find_last_record(node: Node, segments: dict[str, Path], start_lsn_text: str) -> int:
     """Returns the LSN of the last record in the valid sequence from `start_lsn_text`, or 0."""
-    # pg_waldump follows no change of timeline, so it gets all segments under the names of one.
-    with tempfile.TemporaryDirectory(dir=node.directory) as directory:
-        assign_owner(Path(directory))
-        for suffix, path in segments.items():
-            synchronize_directory(path)  # A power loss must not shorten the log that was offered.
-            Path(directory, f"00000001{suffix}").symlink_to(path)
+    for path in segments.values():
+        synchronize_directory(path)  # A power loss must not shorten the log that was offered.
+    with link_segments(node.directory, segments) as directory:
         command = node.build_command(
             f"{POSTGRESQL_PROGRAMS}/pg_waldump", f"--path={directory}", f"--start={start_lsn_text}"
         )

@@ -29,7 +29,14 @@ POSTGRESQL, PATRONI, ETCD_CLIENT, ETCD_PEER = range(4)
 STOP_TIMEOUT_SECONDS = 20
 
 # These go on PostgreSQL's command line, which overrides every file and every reload.
-DURABILITY_SETTINGS = {"fsync": "on", "full_page_writes": "on"}
+DURABILITY_SETTINGS = {
+    "fsync": "on",
+    "full_page_writes": "on",
+    # Without a command, each node keeps its log segments until LogReader marks them as archived.
+    "archive_mode": "always",
+    "archive_command": "",
+    "archive_library": "",
+}
 
 
 class ClusterError(Exception):

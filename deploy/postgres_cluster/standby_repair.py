@@ -9,12 +9,7 @@ from typing import Any
 from patroni.postgresql.rewind import Rewind
 
 from .batch_rescue import BatchRescue, DamagedCopyError
-from .data_directory import (
-    READ_ERROR_PATTERN,
-    commit_replacement,
-    prepare_replacement,
-    read_generation,
-)
+from .data_directory import READ_ERROR_PATTERN, prepare_replacement, read_generation
 
 STREAMING_TIMEOUT_SECONDS = 20
 
@@ -115,7 +110,8 @@ class StandbyRepair:
             and self.is_same_leader(self.dcs.get_cluster().leader)
         ):
             return None
-        commit_replacement(data_directory)
+        self.batch_rescue.log_reader.replace_data_directory(copy_directory)
+        self.batch_rescue.next_check_time = 0
         self.postgresql._sysid = None  # Patroni caches the identifier of the old data.
         self.postgresql.configure_server_parameters()
         # The copy may need longer than the timeout to replay its log.

@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import socket
+import sqlite3
 import subprocess
 import tempfile
 import time
@@ -251,6 +252,44 @@ def record_batches(directory: Path, run_id: str, url: str, *arguments: object) -
 def get_table_path(cluster: Cluster, index: int, relation: str = "curlew_batches") -> Path:
     ((name,),) = cluster.query_node(index, f"SELECT pg_relation_filepath('{relation}')")
     return cluster.get_node_directory(index) / "postgresql" / name
+
+
+def find_archive(cluster: Cluster, index: int) -> Path:
+    directory = cluster.get_node_directory(index)
+    return wait_until(lambda: list(directory.glob("archive-*.db")), "the archive", 300)[0]
+
+
+@contextlib.contextmanager
+def block_archives(cluster: Cluster) -> Iterator[None]:
+    """No node archives or repairs a row meanwhile, as between two of its checks."""
+    primary = cluster.find_primary()
+    statement = "SELECT pid FROM pg_stat_activity WHERE (datname, usename) = ('curlew', 'postgres')"
+    with contextlib.ExitStack() as stack:
+        for index in NODE_INDEXES:
+            database = sqlite3.connect(find_archive(cluster, index), timeout=60)
+            stack.enter_context(contextlib.closing(database)).execute("BEGIN EXCLUSIVE")
+        sessions = set(cluster.query_node(primary, statement))
+        wait_until(
+            lambda: sessions.isdisjoint(cluster.query_node(primary, statement)),
+            "the end of the running checks",
+        )
+        yield
+
+
+def evict_pages(cluster: Cluster, primary: int, path: Path) -> None:
+    """Removes the pages of the file `path` from the primary's cache."""
+    # The filler has one row in each page, and more pages than shared_buffers.
+    for statement in (
+        "CREATE EXTENSION pg_prewarm; CREATE EXTENSION pg_buffercache",
+        "CREATE UNLOGGED TABLE filler WITH (fillfactor = 10)"
+        " AS SELECT repeat('x', 500) FROM generate_series(1, 20000)",
+    ):
+        cluster.query_node(primary, statement)
+    evict_table = (
+        "SELECT pg_prewarm('filler');"
+        f" SELECT count(*) FROM pg_buffercache WHERE relfilenode = {path.name}"
+    )
+    wait_until(lambda: ("0",) in cluster.query_node(primary, evict_table), "the eviction", 300)
 
 
 def flip_bit(path: Path, offset: int, mask: int = 1) -> None:

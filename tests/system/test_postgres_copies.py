@@ -82,7 +82,6 @@ def test_batches_that_a_copy_lacks_are_committed_again(
     primary, batches = restart_with_damaged_primary(cluster, tmp_path, damage_files)
     cluster.wait_for_url()
     wait_for_batches_on_every_node(cluster, batches)
-    wait_until(lambda: not any(cluster.directory.glob("store?/rescued-*")), "the delivery")
     statement = "SET enable_seqscan = off; SELECT count(*) FROM curlew_batches WHERE run_id > ''"
     assert cluster.query_node(primary, statement)[-1] == (str(len(batches)),)
 
@@ -111,9 +110,6 @@ def test_unreadable_copy_replaces_no_data(cluster: Cluster, tmp_path: Path) -> N
     check_batches_survive(cluster, batches)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-store-running-primary-damage.md"
-)
 def test_table_that_is_truncated_under_the_primary_loses_no_batch(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -122,4 +118,5 @@ def test_table_that_is_truncated_under_the_primary_loses_no_batch(
     batches = record_batches(tmp_path, "first", url)
     ((table_name,),) = cluster.query_node(primary, "SELECT pg_relation_filepath('curlew_batches')")
     os.truncate(cluster.get_node_directory(primary) / "postgresql" / table_name, 0)
+    wait_for_batches_on_every_node(cluster, batches)
     check_batches_survive(cluster, batches)

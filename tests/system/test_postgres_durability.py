@@ -87,8 +87,11 @@ def test_index_repair_merges_rows_that_share_a_toast_value(node: Node) -> None:
     execute_in_single_user_mode(node, "UPDATE batches SET commit_count = 2 WHERE id = 1")
     path.write_bytes(stale_page + path.read_bytes()[8192:])
     # Importing the module requires Patroni.
-    source = (SOURCE_DIRECTORY / "deploy/postgres_cluster/batch_rescue.py").read_text()
-    statements = source.split('MERGE_DUPLICATES_AND_REINDEX = """')[1].split('"""')[0]
+    source = (SOURCE_DIRECTORY / "deploy/postgres_cluster/table_repair.py").read_text()
+    statements = "".join(
+        source.split(f'{name} = """')[1].split('"""')[0]
+        for name in ("CREATE_KILL_FUNCTION", "MERGE_DUPLICATES_AND_REINDEX")
+    )
     execute_in_single_user_mode(node, statements.format(table="batches", key="id"))
     execute_in_single_user_mode(
         node, "DO $$ BEGIN ASSERT (SELECT sum(length(payload)) FROM batches) = 600000; END $$"

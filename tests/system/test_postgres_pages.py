@@ -9,6 +9,7 @@ from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
     Cluster,
+    evict_pages,
     get_table_path,
     list_other_indexes,
     record_batches,
@@ -16,7 +17,7 @@ from postgres_nodes import (
     wait_for_batches_on_every_node,
 )
 from programs import start_program, wait_until
-from recorded_runs import SELECT_BATCHES, BatchRow
+from recorded_runs import BatchRow
 
 PAGE_SIZE = 8192
 
@@ -100,26 +101,19 @@ def test_index_repair_merges_only_equal_rows_of_one_key(
     # The primary key gets no entry for the new rows, as if its page were stale.
     set_ready = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'curlew_batches'::regclass"
     payload = "CASE sequence WHEN 1 THEN 'other' ELSE payload END" if has_conflict else "payload"
-    for statement in (
-        set_ready.format("false"),
-        "INSERT INTO curlew_batches"
-        f" SELECT run_id, shard, sequence, is_last, checksum, 7, {payload} FROM curlew_batches",
-        set_ready.format("true"),
-    ):
-        assert cluster.query_node(primary, statement)
-    duplicated_rows = cluster.query_node(primary, select_rows)
-    assert len(duplicated_rows) == 2 * len(batches)
-    statement = "SELECT system_identifier FROM pg_control_system()"
-    ((identifier,),) = cluster.query_node(primary, statement)
-    path = cluster.get_node_directory(standby) / f"rescued-{identifier}-0.jsonl"
-    path.touch(0o644)
-    wait_until(
-        lambda: not path.exists() or "curlew_batches_pkey" in cluster.read_patroni_log(standby),
-        "the end of the repair",
+    output = cluster.query_node(
+        primary,
+        f"{set_ready.format('false')}; INSERT INTO curlew_batches"
+        f" SELECT run_id, shard, sequence, is_last, checksum, 7, {payload} FROM curlew_batches;"
+        f" {set_ready.format('true')}; {select_rows}",
     )
-    assert path.exists() == has_conflict
-    rows = cluster.query_node(primary, select_rows)
-    assert rows == (duplicated_rows if has_conflict else expected_rows)
+    duplicated_rows = output[3:]  # They follow three command tags.
+    assert len(duplicated_rows) == 2 * len(batches)
+    if has_conflict:
+        wait_until(lambda: "curlew_batches_pkey" in cluster.read_patroni_log(standby), "the error")
+        assert cluster.query_node(primary, select_rows) == duplicated_rows
+    else:
+        wait_until(lambda: cluster.query_node(primary, select_rows) == expected_rows, "the merge")
 
 
 def test_failed_merge_does_not_block_the_delivery_of_other_batches(
@@ -127,19 +121,13 @@ def test_failed_merge_does_not_block_the_delivery_of_other_batches(
 ) -> None:
     primary = cluster.find_primary()
     set_ready = "UPDATE pg_index SET indisready = {} WHERE indrelid = 'curlew_batches'::regclass"
-    row = cluster.query_node(
+    assert cluster.query_node(
         primary,
-        "DELETE FROM curlew_batches batch WHERE sequence = 2 RETURNING to_json(batch);"
+        "DELETE FROM curlew_batches WHERE sequence = 2;"
         f" {set_ready.format('false')}; INSERT INTO curlew_batches"
         " SELECT run_id, shard, sequence, is_last, checksum, 1, 'other' FROM curlew_batches"
         f" WHERE sequence = 1; {set_ready.format('true')}",
-    )[0][0]
-    statement = "SELECT system_identifier FROM pg_control_system()"
-    ((identifier,),) = cluster.query_node(primary, statement)
-    path = cluster.get_node_directory(cluster.find_standby("sync")) / "rescued.new"
-    path.write_text(f"{row}\n")
-    path.chmod(0o644)
-    path.rename(path.with_name(f"rescued-{identifier}-0.jsonl"))
+    )
     wait_for_batches_on_every_node(cluster, batches)
 
 
@@ -147,43 +135,20 @@ def test_open_read_transaction_does_not_block_the_delivery_of_rescued_batches(
     cluster: Cluster, batches: set[BatchRow]
 ) -> None:
     url, primary = cluster.wait_for_url(), cluster.find_primary()
-    statement = "DELETE FROM curlew_batches batch WHERE sequence = 1 RETURNING to_json(batch)"
-    row = cluster.query_node(primary, statement)[0][0]
-    statement = "SELECT system_identifier FROM pg_control_system()"
-    ((identifier,),) = cluster.query_node(primary, statement)
-    path = cluster.get_node_directory(cluster.find_standby("sync")) / "rescued.new"
-    path.write_text(f"{row}\n")
-    path.chmod(0o644)
     statement = "BEGIN; SELECT count(*) FROM curlew_batches; SELECT pg_sleep(3600)"
     with start_program(PSQL, f"{url}&target_session_attrs=primary", "--command", statement):
         select_reader = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
         wait_until(lambda: cluster.query_node(primary, select_reader), "the reader")
-        path.rename(path.with_name(f"rescued-{identifier}-0.jsonl"))
+        assert cluster.query_node(primary, "DELETE FROM curlew_batches WHERE sequence = 1")
         wait_for_batches_on_every_node(cluster, batches)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-store-running-primary-damage.md"
-)
 def test_page_that_the_primary_reuses_loses_no_batch(
     cluster: Cluster, batches: set[BatchRow], tmp_path: Path
 ) -> None:
     url, primary = cluster.wait_for_url(), cluster.find_primary()
     path = get_table_path(cluster, primary)
-    # The filler has one row in each page, and more pages than shared_buffers.
-    for statement in (
-        "CREATE EXTENSION pg_prewarm; CREATE EXTENSION pg_buffercache",
-        "CREATE UNLOGGED TABLE filler WITH (fillfactor = 10)"
-        " AS SELECT repeat('x', 500) FROM generate_series(1, 20000)",
-    ):
-        cluster.query_node(primary, statement)
-    evict_table = (
-        "SELECT pg_prewarm('filler');"
-        f" SELECT count(*) FROM pg_buffercache WHERE relfilenode = {path.name}"
-    )
-    wait_until(lambda: ("0",) in cluster.query_node(primary, evict_table), "the eviction", 300)
+    evict_pages(cluster, primary, path)
     zero_page(path, path.stat().st_size // PAGE_SIZE - 1)
     wait_for_batches_on_every_node(cluster, record_batches(tmp_path, "second", url))
-    assert not batches.difference(
-        *(cluster.query_node(index, SELECT_BATCHES) for index in NODE_INDEXES)
-    )
+    wait_for_batches_on_every_node(cluster, batches)

@@ -1,5 +1,6 @@
 """One disk of the replicated store is old or empty while another node lacks commits."""
 
+import re
 import signal
 import socket
 import time
@@ -114,6 +115,10 @@ def test_backup_skips_a_node_that_never_answers(cluster: Cluster, tmp_path: Path
         url = url.replace("curlew@", f"curlew@127.0.0.1:{silent_node.getsockname()[1]},")
         script = read_backup_script(url, tmp_path)
         assert run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode == 0
+        manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+        script += re.findall(r"\$tools/pg_restore .*", manual)[0].replace("/backup", str(tmp_path))
+        result = run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY, timeout=120)
+        assert "already exists" in result.stderr  # The restore has reached the primary.
     assert (tmp_path / "results.dump").exists()
 
 

@@ -1,0 +1,181 @@
+"""Compares the result tables with a node's archive, and adds to each the rows that it lacks.
+
+Rows are never changed or deleted, so the union is correct. It may include batches that were not
+acknowledged. This module runs inside Patroni.
+"""
+
+import logging
+import time
+from typing import Any
+
+from patroni import psycopg
+
+from .index_check import has_unindexed_row, is_internal_error
+from .private_server import POLL_INTERVAL_SECONDS, run_query
+from .row_archive import KEY_COLUMNS, TABLE, RowArchive, RowIdentity
+
+UNIQUE_VIOLATION_CODE = "23505"
+LOCK_TIMEOUT_CODE = "55P03"
+LOCK_TIMEOUT_SECONDS = 2
+FETCH_ROW_COUNT = 100
+SELECT_WRITERS = """
+    SELECT virtualtransaction FROM pg_locks
+    WHERE relation = ANY(%s::regclass[]) AND mode = 'RowExclusiveLock'
+"""
+# A transaction that has read a table keeps a lock on its indexes, which blocks REINDEX.
+TERMINATE_LONG_READERS = """
+    SELECT pg_terminate_backend(pid)
+    FROM pg_stat_activity JOIN pg_locks USING (pid) JOIN pg_index ON indexrelid = relation
+    WHERE indrelid = %s::regclass AND datname = current_database() AND granted
+    AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
+"""
+# Keeps the oldest of equal rows, which every snapshot sees. It fails if rows of one key differ.
+# Two versions of a row can share a TOAST value, which DELETE removes and heap_force_kill does not.
+MERGE_DUPLICATES_AND_REINDEX = """
+    SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off;
+    SET LOCAL enable_bitmapscan = off;
+    LOCK TABLE {table} IN EXCLUSIVE MODE;
+    WITH duplicates AS (
+        SELECT ctid, age(xmin), {key}, to_jsonb(stored) - 'commit_count' AS contents
+        FROM {table} AS stored
+        WHERE ({key}) IN (SELECT {key} FROM {table} GROUP BY {key} HAVING count(*) > 1))
+    SELECT pg_temp.heap_force_kill('{table}', (array_agg(ctid ORDER BY age DESC))[2:])
+        FROM duplicates
+        WHERE NOT EXISTS (SELECT FROM duplicates GROUP BY {key} HAVING count(DISTINCT contents) > 1)
+        GROUP BY {key};
+    REINDEX TABLE {table}
+"""
+# DELETE would read the damaged TOAST value. The digest excludes a new row at the same ctid.
+REMOVE_DAMAGED_ROW = f"""
+    LOCK TABLE {TABLE} IN EXCLUSIVE MODE;
+    SELECT pg_temp.heap_force_kill('{TABLE}', array_agg(ctid)) FROM {TABLE}
+        WHERE ctid = %s AND curlew_compute_digest(payload) IS NOT DISTINCT FROM %s
+"""
+CREATE_KILL_FUNCTION = """
+    CREATE OR REPLACE FUNCTION pg_temp.heap_force_kill(regclass, tid[]) RETURNS void
+        AS 'pg_surgery' LANGUAGE C STRICT;
+"""
+
+# The identity and the ctid of a row.
+StoredRow = tuple[RowIdentity, str]
+
+logger = logging.getLogger(__name__)
+
+
+def list_tables(connection: Any) -> list[str]:
+    statement = "SELECT to_regclass(%s)"
+    return [table for table in KEY_COLUMNS if run_query(connection, statement, table)[0][0]]
+
+
+def list_stored_rows(connection: Any, table: str) -> list[StoredRow]:
+    """Reads every payload, and does not use the primary key."""
+    ((function,),) = run_query(connection, "SELECT to_regproc('pg_catalog.curlew_compute_digest')")
+    digest_expression = f"{function or 'md5'}(payload)" if table == TABLE else "''"
+    statement = f"SELECT ctid, {digest_expression}, {', '.join(KEY_COLUMNS[table])} FROM {table}"
+    return [
+        (RowIdentity(table, tuple(key), digest), tuple_id)
+        for tuple_id, digest, *key in run_query(connection, statement)
+    ]
+
+
+def archive_table(
+    connection: Any, table: str, archive: RowArchive, archived: set[RowIdentity]
+) -> list[StoredRow]:
+    """Adds the intact rows of `table` to `archive` and to `archived`. Returns all its rows."""
+    stored_rows = list_stored_rows(connection, table)
+    tuple_ids = [
+        tuple_id
+        for identity, tuple_id in stored_rows
+        if identity.digest is not None and identity not in archived
+    ]
+    statement = (
+        "SET LOCAL bytea_output = hex;"
+        f" SELECT to_json(stored)::text FROM {table} stored WHERE ctid = ANY(%s::tid[])"
+    )
+    for index in range(0, len(tuple_ids), FETCH_ROW_COUNT):
+        rows = run_query(connection, statement, tuple_ids[index : index + FETCH_ROW_COUNT])
+        archived.update(filter(None, (archive.add_row(row.encode()) for (row,) in rows)))
+        archive.save_changes()
+    return stored_rows
+
+
+def wait_for_writers(connection: Any, tables: list[str]) -> bool:
+    """A commit is in the log, and so in an archive, before its rows are visible."""
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    writers = set(run_query(connection, SELECT_WRITERS, tables))
+    while writers and time.monotonic() < deadline:
+        time.sleep(POLL_INTERVAL_SECONDS)
+        writers.intersection_update(run_query(connection, SELECT_WRITERS, tables))
+    return not writers
+
+
+def rebuild_indexes(connection: Any, table: str) -> None:
+    try:
+        run_query(connection, f"REINDEX TABLE {table}")
+    except psycopg.Error as error:
+        if error.pgcode != UNIQUE_VIOLATION_CODE:
+            raise
+        # A repeated commit inserts a second row if the index lacks the first.
+        key = ", ".join(KEY_COLUMNS[table])
+        run_query(connection, MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=key))
+
+
+def insert_rows(connection: Any, archive: RowArchive, identities: list[RowIdentity]) -> None:
+    for identity in identities:
+        run_query(
+            connection,
+            f"INSERT INTO {identity.table}"
+            f" SELECT * FROM json_populate_record(NULL::{identity.table}, %s)"
+            " ON CONFLICT DO NOTHING",
+            archive.read_row(identity),
+        )
+
+
+def repair_table(
+    connection: Any, table: str, archive: RowArchive, expected_rows: list[RowIdentity]
+) -> None:
+    archived = set(expected_rows)
+    stored_rows = archive_table(connection, table, archive, archived)
+    intact_keys = {identity.key for identity, _ in stored_rows if identity in archived}
+    newest_rows = {identity.key: identity for identity in expected_rows if identity.table == table}
+    missing_rows = [identity for key, identity in newest_rows.items() if key not in intact_keys]
+    has_duplicates = len({identity.key for identity, _ in stored_rows}) < len(stored_rows)
+    if not (
+        missing_rows or has_duplicates or has_unindexed_row(connection, table, KEY_COLUMNS[table])
+    ):
+        return
+    logger.warning("Repairing the primary's %s, which lacks %d rows", table, len(missing_rows))
+    run_query(connection, CREATE_KILL_FUNCTION)
+    run_query(connection, TERMINATE_LONG_READERS, table)
+    for (_, key, digest), tuple_id in stored_rows:
+        if table == TABLE and key in newest_rows and (digest is None or key not in intact_keys):
+            run_query(connection, REMOVE_DAMAGED_ROW, tuple_id, digest)
+    try:
+        rebuild_indexes(connection, table)  # The index may still point to a lost row.
+    except psycopg.Error as error:
+        if error.pgcode != LOCK_TIMEOUT_CODE:
+            insert_rows(connection, archive, missing_rows)
+        raise
+    insert_rows(connection, archive, missing_rows)
+
+
+def repair_tables(connection: Any, archive: RowArchive) -> bool:
+    """Returns False if a writer or an unfinished promotion prevents the comparison."""
+    # No lock is held during a wait for the standby. The archive keeps the rows in any case.
+    run_query(connection, "SET synchronous_commit = local")
+    run_query(connection, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
+    expected_rows, tables = archive.list_rows(), list_tables(connection)
+    ((is_standby,),) = run_query(connection, "SELECT pg_is_in_recovery()")
+    if is_standby or not wait_for_writers(connection, tables):
+        return False
+    for table in tables:
+        try:
+            repair_table(connection, table, archive, expected_rows)
+        except psycopg.Error as error:
+            if not is_internal_error(error):
+                raise
+            # For example, a truncated file cannot grow while its lost pages are in the cache.
+            logger.warning("Rewriting the primary's %s: %s", table, error)
+            run_query(connection, f"VACUUM FULL {table}")
+            repair_table(connection, table, archive, expected_rows)
+    return True
