@@ -5,9 +5,19 @@
 **Symptom:** All servers were 200 ms ahead, and were corrected while the daemon restarted with another `counter`. The earlier answers stayed
 `proved`. So did [the recovered last answers and the holdover](bug-counter-change-drops-answers.md), which used to be a gap.
 
-**Cause:** `ContradictionFinder` treats a change of counter like [a reboot](bug-audit-misses-step-during-reboot.md), where the downtime is
-unknown and only a longer step shows. Within one boot, the `CLOCK_MONOTONIC` of the clock samples limits the downtime, but is not used.
+**Cause:** `ContradictionFinder` treated a change of counter like [a reboot](bug-audit-misses-step-during-reboot.md), where the downtime is
+unknown and only a longer step shows.
 
-**Open.** No fix was attempted. It would have to allow for slews of `CLOCK_MONOTONIC`, and for a restart in another time namespace.
+**Fix:** `CounterChangeTracker` measures the time from the last segment on the old counter to the first on the new one, and the usual test for
+steps applies. Each counter covers its own run. Between the runs, the smaller advance of `CLOCK_MONOTONIC` and the system clock counts, because
+a time namespace moves the first and a step the second. If they differ, that is only a lower limit, and only a step back counts.
+With a kept page, the old run includes the downtime, so only the daemon's start-up lies between the runs.
 
-**Test:** The expected failure is `IdentityChangeTest.StepBackAcrossAChangeOfCounterContradictsEarlierAnswers`.
+**Cost:** A slew of the system clock by over 1,000 ppm between the runs can count as a step of the servers. Allowing for the kernel's largest
+slew would hide a step of a fifth of that interval.
+
+**Still open:** The page is lost, and during the downtime the system clock follows the servers back, or is set back further. The records
+equal those of an honest restart into a time namespace. A step forward is missed if the two clocks differ, as after a suspend.
+
+**Test:** `IdentityChangeTest.StepBackAcrossAChangeOfCounterContradictsEarlierAnswers` and `tests/system/test_audit_identity_change.py`, whose
+expected failure is `test_step_back_that_the_system_clock_follows_in_an_unrecorded_downtime`.

@@ -10,6 +10,6 @@ The history's ID is again the current host name. Only the calibration is accepte
 
 The cost: a rename is indistinguishable from a clone, so the audit lists the earlier history as a defect, and counts it only with `--machine-id`. With a hexadecimal name, a
 downgrade discards the calibration, and so does a rename at the upgrade from 0.4.0 or earlier. Evidence under the new name
-[contradicts no answer of the old one](bug-host-name-hides-contradiction.md).
+[contradicts the answers of the old one too](bug-host-name-hides-contradiction.md).
 
 Test: `tests/system/test_host_name_change.py`.

@@ -1,4 +1,4 @@
-# A new host name hides a contradiction
+# A new host name hid a contradiction
 
 **Found by:** the tester who reviewed the last fixes of the daemon.
 
@@ -9,12 +9,12 @@ If the step preceded the new name, `restamp --boot-id` converted the contradicte
 **Cause:** [The host name is the history's machine ID](bug-clone-adopts-history.md), and contradictions are found for each machine ID alone.
 `IndexedHistory` selected the boot's blocks of both IDs, but kept only the contradictions of the last.
 
-**Fix:** `IndexedHistory` keeps the contradictions of every machine ID that has a selected block.
+**Fix:** `IndexedHistory` keeps the contradictions of every machine ID that has a selected block. If a history has several IDs, the audit and
+`restamp` also search the blocks of all the machine's boots as one history, together with all later blocks if either ID is a host name.
+That only adds contradictions: another ID's answers still do not count.
 
-**Cost:** If clones with one boot ID share a directory, a time that is contradicted for one is `unknown` for all.
+**Cost:** Such a history is read once more. A clone without `/etc/machine-id`, or with the same boot ID, looks like a renamed machine, so its
+evidence contradicts the image's answers in its directory too.
 
-**Still open:** Evidence that is recorded under the new name contradicts no answer of the old one, in the audit or in `restamp`. No fix was
-attempted. It would have to tell a renamed machine from a clone, by the boot ID and the page's run. A persistent `/etc/machine-id` avoids the bug.
-
-**Test:** `IdentityChangeTest.RestampRefusesAnswersThatWereContradictedBeforeANewHostName`. The expected failure is
-`StepBackAfterANewHostNameContradictsTheAnswersOfTheOldName`.
+**Test:** `IdentityChangeTest.RestampRefusesAnswersThatWereContradictedBeforeANewHostName`,
+`StepBackAfterANewHostNameContradictsTheAnswersOfTheOldName`, and `test_step_back_under_another_machine_id`.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "audit/history_files.h"
+#include "audit/machine_contradictions.h"
 #include "client/segment_builder.h"
 #include "common/text.h"
 #include "common/time_text.h"
@@ -127,10 +128,11 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   server_tracker_.add_block(block, period);
 }
 
-Result<AuditReport> Auditor::finish_report() {
+Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_finder) {
   lookahead_.release_blocks(std::bind_front(&Auditor::grade_block, this));
   CURLEW_ASSIGN_OR_RETURN(const Period period,
                           select_period(settings_, span_grader_.get_recorded_period()));
+  contradiction_finder_.add_periods(alias_finder);
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
       timeline_.add_period(
@@ -255,18 +257,8 @@ void Auditor::add_graded_period(GradedPeriod part) {
     part.causes = to_causes(FailureCause::kTimeJump);
   }
   report_.host.add_period(part);
-  SpillVector<GradedPeriod>& violations = report_.violations;
-  if (part.period.is_empty() || part.grade < Grade::kAboveTolerance) {
-    return;
-  }
-  // Rounding makes a bound cross the tolerance several times within a few milliseconds.
-  if (!violations.empty() && violations.back().grade == part.grade &&
-      is_adjacent(violations.back().period.end, part.period.begin)) {
-    violations.back().append_period(part);
-  } else if (part.grade == Grade::kGap) {
-    report_.gaps.push_back(part);
-  } else {
-    violations.push_back(part);
+  if (!part.period.is_empty() && part.grade >= Grade::kAboveTolerance) {
+    (part.grade == Grade::kGap ? report_.gaps : report_.violations).push_back(part);
   }
 }
 
@@ -275,11 +267,13 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
   const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
   const std::string machine_id = select_machine_id(directory, settings);
   Auditor auditor(settings);
+  MachineAliasScanner alias_scanner;
   bool has_own_block = false;
   std::map<std::string, std::size_t> foreign_block_counts;
   const auto add_block = [&](const HistoryBlock& block) {
     if (is_from_machine(block, machine_id)) {
       has_own_block = true;
+      alias_scanner.add_own_block(block);
       auditor.add_block(block);
     } else {
       ++foreign_block_counts[block.counter_identity.machine_id];
@@ -294,7 +288,11 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
     return make_input_error("no history of machine ID {}: {}", machine_id,
                             fmt::join(std::span(defects).first(foreign_block_counts.size()), "; "));
   }
-  CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report());
+  ContradictionFinder alias_finder;
+  if (!foreign_block_counts.empty()) {
+    CURLEW_ASSIGN_OR_RETURN(alias_finder, alias_scanner.find_contradictions(directory));
+  }
+  CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report(alias_finder));
   report.host.state_directory = state_directory;
   report.host.defects = std::move(defects);
   return report;

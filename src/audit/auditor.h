@@ -40,8 +40,8 @@ class Auditor {
 
   void add_block(const HistoryBlock& block);
 
-  /// Call once. Fails if the period is empty.
-  [[nodiscard]] Result<AuditReport> finish_report();
+  /// Call once. Fails if the period is empty. The periods of `alias_finder` are contradicted too.
+  [[nodiscard]] Result<AuditReport> finish_report(const ContradictionFinder& alias_finder = {});
 
  private:
   void grade_block(const HistoryBlock& block, const Segment& later_estimate);

@@ -51,7 +51,11 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   if (transition == BlockTransition::kRepetition) {
     return;
   }
+  counter_change_tracker_.start_block(block, last_answering_segment_);
   if (transition >= BlockTransition::kCounterRestart) {
+    if (last_answering_segment_.span_ticks != 0) {
+      last_run_unconfirmed_period_ = get_unconfirmed_period();
+    }
     last_answering_segment_ = last_fresh_segment_ = {};
     boot_counter_ =
         !block.spans.empty() ? std::optional{block.spans.front().begin_counter} : std::nullopt;
@@ -136,6 +140,9 @@ void ContradictionFinder::visit_periods(
       mark_contradiction(FailureCause::kFaultModel);
     }
     check_time_steps(segment);
+    if (last_answering_segment_.span_ticks == 0 && check_step_across_counter_change(segment)) {
+      boot_counter_.reset();
+    }
     if (boot_counter_) [[unlikely]] {
       check_step_across_reboot(segment);
     }
@@ -153,15 +160,18 @@ void ContradictionFinder::visit_periods(
   last_span_end_ = dater_.estimate_time(span.end_counter);
 }
 
-void ContradictionFinder::mark_contradiction(FailureCause cause) {
+Period ContradictionFinder::get_unconfirmed_period() const {
   if (!last_fresh_time_) {
-    return;
+    return {};
   }
   const double lookback_ns =
       to_nanoseconds(kDetectionDelay) +
       static_cast<double>(max_fresh_ticks_) * get_ns_per_tick(last_answering_segment_);
-  periods_by_cause_[cause].add_period(
-      {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns), last_span_end_});
+  return {add_to_time(last_fresh_time_->time_since_epoch().count(), -lookback_ns), last_span_end_};
+}
+
+void ContradictionFinder::mark_contradiction(FailureCause cause) {
+  periods_by_cause_[cause].add_period(get_unconfirmed_period());
   last_fresh_time_.reset();
 }
 
@@ -186,15 +196,22 @@ void ContradictionFinder::check_time_steps(const Segment& segment) {
   }
 }
 
-/// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
-/// shows since when they were ahead, unless it undoes the previous step.
 bool ContradictionFinder::check_time_step(const Segment& previous, const Segment& segment,
                                           bool has_alarm) {
   if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
     return false;
   }
   const auto elapsed_ticks = static_cast<double>(segment.start_counter - previous.start_counter);
-  const double elapsed_ns = elapsed_ticks * get_ns_per_tick(previous);
+  return check_interval({previous, elapsed_ticks * get_ns_per_tick(previous)}, segment, has_alarm);
+}
+
+/// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
+/// shows since when they were ahead, unless it undoes the previous step.
+bool ContradictionFinder::check_interval(const SegmentInterval& interval, const Segment& segment,
+                                         bool has_alarm) {
+  const Segment& previous = interval.first_segment;
+  const double elapsed_ns = interval.elapsed_ns;
+  const double elapsed_ticks = elapsed_ns > 0 ? elapsed_ns / get_ns_per_tick(previous) : 0;
   // The alarm shows that no change of rate within the oscillator's envelope is the explanation.
   const double rate_change =
       has_alarm ? 0 : previous.rate_bound_ppb_per_tick * elapsed_ticks * 1e-9 / 2;
@@ -204,8 +221,10 @@ bool ContradictionFinder::check_time_step(const Segment& previous, const Segment
                                                      elapsed_ns * (rate_error + rate_change));
   TimeStep step{
       .size_ns = subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
-      .uncertainty_ns = get_width_ns(previous) + get_width_ns(segment) + drift_ns};
-  if (!(std::abs(step.size_ns) > step.uncertainty_ns)) [[likely]] {
+      .uncertainty_ns =
+          get_width_ns(previous) + get_width_ns(segment) + drift_ns + interval.uncertainty_ns};
+  if (!(std::abs(step.size_ns) > step.uncertainty_ns) ||
+      (interval.is_lower_limit && step.size_ns > 0)) [[likely]] {
     return false;
   }
   step.next_time = add_to_time(segment.target_time_ns, 0);
@@ -223,6 +242,20 @@ bool ContradictionFinder::check_time_step(const Segment& previous, const Segment
   }
   step.doubt_end = std::max(get_stepped_period().end, step.size_ns < 0 ? last_span_end_ : kMinTime);
   steps_.push_back(step);
+  return true;
+}
+
+bool ContradictionFinder::check_step_across_counter_change(const Segment& segment) {
+  const std::optional<SegmentInterval> interval = counter_change_tracker_.take_interval(segment);
+  if (!interval || !last_answer_period_) {
+    return false;
+  }
+  // Without a calibration, the new counter's answers can start below the last of the old one.
+  last_span_end_ = std::max(last_span_end_, last_answer_period_->end);
+  if (!check_interval(*interval, segment, false)) {
+    return false;
+  }
+  periods_by_cause_[FailureCause::kFaultModel].add_period(last_run_unconfirmed_period_);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "audit/counter_change_tracker.h"
 #include "audit/declaration_tracker.h"
 #include "audit/holdover_tracker.h"
 #include "audit/period_set.h"
@@ -55,10 +56,17 @@ class ContradictionFinder {
   /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
   /// between the two segments.
   bool check_time_step(const Segment& previous, const Segment& segment, bool has_alarm);
+  /// As check_time_step(), over an `interval` that ends at the start of `segment`.
+  bool check_interval(const SegmentInterval& interval, const Segment& segment, bool has_alarm);
+  /// `segment` is the first that answers in its run. Returns whether it found a step.
+  bool check_step_across_counter_change(const Segment& segment);
   void check_step_across_reboot(const Segment& segment);
+  /// Returns the period that a contradiction now would put in doubt, which may be empty.
+  [[nodiscard]] Period get_unconfirmed_period() const;
   [[nodiscard]] Period get_stepped_period() const;
 
   SpanDater dater_;
+  CounterChangeTracker counter_change_tracker_;
   HoldoverTracker holdover_tracker_;
   DeclarationTracker declaration_tracker_;
   /// Those since the first use of a declaration.
@@ -70,6 +78,8 @@ class ContradictionFinder {
   std::optional<UnixTime> first_answer_time_;
   /// The start of the last answering segment in any boot, and the end of its span.
   std::optional<Period> last_answer_period_;
+  /// get_unconfirmed_period() at the end of the last run of the counter that answered.
+  Period last_run_unconfirmed_period_;
 
   // The current boot.
   /// Its first recorded counter value, until it has answered.

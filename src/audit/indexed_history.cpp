@@ -3,12 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <set>
 #include <utility>
 
-#include "audit/estimate_lookahead.h"
+#include "audit/machine_contradictions.h"
 #include "common/text.h"
 #include "common/time_text.h"
 
@@ -43,23 +42,6 @@ struct BootList {
   }
 };
 
-/// The contradictions in the blocks of one machine.
-struct MachineContradictions {
-  EstimateLookahead lookahead;
-  ContradictionFinder finder;
-
-  void add_block(const HistoryBlock& block) { lookahead.add_block(block, make_handler()); }
-
-  ContradictionFinder take_finder() {
-    lookahead.release_blocks(make_handler());
-    return std::move(finder);
-  }
-
-  EstimateLookahead::Handler make_handler() {
-    return std::bind_front(&ContradictionFinder::add_block, &finder);
-  }
-};
-
 }  // namespace
 
 IndexedHistory::IndexedHistory(HistorySelection selection)
@@ -77,6 +59,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
   BootList boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
   std::set<std::string> selected_machine_ids;
+  MachineAliasScanner alias_scanner;
   CounterRangeFinder counter_range_finder;
   SystemTimeRangeFinder time_range_finder;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
@@ -87,6 +70,7 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
     }
     history.machine_id_ = block.counter_identity.machine_id;
     selected_machine_ids.insert(history.machine_id_);
+    alias_scanner.add_own_block(block);
     history.host_name_ = block.host_name;
     if (has_counters) {
       history.counter_jumps_.add_block(block);
@@ -112,6 +96,12 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
   selected_machine_ids.erase(history.machine_id_);
   for (const std::string& machine_id : selected_machine_ids) {
     history.finder_.add_periods(finders_by_machine_id[machine_id].take_finder());
+  }
+  if (finders_by_machine_id.size() > 1) {
+    CURLEW_ASSIGN_OR_RETURN(
+        const ContradictionFinder finder,
+        alias_scanner.find_contradictions(history.directory_, history.selection_.stop_token));
+    history.finder_.add_periods(finder);
   }
   return history;
 }

@@ -34,6 +34,20 @@ CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const au
   return end;
 }
 
+/// Returns the value in [begin, end] at which a slew moves the served time across the middle of its
+/// limits, where the bound is lowest, or `end`. The curvatures of the two limits cancel.
+CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, CounterTicks end) {
+  const auto is_before_center = [&segment](CounterTicks counter) {
+    const CounterTicks ticks = counter - segment.start_counter;
+    return evaluate_time<PrivateMemory>(segment, ticks) <
+           std::midpoint(evaluate_line(segment.earliest_ns, segment.earliest_slope, ticks),
+                         evaluate_line(segment.latest_ns, segment.latest_slope, ticks));
+  };
+  return find_partition_point(begin, end, [&](CounterTicks counter) {
+    return is_before_center(counter) == is_before_center(begin);
+  });
+}
+
 }  // namespace
 
 void SpanGrader::add_span(const ServedSpan& span) {
@@ -54,12 +68,16 @@ void SpanGrader::add_span(const ServedSpan& span) {
     add_entry({period, grade, max_bound});
     return;
   }
-  add_convex_span(segment, span.begin_counter, std::min(span.end_counter, slew_end));
+  const CounterTicks slewed_end = std::min(span.end_counter, slew_end);
+  const CounterTicks centered_counter =
+      find_centered_counter(segment, span.begin_counter, slewed_end);
+  add_convex_span(segment, span.begin_counter, centered_counter);
+  add_convex_span(segment, centered_counter, slewed_end);
   add_convex_span(segment, std::max(span.begin_counter, slew_end), span.end_counter);
 }
 
-/// Divides a span where its grade changes. The bound is convex on each side of the slew's end, so
-/// no counter value in a part has a worse grade than the part's ends.
+/// Divides a span where its grade changes. The bound must be monotonic in the span, so that each
+/// counter value in a part has the grade of the part's ends.
 void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_counter,
                                  CounterTicks end_counter) {
   if (begin_counter >= end_counter) {

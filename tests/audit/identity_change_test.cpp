@@ -2,7 +2,6 @@
 
 #include "audit/batch_restamper.h"
 #include "audit/late_evidence_fixture.h"
-#include "support/known_failure.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -69,8 +68,7 @@ TEST_F(IdentityChangeTest, StepBackAfterANewHostNameContradictsTheAnswersOfTheOl
   change_machine_id(old_block_count);
   write_history();
   const AuditReport report = curlew::audit_host(directory.get_path(), audit_settings).value();
-  EXPECT_KNOWN_FAILURE(get_duration(report, Grade::kProved) == 0s,
-                       "journal/bug-host-name-hides-contradiction.md");
+  EXPECT_EQ(get_duration(report, Grade::kContradicted), 1min);
 }
 
 TEST_F(IdentityChangeTest, StepBackAcrossAChangeOfCounterContradictsEarlierAnswers) {
@@ -90,8 +88,7 @@ TEST_F(IdentityChangeTest, StepBackAcrossAChangeOfCounterContradictsEarlierAnswe
     }
     auditor.add_block(block);
   }
-  EXPECT_KNOWN_FAILURE(get_duration(auditor.finish_report().value(), Grade::kProved) == 0s,
-                       "journal/bug-audit-misses-step-across-counter-change.md");
+  EXPECT_EQ(get_duration(auditor.finish_report().value(), Grade::kContradicted), 1min);
 }
 
 }  // namespace

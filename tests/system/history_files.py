@@ -33,6 +33,9 @@ class Block:
     system_error_ns: int = 0
     # Whether the kernel reported a step before the first sample.
     is_step_reported: bool = False
+    counter_name: str = "tsc"
+    # CLOCK_MONOTONIC minus the counter.
+    monotonic_offset_ns: int = 0
 
     def encode_span(self) -> bytes:
         begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
@@ -52,7 +55,7 @@ class Block:
         system_origin_ns = EPOCH_NS + self.system_error_ns
         fields = [
             struct.pack("<QQq", 1, counters.stop, system_origin_ns + counters.stop),
-            *map(encode_string, (self.machine_id, self.boot_id, "tsc")),
+            *map(encode_string, (self.machine_id, self.boot_id, self.counter_name)),
             struct.pack("<QI", SECOND_NS, 1) + encode_string("a1"),
             struct.pack("<I", 1) + self.encode_span(),
             struct.pack("<II", 0, 0),
@@ -62,7 +65,13 @@ class Block:
             struct.pack("<B4sqqBBq", 1, self.reference[::-1], 90_000, 80_000, 0, 1, 5000),
             struct.pack("<I", len(sample_counters)),
             *(
-                struct.pack("<QQqq", counter, counter, system_origin_ns + counter, counter)
+                struct.pack(
+                    "<QQqq",
+                    counter,
+                    counter,
+                    system_origin_ns + counter,
+                    counter + self.monotonic_offset_ns,
+                )
                 for counter in sample_counters
             ),
         ]

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "audit/history_block.h"
+
+namespace curlew {
+
+/// The time between the starts of two segments, which may be defined on different counters.
+struct SegmentInterval {
+  Segment first_segment;
+  double elapsed_ns = 0;
+  /// Excludes the rate error of `first_segment`.
+  double uncertainty_ns = 0;
+  /// Whether any longer time may have elapsed.
+  bool is_lower_limit = false;
+};
+
+/// Measures the time across changes of the counter within a boot, from the clock samples.
+class CounterChangeTracker {
+ public:
+  /// Blocks are added in the order of the history, without repetitions. `last_segment` is the last
+  /// that answered in the run of the previous block, or is empty.
+  void start_block(const HistoryBlock& block, const Segment& last_segment);
+
+  /// `segment` is the first that answers in its run. Returns the interval since the last segment
+  /// that answered, if the counter has changed meanwhile.
+  [[nodiscard]] std::optional<SegmentInterval> take_interval(const Segment& segment);
+
+ private:
+  /// Extends `interval_` to the first clock sample of `block`, the first block of a new counter.
+  void extend_interval(const HistoryBlock& block, const Segment& last_segment);
+
+  // The run of the previous block.
+  CounterRunKey run_key_;
+  double nominal_ns_per_tick_ = 1;
+  CounterTicks end_counter_ = 0;
+  std::optional<ClockSample> last_sample_;
+
+  std::optional<SegmentInterval> interval_;
+  /// The value of the current counter at which `interval_` ends so far.
+  CounterTicks interval_end_counter_ = 0;
+};
+
+}  // namespace curlew

@@ -1,0 +1,46 @@
+#include "audit/machine_contradictions.h"
+
+#include <functional>
+#include <utility>
+
+#include "audit/history_files.h"
+
+namespace curlew {
+namespace {
+
+bool has_host_name_id(const HistoryBlock& block) {
+  return block.counter_identity.machine_id == block.host_name;
+}
+
+}  // namespace
+
+void MachineContradictions::add_block(const HistoryBlock& block) {
+  lookahead_.add_block(block, std::bind_front(&ContradictionFinder::add_block, &finder_));
+}
+
+ContradictionFinder MachineContradictions::take_finder() {
+  lookahead_.release_blocks(std::bind_front(&ContradictionFinder::add_block, &finder_));
+  return std::move(finder_);
+}
+
+void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
+  boot_ids_.insert(block.counter_identity.boot_id);
+  has_host_name_id_ = has_host_name_id_ || has_host_name_id(block);
+}
+
+Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
+    const std::filesystem::path& directory, const std::stop_token& stop_token) const {
+  MachineContradictions contradictions;
+  bool has_reached_own_boot = false;
+  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent&) {
+    if (boot_ids_.contains(block.counter_identity.boot_id) ||
+        (has_reached_own_boot && (has_host_name_id_ || has_host_name_id(block)))) {
+      has_reached_own_boot = true;
+      contradictions.add_block(block);
+    }
+  };
+  CURLEW_RETURN_IF_ERROR(read_located_history(directory, add_block, stop_token));
+  return contradictions.take_finder();
+}
+
+}  // namespace curlew

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <stop_token>
+#include <string>
+
+#include "audit/contradiction_finder.h"
+#include "audit/estimate_lookahead.h"
+#include "common/result.h"
+
+namespace curlew {
+
+/// The contradictions in the blocks of one machine.
+class MachineContradictions {
+ public:
+  /// Blocks are added in the order of the history.
+  void add_block(const HistoryBlock& block);
+
+  /// Call once, after the last block.
+  [[nodiscard]] ContradictionFinder take_finder();
+
+ private:
+  EstimateLookahead lookahead_;
+  ContradictionFinder finder_;
+};
+
+/// Finds the contradictions that a machine may have recorded under another machine ID.
+class MachineAliasScanner {
+ public:
+  /// Call with each block that has the machine's own ID.
+  void add_own_block(const HistoryBlock& block);
+
+  /// Reads from `directory` the blocks of the machine's boots, and later blocks if either machine
+  /// ID is a host name. Those may be a clone's, which no record distinguishes from a rename.
+  [[nodiscard]] Result<ContradictionFinder> find_contradictions(
+      const std::filesystem::path& directory, const std::stop_token& stop_token = {}) const;
+
+ private:
+  std::set<std::string> boot_ids_;
+  bool has_host_name_id_ = false;
+};
+
+}  // namespace curlew
