@@ -9,7 +9,7 @@ good because three stopped servers had last named `LOCL`.
 
 **Fix:** A local reference stays for the rest of its block. A new block at each change was rejected, because one server
 could then multiply the size of the history. A silent server stops counting once the host has a fresh quorum without it,
-but not in a holdover. [One case](bug-untraceable-flag-persists.md) remains open.
+but not in a holdover. [One case](bug-untraceable-flag-persists.md) was fixed later.
 
 **Cost:** An untraceable period is rounded outward to blocks of up to 10 s.
 

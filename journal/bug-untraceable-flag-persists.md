@@ -1,4 +1,4 @@
-# The untraceable flag stays set while local clocks are silent
+# The untraceable flag stayed set while local clocks were silent
 
 **Found by:** the tester who reviewed the fixes of the daemon.
 
@@ -6,14 +6,16 @@
 GPS servers and one local clock, but failed `audit --fail-on-violation` until a restart.
 
 **Cause:** For [the flag](bug-audit-passes-untraceable-downtime.md), while more servers last named a local clock than may lie, a silent
-server keeps its reference until the servers without a local clock have a quorum alone. The manual requires any fresh quorum without that server.
+server kept its reference until the servers without a local clock had a quorum alone. That rule also passed wrong answers: with three imprecise GPS
+servers as a quorum, the bound still came from local clocks that were 400 us ahead.
 
-**Open.** A fix cleared the flag once any quorum had given agreeing replies after the silent servers' last exchanges expired. The next
-tester showed that the published bound still came from the silent clocks then: with four of them 400 us ahead, beside two imprecise GPS
-servers, the audit passed wrong answers for 7 to 30 s. The fix was reverted, because a false pass is worse than a false failure. A correct one
-must know which servers the published bound rests on.
+**First attempt:** It cleared the flag once any quorum had given agreeing replies after the silent servers' last exchanges expired. The next
+tester showed that the published bound still came from the silent clocks then, for 7 to 30 s, so it was reverted.
 
-That tester also saw such a false pass without the fix, when three imprecise GPS servers were a quorum alone. No fix was attempted for that.
+**Fix:** A silent server also keeps its reference while its limits can set an end of the bound: until they expire, or more servers than may lie
+have tighter ones at each end.
 
-**Test:** The expected failures are `TraceabilityTest.QuorumWithOneLocalClockSupersedesSilentLocalClocks` and
-`BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum`. `BoundThatStillComesFromSilentLocalClocksIsFlagged` fails with the reverted fix.
+**Cost:** Beside less precise servers, the flag lasts until the silent servers' limits have widened past theirs, or for 3 minutes at most.
+
+**Test:** `TraceabilityTest.QuorumWithOneLocalClockSupersedesSilentLocalClocks`, `BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum`,
+`BoundThatStillComesFromSilentLocalClocksIsFlagged` and `FlagEndsOnlyAfterTheBoundOfSilentLocalClocks`.

@@ -12,8 +12,39 @@ int get_leap_direction(LeapIndicator leap) {
          (leap == LeapIndicator::kDeleteSecond ? 1 : 0);
 }
 
+/// Returns whether the next estimate is independent of the server `silent_index`, which has no
+/// fresh exchange.
+bool is_silent_server_superseded(ServerSet& servers, const VoteTable& votes,
+                                 std::size_t silent_index, const Timekeeper& timekeeper) {
+  const auto has_quorum = [&](const auto& predicate) {
+    ServerMask mask;
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      mask[index] = !timekeeper.is_disagreeing(index) && predicate(index);
+    }
+    return votes.count_votes(mask) > votes.liar_count;
+  };
+  // Only replies from after a server's expiry supersede it. Servers that fail together expire one
+  // by one, and the last of them are no quorum without the first.
+  if (!has_quorum([&](std::size_t index) {
+        const ServerState& server = servers.get_server(index);
+        return server.last_exchange && server.has_fresh_exchange(timekeeper.get_counter_time()) &&
+               !servers.get_server(silent_index).has_fresh_exchange(*server.last_exchange);
+      })) {
+    return false;
+  }
+  // Its limits still vote, and may set an end of the bound until a quorum has tighter ones.
+  const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
+  const SourceDiagnostics& silent = sources[silent_index];
+  return !silent.earliest ||
+         (has_quorum(
+              [&](std::size_t index) { return sources[index].earliest > silent.earliest; }) &&
+          has_quorum([&](std::size_t index) {
+            return sources[index].latest && sources[index].latest < silent.latest;
+          }));
+}
+
 /// Call before `timekeeper` gets `measurement`, which `servers` has not recorded yet. A silent
-/// server keeps its reference until the others have a fresh quorum.
+/// server keeps its reference until it is superseded.
 void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t server_index,
                          const Measurement& measurement, Timekeeper& timekeeper) {
   const bool is_local = is_local_reference(measurement.stratum, measurement.reference_id);
@@ -34,8 +65,13 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   };
   if (is_quorum(fresh_servers & local_servers)) {
     timekeeper.set_untraceable(true);
-  } else if (is_quorum(is_quorum(local_servers) ? fresh_servers & ~local_servers : fresh_servers)) {
-    timekeeper.set_untraceable(false);
+  } else if (timekeeper.is_untraceable() && is_quorum(fresh_servers)) {
+    for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
+      local_servers[index] =
+          local_servers[index] &&
+          (fresh_servers[index] || !is_silent_server_superseded(servers, votes, index, timekeeper));
+    }
+    timekeeper.set_untraceable(is_quorum(local_servers));
   }
 }
 

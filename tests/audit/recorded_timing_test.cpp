@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "audit/recorded_history_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -216,13 +215,13 @@ TEST_F(TraceabilityTest, QuorumWithOneLocalClockSupersedesSilentLocalClocks) {
   run_for(1min);
   ASSERT_EQ(read_clock().status, ClockStatus::kSynchronized);
   EXPECT_FALSE(is_traceable(true_time - 70s, true_time - 60s));
-  EXPECT_KNOWN_FAILURE(is_traceable(true_time - 10s, true_time),
-                       "journal/bug-untraceable-flag-persists.md");
+  EXPECT_TRUE(is_traceable(true_time - 10s, true_time));
 }
 
 /// Stops two of the local clocks, which are 400 us ahead, beside `gps_count` imprecise GPS servers.
 /// Returns the number of seconds with a wrong answer and without kUntraceableFlag.
-int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count) {
+int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count,
+                                  int duration_s = 60) {
   test.expected_error.reset();
   test.set_references(gps_count, "GPS");
   for (std::size_t index = 0; index < gps_count; ++index) {
@@ -236,7 +235,7 @@ int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count)
   EXPECT_FALSE(test.wrong_times.empty());
   test.stop_servers(2);
   int second_count = 0;
-  for (int second = 0; second < 60; ++second) {
+  for (int second = 0; second < duration_s; ++second) {
     const bool is_flagged =
         (test.page->get_segment(test.page->head / 2).flags & kUntraceableFlag) != 0;
     test.wrong_times.clear();
@@ -251,8 +250,21 @@ TEST_F(TraceabilityTest, BoundThatStillComesFromSilentLocalClocksIsFlagged) {
 }
 
 TEST_F(TraceabilityTest, BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum) {
-  EXPECT_KNOWN_FAILURE(count_unflagged_wrong_seconds(*this, 3) == 0,
-                       "journal/bug-untraceable-flag-persists.md");
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 3), 0);
+}
+
+TEST_F(TraceabilityTest, FlagEndsOnlyAfterTheBoundOfSilentLocalClocks) {
+  for (const std::size_t gps_count : {2, 3}) {
+    servers.assign(6, {});
+    EXPECT_EQ(count_unflagged_wrong_seconds(*this, gps_count, 300), 0) << gps_count;
+    for (TestServer& server : std::span(servers).subspan(2)) {
+      server.root_distance = TestServer{}.root_distance;
+      server.server_error = 0us;
+    }
+    run_for(4min);
+    ASSERT_EQ(read_clock().status, ClockStatus::kSynchronized) << gps_count;
+    EXPECT_TRUE(is_traceable(true_time - 10s, true_time)) << gps_count;
+  }
 }
 
 TEST_F(TraceabilityTest, LocalClocksThatFailOneByOneLeaveTheHoldoverFlagged) {
