@@ -7,5 +7,5 @@
 - **Fix.** Only the host without its older files starts late, and its defects and the HTML verdict say so. Copies of one
   host share a start, so that they are still recognized.
 - **Cost.** The hosts' default periods can differ. The history does not record `max_size_mib`, so a manual deletion of the
-  oldest files still counts as retention if eight remain.
+  oldest files [counted as retention](bug-deleted-history-counts-as-retention.md) if eight remained.
 - **Test.** `test_deleted_files_hide_no_violation_of_another_host` in `tests/system/test_fleet_retention.py`.

@@ -5,9 +5,12 @@
 **Symptom:** In one boot, the servers step back and the daemon loses its state directory. A backup is then restored, whose times
 are later than those of the new files. The audit grades the backup's time `gap` instead of `contradicted`. It does not pass it.
 
-**Cause:** A file counts as older only if both its counter and its time are, so the backup follows the new files and is skipped as a repetition.
+**Cause:** A file counted as older only if both its counter and its time were, so the backup followed the new files and was skipped as a repetition.
 
-**Still open:** The counter alone cannot decide. A new page after a restart of the counter also has the same run ID, lower counter values
-and later times, and taking it for a backup [deleted the newest files](bug-audit-mixes-counter-sources.md). Restore before the daemon's first start.
+**Fix:** A file of the same run is also older if its counter, its `CLOCK_MONOTONIC` and its system clock all are.
 
-**Test:** The expected failure is a case of `test_backup_from_before_a_step_back_is_contradicted` in `test_audit_late_restore.py`.
+**Still open** if the system clock stepped back with the servers, by more than the time since the backup. A machine that resumes from an old memory snapshot also has
+the same run ID, lower counter values and later times, and taking such files for a backup [deletes the newest ones](bug-audit-mixes-counter-sources.md).
+Restore before the daemon's first start.
+
+**Test:** `test_backup_from_before_a_step_back_is_contradicted` in `test_audit_late_restore.py`, whose last case is the expected failure.

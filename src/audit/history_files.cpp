@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "audit/span_dater.h"
+#include "common/system_clock.h"
 #include "common/text.h"
 #include "platform/file_descriptor.h"
 
@@ -28,6 +29,9 @@ constexpr std::size_t kMaxLateAlarmSize = std::size_t{1} << 20;
 constexpr std::uint64_t kEndSize = std::uint64_t{64} << 10;
 /// The part of a file that is read for one of its first blocks.
 constexpr std::uint64_t kHeadSize = std::uint64_t{32} << 10;
+
+/// File names have ten digits.
+constexpr std::uint64_t kMaxFileNumber = 9'999'999'999;
 
 struct HistoryFile {
   std::uint64_t number = 0;
@@ -90,6 +94,20 @@ bool is_same_counter_run(const HistoryBlock& left, const HistoryBlock& right) {
   return left.get_run_key() == right.get_run_key();
 }
 
+/// Returns whether all three clocks of the last samples, none of which is served time, are lower in
+/// `left`.
+bool is_sampled_earlier(const HistoryBlock& left, const HistoryBlock& right) {
+  if (!is_same_counter_run(left, right) || left.clock_samples.empty() ||
+      right.clock_samples.empty()) {
+    return false;
+  }
+  const ClockSample& left_sample = left.clock_samples.back();
+  const ClockSample& right_sample = right.clock_samples.back();
+  return left_sample.counter.latest < right_sample.counter.earliest &&
+         left_sample.monotonic_time_ns < right_sample.monotonic_time_ns &&
+         left_sample.system_time_ns < right_sample.system_time_ns;
+}
+
 /// Returns false if either block is missing.
 bool is_older(const std::optional<HistoryBlock>& left, const std::optional<HistoryBlock>& right) {
   const auto estimate_end = [](const HistoryBlock& block) {
@@ -98,7 +116,8 @@ bool is_older(const std::optional<HistoryBlock>& left, const std::optional<Histo
     return dater.estimate_time(block.end_counter);
   };
   // A new page file reuses the run ID after a restart of the counter, so the times must agree.
-  return left && right && estimate_end(*left) < estimate_end(*right) &&
+  return left && right &&
+         (estimate_end(*left) < estimate_end(*right) || is_sampled_earlier(*left, *right)) &&
          (!is_same_counter_run(*left, *right) || left->end_counter < right->end_counter);
 }
 
@@ -167,15 +186,31 @@ std::filesystem::path get_number_path(const std::filesystem::path& directory) {
   return directory.parent_path() / kHistoryNumberFileName;
 }
 
-/// Returns 0 if the record is missing or invalid. An unreadable record may hold any number.
-Result<std::uint64_t> read_last_file_number(const std::filesystem::path& directory) {
+/// Returns 0 if the record is missing. An unreadable or corrupt record gives `previous_number`, the
+/// result of an earlier call. Without that, a corrupt one gives the Unix time in seconds, which
+/// advances faster than the numbers do.
+Result<std::uint64_t> read_last_file_number(const std::filesystem::path& directory,
+                                            std::optional<std::uint64_t> previous_number) {
   constexpr std::size_t kMaxTextSize = 32;
   const std::filesystem::path path = get_number_path(directory);
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     return 0;
   }
-  CURLEW_ASSIGN_OR_RETURN(const Bytes text, read_file_range(path, 0, kMaxTextSize));
-  return parse_integer<std::uint64_t>(trim_whitespace(view_as_text(text))).value_or(0);
+  const Result<Bytes> bytes = read_file_range(path, 0, kMaxTextSize);
+  const std::string_view text = bytes ? view_as_text(*bytes) : std::string_view();
+  if (const auto number = parse_integer<std::uint64_t>(trim_whitespace(text));
+      number && *number <= kMaxFileNumber && text.ends_with('\n')) {
+    return *number;
+  }
+  if (previous_number) {
+    return *previous_number;
+  }
+  CURLEW_RETURN_IF_ERROR(bytes);
+  const auto now = std::chrono::floor<std::chrono::seconds>(read_system_clock());
+  if (now < std::chrono::sys_days{std::chrono::year{2025} / 1 / 1}) {
+    return make_failure("{} is corrupt, and the system clock is before 2025", path.string());
+  }
+  return static_cast<std::uint64_t>(now.time_since_epoch().count());
 }
 
 /// Overwrites the record in place, which needs no free space and is within one sector.
@@ -188,6 +223,39 @@ Result<> write_last_file_number(const std::filesystem::path& directory, std::uin
   CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, std::move(opened_file));
   CURLEW_RETURN_IF_ERROR(write_all(file, view_as_bytes(fmt::format("{:31}\n", number)), path));
   return sync_descriptor(file, path);
+}
+
+/// That empty file exists if the size limit has deleted the files before `file`.
+std::filesystem::path get_retention_marker_path(const HistoryFile& file) {
+  return std::filesystem::path(file.path).replace_extension(".oldest");
+}
+
+/// Deletes the oldest of `files` until all but the newest fit `max_byte_count`. They must be in the
+/// order of their age.
+Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t max_byte_count) {
+  std::size_t expired_count = files.size() - 1;
+  for (; expired_count > 0 && files[expired_count - 1].size <= max_byte_count; --expired_count) {
+    max_byte_count -= files[expired_count - 1].size;
+  }
+  if (expired_count == 0) {
+    return {};
+  }
+  // A full disk must not prevent the deletion. Without the marker, an audit reports a gap.
+  const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
+  std::ignore = open_file(marker_path, O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CREAT);
+  std::error_code error;
+  for (const HistoryFile& file : files.first(expired_count)) {
+    if (!std::filesystem::remove(file.path, error) && error) {
+      return make_failure("cannot delete {}: {}", file.path.string(), error.message());
+    }
+  }
+  for (std::filesystem::directory_iterator entry(marker_path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == marker_path.extension() && entry->path() != marker_path) {
+      std::filesystem::remove(entry->path(), error);
+    }
+  }
+  return {};
 }
 
 bool has_alarm_record(ByteView blocks) {
@@ -313,13 +381,9 @@ Result<> HistoryWriter::select_file() {
     return make_failure("cannot create {}: {}", directory_.string(), error.message());
   }
   CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files, list_history_files(directory_));
-  const Result<std::uint64_t> recorded_number = read_last_file_number(directory_);
-  // After the first selection, `file_number_` is what this writer recorded.
-  if (!recorded_number && file_number_ == 0) {
-    return tl::unexpected(recorded_number.error());
-  }
-  const std::uint64_t last_number = std::max(
-      {recorded_number.value_or(0), file_number_, files.empty() ? 0 : files.back().number});
+  CURLEW_ASSIGN_OR_RETURN(recorded_number_, read_last_file_number(directory_, recorded_number_));
+  const std::uint64_t last_number =
+      std::max({*recorded_number_, file_number_, files.empty() ? 0 : files.back().number});
   // Readers skip a torn block, so it is safe to append after one.
   if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
       !has_space_after(files.back().size) || !open_file(files.back().path, O_WRONLY | O_NOFOLLOW) ||
@@ -328,13 +392,7 @@ Result<> HistoryWriter::select_file() {
   }
   sort_by_age(std::span(files).first(files.size() - 1),
               decode_last_history_block(unwritten_appends_.front().blocks));
-  std::uint64_t total_size = get_max_file_size();
-  for (auto file = files.rbegin() + 1; file != files.rend(); ++file) {
-    total_size += file->size;
-    if (total_size > max_byte_count_ && !std::filesystem::remove(file->path, error) && error) {
-      return make_failure("cannot delete {}: {}", file->path.string(), error.message());
-    }
-  }
+  CURLEW_RETURN_IF_ERROR(delete_expired_files(files, max_byte_count_ - get_max_file_size()));
   CURLEW_RETURN_IF_ERROR(write_last_file_number(directory_, files.back().number));
   file_number_ = files.back().number;
   file_path_ = files.back().path;
@@ -426,8 +484,8 @@ void read_history_ends(const std::filesystem::path& directory, const BlockHandle
 
 bool has_expired_files(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
-  // The limit keeps about kMinFileCount files or more. Fewer remain after a loss or an archiving.
-  return files.size() >= kMinFileCount / 2 && files.front().number > 1;
+  std::error_code error;
+  return !files.empty() && std::filesystem::exists(get_retention_marker_path(files.front()), error);
 }
 
 std::string find_newest_machine_id(const std::filesystem::path& directory) {

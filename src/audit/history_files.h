@@ -68,6 +68,8 @@ class HistoryWriter {
   std::uint64_t attempted_file_size_ = 0;  ///< Includes them.
   bool is_path_durable_ = false;
   std::uint64_t file_number_ = 0;
+  /// As last read from kHistoryNumberFileName.
+  std::optional<std::uint64_t> recorded_number_;
   std::uint64_t min_file_number_ = 0;  ///< No file with a lower number is continued.
   std::deque<UnwrittenAppend> unwritten_appends_;
   std::size_t unwritten_size_ = 0;

@@ -12,9 +12,17 @@ KNOWN_FAILURE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("backup_number", [1, pytest.param(3, marks=KNOWN_FAILURE)])
-def test_backup_from_before_a_step_back_is_contradicted(tmp_path: Path, backup_number: int) -> None:
-    blocks = {backup_number: Block(10, 200, served_error_ns=3600 * SECOND_NS), 2: Block(210, 300)}
+@pytest.mark.parametrize(
+    ("backup_number", "system_error_s"),
+    [(1, 0), (3, 0), pytest.param(3, 3600, marks=KNOWN_FAILURE)],
+)
+def test_backup_from_before_a_step_back_is_contradicted(
+    tmp_path: Path, backup_number: int, system_error_s: int
+) -> None:
+    backup = Block(
+        10, 200, served_error_ns=3600 * SECOND_NS, system_error_ns=system_error_s * SECOND_NS
+    )
+    blocks = {backup_number: backup, 2: Block(210, 300)}
     (tmp_path / "history").mkdir()
     for number, block in blocks.items():
         (tmp_path / f"history/{number:010}.history").write_bytes(block.encode_block())

@@ -21,19 +21,23 @@ def write_short_history(
         )
         path = history_directory / f"{first_number + index:010}.history"
         path.write_bytes(block.encode_block())
+    if first_number > 1:
+        (history_directory / f"{first_number:010}.oldest").touch()
     return state_directory
 
 
 @pytest.mark.parametrize(
-    ("first_number", "file_count", "expected_exit_code"),
-    [(5, 16, 0), (1, 16, 3), (5, 1, 3)],
-    ids=["expired", "new_host", "lost_history"],
+    ("first_number", "deleted_count", "expected_exit_code"),
+    [(5, 0, 0), (1, 0, 3), (5, 15, 3), (1, 4, 3), (5, 1, 3)],
+    ids=["expired", "new_host", "lost_history", "deleted", "expired_and_deleted"],
 )
 def test_only_expired_history_shortens_the_period(
-    tmp_path: Path, first_number: int, file_count: int, expected_exit_code: int
+    tmp_path: Path, first_number: int, deleted_count: int, expected_exit_code: int
 ) -> None:
     complete_host = write_history(tmp_path / "complete", Block(0, 200))
-    short_host = write_short_history(tmp_path / "short", first_number, file_count)
+    short_host = write_short_history(tmp_path / "short", first_number, 16)
+    for path in sorted(short_host.glob("history/*.history"))[:deleted_count]:
+        path.unlink()
     result = run_program("curlewctl", "audit", "--fail-on-violation", complete_host, short_host)
     assert result.returncode == expected_exit_code, result.stdout
 
