@@ -13,9 +13,10 @@ servers as a quorum, the bound still came from local clocks that were 400 us ahe
 tester showed that the published bound still came from the silent clocks then, for 7 to 30 s, so it was reverted.
 
 **Fix:** A silent server also keeps its reference while its limits can set an end of the bound: until they expire, or more servers than may lie
-have tighter ones at each end.
+have tighter ones at each end. With that alone, the tester's script still found wrong answers passed for 3 s, because the bound keeps excluding
+servers that the local clocks have outvoted. So each end of the served bound must also follow from a server without a local clock.
 
-**Cost:** Beside less precise servers, the flag lasts until the silent servers' limits have widened past theirs, or for 3 minutes at most.
+**Cost:** Beside less precise servers, the flag lasts until the silent servers' limits have widened past theirs, which takes up to 3 minutes.
 
 **Test:** `TraceabilityTest.QuorumWithOneLocalClockSupersedesSilentLocalClocks`, `BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum`,
-`BoundThatStillComesFromSilentLocalClocksIsFlagged` and `FlagEndsOnlyAfterTheBoundOfSilentLocalClocks`.
+`BoundThatStillComesFromSilentLocalClocksIsFlagged`, `BoundThatStillExcludesOutvotedTraceableServersIsFlagged` and `FlagEndsOnlyAfterTheBoundOfSilentLocalClocks`.

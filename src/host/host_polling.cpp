@@ -43,6 +43,23 @@ bool is_silent_server_superseded(ServerSet& servers, const VoteTable& votes,
           }));
 }
 
+/// Returns whether each end of the served bound follows from a server outside `local_servers`. The
+/// bound keeps excluding servers that local clocks have outvoted, even once those are superseded.
+bool is_served_bound_traceable(ServerMask local_servers, const Timekeeper& timekeeper) {
+  const auto limits = timekeeper.get_served_limits();
+  const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
+  bool has_earliest = false;
+  bool has_latest = false;
+  for (std::size_t index = 0; limits && index < sources.size(); ++index) {
+    if (const SourceDiagnostics& source = sources[index];
+        !local_servers[index] && source.latest && !timekeeper.is_disagreeing(index)) {
+      has_earliest = has_earliest || source.earliest >= limits->first;
+      has_latest = has_latest || source.latest <= limits->second;
+    }
+  }
+  return has_earliest && has_latest;
+}
+
 /// Call before `timekeeper` gets `measurement`, which `servers` has not recorded yet. A silent
 /// server keeps its reference until it is superseded.
 void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t server_index,
@@ -65,7 +82,8 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   };
   if (is_quorum(fresh_servers & local_servers)) {
     timekeeper.set_untraceable(true);
-  } else if (timekeeper.is_untraceable() && is_quorum(fresh_servers)) {
+  } else if (timekeeper.is_untraceable() && is_quorum(fresh_servers) &&
+             (!is_quorum(local_servers) || is_served_bound_traceable(local_servers, timekeeper))) {
     for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
       local_servers[index] =
           local_servers[index] &&

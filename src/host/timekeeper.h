@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "host/alarm_set.h"
 #include "host/declaration_monitor.h"
@@ -118,6 +119,17 @@ class Timekeeper {
   /// Returns whether the server's last exchange excludes the served bound.
   [[nodiscard]] bool is_disagreeing(std::size_t server_index) const {
     return disagreeing_servers_[server_index];
+  }
+
+  /// Returns the limits of the newest segment at the current counter value, on the time scale of
+  /// get_sources().
+  [[nodiscard]] std::optional<std::pair<UnixTime, UnixTime>> get_served_limits() const {
+    const Reading reading = publisher_.predict_reading(now_ticks_);
+    if (!reading.has_time()) {
+      return std::nullopt;
+    }
+    const UnixTime origin{leap_tracker_.get_state().offset};
+    return std::pair{origin + Duration{reading.earliest_ns}, origin + Duration{reading.latest_ns}};
   }
 
   /// Whether the newest segment answers at the current counter value.

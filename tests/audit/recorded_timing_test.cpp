@@ -267,6 +267,32 @@ TEST_F(TraceabilityTest, FlagEndsOnlyAfterTheBoundOfSilentLocalClocks) {
   }
 }
 
+TEST_F(TraceabilityTest, BoundThatStillExcludesOutvotedTraceableServersIsFlagged) {
+  expected_error.reset();
+  set_references(2, "GPS");
+  std::ranges::reverse(servers);
+  set_server_errors(4, 600us);
+  reboot_machine(1min);
+  start_host();
+  run_for(1min);
+  stop_servers(2);
+  int wrong_second_count = 0;
+  for (int second = 0; second < 300; ++second) {
+    // Queues make single exchanges of the GPS servers overlap the bound.
+    servers[4].forward_delay = servers[5].forward_delay =
+        second % 10 < 5 ? TestServer{}.forward_delay : 2ms;
+    wrong_times.clear();
+    run_for(1s);
+    const bool is_wrong = !wrong_times.empty() &&
+                          wrong_times.back().time_since_epoch().count() == readings.back().time_ns;
+    wrong_second_count += is_wrong ? 1 : 0;
+    ASSERT_TRUE(!is_wrong || (page->get_segment(page->head / 2).flags & kUntraceableFlag) != 0)
+        << second;
+  }
+  EXPECT_GT(wrong_second_count, 0);
+  EXPECT_TRUE(is_traceable(true_time - 10s, true_time));
+}
+
 TEST_F(TraceabilityTest, LocalClocksThatFailOneByOneLeaveTheHoldoverFlagged) {
   set_references(2, "GPS");
   std::ranges::reverse(servers);
