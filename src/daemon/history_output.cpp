@@ -2,6 +2,7 @@
 
 #include "client/system_clock_map.h"
 #include "common/system_clock.h"
+#include "daemon/ended_page_file.h"
 #include "daemon/status_file.h"
 #include "host/counter_identification.h"
 #include "platform/machine.h"
@@ -89,8 +90,10 @@ void HistoryOutput::write_ended_page(const EndedPage& ended_page) {
     recorder.record_stalled_commit(*ended_page.stalled_commit);
   }
   recorder.record_stop();
-  write_blocks(
-      recorder.take_blocks(sample.counter.latest, UnixTime{Duration{sample.system_time_ns}}));
+  // With a write of its own, a kill can only make the next daemon repeat the history's last block.
+  write_batch(
+      [blocks = recorder.take_blocks(
+           sample.counter.latest, UnixTime{Duration{sample.system_time_ns}})] { return blocks; });
 }
 
 void HistoryOutput::flush_blocks() {
@@ -103,11 +106,18 @@ void HistoryOutput::flush_blocks() {
 void HistoryOutput::write_blocks(Bytes blocks) {
   auto take_batch = batcher_.add_blocks(std::move(blocks), std::chrono::steady_clock::now());
   if (take_batch) {
-    start_write(storage_.get_worker(), completions_,
-                storage_.guard_write(
-                    [writer = writer_, take_batch] { return writer->append_blocks(take_batch()); },
-                    [writer = writer_, take_batch] { writer->defer_blocks(take_batch()); }));
+    write_batch([take_batch, runtime_directory = config_.runtime_directory] {
+      remove_ended_page_file(runtime_directory);
+      return take_batch();
+    });
   }
+}
+
+void HistoryOutput::write_batch(const std::function<Bytes()>& take_batch) {
+  start_write(storage_.get_worker(), completions_,
+              storage_.guard_write(
+                  [writer = writer_, take_batch] { return writer->append_blocks(take_batch()); },
+                  [writer = writer_, take_batch] { writer->defer_blocks(take_batch()); }));
 }
 
 }  // namespace curlew

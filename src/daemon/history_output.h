@@ -35,6 +35,8 @@ class HistoryOutput final : public Output {
   void write_ended_page(const EndedPage& ended_page);
   void flush_blocks();
   void write_blocks(Bytes blocks);
+  /// The storage worker calls `take_batch` for the blocks.
+  void write_batch(const std::function<Bytes()>& take_batch);
 
   const DaemonConfig& config_;
   const HostSettings& settings_;

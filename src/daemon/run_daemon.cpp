@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "daemon/daemon.h"
+#include "daemon/ended_page_file.h"
 #include "platform/directory_lock.h"
 #include "platform/signal_mask.h"
 
@@ -32,6 +33,7 @@ Result<> run_daemon(const ConfigLoader& load_config, DaemonPlatform& platform) {
 
   while (true) {
     CURLEW_ASSIGN_OR_RETURN(PublishedPage page, open_published_page(config));
+    preserve_ended_page(config, page);
     const SteadyTime load_deadline = std::chrono::steady_clock::now() + StateStorage::kLoadTimeout;
     // After a disk fault, each write tries again.
     if (Result<> locked = context.state_lock.acquire_lock(load_deadline);
