@@ -24,8 +24,6 @@ constexpr std::size_t kExchangesPerNewExchange = 32;
 constexpr double kTypicalSlopePpm = 30;
 /// The error of the last tracked slope grows with the downtime at this rate.
 constexpr double kSlopeErrorGrowthPpmPerS = 0.003;
-/// An oscillator inside the default envelope is no further from a long baseline.
-constexpr double kMaxCalibratedSlopeErrorPpm = 30;
 /// The spread of fewer than about this many delays can be small by chance.
 constexpr double kReliableSampleCount = 10;
 /// Servers that may all be liars move a calibrated slope by at most this.
@@ -339,11 +337,7 @@ UncertainValue PointEstimator::get_prior_slope(double downtime_s) const {
 void PointEstimator::start_tracking(const Origin& origin, const Trajectory& trajectory,
                                     double slope_error_ppm) {
   is_tracking_ = true;
-  carried_ = CarriedInterval(
-      votes_, max_curvature_ppm_per_s_, trajectory.time_s,
-      baseline_ && baseline_->span_s > kMinLongTermSpanS
-          ? kMaxCalibratedSlopeErrorPpm + std::abs(trajectory.slope_ppm - baseline_->slope_ppm)
-          : kInfinity);
+  carried_ = CarriedInterval(votes_, max_curvature_ppm_per_s_, trajectory.time_s);
   slope_correction_ppm_ = 0;
   origin_ = origin;
   clock_ = LocalClock(*parameters_, votes_, std::vector<PathLevels>(histories_.size()), trajectory,

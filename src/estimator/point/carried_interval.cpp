@@ -17,12 +17,11 @@ constexpr double kMovementMarginShare = 1.0 / 3;
 // The paths' limits are statistical, so the tightest of many would be too tight even if the
 // operator tolerates no liar.
 CarriedInterval::CarriedInterval(const VoteMap& votes, double max_curvature_ppm_per_s,
-                                 double time_s, double slope_error_ppm)
+                                 double time_s)
     : votes_(votes.tolerate_liars(get_tolerated_liar_count(votes.get_vote_count()))),
       max_curvature_ppm_per_s_(max_curvature_ppm_per_s),
       paths_(votes.get_server_count()),
-      time_s_(time_s),
-      constant_error_ppm_(slope_error_ppm) {}
+      time_s_(time_s) {}
 
 void CarriedInterval::add_proof(double time_s, const OffsetLimits& limits_us) {
   const double age_s = std::abs(time_s - time_s_);

@@ -18,9 +18,8 @@ struct CarriedLimits {
 /// the movement that the paths permit. docs/reference/bound.md states the invariant.
 class CarriedInterval {
  public:
-  /// The clock's first slope is wrong by at most `slope_error_ppm`.
-  CarriedInterval(const VoteMap& votes, double max_curvature_ppm_per_s, double time_s = 0,
-                  double slope_error_ppm = kInfinity);
+  /// Only the causal bound limits the error of the clock's first slope.
+  CarriedInterval(const VoteMap& votes, double max_curvature_ppm_per_s, double time_s = 0);
 
   /// Adds a causal bound of the open block's time, relative to the local clock.
   void add_proof(double time_s, const OffsetLimits& limits_us);
@@ -86,7 +85,7 @@ class CarriedInterval {
   double proof_time_s_ = 0;
   /// The votes on the two parts of SlopeErrors.
   double slope_error_ppm_ = 0;
-  double constant_error_ppm_;
+  double constant_error_ppm_ = kInfinity;
   /// The tightest causal limits of the open block, at `proof_time_s_`.
   OffsetLimits proofs_us_{kInfinity, kInfinity};
   std::array<Limit, 2> limits_;
