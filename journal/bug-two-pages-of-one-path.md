@@ -5,11 +5,14 @@
 - **Cause.** Both locks were lost with the directories. A reader notices only that its own path has lost the page.
 - **Fix.** The path itself is locked, by a POSIX lock on the root of its mount. The lock file records its path, and a daemon refuses to start while a renamed directory beside its own still answers.
 - **Cost.** After such a rename there is no new daemon until the old page is deleted or its holdover ends, which takes up to 141 s.
+- **Second fix.** On tmpfs, as in `/run` and `/dev/shm`, the search covers the nearest 10,000 directories of the mount. That finds a move to another parent, and a renamed parent. Each start pays for the search. `test_page_moved_within_a_tmpfs_must_stop_before_a_new_one_starts` shows it.
 - **Test.** `tests/system/test_directory_faults.py`: `test_paused_daemon_keeps_the_paths_of_its_deleted_directories` and `test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts`.
 
 ## Open
 
-A directory that is moved to another parent, whose parent is renamed, or that a daemon of 0.4.0 or earlier locked last, is not found.
+A directory with a new parent is not found on a disk, beyond that limit, or where the daemon cannot read it.
+Nor is one that a daemon of 0.4.0 or earlier locked last.
+To the new daemon, a directory that it cannot reach is the same as a deleted one, so only the wait below could fix every case.
 `test_page_moved_to_another_parent_stops_before_a_new_one_starts` is the expected failure. The lock on the path also does not
 reach a daemon in another PID namespace, or one that has another directory mounted on its runtime path.
 
@@ -17,6 +20,6 @@ reach a daemon in another PID namespace, or one that has another directory mount
 | --- | --- |
 | An abstract socket as the lock | Any user could take the name and keep the daemon from starting, and it is private to a network namespace. |
 | Readers compare the directory's `ctime` and `mtime` | `chmod` and relabelling look like a rename and would end holdover. A renamed parent changes neither. |
-| Search the whole mount for the old directory | No limit on the time that it takes. |
+| Search a whole disk for the old directory | No limit on the time that it takes. |
 | Wait whenever the calibration is of this boot and the page is missing | Every restart of a container would lose 141 s. |
 | `openat2` with `RESOLVE_NO_XDEV` for the search | The first version used it. `RestrictSUIDSGID` in the unit refuses the call. |

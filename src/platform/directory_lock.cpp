@@ -1,8 +1,10 @@
 #include "platform/directory_lock.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -77,6 +79,48 @@ Bytes make_lock_record(ino_t lock_inode, const std::filesystem::path& directory)
   const std::string text =
       fmt::format("{} {}\n", lock_inode, std::filesystem::canonical(directory, error).string());
   return {text.begin(), text.end()};
+}
+
+/// Returns the directories to which `path` may have been renamed: all beside it, and on tmpfs,
+/// which cannot stall, also the nearest others of the mount.
+std::vector<std::filesystem::path> list_rename_targets(
+    const std::filesystem::path& path, const std::filesystem::path& state_directory) {
+  constexpr std::size_t kMaxDirectoryCount = 10'000;
+  std::vector<std::filesystem::path> directories;
+  const auto append_children = [&](const std::filesystem::path& parent,
+                                   const std::filesystem::path& excluded_child) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(parent, error);
+         entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      // A rename stays within one mount, and another mount may be stalled.
+      if (std::error_code type_error;
+          entry->path() != excluded_child && entry->path() != state_directory &&
+          !entry->is_symlink(type_error) && entry->is_directory(type_error) &&
+          !is_mount_root(entry->path())) {
+        directories.push_back(entry->path());
+      }
+    }
+  };
+  append_children(path.parent_path(), path);
+  std::filesystem::path ancestor = path.parent_path();
+  // Before Linux 5.8, is_mount_root() recognizes no mount, so the search could leave the tmpfs.
+  if (struct statfs attributes{}; !is_mount_root("/proc") ||
+                                  ::statfs(ancestor.c_str(), &attributes) != 0 ||
+                                  attributes.f_type != TMPFS_MAGIC) {
+    return directories;
+  }
+  append_children(path, {});
+  for (std::size_t index = 0; directories.size() < kMaxDirectoryCount;) {
+    if (index < directories.size()) {
+      append_children(std::filesystem::path(directories[index++]), {});
+    } else if (!is_mount_root(ancestor)) {
+      append_children(ancestor.parent_path(), ancestor);
+      ancestor = ancestor.parent_path();
+    } else {
+      break;
+    }
+  }
+  return directories;
 }
 
 }  // namespace
@@ -166,21 +210,15 @@ std::vector<std::filesystem::path> find_renamed_directories(
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(runtime_directory, error);
   std::vector<std::filesystem::path> directories;
-  for (std::filesystem::directory_iterator entry(path.parent_path(), error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    // A rename stays within one mount, and another mount may be stalled.
-    if (std::error_code type_error; entry->path() == path || entry->path() == state_directory ||
-                                    entry->is_symlink(type_error) || is_mount_root(entry->path())) {
-      continue;
-    }
-    const std::filesystem::path name = entry->path() / kLockFileName;
+  for (const std::filesystem::path& directory : list_rename_targets(path, state_directory)) {
+    const std::filesystem::path name = directory / kLockFileName;
     const FileDescriptor file =
         open_file(name, O_RDONLY | O_NONBLOCK | O_NOFOLLOW).value_or(FileDescriptor());
     if (struct stat attributes{}; ::fstat(file.get(), &attributes) == 0 &&
                                   attributes.st_uid == ::geteuid() && S_ISREG(attributes.st_mode) &&
                                   read_prefix(file, PATH_MAX, name) ==
                                       make_lock_record(attributes.st_ino, runtime_directory)) {
-      directories.push_back(entry->path());
+      directories.push_back(directory);
     }
   }
   return directories;

@@ -55,7 +55,7 @@ class DirectoryLock {
 /// failing or stalled disk rather than a wrong path, wrong permissions or another daemon.
 [[nodiscard]] bool is_disk_fault(int error_number);
 
-/// Returns the directories beside `runtime_directory` that had its name when a daemon last locked
+/// Returns the directories near `runtime_directory` that had its path when a daemon last locked
 /// them. Does not touch `state_directory`, which may be stalled.
 [[nodiscard]] std::vector<std::filesystem::path> find_renamed_directories(
     const std::filesystem::path& runtime_directory, const std::filesystem::path& state_directory);

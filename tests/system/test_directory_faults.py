@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -245,12 +246,30 @@ def test_page_in_a_renamed_directory_must_stop_before_a_new_one_starts(
         host.wait_for_quorum()
 
 
+@pytest.mark.parametrize(
+    ("source", "target"), [("host/run", "parent/run"), ("host", "renamed"), ("host", "parent/host")]
+)
+def test_page_moved_within_a_tmpfs_must_stop_before_a_new_one_starts(
+    source: str, target: str
+) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, start_local_servers(3) as addresses:
+        root = Path(name)
+        (root / "host").mkdir()
+        (root / "parent").mkdir()
+        stop_in_holdover(Host(root / "host", addresses))
+        (root / source).rename(root / target)
+        (root / "host").mkdir(exist_ok=True)
+        assert f"renamed to {root / target}" in run_second_daemon(Host(root / "host", addresses))
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-two-pages-of-one-path.md"
 )
 def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
     host: Host, tmp_path: Path
 ) -> None:
+    if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True) == "tmpfs\n":
+        pytest.skip("the daemon finds a moved directory on tmpfs")
     stop_in_holdover(host)
     (tmp_path / "parent").mkdir()
     old_clock = curlew.Clock(host.runtime_directory.rename(tmp_path / "parent" / "moved"))
