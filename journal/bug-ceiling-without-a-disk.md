@@ -9,15 +9,17 @@
   without a save, and the servers are a minute behind. The calibration and the replies after the reboot are the same.
 - **Removed.** Every case with a working disk and a running daemon (`bug-ceiling-left-behind.md`), and a calibration that is slow to
   open (`bug-slow-load-ignores-ceiling.md`).
-- **Also removed:** every case in which the system clock is right, and the answers without a save plus the downtime last under
-  10 minutes. That includes all holdover of a dead daemon. The new boot's system clock, less 2 s, then raises the ceiling. It counts
-  only if it agreed with the first answer of the previous daemon, so a clock that is always wrong costs nothing.
-- **Cost.** If the system clock is ahead for the first time, a reboot waits for that error, which is at most 10 minutes.
-- **Test.** `SystemClockOrdersARebootAfterAnswersPastTheCeiling` and `WrongSystemClockDoesNotDelayTheAnswersAfterAReboot`. The expected failure `OrderSurvivesARebootAfterTheDiskHasFailed` in `tests/host/jump_model_test.cpp`.
+- **Also removed:** every case in which the system clock is right, at this start and at the previous one. The new boot's system clock,
+  less 2 s, then raises the ceiling. It counts only if it agreed with the first answer of the previous daemon, so a clock that is always
+  wrong costs nothing. A first version ignored a clock that was over 10 minutes past the ceiling, and so failed after a longer disk fault.
+- **Cost.** If the system clock is ahead for the first time, a reboot waits for that error, however large, with `behind_served_time`.
+  `accept-jump` ends the wait, and so does a restart with a corrected clock.
+- **Open** if the system clock is wrong too. No input then differs between the two worlds, so only the first option below could fix it.
+- **Test.** In `tests/host/ceiling_test.cpp`: `SystemClockOrdersARebootAfterAnswersPastTheCeiling`, `SystemClockOrdersARebootAfterAnHourWithoutASave`,
+  `WrongSystemClockDelaysOnlyTheFirstReboot`, and the expected failure `OrderSurvivesARebootAfterTheDiskHasFailed`.
 
 | Option | Why not |
 | --- | --- |
 | End each segment at the durable ceiling | Each disk fault of 30 s would stop the time service, and a host with a read-only disk would never answer. The tests of full and stalled disks require the opposite. |
 | A ceiling that covers the 141 s of holdover | Every reboot would wait for three minutes, and a failed disk still outlasts it. |
-| Let the system clock raise the ceiling by any amount | A real-time clock in local time, which is corrected after each boot, would cost hours at every reboot. |
 | Overwrite a preallocated ceiling file | It helps on a full disk only, and not on a file system that copies on write. Not built. |

@@ -5,4 +5,4 @@
 - **Cause.** The consent erased the anchor and disabled the comparison with the system clock.
 - **Fix.** A backward consent moves the anchor and the ceiling to the refused time. The comparison with the system clock stays, with an exception for the refused time.
 - **Cost.** None.
-- **Test.** `tests/host/jump_model_test.cpp`: `BackwardConsentCoversNoOtherJump` and `ConsentToAnImplausibleTimeCoversNoOtherTime`.
+- **Test.** `tests/host/jump_allowance_test.cpp`: `BackwardConsentCoversNoOtherJump` and `ConsentToAnImplausibleTimeCoversNoOtherTime`.

@@ -5,4 +5,4 @@
 - **Cause.** The comparison added the largest drift to the system clock, and left out the time that the counter had missed.
 - **Fix.** The drift widens the tolerance, and a counter discontinuity moves the recorded system clock.
 - **Cost.** A clock that is wrong by less than 500 ppm of the wait counts as right, so the next reboot can wait for that error.
-- **Test.** `LateFirstAnswerKeepsTheCeilingExtension` and `SuspendBeforeTheFirstAnswerKeepsTheCeilingExtension` in `tests/host/jump_model_test.cpp`.
+- **Test.** `LateFirstAnswerKeepsTheCeilingExtension` and `SuspendBeforeTheFirstAnswerKeepsTheCeilingExtension` in `tests/host/ceiling_test.cpp`.

@@ -13,6 +13,7 @@
 - **Cost.** 8 bytes in the calibration. Freezes that add up to 1,000 s need consent if one server froze with the host and has not caught
   up, or if one is silent and they are under 20 s apart.
 - **Open** if all servers that answer make the steps, or if the jump comes with a reboot. A limit on the sum of all steps would need an
-  operator for a machine that is paused for its daily backup, and a single step of 999 s stays wrong anyway.
-- **Test.** In `tests/host/jump_model_test.cpp`: `LyingMajorityCannotAdvanceTheHostInSmallSteps`,
+  operator for a machine that is paused for its daily backup, and a single step of 999 s stays wrong anyway. The system clock is no
+  evidence, because it stops in a freeze too. Any rule that refuses these steps therefore also refuses the recovery from a freeze.
+- **Test.** In `tests/host/jump_allowance_test.cpp`: `LyingMajorityCannotAdvanceTheHostInSmallSteps`,
   `RepeatedFreezesNeedNoConsentBesideASilentServerAndALiar`, and the expected failure `AllServersCannotAdvanceTheHostInSmallSteps`.

@@ -5,7 +5,7 @@
 - **Cause.** Only the newest segment was examined, and a segment that waits for served time has a span but no answer.
 - **Fix.** The saved bound is discarded if any segment since the save has no answer at its start. A new page starts with such a segment, so a lost page no longer vouches for a saved bound either.
 - **Cost.** With `route_floors = true`, a restart that also loses the page during a detour is unsynchronized until the detour ends.
-- **Test.** `tests/host/jump_model_test.cpp`: `KillAfterAContradictionDoesNotRestoreTheSavedBound`.
+- **Test.** `tests/host/ceiling_test.cpp`: `KillAfterAContradictionDoesNotRestoreTheSavedBound`.
 
 The first version also counted the segment of an inserted leap second, so a crash just after one lost a carried bound. The model tester
 of the core found that; `CrashJustAfterAnInsertedSecondKeepsACarriedBound` in `tests/host/leap_second_test.cpp` covers it.

@@ -20,9 +20,6 @@ constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
 constexpr Duration kMaxUnattendedHoldover = std::chrono::minutes{10};
 /// A real-time clock is set and read in whole seconds, and a reboot takes longer than this.
 constexpr Duration kSystemClockTolerance = std::chrono::seconds{2};
-/// A system clock that is further ahead of the ceiling may be set to a time zone, and each reboot
-/// would then wait for that offset.
-constexpr Duration kMaxCeilingExtension = std::chrono::minutes{10};
 
 /// Saturates, so that no sequence of events overflows an anchor.
 UnixTime advance_time(UnixTime time, Duration duration) {
@@ -129,7 +126,7 @@ void JumpGuard::permit_time(UnixTime time, CounterTime now) {
 }
 
 void JumpGuard::extend_ceiling(UnixTime system_time) {
-  if (has_accurate_system_clock_ && system_time <= inherited_ceiling_ + kMaxCeilingExtension) {
+  if (has_accurate_system_clock_) {
     inherited_ceiling_ = std::max(inherited_ceiling_, system_time - kSystemClockTolerance);
   }
 }

@@ -45,7 +45,7 @@ class JumpGuard {
   void permit_time(UnixTime time, CounterTime now);
 
   /// Raises the ceiling of an earlier boot, which answers after its last save may have passed, to
-  /// `system_time`. Has no effect if the system clock was wrong then, or is far ahead now.
+  /// `system_time`. Has no effect if the system clock was wrong then.
   void extend_ceiling(UnixTime system_time);
 
   /// Records the system clock at the start, for a comparison with the next answer.

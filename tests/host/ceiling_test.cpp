@@ -168,9 +168,32 @@ TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {
   }
 }
 
-TEST_F(JumpInvariantTest, WrongSystemClockDoesNotDelayTheAnswersAfterAReboot) {
-  // An error of 5 minutes is small enough to count, but follows a boot with a wrong system clock.
-  for (const Duration error : {0min, 30min, 5min, 5min, 0min, 0min}) {
+TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnHourWithoutASave) {
+  settings.system_time = true_time;
+  restart_host();
+  run_for(2min);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(1h);
+  reboot_machine(10s);
+  set_server_errors(6, -30s);
+  expected_error.reset();
+  settings.system_time = true_time;
+  start_host();
+  EXPECT_LT(run_until_answer(), 30s);
+}
+
+TEST_F(JumpInvariantTest, WrongSystemClockDelaysOnlyTheFirstReboot) {
+  reboot_machine(1min);
+  settings.system_time = true_time;
+  synchronize_host();
+  reboot_machine(1min);
+  settings.system_time = true_time + 30min;
+  start_host();
+  expect_limit(ServiceLimit::kBehindServedTime);
+  ASSERT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+  EXPECT_LT(run_until_answer(), 100ms);
+  run_for(20s);
+  for (const Duration error : {30min, 5min, 5min, 0min, 0min}) {
     reboot_machine(1min);
     settings.system_time = true_time + error;
     start_host();
