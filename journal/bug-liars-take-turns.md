@@ -23,6 +23,6 @@ omitted such a server, and the tester showed that this hid the outage above.
 ## Open
 
 A lie whose start the host cannot see still counts beside older ones: one that builds slowly, that hides in a noisy path or in the first 16 exchanges of a new route, or that
-precedes the start of the daemon or a contradiction. No rule removes all of them. In one world, each of six servers is 360 us ahead only
+precedes a contradiction, or a start [without a saved shift](bug-restart-forgets-shifts.md). No rule removes all of them. In one world, each of six servers is 360 us ahead only
 for the microseconds in which it answers this host, so one lies at a time. In the other, all are honest and true time is 360 us later.
 Every packet is the same. `LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime` is the expected failure.

@@ -59,7 +59,7 @@ struct EstimatorSettings {
 };
 
 /// The format version of the calibration file, which includes the estimator's state.
-inline constexpr std::uint32_t kCalibrationVersion = 4;
+inline constexpr std::uint32_t kCalibrationVersion = 5;
 
 /// How saved state relates to the running host.
 struct RestoreContext {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "bound/bound_driver.h"
 #include "support/known_failure.h"
@@ -28,14 +29,16 @@ class AlternatingLiarTest : public testing::TestWithParam<int>, public BoundDriv
   }
 
   /// Two of the four distant servers lie at a time, in turns whose length GetParam() selects.
-  void run_alternating_lies();
+  /// `prepare_turn` precedes each turn.
+  void run_alternating_lies(const std::function<void(int)>& prepare_turn = [](int) {});
 };
 
-void AlternatingLiarTest::run_alternating_lies() {
+void AlternatingLiarTest::run_alternating_lies(const std::function<void(int)>& prepare_turn) {
   const Duration error = (GetParam() % 2 == 0 ? 1 : -1) * draw_duration(250us, 600us);
   const Duration max_turn = std::array<Duration, 3>{1s, 20s, 400s}.at(GetParam() % 3);
   std::array<std::size_t, 4> indexes{2, 3, 4, 5};
   for (int turn = 0; turn < 20 && !HasFailure(); ++turn) {
+    prepare_turn(turn);
     std::ranges::shuffle(indexes, random);
     for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
       paths[indexes.at(rank)].server_error = rank < 2 ? error : 0s;
@@ -71,6 +74,16 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepOnALongerRouteNeverOutvoteTrue
   add_delay_to_all_paths(GetParam() % 2 == 0 ? detour : 0us, GetParam() % 2 == 0 ? 0us : detour);
   run_for(20s);
   run_alternating_lies();
+}
+
+TEST_P(AlternatingLiarTest, LiesThatContinueAfterARestartNeverOutvoteTrueTime) {
+  random.seed(GetParam());
+  run_for(2min);
+  run_alternating_lies([this](int turn) {
+    if (turn >= 10 && turn % 3 == 0 && checks_coverage) {
+      EXPECT_TRUE(restart_from(save_state()));
+    }
+  });
 }
 
 TEST_F(AlternatingLiarTest, ShortFreezeOnALongerRouteIsDetectedAtOnce) {

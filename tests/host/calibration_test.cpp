@@ -116,10 +116,10 @@ TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
 
 TEST(CalibrationTest, NamesAnUnsupportedVersion) {
   Bytes bytes = encode_example(7);
-  bytes[8] = 5;
+  bytes[8] = 6;
   bytes.resize(bytes.size() - 4);
   ByteWriter(bytes).write_number(compute_crc32(bytes));
-  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 5"));
+  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 6"));
 }
 
 TEST(CalibrationStoreTest, KeepsThePreviousGeneration) {

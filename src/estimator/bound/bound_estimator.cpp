@@ -92,7 +92,7 @@ void BoundEstimator::reconfigure(const EstimatorSettings& settings,
   } else if (!has_same_envelope) {
     // The servers' limits are relative to integrals of the old envelope.
     causal_ = StaggeredBound(settings, causal_->save_generations(),
-                             causal_->get_served_bound().get_mark_expiries());
+                             causal_->get_served_bound().save_sources());
   }
   if (correction_check_ && snapshot) {
     correction_check_.emplace(settings, snapshot->counter);
@@ -161,7 +161,8 @@ void BoundEstimator::save_state(ByteWriter& writer) const {
   writer.write_number<std::uint8_t>(causal ? 1 : 0);
   if (causal) {
     write_snapshot(writer, *causal);
-    FieldEncoder{writer}(causal_->get_served_bound().get_mark_expiries(), needs_verification());
+    write_sources(writer, causal_->get_served_bound().save_sources());
+    FieldEncoder{writer}(needs_verification());
     write_generations(writer, causal_->save_generations());
   }
 }
@@ -177,11 +178,12 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
     return !reader.has_failed();
   }
   const BoundSnapshot causal = read_snapshot(reader);
-  std::vector<CounterTime> mark_expiries;
+  std::vector<SavedSource> saved_sources;
   bool is_unverified = false;
   std::vector<SavedGeneration> generations{{causal.counter, causal}};
   if (context.format_version >= 4) {
-    FieldDecoder{reader}(mark_expiries, is_unverified);
+    saved_sources = read_sources(reader, context.format_version);
+    FieldDecoder{reader}(is_unverified);
     generations = read_generations(reader, causal);
   }
   if (reader.has_failed()) {
@@ -191,7 +193,7 @@ bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& con
       VoteMap(settings_).has_saved_quorum(context.saved_server_indexes)) {
     causal_.emplace(
         settings_, generations,
-        select_states(mark_expiries, context.saved_server_indexes, settings_.server_count));
+        select_states(saved_sources, context.saved_server_indexes, settings_.server_count));
     if (is_unverified) {
       correction_check_.emplace(settings_, context.now);
     }

@@ -31,13 +31,13 @@ CausalBound::CausalBound(const EstimatorSettings& settings, CounterTime counter,
       use_route_floors_(settings.use_route_floors) {}
 
 CausalBound::CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot,
-                         std::span<const CounterTime> mark_expiries)
+                         std::span<const SavedSource> saved_sources)
     : CausalBound(settings, snapshot.counter, Duration{}) {
   time_ = snapshot.time;
   integrator_.reset_drift(snapshot.drift);
   history_.add_bound(snapshot.counter, snapshot.time);
-  std::ranges::transform(mark_expiries, sources_.begin(),
-                         [](CounterTime expiry) { return CausalSource(expiry); });
+  std::ranges::transform(saved_sources, sources_.begin(),
+                         [](const SavedSource& saved) { return CausalSource(saved); });
   // A quorum of marks would have been a contradiction, unless their lies were outvoted.
   if (votes_.has_quorum([this](std::size_t index) { return is_marked(index); })) {
     std::ranges::for_each(sources_, &CausalSource::explain_mark);
@@ -79,10 +79,12 @@ void CausalBound::copy_source_records(const CausalBound& other) {
   }
 }
 
-std::vector<CounterTime> CausalBound::get_mark_expiries() const {
-  std::vector<CounterTime> expiries(sources_.size());
-  std::ranges::transform(sources_, expiries.begin(), &CausalSource::get_mark_expiry);
-  return expiries;
+std::vector<SavedSource> CausalBound::save_sources() const {
+  std::vector<SavedSource> saved(sources_.size());
+  std::ranges::transform(sources_, saved.begin(), [this](const CausalSource& source) {
+    return source.save_source(get_counter());
+  });
+  return saved;
 }
 
 bool CausalBound::add_exchange(const Exchange& exchange) {

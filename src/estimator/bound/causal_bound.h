@@ -21,9 +21,9 @@ class CausalBound {
   /// `full_quorum_timeout` after the first exchange, one more than the tolerated liars is enough.
   CausalBound(const EstimatorSettings& settings, CounterTime counter, Duration full_quorum_timeout);
 
-  /// Resumes from `snapshot`, and from a result of get_mark_expiries() for the same servers.
+  /// Resumes from `snapshot`, and from a result of save_sources() for the same servers.
   CausalBound(const EstimatorSettings& settings, const BoundSnapshot& snapshot,
-              std::span<const CounterTime> mark_expiries);
+              std::span<const SavedSource> saved_sources);
 
   /// Applies the servers and the votes of `settings`, but not its envelope.
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
@@ -31,16 +31,15 @@ class CausalBound {
   /// Moves the ends of every earlier bound outward by `shifts`.
   void widen_limits(const Interval<Duration>& shifts);
 
-  /// Forgets the server's exchanges, but not that they contradicted each other.
+  /// Forgets the server's exchanges, but not that they shifted or contradicted each other.
   void reset_source(std::size_t server_index) {
-    sources_[server_index] = CausalSource(sources_[server_index].get_mark_expiry());
+    sources_[server_index] = CausalSource(sources_[server_index].save_source(get_counter()));
   }
 
   /// See CausalSource::copy_record(). `other` has the same servers.
   void copy_source_records(const CausalBound& other);
 
-  /// Returns, for each server, the counter value until which it is marked.
-  [[nodiscard]] std::vector<CounterTime> get_mark_expiries() const;
+  [[nodiscard]] std::vector<SavedSource> save_sources() const;
 
   /// Returns false if more servers have contradicted themselves than may lie, unless their lies
   /// were outvoted and the other servers still give a bound.

@@ -5,6 +5,7 @@
 
 #include "estimator/bound/drift_integrator.h"
 #include "estimator/bound/recent_widths.h"
+#include "estimator/bound/saved_state.h"
 #include "estimator/bound/shift_history.h"
 #include "estimator/exchange.h"
 
@@ -15,7 +16,12 @@ namespace curlew {
 class CausalSource {
  public:
   CausalSource() = default;
-  explicit CausalSource(CounterTime mark_expiry) : mark_expiry_(mark_expiry) {}
+  explicit CausalSource(const SavedSource& saved)
+      : shifts_(saved.shifts), widths_(saved.steady_width), mark_expiry_(saved.mark_expiry) {}
+
+  [[nodiscard]] SavedSource save_source(CounterTime counter) const {
+    return {mark_expiry_, shifts_.save_shifts(counter), widths_.find_steady_width()};
+  }
 
   /// An exchange that contradicts the stored limits replaces them and marks the server.
   void add_exchange(const Exchange& exchange, const DriftIntegrator& integrator);
@@ -59,7 +65,7 @@ class CausalSource {
     if (!interval || !has_shifted(counter)) [[likely]] {
       return interval;
     }
-    return interval->advance_by(shifts_.get_offsets());
+    return interval->advance_by(shifts_.get_offsets(counter));
   }
 
   /// Whether the server has taken back a limit in the kLiarWindow before `counter`.
@@ -67,7 +73,6 @@ class CausalSource {
 
   /// Whether two exchanges of the kLiarWindow before `counter` contradict each other.
   [[nodiscard]] bool is_marked(CounterTime counter) const { return counter < mark_expiry_; }
-  [[nodiscard]] CounterTime get_mark_expiry() const { return mark_expiry_; }
 
   /// Whether it is marked, other than by a lie that the vote excluded and that has ended.
   [[nodiscard]] bool has_unexplained_mark(CounterTime counter) const {

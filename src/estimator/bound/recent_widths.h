@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <numeric>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -15,6 +16,19 @@ namespace curlew {
 /// at most get_floor(), and an exchange is *fast* if its width is near that floor.
 class RecentWidths {
  public:
+  RecentWidths() = default;
+
+  /// Resumes from a result of find_steady_width().
+  explicit RecentWidths(std::optional<Duration> steady_width) {
+    while (steady_width && added_count_ < kCapacity) {
+      add_width(*steady_width);
+    }
+  }
+
+  [[nodiscard]] std::optional<Duration> find_steady_width() const {
+    return is_steady(floor_) ? std::optional{floor_} : std::nullopt;
+  }
+
   void add_width(Duration width) {
     if (added_count_ % kPeriodCount == 0) {
       floor_ = std::exchange(period_floor_, Duration::max());

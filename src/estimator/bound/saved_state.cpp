@@ -1,5 +1,7 @@
 #include "estimator/bound/saved_state.h"
 
+#include <algorithm>
+
 #include "common/field_codec.h"
 
 namespace curlew {
@@ -7,6 +9,11 @@ namespace curlew {
 void visit_fields(MaybeConst<BoundSnapshot> auto& snapshot, auto& visitor) {
   visitor(snapshot.counter, snapshot.time.low, snapshot.time.high, snapshot.drift.low,
           snapshot.drift.high);
+}
+
+void visit_fields(MaybeConst<SavedSource> auto& source, auto& visitor) {
+  visitor(source.mark_expiry, source.shifts.margin, source.shifts.min_width, source.shifts.expiry,
+          source.steady_width);
 }
 
 void write_snapshot(ByteWriter& writer, const BoundSnapshot& snapshot) {
@@ -27,6 +34,29 @@ BoundSnapshot read_snapshot(ByteReader& reader) {
                        kSupportedDrifts.contains(snapshot.drift.high) &&
                        !snapshot.time.is_empty() && !snapshot.drift.is_empty());
   return snapshot;
+}
+
+void write_sources(ByteWriter& writer, const std::vector<SavedSource>& sources) {
+  FieldEncoder{writer}(sources);
+}
+
+std::vector<SavedSource> read_sources(ByteReader& reader, std::uint32_t format_version) {
+  // A liar can cause any duration, and must not make the state unreadable.
+  const auto limit_duration = [](Duration& duration) {
+    duration = std::clamp<Duration>(duration, {}, std::chrono::days{1});
+  };
+  FieldDecoder decoder(reader);
+  std::vector<SavedSource> sources;
+  decoder.decode_elements([&] {
+    SavedSource& source = sources.emplace_back();
+    format_version >= 5 ? decoder(source) : decoder(source.mark_expiry);
+    limit_duration(source.shifts.margin);
+    limit_duration(source.shifts.min_width);
+    if (source.steady_width) {
+      limit_duration(*source.steady_width);
+    }
+  });
+  return sources;
 }
 
 void write_generations(ByteWriter& writer, std::span<const SavedGeneration> generations) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "common/byte_stream.h"
 #include "estimator/bound/interval.h"
+#include "estimator/bound/shift_history.h"
 #include "estimator/exchange.h"
 
 namespace curlew {
@@ -22,6 +25,14 @@ struct SavedGeneration {
   BoundSnapshot snapshot;
 };
 
+/// What a CausalSource keeps when it loses its exchanges.
+struct SavedSource {
+  CounterTime mark_expiry;
+  SavedShifts shifts;
+  /// Set if the path is steady, so that the next shift counts at once.
+  std::optional<Duration> steady_width;
+};
+
 /// The range of Exchange timestamps, with a margin for widened limits. The difference of two such
 /// times fits in a Duration.
 inline constexpr TimeInterval kSupportedTimes =
@@ -31,6 +42,12 @@ void write_snapshot(ByteWriter& writer, const BoundSnapshot& snapshot);
 
 /// Fails `reader` if a field is outside the range that later arithmetic supports.
 [[nodiscard]] BoundSnapshot read_snapshot(ByteReader& reader);
+
+void write_sources(ByteWriter& writer, const std::vector<SavedSource>& sources);
+
+/// Limits each duration to the range that later arithmetic supports. Version 4 has only the marks.
+[[nodiscard]] std::vector<SavedSource> read_sources(ByteReader& reader,
+                                                    std::uint32_t format_version);
 
 /// Writes all of `generations` but the first one's snapshot, which has its own field.
 void write_generations(ByteWriter& writer, std::span<const SavedGeneration> generations);

@@ -7,15 +7,34 @@
 
 namespace curlew {
 
+/// What remains of a ShiftHistory after a gap in which the server may have shifted unobserved.
+struct SavedShifts {
+  /// The server may be at either end of its earlier shifts, so this applies in both directions.
+  Duration margin{};
+  Duration min_width{};
+  CounterTime expiry;
+};
+
 /// Where a server's timestamps were before their recent shifts, relative to where they are now.
 /// A shift counts for one to two kLiarWindows, so that errors in its size do not add up.
 class ShiftHistory {
  public:
+  ShiftHistory() = default;
+  explicit ShiftHistory(const SavedShifts& saved)
+      : min_width_(saved.min_width),
+        restored_margin_(saved.margin),
+        restored_expiry_(saved.expiry) {}
+
+  [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const {
+    return {std::max(get_observed_offsets(counter).get_width(), get_restored_margin(counter)),
+            min_width_, std::max(expiry_, restored_expiry_)};
+  }
+
   /// `min_width` is the lowest width since the direction that the shift shortens last gained delay.
   void add_shift(Duration shift, Duration min_width, CounterTime counter) {
     min_width_ = has_shifts(counter) ? std::min(min_width_, min_width) : min_width;
     if (counter >= period_end_) {
-      previous_offsets_ = has_shifts(counter) ? offsets_ : Interval<Duration>{};
+      previous_offsets_ = counter < expiry_ ? offsets_ : Interval<Duration>{};
       offsets_ = {};
       period_end_ = counter + kLiarWindow;
     }
@@ -41,23 +60,39 @@ class ShiftHistory {
           offsets->high = {};
         }
       }
+      if (is_detour(restored_margin_) &&
+          (is_detour(tightening.low) || is_detour(tightening.high))) {
+        restored_margin_ = {};
+      }
     }
     min_width_ = std::min(min_width_, width);
   }
 
-  [[nodiscard]] bool has_shifts(CounterTime counter) const { return counter < expiry_; }
+  [[nodiscard]] bool has_shifts(CounterTime counter) const {
+    return counter < std::max(expiry_, restored_expiry_);
+  }
 
-  /// Requires has_shifts().
-  [[nodiscard]] Interval<Duration> get_offsets() const {
-    return offsets_.extend_to(previous_offsets_);
+  [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const {
+    return get_observed_offsets(counter).extend_to(
+        Interval<Duration>{}.widen_by(get_restored_margin(counter)));
   }
 
  private:
+  [[nodiscard]] Interval<Duration> get_observed_offsets(CounterTime counter) const {
+    return counter < expiry_ ? offsets_.extend_to(previous_offsets_) : Interval<Duration>{};
+  }
+
+  [[nodiscard]] Duration get_restored_margin(CounterTime counter) const {
+    return counter < restored_expiry_ ? restored_margin_ : Duration{};
+  }
+
   Interval<Duration> offsets_;
   Interval<Duration> previous_offsets_;
   Duration min_width_{};
   CounterTime period_end_;
   CounterTime expiry_;
+  Duration restored_margin_{};
+  CounterTime restored_expiry_;
 };
 
 }  // namespace curlew

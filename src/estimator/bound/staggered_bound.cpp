@@ -44,10 +44,10 @@ StaggeredBound::StaggeredBound(const EstimatorSettings& settings, CounterTime co
 
 StaggeredBound::StaggeredBound(const EstimatorSettings& settings,
                                std::span<const SavedGeneration> generations,
-                               std::span<const CounterTime> mark_expiries)
+                               std::span<const SavedSource> saved_sources)
     : settings_(settings), lifetime_(compute_lifetime(settings.envelope)) {
   for (const auto& [start, snapshot] : generations) {
-    generations_.push_back({start, CausalBound(settings, snapshot, mark_expiries)});
+    generations_.push_back({start, CausalBound(settings, snapshot, saved_sources)});
   }
   // The served generation had not expired, unless it had no successor.
   if (generations.size() > 1) {

@@ -18,7 +18,7 @@ class StaggeredBound {
 
   /// Resumes from a result of save_generations(), which must not be empty.
   StaggeredBound(const EstimatorSettings& settings, std::span<const SavedGeneration> generations,
-                 std::span<const CounterTime> mark_expiries);
+                 std::span<const SavedSource> saved_sources);
 
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
   void widen_limits(const Interval<Duration>& shifts);
