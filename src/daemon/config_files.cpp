@@ -1,6 +1,8 @@
 #include "daemon/config_files.h"
 
+#include <fcntl.h>
 #include <glob.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -26,6 +28,25 @@ std::string escape_wildcards(const std::string& text) {
   return escaped;
 }
 
+int is_fatal_path_error(const char* /*path*/, int error) {
+  return error != ENOENT && error != ENOTDIR ? 1 : 0;
+}
+
+/// Returns the sorted matches of `path_pattern`, and reports errors at `pattern`.
+std::vector<std::filesystem::path> find_matches(const std::filesystem::path& path_pattern,
+                                                const TomlValue& pattern) {
+  glob_t matches{};
+  const std::unique_ptr<glob_t, decltype(&::globfree)> owner(&matches, ::globfree);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only GLOB_TILDE reads shared state.
+  const int result = ::glob(path_pattern.c_str(), 0, is_fatal_path_error, &matches);
+  if (result != 0 && result != GLOB_NOMATCH) {
+    pattern.report_error(
+        make_errno_failure("cannot list \"{}\"", pattern.get_string()).value().message);
+    return {};
+  }
+  return {matches.gl_pathv, matches.gl_pathv + matches.gl_pathc};
+}
+
 /// Returns the sorted matches of `pattern`. One without wildcards matches itself.
 std::vector<std::filesystem::path> expand_pattern(const TomlValue& pattern) {
   const std::filesystem::path directory =
@@ -38,19 +59,21 @@ std::vector<std::filesystem::path> expand_pattern(const TomlValue& pattern) {
   if (text.find_first_of("*?[") == std::string::npos) {
     return {directory / text};
   }
-  glob_t matches{};
-  const std::unique_ptr<glob_t, decltype(&::globfree)> owner(&matches, ::globfree);
-  const auto is_fatal_error = [](const char* /*path*/, int error) -> int {
-    return error != ENOENT && error != ENOTDIR ? 1 : 0;
-  };
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): only GLOB_TILDE reads shared state.
-  const int result = ::glob((std::filesystem::path(escape_wildcards(directory)) / text).c_str(), 0,
-                            is_fatal_error, &matches);
-  if (result != 0 && result != GLOB_NOMATCH) {
-    pattern.report_error(make_errno_failure("cannot list \"{}\"", text).value().message);
-    return {};
+  std::filesystem::path prefix = escape_wildcards(directory);
+  std::vector<std::filesystem::path> matches;
+  for (const std::filesystem::path& component : std::filesystem::path(text)) {
+    // glob() takes a directory that it cannot search for one without a literal `component`.
+    for (const std::filesystem::path& parent : matches) {
+      if (::faccessat(AT_FDCWD, (parent / ".").c_str(), F_OK, AT_EACCESS) != 0 &&
+          is_fatal_path_error(parent.c_str(), errno) != 0) {
+        pattern.report_error(
+            make_errno_failure("cannot search \"{}\"", parent.native()).value().message);
+        return {};
+      }
+    }
+    matches = find_matches(prefix /= component, pattern);
   }
-  return {matches.gl_pathv, matches.gl_pathv + matches.gl_pathc};
+  return matches;
 }
 
 std::vector<TomlValue> read_included_files(const TomlValue& include) {
@@ -83,7 +106,7 @@ std::vector<TomlValue> read_included_files(const TomlValue& include) {
 
 /// `root` has the top-level keys of all files.
 bool names_same_server(const TomlValue& table, const TomlValue& earlier, const TomlValue& root) {
-  if (table.find_key("name").is_present()) {
+  if (table.find_key("name").is_present() || !find_address_key(earlier, "address").is_present()) {
     return equals_ignoring_case(read_server_name(table), read_server_name(earlier));
   }
   const auto get_path = [&root](const TomlValue& server) {

@@ -87,6 +87,15 @@ TEST_F(ServerConfigTest, IncludedTableFindsAnEntryByItsDefaultName) {
   EXPECT_EQ(config->servers.at(1).min_delays, (MinDelays{1us, 1us}));
 }
 
+TEST_F(ServerConfigTest, DeclarationMayPrecedeTheEntryWithItsDefaultName) {
+  directory.write_file("a[1]/conf.d/delays", "server = [{name = '127.0.0.1', min_delay = '1us'}]");
+  directory.write_file("a[1]/conf.d/servers", "server = [{address = '127.0.0.1'}]");
+  const Result<DaemonConfig> config = load_text("include = 'conf.d/*'");
+  ASSERT_TRUE(config) << config.error().message;
+  ASSERT_EQ(config->servers.size(), 1U);
+  EXPECT_EQ(config->servers[0].min_delays, (MinDelays{1us, 1us}));
+}
+
 TEST_F(ServerConfigTest, IncludedTableFindsAnEntryByAnySpellingOfItsPath) {
   directory.write_file("a[1]/rack", R"(
     server = [{address = "[0::1]:123", source_address = "0::2", min_delay = "1us"},
@@ -139,6 +148,15 @@ TEST_F(ServerConfigTest, ErrorNamesTheIncludedFile) {
     expect_error("include = 'rack'\ndscp = 1\nserver = [{address = '127.0.0.1', name = 'a1'}]",
                  expected_pattern);
   }
+}
+
+TEST_F(ServerConfigTest, RefusesADirectoryThatCannotBeSearched) {
+  const std::string text = "include = 'conf.d/*/rack'\nserver = [{address = '127.0.0.1'}]";
+  directory.write_file("a[1]/conf.d/plain-file", "");
+  EXPECT_TRUE(load_text(text));
+  // Unlike a missing permission, a loop also stops root.
+  std::filesystem::create_directory_symlink("site", directory.get_path() / "a[1]/conf.d/site");
+  expect_error(text, "include: cannot search .*conf.d/site");
 }
 
 TEST_F(ServerConfigTest, RefusesTooManyFiles) {
