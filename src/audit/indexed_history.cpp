@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "audit/boot_id_text.h"
 #include "audit/machine_contradictions.h"
 #include "common/text.h"
 #include "common/time_text.h"
@@ -15,12 +16,6 @@ namespace curlew {
 namespace {
 
 /// The kernel prints a boot ID with hyphens, and journalctl without them.
-std::string normalize_boot_id(std::string_view boot_id) {
-  std::string normalized_id = to_lower_case(trim_whitespace(boot_id));
-  std::erase(normalized_id, '-');
-  return normalized_id;
-}
-
 /// The boots of a history, for the user who must choose one.
 struct BootList {
   std::vector<std::string> normalized_ids;

@@ -214,6 +214,8 @@ Result<bool> CsvReader::split_buffered_row() {
         return false;
       }
       if (position == nullptr || !is_field_terminator(*position)) {
+        has_line_terminator_ =
+            position != nullptr ? *position != '\0' : end[-1] == '\n' || end[-1] == '\r';
         return make_input_error("{}:{}: field {}: a quoted field must end with a closing quote",
                                 name_, next_line_number_, fields_.size() + 1);
       }

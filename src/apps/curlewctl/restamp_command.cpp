@@ -20,18 +20,19 @@ struct RestampOptions {
   HistorySelection history;
 };
 
-/// Calls `read_input`, and indexes the history. Prints the history's defects.
-Result<BatchRestamper> read_input_and_history(const RestampOptions& options, ValueKind value_kind,
-                                              bool is_regular_file,
-                                              const std::function<Result<>()>& read_input) {
+/// Calls `read_input`, and indexes the history. Prints the history's defects. Unless
+/// `is_concurrent`, `read_input` may change the selection.
+Result<BatchRestamper> read_input_and_history(
+    const RestampOptions& options, ValueKind value_kind, bool is_concurrent,
+    const std::function<Result<>(HistorySelection&)>& read_input) {
   HistorySelection selection = options.history;
   selection.value_kind = value_kind;
   std::stop_source stop_source;
   selection.stop_token = stop_source.get_token();
   // The history of a pipe's last rows may not exist until the pipe has ended.
-  auto index_task = std::async(is_regular_file ? std::launch::async : std::launch::deferred,
-                               IndexedHistory::create_index, selection);
-  if (const Result<> result = read_input(); !result) {
+  auto index_task = std::async(is_concurrent ? std::launch::async : std::launch::deferred,
+                               [&selection] { return IndexedHistory::create_index(selection); });
+  if (const Result<> result = read_input(selection); !result) {
     stop_source.request_stop();  // The destructor of `index_task` waits for it.
     return tl::unexpected(result.error());
   }
@@ -44,6 +45,13 @@ Result<BatchRestamper> read_input_and_history(const RestampOptions& options, Val
 
 Result<> print_counters(const RestampTable& table, BatchRestamper& restamper) {
   CURLEW_ASSIGN_OR_RETURN(const std::size_t unknown_count, table.print_rows(restamper));
+  if (table.get_other_boot_row_count() != 0) {
+    return make_failure(
+        "{} of {} counter values are unknown, of which {} have another boot_id than {}; "
+        "--boot-id selects the boot",
+        unknown_count, table.get_row_count(), table.get_other_boot_row_count(),
+        table.get_boot_id().value_or(""));
+  }
   if (unknown_count != 0) {
     return make_failure(
         "{} of {} counter values have no unique record in the history, which curlewd writes every "
@@ -92,15 +100,20 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
         reader.get_name(), kSystemTimeColumn, reader.get_separator_hint());
   }
   std::optional<RestampTable> table;
-  const auto read_table = [&]() -> Result<> {
+  const bool selects_boot = has_counters && reader.has_column(RestampTable::kBootIdColumn);
+  const auto read_table = [&](HistorySelection& selection) -> Result<> {
     CURLEW_ASSIGN_OR_RETURN(
-        table, RestampTable::read_csv(reader, has_counters ? "counter" : kSystemTimeColumn));
+        table, RestampTable::read_csv(reader, has_counters ? "counter" : kSystemTimeColumn,
+                                      selection.boot_id));
+    if (selects_boot) {
+      selection.boot_id = table->get_boot_id();
+    }
     return {};
   };
   CURLEW_ASSIGN_OR_RETURN(
       BatchRestamper restamper,
       read_input_and_history(options, has_counters ? ValueKind::kCounter : ValueKind::kSystemTime,
-                             file.is_reopenable(), read_table));
+                             file.is_reopenable() && !selects_boot, read_table));
   const Result<> printed = (has_counters ? print_counters : print_system_times)(*table, restamper);
   const Result<>& truncation = table->get_truncation_error();
   if (!printed && !truncation) {
@@ -119,7 +132,7 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   CaptureFile capture(std::move(file), options.output_path);
   RestampTable table(fmt::format(",{},{}", kPacketColumn, kSystemTimeColumn));
   Result<> read_result;
-  const auto read_table = [&] {
+  const auto read_table = [&](const HistorySelection& /*selection*/) {
     read_result = capture.read_timestamps(table);
     return table.get_row_count() == 0 ? read_result : Result<>();
   };

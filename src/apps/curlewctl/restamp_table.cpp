@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "apps/curlewctl/reading_csv.h"
+#include "audit/boot_id_text.h"
 #include "common/text.h"
 #include "stream/restamp_columns.h"
 
@@ -19,9 +20,72 @@ bool is_reading_column(std::string_view name) {
   });
 }
 
+/// Recognizes a truncated last row. Many editors omit the last line break, so that alone is no
+/// sign.
+class TruncationDetector {
+ public:
+  explicit TruncationDetector(bool is_value_last) : is_value_last_(is_value_last) {}
+
+  /// As CsvReader::read_row(), but also returns false at a truncated row, and then sets
+  /// get_error().
+  Result<bool> read_intact_row(CsvReader& reader) {
+    Result<bool> has_row = reader.read_row();
+    if (!has_row && !reader.has_line_terminator()) {
+      error_ =
+          make_failure("{}; skipped this row, in which the input ends", has_row.error().message);
+    } else if (has_row == true) {
+      error_ = check_last_field(reader);
+    }
+    return error_ ? has_row : false;
+  }
+
+  [[nodiscard]] const Result<>& get_error() const { return error_; }
+
+ private:
+  /// A carried column has a fixed width if this many consecutive rows agree on it.
+  static constexpr std::size_t kFixedWidthRowCount = 16;
+
+  Result<> check_last_field(const CsvReader& reader) {
+    const std::string_view field = trim_whitespace(reader.get_fields().back());
+    if (reader.has_line_terminator()) {
+      run_length_ = std::exchange(field_size_, field.size()) == field.size() ? run_length_ + 1 : 1;
+      return {};
+    }
+    const std::string location = fmt::format(
+        "{}:{}: {}", reader.get_name(), reader.get_line_number(), reader.get_column_names().back());
+    if (field.ends_with('\0') ||
+        (field.size() < field_size_ && (is_value_last_ || run_length_ >= kFixedWidthRowCount))) {
+      return make_failure(
+          "{}: skipped the value {}, which may be truncated: it is shorter than the previous one "
+          "or ends in zero bytes, and has no line break after it",
+          location, field.substr(0, field.find('\0')));
+    }
+    if (!is_value_last_) {
+      fmt::print(stderr, "warning: {}: may be truncated, because no line break follows it\n",
+                 location);
+    }
+    return {};
+  }
+
+  bool is_value_last_;
+  Result<> error_;
+  std::size_t field_size_ = 0;
+  std::size_t run_length_ = 0;  ///< The number of latest rows whose last field has `field_size_`.
+};
+
+std::string choose_output_name(const CsvReader& reader, std::size_t index) {
+  std::string name = reader.get_column_names()[index];
+  for (bool is_taken = is_reading_column(name); is_taken;
+       is_taken = reader.find_column(name).has_value()) {
+    name.insert(0, "input_");
+  }
+  return name;
+}
+
 }  // namespace
 
-Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view value_column) {
+Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view value_column,
+                                            const std::optional<std::string>& boot_id) {
   CURLEW_ASSIGN_OR_RETURN(const std::size_t value_index, reader.find_column(value_column));
   std::vector<std::size_t> carried_indexes;
   std::string text;
@@ -29,13 +93,8 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
     if (index == value_index && value_column == "counter") {
       continue;
     }
-    std::string name = reader.get_column_names()[index];
-    for (bool is_taken = is_reading_column(name); is_taken;
-         is_taken = reader.find_column(name).has_value()) {
-      name.insert(0, "input_");
-    }
     carried_indexes.push_back(index);
-    append_csv_field(text += ',', name);
+    append_csv_field(text += ',', choose_output_name(reader, index));
   }
   std::string row_suffix;
   if (has_capture_columns(reader)) {
@@ -44,27 +103,25 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
   }
   const Result<std::size_t> format_index = reader.find_column(kInputFormatColumn);
   const Result<std::size_t> packet_index = reader.find_column(kPacketColumn);
+  TruncationDetector detector(value_index + 1 == reader.get_column_names().size());
   RestampTable table(text);
+  if (boot_id) {
+    table.boot_id_ = normalize_boot_id(*boot_id);
+  }
+  const bool has_boot_column = value_column == "counter" && reader.has_column(kBootIdColumn);
+  CURLEW_ASSIGN_OR_RETURN(const std::size_t boot_index, has_boot_column
+                                                            ? reader.find_column(kBootIdColumn)
+                                                            : Result<std::size_t>{});
   while (true) {
-    CURLEW_ASSIGN_OR_RETURN(const bool has_row, reader.read_row());
+    CURLEW_ASSIGN_OR_RETURN(const bool has_row, detector.read_intact_row(reader));
     if (!has_row) {
+      table.truncation_error_ = detector.get_error();
       return table;
     }
     CURLEW_ASSIGN_OR_RETURN(const std::int64_t value, reader.parse_integer(value_index));
     if (value < 0) {
       return reader.make_field_error(value_index,
                                      fmt::format("must not be negative, got {}", value));
-    }
-    // Many editors omit the last line break, so that alone is no sign of a truncation.
-    if (!reader.has_line_terminator() && value_index + 1 == reader.get_fields().size() &&
-        !table.values_.empty() &&
-        fmt::format_int(value).size() < fmt::format_int(table.values_.back().value).size()) {
-      table.truncation_error_ = make_failure(
-          "{}:{}: {}: skipped the value {}, which may be truncated: it is shorter than the "
-          "previous "
-          "one, and has no line break after it",
-          reader.get_name(), reader.get_line_number(), value_column, value);
-      return table;
     }
     // A merge can put a capture's rows under the header of another input.
     if (value_column == kSystemTimeColumn && format_index && packet_index &&
@@ -76,8 +133,24 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
     for (const std::size_t index : carried_indexes) {
       append_csv_field(text += ',', reader.get_fields()[index]);
     }
+    if (has_boot_column) {
+      table.add_boot_field(reader.get_fields()[boot_index]);
+    }
     table.add_row({value}, text += row_suffix);
   }
+}
+
+void RestampTable::add_boot_field(std::string_view field) {
+  constexpr std::size_t kBootIdDigitCount = 32;
+  const std::string row_boot_id = normalize_boot_id(field);
+  // An application may have its own numbering under the same column name.
+  const bool is_kernel_id = row_boot_id.size() == kBootIdDigitCount;
+  if (is_kernel_id && !boot_id_) {
+    boot_id_ = row_boot_id;
+  }
+  const bool is_other_boot = is_kernel_id && boot_id_ != row_boot_id;
+  other_boot_flags_.push_back(is_other_boot ? 1 : 0);
+  other_boot_row_count_ += is_other_boot ? 1 : 0;
 }
 
 void RestampTable::add_row(RestampValue value, std::string_view carried_fields) {
@@ -109,8 +182,13 @@ std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const R
   const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
   std::string_view remainder(carried.data(), carried.size());
   std::size_t unknown_count = 0;
+  const std::vector<char> other_boot_flags =
+      other_boot_row_count_ == 0 ? std::vector<char>(values.size())
+                                 : other_boot_flags_.read_elements(first_index, values.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
-    const Reading& reading = readings[index];
+    const Reading reading = other_boot_flags[index] == 0
+                                ? readings[index]
+                                : Reading{readings[index].counter, ClockStatus::kUnknown};
     const bool is_unknown = reading.status == ClockStatus::kUnknown;
     // A system time without a record has no counter value.
     const bool has_counter = !is_unknown || reading.counter != 0 || values[index].value == 0;

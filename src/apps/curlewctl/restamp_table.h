@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,13 +17,17 @@ namespace curlew {
 /// A large table is kept in temporary files.
 class RestampTable {
  public:
+  static constexpr std::string_view kBootIdColumn = "boot_id";
+
   /// `carried_header`, and each row's `carried_fields`, have a comma before each CSV field.
   explicit RestampTable(std::string carried_header) : carried_header_(std::move(carried_header)) {}
 
   /// Reads all rows, and carries every column except a value column named "counter". Leaves out a
-  /// last row whose value is truncated.
+  /// truncated last row. `boot_id` is the boot whose counter values convert; the default is the
+  /// first one that a row names.
   [[nodiscard]] static Result<RestampTable> read_csv(CsvReader& reader,
-                                                     std::string_view value_column);
+                                                     std::string_view value_column,
+                                                     const std::optional<std::string>& boot_id);
 
   void add_row(RestampValue value, std::string_view carried_fields);
   /// As add_row(), and keeps what the order of the packets shows about steps of the system clock.
@@ -33,6 +38,9 @@ class RestampTable {
 
   /// Returns an error if read_csv() left out a row.
   [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
+  [[nodiscard]] const std::optional<std::string>& get_boot_id() const { return boot_id_; }
+  /// Returns the number of rows that name another boot than get_boot_id().
+  [[nodiscard]] std::size_t get_other_boot_row_count() const { return other_boot_row_count_; }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   /// Returns up to BatchRestamper::kBatchLength values.
   [[nodiscard]] std::vector<RestampValue> read_batch(std::size_t first_index) const;
@@ -42,7 +50,13 @@ class RestampTable {
   std::size_t format_rows(std::size_t first_index, std::span<const RestampValue> values,
                           std::span<const Reading> readings, std::string& text) const;
 
+  /// Records the `boot_id` field of the next row.
+  void add_boot_field(std::string_view field);
+
   std::string carried_header_;
+  std::optional<std::string> boot_id_;
+  std::size_t other_boot_row_count_ = 0;
+  SpillVector<char> other_boot_flags_;  ///< One for each row, or empty without a `boot_id` column.
   Result<> truncation_error_;
   CaptureProgress progress_;
   CaptureReversals reversals_;

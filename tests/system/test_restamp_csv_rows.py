@@ -1,0 +1,70 @@
+"""Tests which rows of a CSV file `curlewctl restamp` refuses to convert."""
+
+import csv
+from pathlib import Path
+
+import pytest
+from history_files import Block, write_history
+from programs import run_program
+
+COUNTER = "40000000000"
+BOOT_ID = "0123abcd-0000-4000-8000-000000000001"
+OTHER_BOOT_ID = "0123abcd-0000-4000-8000-000000000002"
+
+
+def restamp_text(
+    directory: Path, text: str, *options: str
+) -> tuple[int, list[dict[str, str]], str]:
+    """Returns the exit code, the rows and the messages."""
+    (directory / "input").write_text(text)
+    result = run_program("curlewctl", "restamp", "--state-dir=.", *options, "input", cwd=directory)
+    return result.returncode, list(csv.DictReader(result.stdout.splitlines())), result.stderr
+
+
+@pytest.mark.parametrize("padding", ["", "\0" * 100], ids=["truncated", "zeros"])
+@pytest.mark.parametrize(
+    ("header", "line"),
+    [("counter,note,order_id", f'{COUNTER},"a,b",1234'), ("order_id,counter", f"1234,{COUNTER}")],
+)
+def test_converts_the_rows_before_any_truncation(
+    tmp_path: Path, header: str, line: str, padding: str
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    for size in range(1, len(line)):
+        text = "\n".join([header, *[line] * 20, line[:size] + padding])
+        exit_code, rows, messages = restamp_text(tmp_path, text)
+        assert (exit_code, [row["order_id"] for row in rows]) == (1, ["1234"] * 20), size
+        assert "input:22: " in messages
+
+
+def test_keeps_an_unterminated_field_of_variable_width_with_a_warning(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 100))
+    exit_code, rows, messages = restamp_text(
+        tmp_path, f"counter,name\n{COUNTER},alice\n{COUNTER},bob"
+    )
+    assert (exit_code, [row["name"] for row in rows]) == (0, ["alice", "bob"])
+    assert "input:3: name: may be truncated" in messages
+
+
+@pytest.mark.parametrize(
+    ("boot_ids", "options", "expected_exit_code", "expected_conversions"),
+    [
+        ([OTHER_BOOT_ID], [], 2, []),
+        ([BOOT_ID, OTHER_BOOT_ID, BOOT_ID], [], 1, [True, False, True]),
+        ([OTHER_BOOT_ID, BOOT_ID], ["--boot-id", BOOT_ID], 1, [False, True]),
+        ([BOOT_ID.upper(), BOOT_ID.replace("-", "")], [], 0, [True, True]),
+        (["7", ""], [], 0, [True, True]),
+    ],
+)
+def test_converts_no_row_of_another_boot(
+    tmp_path: Path,
+    boot_ids: list[str],
+    options: list[str],
+    expected_exit_code: int,
+    expected_conversions: list[bool],
+) -> None:
+    write_history(tmp_path, Block(0, 100, boot_id=BOOT_ID))
+    text = "boot_id,counter\n" + "".join(f"{boot_id},{COUNTER}\n" for boot_id in boot_ids)
+    exit_code, rows, _ = restamp_text(tmp_path, text, *options)
+    assert [row["time_ns"] != "" for row in rows] == expected_conversions
+    assert exit_code == expected_exit_code
