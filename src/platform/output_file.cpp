@@ -46,6 +46,10 @@ Result<FileDescriptor> duplicate_linked_descriptor(const std::filesystem::path& 
   return descriptor;
 }
 
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor.get());
+}
+
 }  // namespace
 
 Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, OutputKind kind) {
@@ -82,7 +86,14 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
       output.path_.parent_path() / fmt::format(".curlew-{:08x}.partial", std::random_device{}());
   const mode_t mode = exists ? previous.st_mode & ACCESSPERMS : DEFFILEMODE;
   output.descriptor_ = FileDescriptor(
-      ::open(output.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+      ::open((output.path_.parent_path() / ".").c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, mode));
+  // Some file systems lack O_TMPFILE, and linking such a file needs /proc.
+  if (!output.descriptor_.is_open() ||
+      ::access(get_descriptor_path(output.descriptor_).c_str(), F_OK) != 0) {
+    output.is_linked_ = true;
+    output.descriptor_ = FileDescriptor(
+        ::open(output.temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  }
   if (!output.descriptor_.is_open()) {
     return make_errno_failure("cannot write {}", path.string());
   }
@@ -95,7 +106,7 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
 }
 
 OutputFile::~OutputFile() {
-  if (descriptor_.is_open() && !temporary_path_.empty()) {
+  if (descriptor_.is_open() && is_linked_) {
     ::unlink(temporary_path_.c_str());
   }
 }
@@ -129,6 +140,14 @@ Result<> OutputFile::commit_file() {
     return {};
   }
   CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, path_));
+  if (!is_linked_) {
+    if (::linkat(AT_FDCWD, get_descriptor_path(descriptor_).c_str(), AT_FDCWD,
+                 temporary_path_.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+      return make_errno_failure("cannot write {}", path_.string());
+    }
+    is_linked_ = true;
+    CURLEW_RETURN_IF_ERROR(sync_descriptor(descriptor_, path_));  // For the link count.
+  }
   if (::renameat2(AT_FDCWD, temporary_path_.c_str(), AT_FDCWD, path_.c_str(), RENAME_NOREPLACE) !=
       0) {
     // Another program may have created the file while the output was written.

@@ -40,6 +40,8 @@ class OutputFile {
   OutputKind kind_;
   std::filesystem::path temporary_path_;  ///< Empty if `path_` is written directly.
   FileDescriptor descriptor_;
+  /// Whether `temporary_path_` exists. Until then, a killed process leaves no file.
+  bool is_linked_ = false;
   std::size_t dirty_size_ = 0;  ///< The bytes written since the last writeback started.
 };
 

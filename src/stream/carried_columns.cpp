@@ -3,15 +3,34 @@
 #include "common/text.h"
 
 namespace curlew {
+namespace {
+
+/// Adds the prefix `input_` to the column `name`, and to each column whose name that takes.
+void rename_reserved_column(std::vector<std::string>& names, std::string name) {
+  std::vector<std::string*> conflicting_names;
+  for (bool is_taken = true; is_taken; name.insert(0, "input_")) {
+    is_taken = false;
+    for (std::string& candidate : names) {
+      if (equals_ignoring_case(candidate, name)) {
+        conflicting_names.push_back(&candidate);
+        is_taken = true;
+      }
+    }
+  }
+  for (std::string* const conflicting_name : conflicting_names) {
+    conflicting_name->insert(0, "input_");
+  }
+}
+
+}  // namespace
 
 Result<std::vector<std::size_t>> CarriedColumns::add_columns(const std::string& path,
                                                              std::vector<std::string> names) {
   std::vector<std::size_t> indices;
   std::vector<bool> is_used(kMaxCount);
-  for (std::string& name : names) {
-    if (equals_ignoring_case(name, "source") || equals_ignoring_case(name, "uncertain")) {
-      name.insert(0, "input_");
-    }
+  rename_reserved_column(names, "source");
+  rename_reserved_column(names, "uncertain");
+  for (const std::string& name : names) {
     std::size_t index = 0;
     while (index < names_.size() &&
            (is_used[index] || !equals_ignoring_case(names_[index], name))) {

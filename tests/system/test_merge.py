@@ -1,6 +1,7 @@
 """Tests the command line of curlewctl merge."""
 
 import bz2
+import contextlib
 import csv
 import gzip
 import json
@@ -344,11 +345,47 @@ def test_gzip_file_that_ends_at_any_early_byte_stops_no_other_input(tmp_path: Pa
         assert (result.returncode, result.stdout[-5:]) == (2, ",b,0\n"), size
 
 
+def wait_for_temporary_output(process_id: int, directory: Path) -> None:
+    def has_open_file() -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            links = Path(f"/proc/{process_id}/fd").iterdir()
+            return any(link.readlink().parent == directory for link in links)
+        return False
+
+    wait_until(has_open_file, "the temporary output")
+
+
+def test_killed_merge_leaves_no_file(tmp_path: Path) -> None:
+    command = build_command("curlewctl", "merge", "-o", "output", "-")
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as process:
+        process.stdin.write((HEADER + "1,1,1\n" * 10_000).encode())
+        process.stdin.flush()
+        wait_for_temporary_output(process.pid, tmp_path)
+        process.kill()
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("name", ["x.npy.gz", "x.csv.ZST"])
+def test_refuses_an_output_name_that_implies_compression(tmp_path: Path, name: str) -> None:
+    result = run_program("curlewctl", "merge", "-o", name, "-", input=HEADER, cwd=tmp_path)
+    assert (result.returncode, list(tmp_path.iterdir())) == (2, [])
+    assert "merge does not compress" in result.stderr
+
+
+def test_repeated_merges_have_unique_column_names(tmp_path: Path) -> None:
+    write_times(tmp_path / "a", 1)
+    for name, output_name in ("ab", "bc", "cd"):
+        run_program("curlewctl", "merge", name, "-o", output_name, cwd=tmp_path).check_returncode()
+    (row,) = csv.DictReader((tmp_path / "d").read_text().splitlines())
+    assert len(row) == 9
+    assert [row["input_" * depth + "source"] for depth in range(3)] == ["c", "b", "a"]
+
+
 def test_output_does_not_replace_a_file_that_appears_during_the_merge(tmp_path: Path) -> None:
     command = build_command("curlewctl", "merge", "-o", "output", "-")
     with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as process:
         process.stdin.write((HEADER + "1,1,1\n" * 10_000).encode())
         process.stdin.flush()
-        wait_until(lambda: any(tmp_path.iterdir()), "the temporary output")
+        wait_for_temporary_output(process.pid, tmp_path)
         (tmp_path / "output").write_text("notes")
     assert (process.returncode, (tmp_path / "output").read_text()) == (2, "notes")

@@ -68,6 +68,13 @@ Result<> check_output(const MergeArguments& arguments) {
   std::error_code ignored_error;
   const std::filesystem::path output_path = arguments.output_path.value_or("");
   const bool is_stream = output_path.empty() || is_fifo(output_path, ignored_error);
+  if (!arguments.format && !is_stream) {
+    if (const std::string name = to_lower_case(output_path.string());
+        strip_compression_extension(name) != name) {
+      return make_input_error("--output: merge does not compress, but {} has the extension {}",
+                              output_path.string(), output_path.extension().string());
+    }
+  }
   if (arguments.has_format("npy") && !arguments.omits_header && is_stream) {
     return make_input_error(
         "--format npy needs --output FILE, because the header has the event count; --no-header "
