@@ -8,7 +8,7 @@ sources and a false "lacks the events of 2 rotated file(s) before this file". No
 **Cause:** The halves share neither a writer identifier nor a directory, so the
 [fix for restarted series](bug-merge-splits-restarted-series.md) does not join them.
 
-**Fix:** A writer that continues the numbers in the directory's extended attribute also continues the writer identifier, from a
+**Fix:** A writer that continues the numbers in the directory's extended attribute also continues the writer identifier, plus 1, from a
 second attribute. That one names the directory's device and inode, so a copy of the directory starts another series.
 
 **Cost:** Two attributes for each path, so about half as many paths fit before the writer needs `.NAME.next` files.

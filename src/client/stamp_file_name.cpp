@@ -13,6 +13,8 @@
 #include <system_error>
 #include <tuple>
 
+#include "client/stamp_file_format.h"
+
 namespace curlew {
 namespace {
 
@@ -169,6 +171,10 @@ int record_next_file_number(const std::filesystem::path& writer_path, std::uint6
   return descriptor;
 }
 
+std::uint64_t get_successor_id(std::uint64_t writer_id) {
+  return writer_id % StampFileId::kMaxWriterId + 1;
+}
+
 std::uint64_t inherit_writer_id(const std::filesystem::path& writer_path, std::uint64_t new_id) {
   const std::filesystem::path directory = get_writer_directory(writer_path);
   const std::string attribute = "user.curlew.id." + writer_path.filename().string();
@@ -186,8 +192,10 @@ std::uint64_t inherit_writer_id(const std::filesystem::path& writer_path, std::u
       value.device != status.st_dev || value.inode != status.st_ino ||
       read_number_attribute(writer_path) == 0) {
     value = {status.st_dev, status.st_ino, new_id};
-    ::setxattr(directory.c_str(), attribute.c_str(), &value, sizeof value, 0);
+  } else {
+    value.writer_id = get_successor_id(value.writer_id);
   }
+  ::setxattr(directory.c_str(), attribute.c_str(), &value, sizeof value, 0);
   return value.writer_id;
 }
 

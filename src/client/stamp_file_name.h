@@ -31,8 +31,11 @@ struct RotatedFileName {
 [[nodiscard]] int record_next_file_number(const std::filesystem::path& writer_path,
                                           std::uint64_t file_number, bool has_lock);
 
-/// Returns the identifier of the earlier writer whose numbers this one continues. Without one, it
-/// returns `new_id`, and records it in an extended attribute of the directory if it can.
+/// Returns the identifier that a rotating writer has after one restart.
+[[nodiscard]] std::uint64_t get_successor_id(std::uint64_t writer_id);
+
+/// Returns get_successor_id() of the earlier writer whose numbers this one continues, or else
+/// `new_id`. Records the result in an extended attribute of the directory if it can.
 [[nodiscard]] std::uint64_t inherit_writer_id(const std::filesystem::path& writer_path,
                                               std::uint64_t new_id);
 

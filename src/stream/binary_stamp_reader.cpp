@@ -83,6 +83,8 @@ class BinaryStampReader final : public StampReader {
     return identify_by_end(std::bit_cast<StampRecord>(bytes));
   }
 
+  void set_initial_time_ns(std::int64_t time_ns) override { initial_time_ns_ = time_ns; }
+
   Result<> seek_slice(const MergeOptions& options) override {
     if (!file_.is_seekable()) {
       return {};
@@ -98,7 +100,7 @@ class BinaryStampReader final : public StampReader {
         choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
     slice_ = options.slice;
     file_.disable_readahead();
-    StampFileIndex index(file_, version_);
+    StampFileIndex index(file_, version_, initial_time_ns_);
     CURLEW_ASSIGN_OR_RETURN(record_index_, index.find_begin_index(slice_, *seek_limits_));
     CURLEW_ASSIGN_OR_RETURN(const auto end_index, index.find_end_index(slice_, *seek_limits_));
     end_index_ = end_index.value_or(end_index_);
@@ -175,6 +177,7 @@ class BinaryStampReader final : public StampReader {
       InputOrigin origin = infer_stamp_file_origin(file_.get_path());
       if (origin.file_number && header_writer_id_ != 0) {
         origin.writer_key = format_writer_key(header_writer_id_);
+        origin.successor_key = format_writer_key(get_successor_id(header_writer_id_));
       }
       return origin;
     }
@@ -185,6 +188,8 @@ class BinaryStampReader final : public StampReader {
                                      first_record_bytes_);
     if (file_id.ordinal == 0) {
       origin.writer_key = origin.fingerprint;
+    } else {
+      origin.successor_key = format_writer_key(get_successor_id(file_id.writer_id));
     }
     origin.event_count = end.event_id;
     origin.is_series_continued = is_series_continued_;
@@ -294,6 +299,7 @@ class BinaryStampReader final : public StampReader {
         }
       }
       if (!record.is_synchronized()) {
+        record.time_ns = get_sort_key_ns(record, initial_time_ns_);
         append_unsynchronized(batch, declared_limits_ ? record.time_ns : get_last_time_ns(),
                               record.event_id);
       } else if (!append_synchronized(batch, decode_stamp(record), record.event_id)) [[unlikely]] {
@@ -372,6 +378,7 @@ class BinaryStampReader final : public StampReader {
   std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
   std::optional<StampRecord> final_end_;
   std::string first_record_bytes_;
+  std::int64_t initial_time_ns_ = TimeSlice::kMinNs;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();

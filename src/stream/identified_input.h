@@ -34,6 +34,10 @@ void mark_identified_copies(std::span<const IdentifiedInput> inputs);
 /// Adds a warning for each missing file of a rotated series.
 void check_rotated_series(std::span<const IdentifiedInput> inputs);
 
+/// Makes the unsynchronized events with which a restarted writer begins follow the previous file of
+/// its series. `inputs` are sorted by source and file number.
+[[nodiscard]] Result<> assign_initial_times(std::span<const IdentifiedInput> inputs);
+
 /// Returns the same value for every input that is not a capture.
 [[nodiscard]] CaptureOrder get_capture_order(const IdentifiedInput& input);
 

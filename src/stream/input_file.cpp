@@ -39,11 +39,12 @@ Result<InputFile> InputFile::open_without_reading(
 InputFile::Opener InputFile::take_opener() {
   const auto path = std::make_shared<const std::string>(path_);
   opener_path_ = path;
-  return [path, identity = identity_, pipe = pipe_,
+  return [path, identity = identity_, pipe = pipe_, verification = verification_,
           closes_between_reads = closes_between_reads_]() -> Result<InputFile> {
     InputFile file(*path);
     file.identity_ = identity;
     file.pipe_ = pipe;
+    file.verification_ = verification;
     file.is_reopenable_ = !pipe;
     file.closes_between_reads_ = closes_between_reads;
     CURLEW_RETURN_IF_ERROR(file.detect_compression());
@@ -56,7 +57,21 @@ Result<> InputFile::detect_compression() {
   if (magic == GzipDecoder::kMagic) {
     peeked_bytes_.clear();
     decoder_ = std::make_unique<GzipDecoder>(path_);
+    decoder_->set_verification(verification_.value_or(GzipVerification{}));
   }
+  return {};
+}
+
+Result<> InputFile::verify_compression() {
+  if (!decoder_ || verification_) {
+    return {};
+  }
+  const off_t previous_offset = offset_;
+  const Result<GzipVerification> verification =
+      GzipDecoder::verify_stream([this](std::span<char> bytes) { return read_descriptor(bytes); });
+  offset_ = previous_offset;
+  CURLEW_RETURN_IF_ERROR(verification);
+  decoder_->set_verification(verification_.emplace(*verification));
   return {};
 }
 
@@ -104,6 +119,7 @@ Result<> InputFile::prefetch_bytes(std::uint64_t byte_count) {
 }
 
 Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
+  CURLEW_RETURN_IF_ERROR(verify_compression());
   const std::size_t peeked_size = peeked_bytes_.copy(buffer.data(), buffer.size());
   peeked_bytes_.erase(0, peeked_size);
   const auto read_raw = [this](std::span<char> bytes) { return read_descriptor(bytes); };
@@ -117,7 +133,9 @@ Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
 
 Result<std::size_t> InputFile::read_once(std::span<char> buffer) {
   if (pipe_) {
-    return pipe_->read_bytes(offset_, buffer, !opener_path_ || !opener_path_->expired());
+    const bool is_verifying = decoder_ && !verification_;
+    return pipe_->read_bytes(offset_, buffer,
+                             is_verifying || !opener_path_ || !opener_path_->expired());
   }
   if (!descriptor_.is_open()) {
     CURLEW_RETURN_IF_ERROR(open_descriptor());
@@ -178,8 +196,9 @@ Result<std::string> InputFile::skip_to_suffix(std::size_t byte_count) {
 
 Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
   if (decoder_) {
-    CURLEW_ASSIGN_OR_RETURN(InputFile file, open_input(path_));
-    return file.skip_to_suffix(byte_count);
+    CURLEW_RETURN_IF_ERROR(verify_compression());
+    const std::string suffix = verification_.value_or(GzipVerification{}).suffix;
+    return suffix.substr(suffix.size() - std::min(suffix.size(), byte_count));
   }
   std::string bytes(std::min(byte_count, size_), '\0');
   const Result<std::size_t> size = read_at_offset(size_ - bytes.size(), bytes);

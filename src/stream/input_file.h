@@ -32,6 +32,12 @@ class InputFile {
       const std::string& path, const std::shared_ptr<SharedPipe::Group>& pipe_group);
   [[nodiscard]] Result<> detect_compression();
 
+  /// Decodes the whole of a compressed input, so that no read returns damaged bytes. A pipe is
+  /// stored. The first read calls it otherwise.
+  [[nodiscard]] Result<> verify_compression();
+  /// Lets reads return bytes that a later checksum would reject. Precedes any read.
+  void skip_verification() { verification_.emplace(); }
+
   /// Returns a function that opens the input again at its start. A pipe stores what is read, in
   /// TMPDIR past 1 MiB, until this has been called and every copy of the result is destroyed. Call
   /// it only once. The result must outlive the files that it opens.
@@ -63,8 +69,8 @@ class InputFile {
   /// Returns the next `byte_count` bytes, or fewer at the end, without consuming them.
   [[nodiscard]] Result<std::string> peek_bytes(std::size_t byte_count);
 
-  /// Returns the last `byte_count` bytes, or all of a shorter file. It decodes the whole of a
-  /// compressed file. Requires is_reopenable().
+  /// Returns the last `byte_count` bytes, or all of a shorter file. A compressed file gives at
+  /// most GzipVerification::kMaxSuffixSize, and none if it has a defect. Requires is_reopenable().
   [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count);
   /// Reads to the end or to a defect, and returns at most the last `byte_count` bytes.
   [[nodiscard]] Result<std::string> skip_to_suffix(std::size_t byte_count);
@@ -100,6 +106,7 @@ class InputFile {
   off_t offset_ = 0;
   std::string peeked_bytes_;
   std::unique_ptr<GzipDecoder> decoder_;
+  std::optional<GzipVerification> verification_;
 };
 
 }  // namespace curlew

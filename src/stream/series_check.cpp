@@ -113,6 +113,7 @@ std::int64_t read_capture_start_ns(const std::string& path) {
   if (!file) {
     return 0;
   }
+  file->skip_verification();  // The time only selects a warning.
   CaptureReader capture(path, [&file](std::span<char> buffer) { return file->read_bytes(buffer); });
   const auto packet = capture.read_packet().value_or(std::nullopt);
   return packet ? packet->time_ns : 0;
@@ -237,6 +238,24 @@ void check_capture_series(const std::string& series_name, std::vector<NumberedIn
   }
 }
 
+/// Warns of each writer that was never closed, and whose successor took its next file number.
+void check_restarts(std::span<const NumberedInput> series) {
+  std::set<std::string_view> later_writer_keys;
+  for (std::size_t index = series.size() - 1; index > 0; --index) {
+    const IdentifiedInput& input = *series[index - 1].input;
+    const std::string& next_key = series[index].input->origin.writer_key;
+    later_writer_keys.insert(next_key);
+    // A gap in the numbers, and a truncated file without a key, have their own messages.
+    if (input.origin.is_series_continued && !later_writer_keys.contains(input.origin.writer_key) &&
+        !next_key.empty() && series[index].index == series[index - 1].index + 1) {
+      input.add_warning(fmt::format(
+          "the writer was still running after this file, so the output lacks any later events from "
+          "before its restart in {}",
+          series[index].input->get_path()));
+    }
+  }
+}
+
 void check_stamp_series(std::vector<NumberedInput> series, DirectoryIndex& directories) {
   std::ranges::stable_sort(series, {}, &NumberedInput::index);
   std::uint64_t end_index = 0;
@@ -249,6 +268,7 @@ void check_stamp_series(std::vector<NumberedInput> series, DirectoryIndex& direc
     }
   }
   check_file_numbers(series, 0, end_index);
+  check_restarts(series);
   const IdentifiedInput& last = *series.back().input;
   const std::uint64_t next_index = series.back().index + 1;
   if (end_index <= next_index && last.origin.is_series_continued) {

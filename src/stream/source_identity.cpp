@@ -15,7 +15,8 @@ namespace curlew {
 namespace {
 
 /// Gives one name to a writer whose files were renamed, or moved to several directories.
-/// Inputs are connected by a writer or a source name, and take the name of the first one.
+/// Inputs are connected by a writer, its restart or a source name, and take the name of the first
+/// one.
 void unify_source_names(std::span<IdentifiedInput> inputs) {
   std::vector<std::size_t> parents(inputs.size());
   std::iota(parents.begin(), parents.end(), std::size_t{0});
@@ -36,6 +37,12 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
     if (const InputOrigin& origin = inputs[index].origin; !origin.writer_key.empty()) {
       join_sets(index, indices_by_writer.emplace(origin.writer_key, index).first->second);
       join_sets(index, indices_by_source.emplace(origin.source, index).first->second);
+    }
+  }
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (const auto successor = indices_by_writer.find(inputs[index].origin.successor_key);
+        successor != indices_by_writer.end()) {
+      join_sets(index, successor->second);
     }
   }
   for (IdentifiedInput& input : inputs) {
@@ -76,6 +83,7 @@ Result<std::vector<InputOrigin>> identify_sources(
                     input.get_path());
   });
   CURLEW_RETURN_IF_ERROR(check_copies(inputs));
+  CURLEW_RETURN_IF_ERROR(assign_initial_times(inputs));
   for (IdentifiedInput& input : inputs) {
     input.origin.sample = {};  // Its opener would make a pipe store all its bytes.
   }

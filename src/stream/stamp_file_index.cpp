@@ -53,9 +53,10 @@ struct SearchRange {
 
 }  // namespace
 
-StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version)
+StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version, std::int64_t initial_time_ns)
     : file_(file),
       version_(version),
+      initial_time_ns_(initial_time_ns),
       record_count_((file.get_size() - std::min(file.get_size(), get_record_offset(version, 0))) /
                     sizeof(StampRecord)) {}
 
@@ -83,7 +84,7 @@ Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
     return TimeSlice::kMaxNs;
   }
   if (record.is_synchronized() || version_ > 1) {
-    return record.time_ns;
+    return get_sort_key_ns(record, initial_time_ns_);
   }
   while (record_index > min_index) {
     std::vector<StampRecord> records(std::min(record_index - min_index, kScanRecordCount));
@@ -129,6 +130,16 @@ Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t reco
     record != first ? high = middle : low = middle + 1;
   }
   return low;
+}
+
+Result<std::int64_t> StampFileIndex::find_first_time_ns() {
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t index, skip_unsynchronized_run(0));
+  return read_sort_key(index);
+}
+
+Result<std::int64_t> StampFileIndex::find_last_time_ns() {
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t end_index, find_first_after(TimeSlice::kMaxNs - 1));
+  return end_index == 0 ? TimeSlice::kMinNs : read_sort_key(end_index - 1);
 }
 
 Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, Limits limits) {

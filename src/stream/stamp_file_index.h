@@ -13,6 +13,14 @@ namespace curlew {
 
 [[nodiscard]] std::uint64_t get_record_offset(std::uint32_t version, std::uint64_t record_index);
 
+/// Returns the time by which the merge orders an event of a file from version 2. `initial_time_ns`
+/// is as for StampReader::set_initial_time_ns().
+[[nodiscard]] inline std::int64_t get_sort_key_ns(const StampRecord& record,
+                                                  std::int64_t initial_time_ns) {
+  return record.is_synchronized() || record.time_ns != TimeSlice::kMinNs ? record.time_ns
+                                                                         : initial_time_ns;
+}
+
 /// Finds times in a seekable binary stamp file by interpolation search and bisection.
 class StampFileIndex {
  public:
@@ -23,7 +31,13 @@ class StampFileIndex {
   };
 
   /// `file` must outlive the index, which caches what it reads and so should be short-lived.
-  StampFileIndex(InputFile& file, std::uint32_t version);
+  StampFileIndex(InputFile& file, std::uint32_t version,
+                 std::int64_t initial_time_ns = TimeSlice::kMinNs);
+
+  /// Returns the time of the first synchronized event, or TimeSlice::kMaxNs. Requires version 2.
+  [[nodiscard]] Result<std::int64_t> find_first_time_ns();
+  /// Returns the sort key of the last event, or TimeSlice::kMinNs.
+  [[nodiscard]] Result<std::int64_t> find_last_time_ns();
 
   // The records between these two indices include every event of the slice, the highest
   // `latest_ns` before it and the lowest `earliest_ns` after it.
@@ -48,6 +62,7 @@ class StampFileIndex {
 
   InputFile& file_;
   std::uint32_t version_;
+  std::int64_t initial_time_ns_;
   std::uint64_t record_count_;
   /// Record indices and sort keys, which narrow later searches.
   std::vector<std::pair<std::uint64_t, std::int64_t>> probed_keys_;

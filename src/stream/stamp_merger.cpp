@@ -1,8 +1,11 @@
 #include "stream/stamp_merger.h"
 
+#include <tbb/parallel_for.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <tuple>
 
 #include "common/duration_text.h"
 #include "stream/merge_round.h"
@@ -90,8 +93,18 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
     if (!unread_files.contains(index)) {
       CURLEW_RETURN_IF_ERROR(open_file(index));
     }
+    if (InputFile& file = unread_files.at(index); file.is_reopenable()) {
+      CURLEW_RETURN_IF_ERROR(file.detect_compression());
+    }
+  }
+  tbb::parallel_for(std::size_t{0}, paths.size(), [&](std::size_t index) {
+    std::ignore = unread_files.at(index).verify_compression();  // The first read retries a failure.
+  });
+  for (std::size_t index = 0; index < paths.size(); ++index) {
     InputFile file = std::move(unread_files.extract(index).mapped());
-    CURLEW_RETURN_IF_ERROR(file.detect_compression());
+    if (!file.is_reopenable()) {
+      CURLEW_RETURN_IF_ERROR(file.detect_compression());
+    }
     CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns,
                                                      shared->capture_catalog, options));
     readers.push_back(std::move(reader));

@@ -46,8 +46,9 @@ struct ContentSample {
 struct InputOrigin {
   std::string source;                        ///< The name of its writer in the output.
   std::optional<std::uint64_t> file_number;  ///< In a rotated series.
-  std::string writer_key;   ///< Equal exactly for the files of one StampWriter. May be empty.
-  std::string fingerprint;  ///< Equal exactly for copies. Empty without a `writer_key`.
+  std::string writer_key;     ///< Equal exactly for the files of one StampWriter. May be empty.
+  std::string fingerprint;    ///< Equal exactly for copies. Empty without a `writer_key`.
+  std::string successor_key;  ///< The `writer_key` of a rotating writer after one restart.
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
   std::uint64_t event_count = 0;  ///< Set with `fingerprint`. A child can continue a finished file.
   bool is_provisional = false;    ///< The end record is still unread in a pipe, or unwritten.
@@ -77,6 +78,10 @@ class StampReader {
   [[nodiscard]] virtual InputOrigin identify_by_suffix(std::string_view /*suffix*/) const {
     return {};
   }
+
+  /// Sets the sort key of the unsynchronized events before a StampWriter's first time. Precedes any
+  /// seek or read.
+  virtual void set_initial_time_ns(std::int64_t /*time_ns*/) {}
 
   /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
   [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
