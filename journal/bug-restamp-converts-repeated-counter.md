@@ -14,7 +14,7 @@ to the highest possible one before it is `unknown`. No format changes, so this a
 
 **Cost:** Up to 1.3 sample intervals on each side of a jump, and 0.3 s after a suspension that stops the counter. After a restart of
 the counter, the values that it will pass again are `unknown` at once, even if the boot ends first.
-The fix does not cover [system times just after a jump](bug-restamp-system-time-after-counter-jump.md).
+A later fix covers [system times just after a jump](bug-restamp-system-time-after-counter-jump.md).
 
 **Open** for a jump without an alarm, as while no daemon runs, that is below 19% of the interval between the samples. A slew
 looks the same, and refusing after every downtime would cost the downtime and 30% more. The samples would need

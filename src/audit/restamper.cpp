@@ -88,6 +88,11 @@ void Restamper::add_block(const HistoryBlock& block) {
   }
 }
 
+std::size_t Restamper::get_run_index(const HistoryBlock& block) const {
+  // The first blocks of a run may precede its first span.
+  return runs_.size() - (!runs_.empty() && runs_.back().key == block.get_run_key() ? 1 : 0);
+}
+
 Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
   Cursor cursor{.begin_counter = counter, .end_counter = std::numeric_limits<CounterTicks>::max()};
   for (const Run& run : runs_) {
@@ -101,8 +106,11 @@ Restamper::Cursor Restamper::find_segment(CounterTicks counter) const {
       continue;
     }
     const bool has_counter = span->begin_counter <= counter;
-    if (has_counter && std::exchange(cursor.segment, &span->segment) != nullptr) {
-      return {};
+    if (has_counter) {
+      if (std::exchange(cursor.segment, &span->segment) != nullptr) {
+        return {};
+      }
+      cursor.run_index = &run - runs_.data();
     }
     cursor.end_counter =
         std::min(cursor.end_counter, has_counter ? span->end_counter : span->begin_counter);
@@ -154,11 +162,13 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
   if (previous_sample && !had_last_sample) {
     boots_.back().clock_map.add_sample(*previous_sample);
   }
+  const std::size_t run_index = boots_.back().restamper.get_run_index(block);
   const std::vector<ClockSample>& samples = block.clock_samples;
   for (std::size_t index = 0; index < samples.size(); ++index) {
     const bool is_step_reported =
         index + 1 < samples.size() && samples[index + 1] == samples[index];
     boots_.back().clock_map.add_sample(samples[index], is_step_reported, block.max_slew_ppm);
+    boots_.back().run_indexes_by_sample_time[samples[index].system_time_ns] = run_index;
   }
 }
 
@@ -177,12 +187,19 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
       !interval->contains(time_ns)) {
     cursor = {&boot->clock_map, resolution_ns,
               boot->clock_map.find_interval(time_ns, resolution_ns)};
+    if (interval && boot->run_indexes_by_sample_time.contains(interval->end_time_ns)) {
+      cursor.run_index = boot->run_indexes_by_sample_time.at(interval->end_time_ns);
+    }
   }
   if (!interval) {
     return {.status = ClockStatus::kUnknown};
   }
   const auto convert_counter = [&](CounterTicks counter) {
-    return boot->restamper.convert_counter(counter, cursor.counter_cursor);
+    const Reading answer = boot->restamper.convert_counter(counter, cursor.counter_cursor);
+    // After a jump of the counter, another run had this value at another instant.
+    return cursor.counter_cursor.run_index == cursor.run_index
+               ? answer
+               : Reading{.counter = counter, .status = ClockStatus::kUnknown};
   };
   const CounterRange range = interval->locate_time(time_ns);
   const Reading reading = convert_counter_range(range, convert_counter);

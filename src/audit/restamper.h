@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "audit/history_block.h"
@@ -48,6 +49,8 @@ class Restamper {
     const Segment* segment = nullptr;
     CounterTicks begin_counter = 0;
     CounterTicks end_counter = 0;
+    /// Of the run that served `segment`.
+    std::size_t run_index = 0;
   };
 
   /// Keeps in memory only the history of the counter values from `min_counter` to `max_counter`.
@@ -58,6 +61,9 @@ class Restamper {
   void add_block(const HistoryBlock& block);
   /// Call in place of adding blocks that do not affect the range, by CounterRangeFinder.
   void skip_blocks() { has_skipped_blocks_ = true; }
+
+  /// Returns the index of the run of `block`, which must be the last added one.
+  [[nodiscard]] std::size_t get_run_index(const HistoryBlock& block) const;
 
   /// Returns the status kUnknown if no block covers `counter`, or if readers may have got different
   /// answers for it: the counter restarted and passed it twice, or a deleted page still answered.
@@ -97,6 +103,8 @@ class SystemTimeRestamper {
     std::uint32_t resolution_ns = 0;
     std::optional<SampleInterval> interval;
     Restamper::Cursor counter_cursor;
+    /// Of the run that recorded the last sample of `interval`.
+    std::optional<std::size_t> run_index;
   };
 
   /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
@@ -130,6 +138,7 @@ class SystemTimeRestamper {
     CounterIdentity identity;
     SystemClockMap clock_map;
     Restamper restamper;
+    std::unordered_map<std::int64_t, std::size_t> run_indexes_by_sample_time;
   };
 
   ValueRange range_;

@@ -191,9 +191,7 @@ TEST_F(BatchRestamperTest, SystemTimeJustAfterACounterJumpGetsNoAnswerOfTheEarli
   EXPECT_TRUE(convert_value(restamper, kEpochNs + 150 * kSecondNs).has_time());
   const std::int64_t time_ns = first_sample.system_time_ns + kMillisecondNs;
   const Reading reading = convert_value(restamper, time_ns);
-  EXPECT_KNOWN_FAILURE(
-      !reading.has_time() || (reading.earliest_ns <= time_ns && time_ns <= reading.latest_ns),
-      "journal/bug-restamp-system-time-after-counter-jump.md");
+  EXPECT_EQ(reading.status, ClockStatus::kUnknown);
 }
 
 TEST_F(BatchRestamperTest, ValuesThatTheCounterMayHaveReachedBeforeAJumpAreUnknown) {
