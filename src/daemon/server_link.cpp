@@ -15,7 +15,9 @@ ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& optio
       nts_error_(environment.log, "authentication of server " + config.name),
       lookup_(config, environment.resolver, environment.log, environment.completions) {}
 
-void ServerLink::set_address(const std::string& address, std::size_t address_count) {
+void ServerLink::set_address(const std::string& address, std::size_t address_count,
+                             bool has_path_to_other_member) {
+  has_path_to_other_member_ = has_path_to_other_member;
   address_count_ = address_count;
   has_new_redirect_ = false;
   // One text can stand for a new address: a re-created interface has another IPv6 scope ID.
@@ -85,6 +87,15 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   if (reply && reply->counter_send) {
     hardware_timestamps_.record_reply(reply->has_hardware_send, reply->has_hardware_receive);
   }
+  // A member that rejected the requests had no outage.
+  if (reply && reply_count_++ < SilenceDetector::kMinUnansweredCount && has_path_to_other_member_ &&
+      !std::exchange(has_retried_path_, true)) {
+    needs_path_retry_ = true;
+    silence_detector_ = {};
+  }
+  if (needs_path_retry_) {
+    return std::nullopt;
+  }
   if (reply && nts_client_) {
     reply->bytes = nts_client_->unwrap_reply(reply->bytes);
     // Only an authentic reply counts, so a key server cannot claim another server's address.
@@ -101,6 +112,8 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
 void ServerLink::record_exchange() {
   sockets_.record_reply();
   silence_detector_.record_exchange();
+  has_retried_path_ = false;
+  reply_count_ = 0;
   lookup_.clear_error();
   socket_error_.record_result({});
 }

@@ -35,15 +35,19 @@ class ServerLink {
 
   [[nodiscard]] ServerLookup& get_lookup() { return lookup_; }
 
-  /// Returns whether the host must hear of an address failure or a redirect.
+  /// Returns whether the host must hear of an address failure, a path retry or a redirect.
   [[nodiscard]] bool needs_address_update() const {
-    return has_address_failed_ || has_new_redirect_;
+    return has_address_failed_ || needs_path_retry_ || has_new_redirect_;
   }
   /// Returns, once, whether the address in use is silent or has no route.
   [[nodiscard]] bool take_address_failure() { return std::exchange(has_address_failed_, false); }
+  /// Returns, once, whether to poll the previous pool member again. The first reply of another one
+  /// may mark the end of an outage, which must not replace the learned paths.
+  [[nodiscard]] bool take_path_retry() { return std::exchange(needs_path_retry_, false); }
   /// `address` is numeric, and one of `address_count` that the host knows for the server. It may be
   /// from an earlier link or process. While it is empty, requests are dropped.
-  void set_address(const std::string& address, std::size_t address_count = 1);
+  void set_address(const std::string& address, std::size_t address_count = 1,
+                   bool has_path_to_other_member = false);
   void discard_nts_session();
 
   /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
@@ -54,6 +58,7 @@ class ServerLink {
   }
   /// Reads one packet from the socket of a poll entry. Withholds the replies from the target of a
   /// new NTS redirect until the next set_address(), because another server may have the same one.
+  /// Also withholds the replies that precede a path retry.
   [[nodiscard]] std::optional<ReceivedReply> receive_reply(int descriptor);
   /// Reports that this packet was a valid reply, which shows that the address works.
   void record_exchange();
@@ -85,6 +90,11 @@ class ServerLink {
   SilenceDetector silence_detector_;
   bool has_address_failed_ = false;
   bool has_new_redirect_ = false;
+  bool has_path_to_other_member_ = false;
+  bool needs_path_retry_ = false;
+  /// Both are since the last exchange.
+  bool has_retried_path_ = false;
+  std::int64_t reply_count_ = 0;
   std::size_t address_count_ = 0;
   /// Addresses for which no socket could be opened, since the last timeout.
   std::size_t unroutable_count_ = 0;

@@ -21,6 +21,10 @@ LookupResult select_lookup(const ServerLookup& lookup, const std::vector<ServerI
                            std::size_t index) {
   LookupResult result = lookup.get_result();
   const ServerIdentity& server = servers[index];
+  // The host ignores a result without addresses, but polls its known ones and follows the redirect.
+  if (result.addresses.empty() && !result.possible_aliases.empty()) {
+    result.addresses = server.lookup.addresses;
+  }
   const auto is_other_user = [&](const ServerIdentity& other) {
     const auto has_new_address = [&other](const std::string& address) {
       return other.lookup.has_address(address);
@@ -107,10 +111,14 @@ void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
     if (active_links_[index]->take_address_failure()) {
       host.select_next_address(index, now);
     }
+    if (active_links_[index]->take_path_retry()) {
+      host.select_path_address(index, now);
+    }
   }
   for (std::size_t index = 0; index < size(); ++index) {
     const ServerIdentity& server = host.get_server_identities()[index];
-    active_links_[index]->set_address(server.address, server.lookup.addresses.size());
+    active_links_[index]->set_address(server.address, server.lookup.addresses.size(),
+                                      server.has_path_to_other_member());
     if (server.has_conflicting_aliases) {
       // A saved session would repeat its aliases after a restart, without a lookup.
       active_links_[index]->discard_nts_session();

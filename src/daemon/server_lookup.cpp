@@ -9,6 +9,7 @@ ServerLookup::ServerLookup(const ServerConfig& config, const Resolver& resolver,
                            CompletionQueue& completions)
     : name_(config.address),
       is_pool_(config.is_pool),
+      is_redirect_pending_(config.is_pool && config.nts),
       resolver_(resolver),
       completions_(completions),
       error_(log, "lookup of server " + config.name) {
@@ -79,7 +80,7 @@ bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSe
       addresses.push_back(alias);
     }
   }
-  if (addresses == redirect_addresses_ &&
+  if (!std::exchange(is_redirect_pending_, false) && addresses == redirect_addresses_ &&
       other_family_addresses == other_family_redirect_addresses_) {
     return false;
   }
@@ -113,6 +114,7 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
 }
 
 void ServerLookup::update_possible_aliases() {
+  result_.is_redirect_pending = is_redirect_pending_;
   std::vector<std::string> other_family_aliases = other_family_redirect_addresses_;
   std::ranges::copy(reverse_addresses_, std::back_inserter(other_family_aliases));
   if (redirect_addresses_ != result_.possible_aliases ||

@@ -68,6 +68,7 @@ class ServerLookup {
 
   HostAndPort name_;
   bool is_pool_;
+  bool is_redirect_pending_;
   const Resolver& resolver_;
   CompletionQueue& completions_;
   /// In the order of `result_.addresses`.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "estimator/bound/fault_model.h"
+#include "host/identity/server_addresses.h"
 
 namespace curlew {
 namespace {
@@ -45,6 +46,13 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
   return best - servers.begin();
 }
 
+/// Returns whether NTS redirected `previous` to a pool member that `successor` no longer polls.
+bool has_left_member(const ServerIdentity& successor, const ServerIdentity& previous) {
+  const Addresses& targets = previous.lookup.possible_aliases;
+  return successor.is_pool_name && !targets.empty() &&
+         find_common_address(targets, get_related_addresses(successor)).empty();
+}
+
 }  // namespace
 
 Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) const {
@@ -60,7 +68,7 @@ Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) co
     }
     const std::uint8_t previous_vote = previous.identity.vote_index;
     const auto index = find_successor(previous.identity, current.servers);
-    if (!index) {
+    if (!index || has_left_member(current.servers[*index].identity, previous.identity)) {
       withdrawn_votes.set(previous_vote);
       continue;
     }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <tuple>
 #include <utility>
 
 #include "host/host_state.h"
@@ -16,9 +15,14 @@ StateIndexes Host::State::assign_servers() {
   return identities.assign_servers(std::move(configured_servers), settings.tolerated_liars);
 }
 
-// An earlier path at this index leads to the same machine, so the estimator sees a change of route.
+// If an earlier path at this index leads to the same machine, the estimator sees a change of route.
 void Host::State::confirm_path(std::size_t server_index) {
-  std::ignore = identities.confirm_path(server_index);
+  const bool is_other_machine = identities.get_servers()[server_index].has_path_to_other_member();
+  const StateIndexes state_indexes = identities.confirm_path(server_index);
+  if (is_other_machine) {
+    timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
+    restore_declarations();
+  }
   servers.get_server(server_index).is_path_confirmed = true;
 }
 
@@ -93,6 +97,12 @@ void Host::select_next_address(std::size_t server_index, CounterTicks now) {
   state_->change_identity(
       ServerMask().set(server_index),
       [&] { return state_->identities.select_next_address(server_index); }, now);
+}
+
+void Host::select_path_address(std::size_t server_index, CounterTicks now) {
+  state_->change_identity(
+      ServerMask().set(server_index),
+      [&] { return state_->identities.select_path_address(server_index); }, now);
 }
 
 const std::vector<ServerIdentity>& Host::get_server_identities() const {

@@ -174,6 +174,12 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
     ServerState& server = servers_[index];
     if (identity.address != server.address) {
       set_address(index, identity);
+    } else if (identity.is_pool_name && server.is_path_confirmed && !identity.is_duplicate &&
+               identity.path_address != identity.address) {
+      // NTS has redirected it to another member.
+      server.association.discard_requests();
+      server.poller.reset_path();
+      server.error_limit = ServerErrorLimit(std::nullopt, server.error_limit.get_evidence());
     }
     if (identity.is_duplicate) {
       server.association.discard_requests();

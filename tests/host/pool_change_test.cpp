@@ -59,5 +59,97 @@ TEST_F(PoolChangeTest, AnswersEndWhenTwoPolledMembersAreOneMachine) {
   EXPECT_FALSE(read_clock().has_time());
 }
 
+TEST_F(PoolChangeTest, PathsOutlastMovesDuringAnOutage) {
+  const std::vector<ServerIdentity> expected = host->get_server_identities();
+  for (std::size_t step = 0; step < 3 * servers.size(); ++step) {
+    host->select_next_address(step % servers.size(), read_counter());
+  }
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    host->select_path_address(index, read_counter());
+  }
+  EXPECT_EQ(host->get_server_identities(), expected);
+  run_for(20s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+/// Each pool name has two addresses, and the first two entries poll near liars.
+class PoolLiarTest : public HostFixture {
+ protected:
+  void start_pools(bool has_redirects) {
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      ServerSettings& server = settings.servers[index];
+      server.address = server.name;
+      server.is_pool = true;
+      server.lookup.addresses = {server.name + ".1", server.name + ".2"};
+      server.lookup.possible_aliases.assign(has_redirects ? 1 : 0, fmt::format("member{}", index));
+      set_member(index, index);
+    }
+    synchronize_host();
+  }
+
+  void set_member(std::size_t server_index, std::size_t member_index) {
+    TestServer& server = servers[server_index];
+    server.forward_delay = server.reverse_delay = member_index < 2 ? 10us : 400us;
+    server.server_error = member_index < 2 ? 350us : 0us;
+  }
+
+  void redirect_server(std::size_t server_index, std::size_t member_index) {
+    set_member(server_index, member_index);
+    host->set_server_lookup(server_index,
+                            {.addresses = settings.servers[server_index].lookup.addresses,
+                             .possible_aliases = {fmt::format("member{}", member_index)}},
+                            read_counter());
+  }
+};
+
+TEST_F(PoolLiarTest, LimitsOfASilentMemberEndWithTheFirstReplyOfTheNext) {
+  start_pools(false);
+  for (const std::size_t index : {0U, 1U}) {
+    host->select_next_address(index, read_counter());
+    set_member(index, 6 + index);
+  }
+  run_for(2s);
+  set_member(2, 0);
+  set_member(3, 1);
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(PoolLiarTest, RedirectedLiarsDoNotVoteThroughTheirPreviousEntries) {
+  start_pools(true);
+  redirect_server(0, 6);
+  redirect_server(2, 0);
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(PoolLiarTest, LearnedPathKeepsItsMemberUntilTheFirstReplyAfterAReload) {
+  start_pools(true);
+  for (ServerSettings& server : settings.servers) {
+    server.lookup = {.addresses = server.lookup.addresses, .is_redirect_pending = true};
+  }
+  host->reconfigure(settings, read_counter());
+  stop_servers(1);
+  redirect_server(1, 1);
+  redirect_server(2, 0);
+  const std::vector<ServerIdentity>& identities = host->get_server_identities();
+  EXPECT_EQ(identities[1].path_address, identities[1].address);
+  EXPECT_EQ(identities[2].vote_index, identities[0].vote_index);
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(PoolLiarTest, RenamedEntryDoesNotTakeThePathOfAnUnknownRedirect) {
+  start_pools(true);
+  settings.servers[0].address = "renamed";
+  settings.servers[0].is_pool = false;
+  settings.servers[0].lookup.possible_aliases.clear();
+  host->reconfigure(settings, read_counter());
+  redirect_server(0, 6);
+  redirect_server(2, 0);
+  run_for(1min);
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 }  // namespace
 }  // namespace curlew

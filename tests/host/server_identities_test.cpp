@@ -84,7 +84,8 @@ TEST(ServerIdentitiesTest, PoolNamesUseDifferentMachinesWhileOneIsFree) {
   for (std::size_t index = 0; index < 3; ++index) {
     std::ignore = identities.confirm_path(index);
   }
-  EXPECT_EQ(identities.select_next_address(0), (StateIndexes{std::nullopt, 1, 2}));
+  EXPECT_EQ(identities.select_next_address(0), (StateIndexes{0, 1, 2}));
+  EXPECT_EQ(identities.confirm_path(0), (StateIndexes{std::nullopt, 1, 2}));
   EXPECT_EQ(get_polled_addresses(identities), (Addresses{"d", "c", "b"}));
   EXPECT_EQ(identities.get_votes(), (VoteTable{{0, 1, 2}, 1}));
 

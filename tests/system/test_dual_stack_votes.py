@@ -120,6 +120,27 @@ def check_restart_resolves_a_conflicting_redirect_again(directory: Path) -> None
         assert find_shared_votes(host) == [False] * 3
 
 
+def check_redirect_counts_while_the_key_server_does_not_resolve(directory: Path) -> None:
+    set_up_network(directory, "127.0.0.2 keys.invalid time.invalid\n")
+    authority = CertificateAuthority(directory / "authority.pem")
+    names = ("127.0.0.1", "keys.invalid")
+    directives = authority.issue_certificate(directory / "server.pem", names)
+    directives += ["bindaddress 0.0.0.0", "allow", "ntsntpserver time.invalid"]
+    with start_nts_servers(directives) as (server,), ScriptedServer() as other:
+        settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
+        settings += server.format_table("keys.invalid")
+        host = Host(directory, [f"127.0.0.3:{server.port}", other.address], settings)
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three servers")
+            wait_until(lambda: host.query_json("status")["saved_calibration"], "a calibration")
+            daemon.terminate()
+            daemon.wait()
+        (directory / "hosts").write_text("127.0.0.3 time.invalid\n")
+        (host.state_directory / "nts-sessions").unlink()
+        assert find_shared_votes(host) == [True, True, False]
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -128,6 +149,7 @@ def check_restart_resolves_a_conflicting_redirect_again(directory: Path) -> None
         check_redirect_to_a_dual_stack_name,
         check_redirect_to_the_ipv6_address_of_a_listed_server,
         check_restart_resolves_a_conflicting_redirect_again,
+        check_redirect_counts_while_the_key_server_does_not_resolve,
     ],
 )
 def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:

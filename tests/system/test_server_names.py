@@ -86,6 +86,31 @@ def test_names_with_common_addresses_have_one_vote_unless_declared_a_pool(tmp_pa
             host.read_checked_time()
 
 
+def test_pool_returns_to_its_member_after_an_outage_and_leaves_a_dead_one(tmp_path: Path) -> None:
+    write_hosts(tmp_path, {"pool.invalid": ADDRESSES})
+    with start_servers() as servers:
+        host = Host(tmp_path, [f"pool.invalid:{servers[0].port}"])
+        text = host.config_path.read_text()
+        host.config_path.write_text(text.replace("[[server]]", "[[server]]\npool = true"))
+        with start_daemon(host):
+            host.wait_for_sync()
+            wait_for_exchanges(host)
+            learned = get_source_values(host, "address")
+            (member,) = [server for server in servers if [server.address] == learned]
+            for server in servers:
+                server.is_silent = True
+            wait_until(lambda: get_source_values(host, "address") != learned, "a failover")
+            for server in (member, *servers):
+                server.is_silent = False
+            wait_for_exchanges(host)
+            assert get_source_values(host, "address") == learned
+
+            member.is_silent = True
+            wait_for_exchanges(host)
+            assert get_source_values(host, "address") != learned
+            host.read_checked_time()
+
+
 def test_known_addresses_are_polled_during_a_resolver_outage(tmp_path: Path) -> None:
     write_hosts(tmp_path, {"time.invalid": ADDRESSES[:1]})
     with ScriptedServer() as server:

@@ -115,14 +115,16 @@ bool is_address_free(const std::string& address, const ServerIdentity& server, S
   });
 }
 
-/// Moves `server` to the address after its own, if it has one. A pool name skips used machines.
-void advance_address(ServerIdentity& server, Servers servers) {
+/// Moves `server` to the address after its own, if it has one. A pool name skips used machines, and
+/// those in `reserved`.
+void advance_address(ServerIdentity& server, Servers servers, const Addresses& reserved = {}) {
   const std::vector<std::string>& addresses = server.lookup.addresses;
   const std::size_t start = std::ranges::find(addresses, server.address) - addresses.begin();
   for (std::size_t step = 1; step < addresses.size(); ++step) {
     const std::string& address = addresses[(start + step) % addresses.size()];
     if (!server.is_pool_name ||
-        (server.may_poll_address(address) && is_address_free(address, server, servers))) {
+        (server.may_poll_address(address) && is_address_free(address, server, servers) &&
+         !contains_address(reserved, address))) {
       server.address = address;
       return;
     }
@@ -247,6 +249,24 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
                                 get_tolerated_liar_count(std::ranges::max(configured_votes) + 1))};
 }
 
+/// Returns whether the machine of `owner`'s path has the vote of `server`, or else no vote.
+bool may_take_path(const ServerIdentity& server, const ServerIdentity& owner, Servers servers) {
+  // The target of an NTS redirect is the machine. Only the name of a single machine inherits its
+  // earlier targets as aliases, which keep their votes joined.
+  if (server.is_duplicate ||
+      (server.lookup.possible_aliases != owner.lookup.possible_aliases &&
+       (server.is_pool_name || server.configured_address != owner.configured_address))) {
+    return false;
+  }
+  const std::string& address = owner.path_address;
+  const auto has_same_member = [&](const ServerIdentity& other) {
+    return other.path_address == address && other.vote_index != server.vote_index;
+  };
+  return server.has_machine_address(address) ||
+         (server.may_poll_address(address) && is_address_free(address, server, servers) &&
+          std::ranges::none_of(servers, has_same_member));
+}
+
 /// Moves each path of `previous` to the server that uses it, and sets `path_address`.
 StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
   StateIndexes state_indexes(servers.size());
@@ -256,8 +276,9 @@ StateIndexes assign_paths(std::span<ServerIdentity> servers, Servers previous) {
       return candidate.path_address == address && candidate.source_address == server.source_address;
     });
     const std::size_t state_index = match - previous.begin();
-    if (!state_indexes[index] && !server.is_duplicate && server.has_machine_address(address) &&
-        match != previous.end() && std::ranges::count(state_indexes, state_index) == 0) {
+    if (!state_indexes[index] && match != previous.end() &&
+        may_take_path(server, *match, servers) &&
+        std::ranges::count(state_indexes, state_index) == 0) {
       state_indexes[index] = state_index;
     }
   };
@@ -328,7 +349,6 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
         (lookup.alias->empty() && awaits_reverse_lookup(earlier.alias.value_or(""), lookup))) {
       lookup.alias = earlier.alias;
     }
-    // A pool's first reply gives its redirect again, before that reply votes.
     if (lookup.possible_aliases.empty() && !lookup.is_stable && !server.is_pool_name) {
       lookup.possible_aliases = earlier.possible_aliases;
     }
@@ -338,6 +358,13 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
     if (lookup.reverse_aliases.empty() && !lookup.has_reverse_name) {
       lookup.reverse_aliases = earlier.reverse_aliases;
     }
+  }
+  // A pool's first reply gives its redirect again, but a learned path votes before that reply.
+  if (lookup.is_redirect_pending && !predecessor.path_address.empty() &&
+      predecessor.source_address == server.source_address && earlier.possible_aliases.size() == 1) {
+    lookup.possible_aliases = earlier.possible_aliases;
+    lookup.other_family_aliases =
+        join_addresses(std::move(lookup.other_family_aliases), earlier.other_family_aliases);
   }
   Addresses former = earlier.addresses;
   std::erase_if(
@@ -412,7 +439,22 @@ StateIndexes ServerIdentities::set_lookups(std::span<const LookupResult> lookups
 
 StateIndexes ServerIdentities::select_next_address(std::size_t server_index) {
   std::vector<ServerIdentity> servers = servers_;
-  advance_address(servers[server_index], servers);
+  // In an outage all pool names move, and each must be able to return to its member.
+  Addresses reserved;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (index != server_index) {
+      reserved.push_back(servers[index].path_address);
+    }
+  }
+  advance_address(servers[server_index], servers, reserved);
+  return apply_servers(std::move(servers));
+}
+
+StateIndexes ServerIdentities::select_path_address(std::size_t server_index) {
+  std::vector<ServerIdentity> servers = servers_;
+  if (ServerIdentity& server = servers[server_index]; !server.path_address.empty()) {
+    server.address = server.path_address;
+  }
   return apply_servers(std::move(servers));
 }
 

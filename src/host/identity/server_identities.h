@@ -50,6 +50,9 @@ class ServerIdentities {
   /// Moves a silent server to its next address. It keeps its state until that address answers.
   [[nodiscard]] StateIndexes select_next_address(std::size_t server_index);
 
+  /// Moves a server back to the address that its state describes, if it has state.
+  [[nodiscard]] StateIndexes select_path_address(std::size_t server_index);
+
   /// Gives the server's index to the path in use. Call it before that path's first exchange.
   [[nodiscard]] StateIndexes confirm_path(std::size_t server_index);
 

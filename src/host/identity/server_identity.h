@@ -45,6 +45,9 @@ struct LookupResult {
   /// Whether the resolver has given this result for so long that no cache should hold an older one.
   /// Calibrations do not store it.
   bool is_stable = false;
+  /// Whether the server is an NTS pool whose first reply has yet to give `possible_aliases`.
+  /// Calibrations do not store it.
+  bool is_redirect_pending = false;
 
   [[nodiscard]] bool has_address(const std::string& address) const {
     return std::ranges::find(addresses, address) != addresses.end();
@@ -97,6 +100,11 @@ struct ServerIdentity {
 
   [[nodiscard]] bool has_machine_address(const std::string& candidate) const {
     return is_pool_name ? candidate == address : lookup.has_address(candidate);
+  }
+
+  /// Returns whether the estimator's state describes another pool member than the polled one.
+  [[nodiscard]] bool has_path_to_other_member() const {
+    return !path_address.empty() && !has_machine_address(path_address);
   }
 
   bool operator==(const ServerIdentity&) const = default;
