@@ -38,6 +38,9 @@ The model tester of this fix found two more costs, which are removed. A duplicat
 one liar could end the answers in a detour; one that is over 5 s late now counts as lost (`LateDuplicateDoesNotDiscardTheBound`). The rollback also
 started the check that follows a changed setting, which widened the bound to a queue (`OneDuplicateDoesNotWidenTheBoundToAQueue`).
 
+The model tester of the core then found that the whole shift of the proved end was added to the carried one. A copy that took the direct route in a 3 ms detour thus ended
+the answers until the detour did. A carried end now moves no further than the proofs since that request have narrowed it (`DirectCopyTest`, `CarriedRetractionTest`).
+
 ## Open
 
 With `hardware_timestamps`, or netfilter's `dup`, a copy is unknown until its duplicate arrives, and forever if every original is lost after its timestamp. The

@@ -78,8 +78,8 @@ class FeedForwardEstimator final : public Estimator {
     if (!shifts) {
       return false;
     }
-    point_estimator_.widen_limits_by(
-        {to_microseconds(shifts->high), -to_microseconds(shifts->low)});
+    point_estimator_.widen_limits_by({to_microseconds(shifts->high), -to_microseconds(shifts->low)},
+                                     counter);
     return bound_estimator_.retract_limits(server_index, *shifts);
   }
 

@@ -95,6 +95,42 @@ TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
+/// The parameter selects the second of a block in which the request is sent.
+class DirectCopyTest : public RequestCopyTest, public testing::WithParamInterface<int> {
+ protected:
+  void start_detour() {
+    settings.use_route_floors = true;
+    synchronize_host();
+    for (std::size_t index = 0; index < 4; ++index) {
+      servers[index].forward_delay += 3ms;
+    }
+    run_for(5min + GetParam() * 1s);
+    ASSERT_TRUE(read_clock().route_compensated);
+  }
+
+  /// Gives one request of the first server `forward_delay`, and a second reply 3 s later.
+  void duplicate_request(Duration forward_delay) {
+    const Duration detour_delay = std::exchange(servers[0].forward_delay, forward_delay);
+    last_duplicate = {};
+    while (last_duplicate.get_bytes().empty() && !HasFailure()) {
+      run_for(1ms);
+    }
+    const NtpPacket duplicate = last_duplicate;
+    servers[0].forward_delay = detour_delay;
+    run_for(3s);
+    deliver_duplicate(duplicate);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(StartSeconds, DirectCopyTest, testing::Range(0, 6));
+
+TEST_P(DirectCopyTest, CarriedAnswersOutlastItsRetraction) {
+  start_detour();
+  duplicate_request(100us);
+  run_for(3min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
 TEST_F(RequestCopyTest, OneDuplicateDoesNotWidenTheBoundToAQueue) {
   synchronize_host();
   set_one_way_delay(600us);

@@ -39,6 +39,8 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories,
                                  std::span<const MinDelays> min_delays, double time_s,
                                  double advance_us, UncertainValue slope_ppm,
                                  double max_slope_error_ppm) {
+  std::shift_right(narrowings_.begin(), narrowings_.end(), 1);
+  narrowings_.front().last_proof_time_s = select_max(time_s, proof_time_s_);
   add_proof(time_s, {kInfinity, kInfinity});
   const double elapsed_s = select_max(0.0, time_s - std::exchange(time_s_, time_s));
   const ClockStep step{time_s,    elapsed_s,           advance_us,
@@ -71,9 +73,11 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories,
 void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std::size_t end,
                                     double proof_us) {
   Limit& limit = limits_[end];
-  limit.voted_us = select_min(proof_us, votes_.find_honest_limit([&](std::size_t server_index) {
-    return paths_[server_index].get_limit_us(end);
-  }));
+  const double carried_us = votes_.find_honest_limit(
+      [&](std::size_t server_index) { return paths_[server_index].get_limit_us(end); });
+  narrowings_.front().amounts_us[end] = proof_us < carried_us ? carried_us - proof_us : 0;
+  narrowings_.front().previous_proofs_us[end] = limit.proved_us;
+  limit.voted_us = select_min(proof_us, carried_us);
   const double shown_us = votes_.find_honest_limit([&](std::size_t server_index) {
     return histories[server_index].get_open_block().is_empty()
                ? kInfinity
@@ -84,6 +88,27 @@ void CarriedInterval::vote_on_limit(std::span<const PathHistory> histories, std:
                      shown_us == kInfinity ? -kInfinity : select_min(shown_us, limit.voted_us));
   }
   limit.proved_us = proof_us <= select_min(shown_us, limit.voted_us) ? proof_us : limit.proved_us;
+}
+
+void CarriedInterval::retract_proofs(double time_s, const OffsetLimits& margins_us) {
+  const auto first_unaffected = std::ranges::find_if(
+      narrowings_,
+      [time_s](const Narrowing& narrowing) { return narrowing.last_proof_time_s < time_s; });
+  const bool has_all_blocks = first_unaffected != narrowings_.end();
+  for (const std::size_t end : kDirections) {
+    double narrowed_us = has_all_blocks ? 0 : kInfinity;
+    double previous_proof_us = kInfinity;
+    for (const Narrowing& narrowing : std::span(narrowings_.begin(), first_unaffected)) {
+      narrowed_us += narrowing.amounts_us[end];
+      previous_proof_us = narrowing.previous_proofs_us[end];
+    }
+    OffsetLimits shifts_us{};
+    shifts_us[end] = select_min(margins_us[end], narrowed_us);
+    widen_limits(shifts_us);
+    proofs_us_[end] += margins_us[end] - shifts_us[end];
+    // The movement since that proof is unproved again.
+    limits_[end].proved_us = select_min(limits_[end].proved_us, previous_proof_us);
+  }
 }
 
 CarriedLimits CarriedInterval::get_limits(double time_s) const {

@@ -52,6 +52,10 @@ class CarriedInterval {
     }
   }
 
+  /// Allows for errors of `margins_us` in the proofs from `time_s` on. No limit moves further than
+  /// those proofs have narrowed it.
+  void retract_proofs(double time_s, const OffsetLimits& margins_us);
+
   /// A path that is replaced with a new one starts from the voted limits.
   [[nodiscard]] std::vector<CarriedPath>& get_paths() { return paths_; }
 
@@ -76,6 +80,13 @@ class CarriedInterval {
     double proved_us = kInfinity;
   };
 
+  /// What the proofs of one block did to the limits.
+  struct Narrowing {
+    double last_proof_time_s = kInfinity;
+    OffsetLimits amounts_us{kInfinity, kInfinity};
+    OffsetLimits previous_proofs_us{kInfinity, kInfinity};
+  };
+
   void vote_on_limit(std::span<const PathHistory> histories, std::size_t end, double proof_us);
 
   VoteMap votes_;
@@ -89,6 +100,9 @@ class CarriedInterval {
   /// The tightest causal limits of the open block, at `proof_time_s_`.
   OffsetLimits proofs_us_{kInfinity, kInfinity};
   std::array<Limit, 2> limits_;
+  /// Of the latest blocks, the newest first. A default value stands for an unknown block, because
+  /// they are not saved.
+  std::array<Narrowing, 4> narrowings_;
 };
 
 }  // namespace curlew::point

@@ -42,8 +42,10 @@ class PointEstimator {
   [[nodiscard]] OffsetLimits widen_limits(std::span<const std::optional<MinDelays>> min_delays,
                                           CounterTime now);
 
-  /// Widens the carried interval, or drops the bounds from which it will start.
-  void widen_limits_by(const OffsetLimits& margins_us);
+  /// Widens the carried interval, or drops the bounds from which it will start. With `start`, only
+  /// the bounds from that counter value on can be wrong by `margins_us`.
+  void widen_limits_by(const OffsetLimits& margins_us,
+                       std::optional<CounterTime> start = std::nullopt);
 
   /// Returns the lowest stored round trip of each path, or Duration::max().
   [[nodiscard]] std::vector<Duration> find_shortest_round_trips() const;

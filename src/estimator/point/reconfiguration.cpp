@@ -142,12 +142,17 @@ OffsetLimits PointEstimator::widen_limits(std::span<const std::optional<MinDelay
   return margins_us;
 }
 
-void PointEstimator::widen_limits_by(const OffsetLimits& margins_us) {
+void PointEstimator::widen_limits_by(const OffsetLimits& margins_us,
+                                     std::optional<CounterTime> start) {
   for (FirstExchange& first : first_exchanges_) {
     first.bound.reset();
   }
   range_ = {range_.min_us - margins_us[kReverse], range_.max_us + margins_us[kForward]};
-  carried_.widen_limits(margins_us);
+  if (start && is_tracking_) {
+    carried_.retract_proofs(origin_->get_time_s(*start), margins_us);
+  } else {
+    carried_.widen_limits(margins_us);
+  }
 }
 
 }  // namespace curlew::point
