@@ -96,6 +96,20 @@ TEST_F(PollingTest, AverageRateLimitIsRarelyExceeded) {
   EXPECT_EQ(get_verdict(1), ServerVerdict::kAccepted);
 }
 
+TEST_F(PollingTest, LowAverageLimitOfEveryServerIsFound) {
+  for (TestServer& server : servers) {
+    server.modify_reading = [&, score = 0.0, request_time = true_time](ReferenceReading&) mutable {
+      const Duration gap = true_time - std::exchange(request_time, true_time);
+      score = score * std::exp(-to_seconds(gap) / 20) + 1.0 / 20;
+      server.is_reachable = score < 0.3;
+    };
+  }
+  run_for(10min);
+  unanswered_probe_count = 0;
+  run_for(30min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
 class SilentLimitTest : public HostFixture, public testing::WithParamInterface<int> {};
 
 TEST_P(SilentLimitTest, HostFindsAnIntervalThatEveryServerAnswers) {

@@ -31,6 +31,9 @@ constexpr int kMinSilentRequestCount = 6;
 constexpr int kEarlyPauseRequestCount = 2;
 /// Pauses last 2, 4, 8 and 16 poll intervals.
 constexpr int kPauseExponentCount = 4;
+/// A limit on the average rate can need 32 or 64 to decay. Each silence has these once, while the
+/// servers' pauses are still staggered, because they delay the first reply after an outage.
+constexpr int kLongPauseExponentCount = 6;
 /// One silence can end after a pause by chance. This many in a row are a rate limit.
 constexpr int kMinEffectivePauseCount = 3;
 /// Two silences with this many replies between them are unrelated.
@@ -46,7 +49,9 @@ bool RequestBackoff::admit_request(CounterTime now) {
   if (has_paused_ && unanswered_count_ > 1) {
     has_paused_ = false;
     effective_pause_count_ = 0;
-    pause_exponent_ = (pause_exponent_ + 1) % kPauseExponentCount;
+    pause_exponent_ = (pause_exponent_ + 1) %
+                      (has_tried_long_pauses_ ? kPauseExponentCount : kLongPauseExponentCount);
+    has_tried_long_pauses_ |= pause_exponent_ == 0;
   }
   const bool is_pause_due = unanswered_count_ >= get_request_count_before_pause();
   // A counter that ran backward must not extend the wait.
@@ -118,6 +123,7 @@ void RequestBackoff::decrease_interval() {
 }
 
 bool RequestBackoff::end_silence() {
+  has_tried_long_pauses_ = false;
   const bool is_ended_by_pause = std::exchange(has_paused_, false) && unanswered_count_ == 1;
   const int lost_count = std::exchange(unanswered_count_, 0) - 1;
   loss_share_ += kLossShareWeight * ((lost_count > 0 ? 1 : 0) - loss_share_);

@@ -57,6 +57,7 @@ class RequestBackoff {
   int unanswered_count_ = 0;
   int pause_exponent_ = 0;
   bool has_paused_ = false;
+  bool has_tried_long_pauses_ = false;
   /// Consecutive silences that a pause ended, and the replies since the last of them.
   int effective_pause_count_ = 0;
   int reply_count_since_pause_ = 0;
