@@ -16,7 +16,7 @@ A copy with a damaged catalog index is refused like any unreadable copy, and the
 ## Cost
 
 Each copy takes one index lookup for each row and index. After a refusal, commits wait for the operator.
-A zeroed page in the rows of a catalog that the comparison does not need, or in another database, is still copied.
+[The rows of catalogs](bug-store-copied-catalog-damage.md) have a check of their own.
 
 ## Tests
 

@@ -37,6 +37,8 @@ None was kept.
   It reads them with `pg_waldump`, so a replay that fails does not matter. It also archives each copy, and the data that the copy replaces.
 - Each node periodically compares its archive with the primary's tables, and repairs them. This replaces the `rescued-*.jsonl` files.
   The archive accepts only rows that pass their own checksum, so a damaged TOAST value cannot enter it.
+- The comparison also replaces lost triggers. It rewrites a table if a truncated file still has pages in the cache: no row is missing then,
+  but the file cannot grow, and commits failed for as long as the test waited.
 
 | Other option | Why not, by reading |
 | --- | --- |
@@ -59,8 +61,7 @@ Measured with random payloads of 10 kB, and three nodes on one saturated machine
 Each node reads the primary's whole table for up to a tenth of the time. A node with an empty disk writes its whole archive before it can confirm
 commits. Deleted rows always come back. After a change of standby, a bench may have to repeat a waiting commit, and a `pg_restore` can fail.
 
-[Readers miss the rows until the repair](bug-store-read-before-repair.md). If a TOAST file is truncated while all its pages are cached,
-no row is missing and nothing is repaired, but commits of large batches fail until the pages leave the cache or the primary restarts.
+[Readers miss the rows until the repair](bug-store-read-before-repair.md).
 
 ## Tests
 

@@ -103,7 +103,7 @@ class BatchRescue:
             )
             self.verify_checksums(copy_directory)
             if catalogs:
-                raise ClusterError(f"an index of {', '.join(sorted(catalogs))} is damaged")
+                raise ClusterError(f"{', '.join(sorted(catalogs))} or an index of it is damaged")
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
             if getattr(error, "pgcode", None) == DATA_CORRUPTED_CODE:

@@ -1,8 +1,11 @@
-"""Finds indexes that lack rows of their table, as after a zeroed page. It runs inside Patroni.
+"""Finds indexes that disagree with their table, as after a zeroed page. It runs inside Patroni.
 
 The amcheck extension cannot be installed in a copy, which is read-only.
 """
 
+import struct
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from patroni import psycopg
@@ -11,16 +14,23 @@ from .private_server import run_query
 
 # The SQLSTATE class of internal_error, data_corrupted and index_corrupted.
 INTERNAL_ERROR_CLASS = "XX"
-# Returns the table and the key columns of each catalog index.
+# Returns the table, the key columns, the table's file and the file of each catalog index.
 SELECT_INDEXES = """
-    SELECT name, array_agg(quote_ident(attname))
+    SELECT name, array_agg(quote_ident(attname)),
+        pg_relation_filepath(indrelid), pg_relation_filepath(indexrelid)
     FROM pg_index
     JOIN pg_class ON pg_class.oid = indrelid
     JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey),
     concat(relnamespace::regnamespace, '.', relname) name
     WHERE relnamespace = 'pg_catalog'::regnamespace
-    GROUP BY name, indexrelid
+    GROUP BY name, indrelid, indexrelid
 """
+# The B-tree page layout of PostgreSQL's bufpage.h, itemid.h, itup.h and nbtree.h.
+PAGE_SIZE = 8192
+PAGE_HEADER_SIZE = 24
+LOWER_OFFSET_AND_FLAGS = struct.Struct("=12xH8174xH2x")
+BLOCK_NUMBER_AND_INFO = struct.Struct("=HH2xH")
+BTP_LEAF, BTP_DELETED, LP_NORMAL, INDEX_ALT_TID_MASK = 1, 4, 1, 0x2000
 
 
 def is_internal_error(error: Any) -> bool:
@@ -43,6 +53,36 @@ def has_unindexed_row(connection: Any, table: str, key_columns: list[str]) -> bo
         raise
 
 
+def list_indexed_blocks(index_path: Path) -> Iterator[int]:
+    """Yields the table block of each live leaf entry, except for high keys and posting lists."""
+    with index_path.open("rb") as file:
+        while len(page := file.read(PAGE_SIZE)) == PAGE_SIZE:
+            lower_offset, flags = LOWER_OFFSET_AND_FLAGS.unpack(page)
+            if flags & (BTP_LEAF | BTP_DELETED) != BTP_LEAF:
+                continue
+            for (pointer,) in struct.iter_unpack("=I", page[PAGE_HEADER_SIZE:lower_offset]):
+                if pointer >> 15 & 3 == LP_NORMAL:
+                    high, low, info = BLOCK_NUMBER_AND_INFO.unpack_from(page, pointer & 0x7FFF)
+                    if not info & INDEX_ALT_TID_MASK:
+                        yield high << 16 | low
+
+
+def has_lost_page(table_path: Path, index_path: Path) -> bool:
+    """A crash can leave a page of zeros too, but none that an index refers to."""
+    contents = table_path.read_bytes()
+    try:
+        offsets = {block * PAGE_SIZE for block in list_indexed_blocks(index_path)}
+    except struct.error:
+        return True
+    return not all(any(contents[offset : offset + PAGE_HEADER_SIZE]) for offset in offsets)
+
+
 def list_damaged_catalogs(connection: Any) -> set[str]:
-    indexes = run_query(connection, SELECT_INDEXES)
-    return {table for table, columns in indexes if has_unindexed_row(connection, table, columns)}
+    """The server must be local. A schema change during a copy can cause a false result for it."""
+    directory = Path(run_query(connection, "SHOW data_directory")[0][0])
+    return {
+        table
+        for table, columns, table_file, index_file in run_query(connection, SELECT_INDEXES)
+        if has_unindexed_row(connection, table, columns)
+        or has_lost_page(directory / table_file, directory / index_file)
+    }

@@ -9,6 +9,10 @@ from .private_server import run_query
 from .row_archive import SCHEMA_TABLE, TABLE
 
 MESSAGE_PREFIX = "curlew-row"
+SELECT_TABLES_WITHOUT_TRIGGER = f"""
+    SELECT oid FROM pg_class WHERE oid IN (to_regclass('{TABLE}'), to_regclass('{SCHEMA_TABLE}'))
+    EXCEPT SELECT tgrelid FROM pg_trigger WHERE tgfoid = to_regproc('pg_catalog.curlew_log_row')
+"""
 # A bench or pg_restore creates the tables, and the event trigger adds the row triggers at once.
 # pg_dump omits pg_catalog, internal triggers and members of extensions, so dumps are unchanged.
 CREATE_FUNCTIONS = f"""
@@ -19,6 +23,9 @@ CREATE_FUNCTIONS = f"""
         RETURN NULL;
     END $$;
 
+    CREATE FUNCTION pg_catalog.curlew_list_cached_pages() RETURNS SETOF record
+    AS 'pg_buffercache', 'pg_buffercache_pages' LANGUAGE C;
+
     CREATE FUNCTION pg_catalog.curlew_log_row() RETURNS trigger
     LANGUAGE plpgsql SET bytea_output = hex AS $$ BEGIN
         PERFORM pg_logical_emit_message(true, '{MESSAGE_PREFIX}', to_json(NEW)::text);
@@ -27,11 +34,7 @@ CREATE_FUNCTIONS = f"""
 
     CREATE PROCEDURE pg_catalog.curlew_add_triggers()
     LANGUAGE plpgsql AS $$ DECLARE relation regclass; BEGIN
-        FOR relation IN
-            SELECT oid FROM pg_class
-            WHERE oid IN (to_regclass('{TABLE}'), to_regclass('{SCHEMA_TABLE}'))
-            EXCEPT SELECT tgrelid FROM pg_trigger WHERE tgname = 'curlew_log_row'
-        LOOP
+        FOR relation IN {SELECT_TABLES_WITHOUT_TRIGGER} LOOP
             EXECUTE format('CREATE TRIGGER curlew_log_row AFTER INSERT OR UPDATE ON %s'
                 ' FOR EACH ROW EXECUTE FUNCTION curlew_log_row()', relation);
             UPDATE pg_trigger SET tgisinternal = true
@@ -60,6 +63,14 @@ PREDATES_STANDBY = (
 )
 
 
+def install_triggers(connection: Any) -> None:
+    """Also replaces triggers that a damaged page has lost, and that an index still refers to."""
+    if not run_query(connection, "SELECT to_regproc('pg_catalog.curlew_log_row')")[0][0]:
+        run_query(connection, f"{CREATE_FUNCTIONS}; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
+    elif run_query(connection, SELECT_TABLES_WITHOUT_TRIGGER):
+        run_query(connection, f"REINDEX TABLE pg_trigger; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
+
+
 def prepare_row_logging(connection: Any, standby_name: str) -> None:
     """Afterwards the log of `standby_name` has the messages of each commit that it confirms.
 
@@ -67,7 +78,5 @@ def prepare_row_logging(connection: Any, standby_name: str) -> None:
     terminated, and its retry logs the row again.
     """
     run_query(connection, "SET synchronous_commit = local; SET statement_timeout = '2s'")
-    if run_query(connection, "SELECT to_regproc('pg_catalog.curlew_log_row')")[0][0]:
-        run_query(connection, f"{TERMINATE_WRITERS} AND {PREDATES_STANDBY}", standby_name)
-    else:
-        run_query(connection, f"{CREATE_FUNCTIONS}; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
+    install_triggers(connection)
+    run_query(connection, f"{TERMINATE_WRITERS} AND {PREDATES_STANDBY}", standby_name)

@@ -13,6 +13,7 @@ from patroni import psycopg
 from .index_check import has_unindexed_row, is_internal_error
 from .private_server import POLL_INTERVAL_SECONDS, run_query
 from .row_archive import KEY_COLUMNS, TABLE, RowArchive, RowIdentity
+from .row_logging import install_triggers
 
 UNIQUE_VIOLATION_CODE = "23505"
 LOCK_TIMEOUT_CODE = "55P03"
@@ -54,6 +55,20 @@ REMOVE_DAMAGED_ROW = f"""
 CREATE_KILL_FUNCTION = """
     CREATE OR REPLACE FUNCTION pg_temp.heap_force_kill(regclass, tid[]) RETURNS void
         AS 'pg_surgery' LANGUAGE C STRICT;
+"""
+# A truncated file cannot grow while its lost pages are in the cache, although they stay readable.
+# The lock excludes a truncation by VACUUM.
+SELECT_PAGES_BEYOND_END = """
+    LOCK TABLE {table} IN ACCESS SHARE MODE;
+    WITH tables AS (
+        SELECT unnest(ARRAY[oid, reltoastrelid]) FROM pg_class WHERE oid = '{table}'::regclass)
+    SELECT 1 FROM pg_class JOIN curlew_list_cached_pages() AS (
+        id int, relfilenode oid, tablespace oid, database oid, fork int2, block int8,
+        is_dirty bool, usage_count int2, pin_count int) USING (relfilenode)
+    WHERE oid IN (
+        TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables))
+    AND fork = 0 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    GROUP BY oid HAVING max(block) * current_setting('block_size')::int >= pg_relation_size(oid)
 """
 
 # The identity and the ctid of a row.
@@ -174,8 +189,12 @@ def repair_tables(connection: Any, archive: RowArchive) -> bool:
         except psycopg.Error as error:
             if not is_internal_error(error):
                 raise
-            # For example, a truncated file cannot grow while its lost pages are in the cache.
             logger.warning("Rewriting the primary's %s: %s", table, error)
             run_query(connection, f"VACUUM FULL {table}")
             repair_table(connection, table, archive, expected_rows)
+    install_triggers(connection)
+    for table in tables:
+        if run_query(connection, SELECT_PAGES_BEYOND_END.format(table=table)):
+            logger.warning("Rewriting the primary's %s, because a file is truncated", table)
+            run_query(connection, f"VACUUM FULL {table}")
     return True

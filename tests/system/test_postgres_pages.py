@@ -9,6 +9,8 @@ from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
     Cluster,
+    block_archives,
+    check_batches_survive,
     evict_pages,
     get_table_path,
     list_other_indexes,
@@ -91,6 +93,27 @@ def test_copy_with_a_zeroed_page_in_a_catalog_index_replaces_no_data(cluster: Cl
     cluster.wait_for_url()
 
 
+def test_copy_with_a_zeroed_page_in_a_catalog_replaces_no_data(
+    cluster: Cluster, batches: set[BatchRow]
+) -> None:
+    statement = "SELECT count(description) FROM pg_description"
+    expected_rows = cluster.query_node(cluster.find_primary(), statement)
+    primary = restart_with_zeroed_page(cluster, "pg_description", 1)
+    wait_until(
+        lambda: all(
+            "the copy is unreadable" in cluster.read_patroni_log(index)
+            for index in list_other_indexes(primary)
+        ),
+        "the refusal of both copies",
+        timeout=300,
+    )
+    cluster.kill_node(primary)
+    cluster.replace_disk(primary)
+    cluster.start_node(primary)
+    check_batches_survive(cluster, batches)
+    assert cluster.query_node(primary, statement) == expected_rows
+
+
 @pytest.mark.parametrize("has_conflict", [False, True])
 def test_index_repair_merges_only_equal_rows_of_one_key(
     cluster: Cluster, batches: set[BatchRow], has_conflict: bool
@@ -151,4 +174,21 @@ def test_page_that_the_primary_reuses_loses_no_batch(
     evict_pages(cluster, primary, path)
     zero_page(path, path.stat().st_size // PAGE_SIZE - 1)
     wait_for_batches_on_every_node(cluster, record_batches(tmp_path, "second", url))
+    wait_for_batches_on_every_node(cluster, batches)
+
+
+def test_triggers_that_a_zeroed_page_has_lost_are_replaced(
+    cluster: Cluster, batches: set[BatchRow], tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    path = get_table_path(cluster, primary, "pg_trigger")
+    statement = "SELECT tgfoid FROM pg_trigger"
+    with block_archives(cluster):
+        evict_pages(cluster, primary, path)
+        zero_page(path, 0)
+        assert not cluster.query_node(primary, statement)
+    wait_until(lambda: cluster.query_node(primary, statement), "the triggers", 300)
+    with block_archives(cluster):
+        batches |= record_batches(tmp_path, "logged", url)
+        assert cluster.query_node(primary, "TRUNCATE curlew_batches")
     wait_for_batches_on_every_node(cluster, batches)

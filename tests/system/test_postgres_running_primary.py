@@ -1,6 +1,5 @@
 """A file of the running primary loses data without a checksum error, and is then written to."""
 
-import itertools
 import os
 import secrets
 from collections.abc import Iterator
@@ -23,8 +22,9 @@ SELECT_TOAST_TABLE = "SELECT reltoastrelid::regclass FROM pg_class WHERE relname
 
 
 @pytest.fixture(scope="module")
-def cluster() -> Iterator[Cluster]:
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with start_cluster() as running_cluster:
+        record_batches(tmp_path_factory.mktemp("first"), "first", running_cluster.wait_for_url())
         yield running_cluster
 
 
@@ -35,17 +35,14 @@ def record_large_batches(directory: Path, url: str) -> str:
     return run_id
 
 
-@pytest.mark.parametrize(
-    ("relation", "damage"),
-    [
-        *itertools.product(RELATION_TEMPLATES, ["zeroed", "stale", "truncated"]),
-        ("curlew_batches", "truncated_while_cached"),
-    ],
-)
+@pytest.mark.parametrize("relation", RELATION_TEMPLATES)
+@pytest.mark.parametrize("damage", ["zeroed", "stale", "truncated", "truncated_while_cached"])
 def test_lost_rows_return_to_every_node(
     cluster: Cluster, tmp_path: Path, relation: str, damage: str
 ) -> None:
     url, primary = cluster.wait_for_url(), cluster.find_primary()
+    # The cache may still hide the damage of the previous case.
+    wait_until(lambda: cluster.query_node(primary, "VACUUM FULL curlew_batches"), "new files", 300)
     with block_archives(cluster):
         record_large_batches(tmp_path, url)
         relation = relation.format(toast=cluster.query_node(primary, SELECT_TOAST_TABLE)[0][0])
