@@ -113,8 +113,15 @@ groups:
         annotations:
           summary: "{{ $value }} hosts refuse a time jump. Check the servers before accept-jump."
 
+      # increase() misses a contradiction before the first scrape of a boot. A restart of the
+      # daemon keeps the count.
       - alert: CurlewFaultModelViolated
-        expr: count by (site) (increase(curlew_contradictions_total[15m]) > 0)
+        expr: |
+          count by (site) (
+            increase(curlew_contradictions_total[15m]) > 0
+            or curlew_contradictions_total > 0 and curlew_uptime_seconds < 15 * 60
+              unless curlew_contradictions_total
+                == last_over_time(curlew_contradictions_total[1h] offset 15m))
         labels: {severity: critical}
         annotations:
           summary: "No time fitted the servers on {{ $value }} hosts. Audit their recent stamps."
