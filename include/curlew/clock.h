@@ -51,6 +51,7 @@ class CURLEW_EXPORT Clock {
  public:
   /// The daemon need not have started. Throws only std::bad_alloc.
   explicit Clock(const std::filesystem::path& runtime_directory = CURLEW_DEFAULT_RUNTIME_DIR);
+  /// `other`, and any SystemTimeConverter that was created with it, is then unsynchronized.
   Clock(Clock&& other) noexcept;
   Clock& operator=(Clock&& other) noexcept;
   ~Clock();

@@ -1,6 +1,7 @@
 #include "curlew/clock.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdlib>
 #include <new>
@@ -102,6 +103,13 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
   }
   ~Attachments() { delete get_current(); }
 
+  /// Returns the instance that all moved-from clocks share. It has no path, so it never attaches.
+  static Attachments* get_empty_instance() noexcept {
+    alignas(Attachments) static std::array<std::byte, sizeof(Attachments)> storage;
+    static auto* const instance = new (storage.data()) Attachments;
+    return instance;
+  }
+
   [[nodiscard]] const Attachment* get_current() const { return current_.load(); }
 
   /// Returns a page without answers instead of one that is orphaned or defined on another counter.
@@ -176,6 +184,8 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
   }
 
  private:
+  Attachments() = default;
+
   [[nodiscard, gnu::noinline]] bool is_deleted(const Attachment& attachment) const {
     const ClockPage& page = attachment.get_page();
     const std::uint64_t ticks = attachment.counter.read_ticks();
@@ -202,7 +212,10 @@ Clock::Clock(const std::filesystem::path& runtime_directory)
   std::ignore = attachments.release();
 }
 
-Clock::Clock(Clock&& other) noexcept : page_(&kBlankPage), negated_tsc_key_(kUnmatchableKey) {
+Clock::Clock(Clock&& other) noexcept
+    : page_(&kBlankPage),
+      negated_tsc_key_(kUnmatchableKey),
+      attachments_(Attachments::get_empty_instance()) {
   *this = std::move(other);
 }
 
@@ -213,7 +226,11 @@ Clock& Clock::operator=(Clock&& other) noexcept {
   return *this;
 }
 
-Clock::~Clock() { delete static_cast<Attachments*>(attachments_); }
+Clock::~Clock() {
+  if (attachments_ != Attachments::get_empty_instance()) {
+    delete static_cast<Attachments*>(attachments_);
+  }
+}
 
 Clock::Attachments& Clock::get_attachments() const noexcept {
   return static_cast<Attachments&>(*attachments_);

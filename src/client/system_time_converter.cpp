@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <system_error>
 
 #include "client/system_clock_map.h"
@@ -131,6 +132,10 @@ class ChunkConverter {
   RangeEnds latest_;
 };
 
+bool has_valid_counter(const ClockSample& sample) {
+  return sample.counter.earliest != 0 && sample.counter.earliest <= sample.counter.latest;
+}
+
 /// Returns the status of a time that no samples locate.
 ClockStatus get_unlocated_status(const Clock& clock) {
   return clock.read().has_time() ? ClockStatus::kUnknown : ClockStatus::kUnsynchronized;
@@ -142,19 +147,40 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
  public:
   void declare_max_slew(std::uint32_t max_slew_ppm) { max_slew_ppm_ = max_slew_ppm; }
 
+  /// Takes the first sample. Without a page, samples each counter that the daemon may choose.
+  void start_sampling(const Clock& clock) {
+    update_map(clock);
+    if (map_) {
+      return;
+    }
+    for (const CounterKind kind :
+         {CounterKind::kTsc, CounterKind::kMonotonicRaw, CounterKind::kNamespacedMonotonicRaw}) {
+      if (const auto counter = CounterSource::open_counter(kind, {})) {
+        candidates_.emplace(kind, CandidateCounter{*counter});
+      }
+    }
+    sample_candidates();
+  }
+
   /// Takes a sample. Returns the map, or nullptr while it must not be used.
   const SystemClockMap* update_map(const Clock& clock) {
+    std::ignore = clock.read_counter();  // May attach another page.
     const ClockPage& page = clock.get_page();
     const std::uint64_t counter_key = SharedMemory::load(page.counter_key);
     const std::uint64_t ticks_per_second = SharedMemory::load(page.ticks_per_second);
     const ClockSample sample =
         sample_system_clock([&clock] { return clock.read_counter(); }, ticks_per_second);
-    if (ticks_per_second == 0 || sample.counter.earliest == 0 ||
-        sample.counter.latest < sample.counter.earliest) {
+    if (ticks_per_second == 0 || !has_valid_counter(sample)) {
+      sample_candidates();
       return nullptr;
     }
     if (std::exchange(counter_key_, counter_key) != counter_key || !map_) {
       map_.emplace(ticks_per_second);
+      const auto entry = candidates_.find(SharedMemory::load(page.counter_kind));
+      if (entry != candidates_.end() && has_valid_counter(entry->second.last_sample)) {
+        map_->add_sample(entry->second.last_sample);
+      }
+      candidates_.clear();
     }
     if (max_slew_ppm_) {
       map_->declare_max_slew(*max_slew_ppm_);
@@ -180,8 +206,22 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
   }
 
  private:
+  struct CandidateCounter {
+    CounterSource counter;
+    ClockSample last_sample;
+  };
+
+  void sample_candidates() {
+    for (auto& [kind, candidate] : candidates_) {
+      const CounterSource& counter = candidate.counter;
+      candidate.last_sample =
+          sample_system_clock([&counter] { return counter.read_ticks(); }, /*ticks_per_second=*/0);
+    }
+  }
+
   StepTimer step_timer_;
   std::optional<SystemClockMap> map_;
+  std::map<CounterKind, CandidateCounter> candidates_;  ///< Empty once there is a map.
   std::optional<std::uint32_t> max_slew_ppm_;
   std::uint64_t counter_key_ = 0;
   /// On CLOCK_MONOTONIC.
@@ -191,7 +231,7 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
 SystemTimeConverter::SystemTimeConverter(const Clock& clock)
     : clock_(&clock), sampler_(std::make_unique<Sampler>()) {
   clock.attach_page();
-  sampler_->update_map(clock);
+  sampler_->start_sampling(clock);
 }
 
 SystemTimeConverter::SystemTimeConverter(SystemTimeConverter&& other) noexcept = default;

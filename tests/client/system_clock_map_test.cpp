@@ -298,6 +298,30 @@ TEST(SystemTimeConverterTest, ConvertsOnlyPastTimesAfterItsCreation) {
   EXPECT_TRUE(early_converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
 }
 
+TEST(SystemTimeConverterTest, FirstCallConvertsIfTheDaemonStartedAfterTheConverter) {
+  const TemporaryDirectory directory;
+  const Clock clock(directory.get_path());
+  SystemTimeConverter converter(clock);
+  converter.declare_max_slew(10);
+  TestPage page(directory.get_path());
+  page.publish_time();
+  std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  EXPECT_TRUE(converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).has_time());
+}
+
+TEST(SystemTimeConverterTest, IsUnsynchronizedWhileItsClockIsMovedFrom) {
+  const TemporaryDirectory directory;
+  TestPage page(directory.get_path());
+  page.publish_time();
+  Clock clock(directory.get_path());
+  SystemTimeConverter converter(clock);
+  Clock destination(std::move(clock));
+  EXPECT_EQ(converter.convert_system_time(read_posix_clock_ns(CLOCK_REALTIME)).status,
+            ClockStatus::kUnsynchronized);
+  clock = std::move(destination);
+  EXPECT_EQ(converter.convert_system_time(0).status, ClockStatus::kUnknown);
+}
+
 TEST(SystemTimeConverterTest, OnlyADeclarationLocatesATimeFarFromEverySample) {
   const TemporaryDirectory directory;
   TestPage page(directory.get_path());
