@@ -108,7 +108,8 @@ typedef struct curlew_stamp_file_options {
    * highest number so far. The size is in bytes, and at least 168. */
   uint64_t max_file_size;
   uint64_t max_file_age_ns;
-  /* Events take 24 bytes each. The default is 4,194,304, and the maximum 2^32. */
+  /* Events take 24 bytes each, or up to 32 with `refuses_when_full`. The default is 4,194,304, and
+   * the maximum 2^32. */
   uint64_t buffer_event_count;
   /* Nonzero: if the buffer is full, curlew_append_stamp() fails instead of waiting for the disk. */
   uint32_t refuses_when_full;

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import sys
 import threading
 import weakref
 
@@ -41,4 +42,7 @@ class ProcessLock:
         weakref.finalize(self, lambda: process_locks.pop(key, None)).atexit = False
 
     def get_lock(self) -> "threading.RLock":
+        if sys.is_finalizing():
+            # No other thread runs any more, and a daemon thread may have ended with the lock.
+            return threading.RLock()
         return process_locks.get(id(self)) or process_locks.setdefault(id(self), threading.RLock())

@@ -1,9 +1,11 @@
+import atexit
 import ctypes
 import functools
 import os
 import sys
 import threading
 import weakref
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 from typing import Self
 
@@ -11,7 +13,8 @@ from curlew._clock import Stamp
 from curlew._handle import LockedHandle, ProcessLock
 from curlew._library import CStamp, CStampFileOptions, check_signed, encode_path, library
 
-writer_handles: "set[weakref.ref[LockedHandle]]" = set()
+# Each value closes the handle.
+writer_handles: "dict[weakref.ref[LockedHandle], Callable[[], None]]" = {}
 
 
 class StampWriter:
@@ -41,10 +44,13 @@ class StampWriter:
         self._check_result(
             library.curlew_create_stamp_writer(encode_path(path), options, self._handle)
         )
-        # The finalizer can run before an exit handler or a __del__() that calls close().
+        # The finalizer can run before a __del__() that calls close().
         self._close_results: list[int] = []
-        weakref.finalize(self._owner, close_handle, self._handle, self._lock, self._close_results)
-        writer_handles.add(weakref.ref(self._owner, writer_handles.discard))
+        # A weakref.finalize would run before some exit handlers, or else not run during them.
+        writer_handles[weakref.ref(self._owner, finalize_writer)] = functools.partial(
+            close_handle, self._handle, self._lock, self._close_results
+        )
+        register_exit_handler(os.getpid())
         install_pool_result_hook()
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
@@ -104,11 +110,41 @@ def close_handle(handle: ctypes.c_void_p, lock: ProcessLock, results: list[int])
             results.append(library.curlew_close_stamp_file(address))
 
 
+def finalize_writer(reference: "weakref.ref[LockedHandle]") -> None:
+    if close_writer := writer_handles.pop(reference, None):
+        close_writer()
+
+
 def flush_writers() -> None:
     for reference in writer_handles.copy():
         if handle := reference():
             with handle.lock.get_lock():
                 library.curlew_prepare_exit(handle.pointer)
+
+
+class ExitHandler:
+    """Closes the writers after all exit handlers, which is when atexit releases this object."""
+
+    is_exiting = False  # A multiprocessing worker releases inherited handlers without a call.
+
+    def __call__(self) -> None:
+        self.is_exiting = True
+        flush_writers()  # A remaining handler may call os._exit().
+
+    def __del__(self) -> None:
+        if self.is_exiting:
+            for reference in writer_handles.copy():
+                finalize_writer(reference)
+
+
+@functools.cache
+def register_exit_handler(_process_id: int) -> None:
+    """Registers one handler in each process that creates a writer."""
+    atexit.register(ExitHandler())
+
+
+# An exit handler may create the first writer, and atexit calls no handler registered that late.
+atexit.register(ExitHandler())
 
 
 class FlushingLock:

@@ -1,14 +1,25 @@
 #include "client/background_thread.h"
 
 #include <sched.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <csignal>
 #include <cstdint>
+#include <cstdlib>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
 #include <utility>
+#include <vector>
 
 namespace curlew {
 namespace {
+
+constexpr const char* kThreadName = "curlew-stamps";
 
 /// Set in a BackgroundThread. A second isolation could select the application's processor again.
 thread_local bool is_thread_isolated = false;
@@ -29,6 +40,13 @@ void isolate_from_caller(pthread_t thread) {
     }
     ::pthread_setaffinity_np(thread, sizeof processors, &processors);
   }
+}
+
+bool is_background_or_zombie(const std::filesystem::path& task_directory) {
+  std::string status;
+  std::getline(std::ifstream(task_directory / "stat"), status);
+  return status.find(std::string("(") + kThreadName + ")") != std::string::npos ||
+         status.find(") Z ") != std::string::npos;
 }
 
 }  // namespace
@@ -57,7 +75,7 @@ int BackgroundThread::start_thread(std::function<void()> function) {
     thread_ = thread;
     if (!is_thread_isolated) {
       isolate_from_caller(thread);
-      ::pthread_setname_np(thread, "curlew-stamps");
+      ::pthread_setname_np(thread, kThreadName);
     }
     ::sem_post(&start_signal_);
   }
@@ -67,6 +85,29 @@ int BackgroundThread::start_thread(std::function<void()> function) {
 void BackgroundThread::join_thread() {
   if (const auto thread = std::exchange(thread_, {})) {
     ::pthread_join(*thread, nullptr);
+  }
+}
+
+void exit_after_application_threads() noexcept {
+  // The link has no target once the main thread has ended.
+  if (char target = 0; ::readlink("/proc/self/exe", &target, 1) >= 0 || errno != ENOENT) {
+    return;
+  }
+  try {
+    const std::filesystem::path directory = "/proc/self/task";
+    const std::vector<std::filesystem::path> tasks(std::filesystem::directory_iterator(directory),
+                                                   {});
+    // The listing can miss a thread, but the link count is 2 more than the number of threads.
+    if (std::filesystem::hard_link_count(directory) == tasks.size() + 2 &&
+        std::ranges::all_of(tasks, is_background_or_zombie)) {
+      // Exit handlers may join the calling thread.
+      [[maybe_unused]] static const bool has_started_exit = [] {
+        std::thread([] { std::exit(0); }).detach();
+        return true;
+      }();
+    }
+  } catch (const std::exception&) {
+    return;  // The next call retries.
   }
 }
 

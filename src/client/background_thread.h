@@ -34,4 +34,8 @@ class BackgroundThread {
   sem_t start_signal_{};
 };
 
+/// Starts exit(0) in another thread if only instances of BackgroundThread keep the process alive,
+/// as after pthread_exit() in the main thread. Does nothing if /proc cannot be read.
+void exit_after_application_threads() noexcept;
+
 }  // namespace curlew

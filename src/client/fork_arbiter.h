@@ -28,6 +28,8 @@ class ForkArbiter {
     kDenied,        ///< Another process has written.
   };
 
+  using MutexLock = std::unique_ptr<pthread_mutex_t, int (*)(pthread_mutex_t*)>;
+
   ForkArbiter() {
     void* const address =
         ::mmap(nullptr, sizeof *shared_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -40,6 +42,7 @@ class ForkArbiter {
     ::pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
     ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
     ::pthread_mutex_init(&shared_->mutex, &attributes);
+    ::pthread_mutex_init(&shared_->sync_mutex, &attributes);
     ::pthread_mutexattr_destroy(&attributes);
   }
   ForkArbiter(const ForkArbiter&) = delete;
@@ -84,12 +87,16 @@ class ForkArbiter {
 
   /// A process holds this lock from claim_finish() until the file is finished, and from the claim
   /// that follows kFileFinished until it has reopened the file.
-  [[nodiscard]] auto lock_file_end() {
-    if (::pthread_mutex_lock(&shared_->mutex) == EOWNERDEAD) {
-      ::pthread_mutex_consistent(&shared_->mutex);
+  [[nodiscard]] MutexLock lock_file_end() { return lock_mutex(shared_->mutex); }
+
+  /// Calls `sync`, and returns the first nonzero result of such a call in any of the processes: the
+  /// kernel reports a write error to only one fsync(2) of an inherited descriptor. Thread-safe.
+  [[nodiscard]] int run_sync(const auto& sync) {
+    const MutexLock lock = lock_mutex(shared_->sync_mutex);
+    if (const int error_number = sync(); shared_->sync_error_number == 0) {
+      shared_->sync_error_number = error_number;
     }
-    const auto unlock = [](pthread_mutex_t* mutex) { ::pthread_mutex_unlock(mutex); };
-    return std::unique_ptr<pthread_mutex_t, decltype(unlock)>(&shared_->mutex, unlock);
+    return shared_->sync_error_number;
   }
 
   /// The AccessMonitor watch that was set before the end record. Needs lock_file_end().
@@ -102,7 +109,16 @@ class ForkArbiter {
     std::atomic<std::uint64_t> announcement_count = 0;
     pthread_mutex_t mutex{};
     int watch_id = -1;
+    pthread_mutex_t sync_mutex{};
+    int sync_error_number = 0;
   };
+
+  static MutexLock lock_mutex(pthread_mutex_t& mutex) {
+    if (::pthread_mutex_lock(&mutex) == EOWNERDEAD) {
+      ::pthread_mutex_consistent(&mutex);
+    }
+    return {&mutex, ::pthread_mutex_unlock};
+  }
 
   Claim advance_generation(std::uint64_t next_generation) {
     std::uint64_t actual_generation = generation_;

@@ -20,6 +20,7 @@
 
 #include "client/background_thread.h"
 #include "client/counter_source.h"
+#include "client/signal_deferral.h"
 #include "client/stamp_file_sequence.h"
 #include "curlew/clock.h"
 #include "curlew/curlew.h"
@@ -66,14 +67,17 @@ struct curlew_stamp_file {
       : waits_when_full_(options.refuses_when_full == 0), files_(path, options) {
     const std::size_t capacity =
         options.buffer_event_count != 0 ? options.buffer_event_count : kDefaultBufferEventCount;
-    void* const address = ::mmap(nullptr, capacity * sizeof(StampRecord), PROT_READ | PROT_WRITE,
+    const std::size_t gap_count = waits_when_full_ ? 0 : capacity + 1;
+    const std::size_t size = capacity * sizeof(StampRecord) + gap_count * sizeof(std::uint64_t);
+    void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
                                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (address == MAP_FAILED) {
       throw std::bad_alloc();
     }
     ring_ = {static_cast<StampRecord*>(address), capacity};
+    gap_sizes_ = {reinterpret_cast<std::uint64_t*>(ring_.data() + capacity), gap_count};
     // Avoids copy-on-write faults in the producer after fork().
-    ::madvise(address, ring_.size_bytes(), MADV_WIPEONFORK);
+    ::madvise(address, size, MADV_WIPEONFORK);
     prefault_ring();
   }
   curlew_stamp_file(const curlew_stamp_file&) = delete;
@@ -81,7 +85,7 @@ struct curlew_stamp_file {
 
   ~curlew_stamp_file() {
     stop_thread();
-    ::munmap(ring_.data(), ring_.size_bytes());
+    ::munmap(ring_.data(), ring_.size_bytes() + gap_sizes_.size_bytes());
   }
 
   int open_file() {
@@ -119,6 +123,7 @@ struct curlew_stamp_file {
   }
 
   int flush_file() {
+    const curlew::SignalDeferral deferral;
     const std::scoped_lock lock(files_mutex_);
     return drain_ring();
   }
@@ -137,7 +142,9 @@ struct curlew_stamp_file {
       return run_unless_failed([this] { files_.finish_abandoned_series(); });
     }
     stop_thread();
-    refused_count_ += refused_record_.has_value();
+    if (refused_record_) {
+      count_refused_event();
+    }
     if (drain_ring() == 0) {
       run_unless_failed([this] { files_.finish_series(); });
     }
@@ -234,6 +241,7 @@ struct curlew_stamp_file {
 
   /// Claims the files at once, so that the parent cannot finish them without the buffered events.
   int continue_in_child() {
+    const curlew::SignalDeferral deferral;
     start_thread();
     const std::scoped_lock lock(files_mutex_);
     return run_unless_failed([this] {
@@ -254,7 +262,7 @@ struct curlew_stamp_file {
     append_limit_ = append_limit;
     files_.announce_append();
     if (const auto previous = std::exchange(refused_record_, {}); previous && previous != record) {
-      ++refused_count_;
+      count_refused_event();
     }
     if (append_limit == appended_count_) {
       refused_record_ = record;
@@ -263,21 +271,47 @@ struct curlew_stamp_file {
     return 0;
   }
 
+  /// The number of unrecorded refused events directly before the event `event_index`.
+  [[nodiscard]] std::atomic_ref<std::uint64_t> get_gap_size(std::uint64_t event_index) const {
+    return std::atomic_ref(gap_sizes_[event_index % gap_sizes_.size()]);
+  }
+
+  void count_refused_event() {
+    ++refused_count_;
+    ++get_gap_size(appended_count_);
+  }
+
+  /// Records the gap before the next unwritten event. Returns the number of events up to the next
+  /// gap, at most `max_count`.
+  std::uint64_t record_gap(std::uint64_t max_count) {
+    if (refused_count_ == recorded_refused_count_) {
+      return max_count;
+    }
+    const std::uint64_t gap_size = get_gap_size(written_count_).exchange(0);
+    recorded_refused_count_ += gap_size;
+    files_.record_refused_events(gap_size);
+    for (std::uint64_t count = 1; count < max_count; ++count) {
+      if (get_gap_size(written_count_ + count) != 0) {
+        return count;
+      }
+    }
+    return max_count;
+  }
+
   int drain_ring() {
     // The producer regains space after each write.
     static constexpr std::uint64_t kMaxWriteEventCount = 65'536;
     return run_unless_failed([this] {
-      const std::uint64_t refused_count = refused_count_;
-      files_.record_refused_events(refused_count -
-                                   std::exchange(recorded_refused_count_, refused_count));
       for (const std::uint64_t end_count = appended_count_; written_count_ < end_count;) {
         const auto rest = ring_.subspan(written_count_ % ring_.size());
-        const auto count = std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount});
+        const auto count =
+            record_gap(std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount}));
         // In this order, the index is at least as new as the identifier.
         const std::uint32_t page_id = page_id_;
         files_.write_records(rest.first(count), page_id, page_event_index_);
         written_count_ += count;
       }
+      record_gap(0);
     });
   }
 
@@ -296,6 +330,7 @@ struct curlew_stamp_file {
 
   void run_thread() {
     for (timespec deadline{}; ::sem_clockwait(&stop_request_, CLOCK_MONOTONIC, &deadline) != 0;) {
+      curlew::exit_after_application_threads();
       const std::int64_t next_ns = curlew::read_posix_clock_ns(CLOCK_MONOTONIC) + kFlushIntervalNs;
       deadline = {next_ns / std::nano::den, next_ns % std::nano::den};
       const std::scoped_lock lock(files_mutex_);
@@ -319,6 +354,7 @@ struct curlew_stamp_file {
   }
 
   std::span<StampRecord> ring_;
+  std::span<std::uint64_t> gap_sizes_;  ///< Empty if `waits_when_full_`.
   bool waits_when_full_;
   std::atomic<int> error_number_ = 0;
 
@@ -349,8 +385,6 @@ struct curlew_stamp_file {
 namespace {
 
 std::atomic<bool> has_writer_registry = false;
-/// A signal handler that calls exit() or fork() must not wait for the close that it interrupted.
-thread_local bool is_thread_closing_writer = false;
 
 /// The open writers of the process, for fork() and exit().
 class WriterRegistry {
@@ -362,6 +396,7 @@ class WriterRegistry {
   }
 
   void add_writer(curlew_stamp_file* writer) {
+    const curlew::SignalDeferral deferral;
     const std::scoped_lock lock(mutex_);
     writer->prepare_user_change();
     writers_.push_back(writer);
@@ -369,18 +404,16 @@ class WriterRegistry {
 
   /// Frees `writer`.
   int close_writer(curlew_stamp_file* writer) {
+    const curlew::SignalDeferral deferral;
     std::unique_lock lock(mutex_);
     std::erase(writers_, writer);
-    is_thread_closing_writer = true;
-    std::shared_lock close_lock(close_mutex_);
+    const std::shared_lock close_lock(close_mutex_);
     lock.unlock();
-    const int error_number = std::unique_ptr<curlew_stamp_file>(writer)->close_file();
-    close_lock.unlock();
-    is_thread_closing_writer = false;
-    return error_number;
+    return std::unique_ptr<curlew_stamp_file>(writer)->close_file();
   }
 
   static void prepare_exit() {
+    const curlew::SignalDeferral deferral;
     const std::scoped_lock lock(get_instance().mutex_);
     get_instance().flush_writers();
   }
@@ -391,18 +424,20 @@ class WriterRegistry {
     // only the first, which would keep the locks. A null `dso_handle` makes them permanent.
     register_fork_handlers(
         [] {
+          const sigset_t signal_mask = curlew::block_handled_signals();
           get_instance().mutex_.lock();
+          get_instance().fork_signal_mask_ = signal_mask;
           get_instance().flush_writers();
           get_instance().lock_writers();
           call_writers(&curlew_stamp_file::prepare_fork);
         },
         [] {
           call_writers(&curlew_stamp_file::unlock_files);
-          get_instance().mutex_.unlock();
+          get_instance().unlock_after_fork();
         },
         [] {
           call_writers(&curlew_stamp_file::resume_in_child);
-          get_instance().mutex_.unlock();
+          get_instance().unlock_after_fork();
         },
         nullptr);
     std::ignore = std::atexit(prepare_exit);
@@ -412,9 +447,13 @@ class WriterRegistry {
   /// Also waits for the writers that other threads are closing. Needs `mutex_`.
   void flush_writers() {
     call_writers(&curlew_stamp_file::prepare_exit);
-    if (!is_thread_closing_writer) {
-      const std::scoped_lock close_lock(close_mutex_);
-    }
+    const std::scoped_lock close_lock(close_mutex_);
+  }
+
+  void unlock_after_fork() {
+    const sigset_t signal_mask = fork_signal_mask_;
+    mutex_.unlock();
+    ::pthread_sigmask(SIG_SETMASK, &signal_mask, nullptr);
   }
 
   /// Locks the writers with a stalled disk first, so that the others write meanwhile. Each restart
@@ -444,6 +483,7 @@ class WriterRegistry {
 
   std::mutex mutex_;
   std::vector<curlew_stamp_file*> writers_;
+  sigset_t fork_signal_mask_{};  ///< Of the thread in fork(), before the call.
   /// Shared by the threads that are closing a writer. Acquired only under `mutex_`.
   std::shared_mutex close_mutex_;
 };
@@ -490,6 +530,7 @@ int curlew_flush_stamp_file(curlew_stamp_file* file) {
 }
 
 int curlew_prepare_exit(curlew_stamp_file* file) {
+  const curlew::SignalDeferral deferral;
   return file != nullptr ? file->prepare_exit() : EBADF;
 }
 

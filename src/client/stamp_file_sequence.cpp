@@ -141,7 +141,8 @@ StampFileMetadata mark_series_end(StampFileMetadata metadata) {
 
 void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
   const auto sync = [=, this] {
-    error_number_ = sync_and_close(file_descriptor, directory_descriptor);
+    const auto sync_files = [=] { return sync_and_close(file_descriptor, directory_descriptor); };
+    error_number_ = arbiter_ != nullptr ? arbiter_->run_sync(sync_files) : sync_files();
     ++transition_count_;
     transition_count_.notify_all();
   };
@@ -308,7 +309,7 @@ void StampFileSequence::resume_finished_file() {
     if (descriptor_ >= 0) {
       write_metadata(descriptor_, metadata_);
     }
-    close_descriptors();
+    start_file_sync();
     return;
   }
   has_resumed_file_ = true;
@@ -392,11 +393,14 @@ void StampFileSequence::rotate_by_age() {
 void StampFileSequence::finish_abandoned_series() {
   if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
     finish_series();
+  } else {
+    start_file_sync();
+    wait_for_sync();
   }
 }
 
 void StampFileSequence::finish_series() {
-  if (descriptor_ < 0) {
+  if (descriptor_ < 0 && !was_finish_denied_) {
     unmark_finished_file();
   } else if (!try_finish_file(/*ends_series=*/true)) {
     throw std::system_error(EBUSY, std::generic_category());
@@ -425,25 +429,34 @@ void StampFileSequence::write_end_record() {
 
 bool StampFileSequence::try_finish_file(bool ends_series) {
   if (descriptor_ < 0) {
-    return true;
+    return !was_finish_denied_;
   }
   auto lock = arbiter_.lock_file_end();
-  if (const ForkArbiter::Claim claim = arbiter_.claim_finish();
-      claim != ForkArbiter::Claim::kGranted) {
+  const ForkArbiter::Claim claim = arbiter_.claim_finish();
+  if (claim == ForkArbiter::Claim::kDenied) {
+    was_finish_denied_ = true;
     close_descriptors();
-    return claim == ForkArbiter::Claim::kFileFinished;
+    return false;
   }
-  if (ends_series && is_rotating()) {
-    write_metadata(descriptor_, mark_series_end(metadata_));
+  if (claim == ForkArbiter::Claim::kGranted) {
+    if (ends_series && is_rotating()) {
+      write_metadata(descriptor_, mark_series_end(metadata_));
+    }
+    renew_watch();
+    write_end_record();
   }
-  renew_watch();
-  write_end_record();
   lock.reset();
-  check_error_number(pending_sync_.wait_for_result());
-  // fsync(2) can take seconds, during which new events must still reach the next file.
-  pending_sync_.start_sync(descriptor_, directory_descriptor_);
-  descriptor_ = directory_descriptor_ = -1;
+  start_file_sync();  // Another process that has finished the file may not have synced it.
   return true;
+}
+
+void StampFileSequence::start_file_sync() {
+  if (descriptor_ >= 0) {
+    check_error_number(pending_sync_.wait_for_result());
+    // fsync(2) can take seconds, during which new events must still reach the next file.
+    pending_sync_.start_sync(descriptor_, directory_descriptor_);
+    descriptor_ = directory_descriptor_ = -1;
+  }
 }
 
 /// The last file was finished by rotation. If it has been moved or cannot be written, its mark

@@ -19,6 +19,9 @@ namespace curlew {
 /// Syncs and closes descriptors in another thread, or in the caller's if none can be created.
 class SyncTask {
  public:
+  /// `arbiter` is required for descriptors that other processes may have inherited.
+  explicit SyncTask(ForkArbiter* arbiter = nullptr) : arbiter_(arbiter) {}
+
   /// Takes the descriptors, which may be -1. The previous task must have been waited for.
   void start_sync(int file_descriptor, int directory_descriptor);
 
@@ -31,6 +34,7 @@ class SyncTask {
   void await_running_task() const;
 
  private:
+  ForkArbiter* arbiter_;
   int error_number_ = 0;
   std::atomic<std::uint32_t> transition_count_ = 0;  ///< Odd while a task runs.
   BackgroundThread thread_;
@@ -80,7 +84,7 @@ class StampFileSequence {
   /// Finishes the open file, if any, marks the last file as such, and waits until it is durable.
   void finish_series();
 
-  /// As finish_series(), but only if no other process has the writer or has appended to it.
+  /// As finish_series(), but only syncs if another process has the writer or has appended to it.
   void finish_abandoned_series();
 
   /// Waits until every finished file is durable.
@@ -110,6 +114,8 @@ class StampFileSequence {
   /// Writes the end record of the open file, if any, and starts to sync it in another thread.
   /// Returns false if another process has continued the files.
   bool try_finish_file(bool ends_series = false);
+  /// Hands the open file, if any, to another thread, which syncs and closes it.
+  void start_file_sync();
   void unmark_finished_file();
   /// Does nothing if the last file has been moved or cannot be written.
   void rewrite_finished_metadata(const StampFileMetadata& metadata);
@@ -128,12 +134,13 @@ class StampFileSequence {
   std::uint64_t next_file_number_ = 0;
   ForkArbiter arbiter_;
   AccessMonitor access_monitor_;
-  SyncTask pending_sync_;
+  SyncTask pending_sync_{&arbiter_};
   SyncTask pending_number_sync_;
   std::uint64_t total_event_count_ = 0;
   bool has_lock_timed_out_ = false;
   bool is_first_write_after_fork_ = false;
   bool has_resumed_file_ = false;
+  bool was_finish_denied_ = false;  ///< Another process has continued the last open file.
 
   // These describe the open file, or else the last one.
   int descriptor_ = -1;

@@ -171,3 +171,27 @@ for event_id in (2, 3):
     assert merge_event_ids(first_path, second_path) == ([2, 3], True)
     if max_file_size == 0:
         assert "from 2 sources" in run_program("curlewctl", "merge", first_path, second_path).stderr
+
+
+def test_refused_events_are_counted_in_the_file_of_the_next_event(tmp_path: Path) -> None:
+    script = """
+import contextlib, itertools
+writer = curlew.StampWriter("feed", max_file_size=192, buffer_event_count=5, refuses_when_full=True)
+accepted_count = 0
+for event_id in itertools.count():
+    with contextlib.suppress(OSError):
+        writer.append_stamp(None, event_id)
+        accepted_count += 1
+        if 30 <= accepted_count <= event_id:
+            break
+with contextlib.suppress(OSError):
+    writer.close()
+"""
+    run_script(tmp_path, script)
+    event_count = 0
+    for path in sorted(tmp_path.glob("feed.*")):
+        data = path.read_bytes()
+        event_count += int.from_bytes(data[32:40], "little") + int.from_bytes(data[-8:], "little")
+        last_event_id = int.from_bytes(data[-32:-24], "little")
+        assert event_count == last_event_id + 1
+    assert event_count > 30

@@ -1,11 +1,12 @@
 """The order of finalizers, exit handlers and fork handlers, beside other users of a writer."""
 
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, start_program, wait_until
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 
 
@@ -280,3 +281,103 @@ else:
     result = run_program(sys.executable, "-B", "main.py", cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
     assert merge_event_ids(tmp_path / "stamps")[0] == list(range(20))
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "writer.flush()",
+        "curlew._stamp_writer.flush_writers()",
+        "append_event(2)",
+        "os.fork() or os._exit(0)",
+    ],
+)
+def test_exit_in_a_signal_handler_follows_the_interrupted_write(tmp_path: Path, call: str) -> None:
+    # Only the main thread is traced, and its first write is the header.
+    tracer = ["/usr/bin/strace", "-P", tmp_path / "feed", "--inject=write:signal=SIGTERM:when=2"]
+    script = f"""
+import signal
+writer = curlew.StampWriter("feed", buffer_event_count=1)
+libc = ctypes.CDLL(None)
+libc.signal(signal.SIGTERM, libc.exit)
+signal.alarm(60)
+def append_event(event_id):
+    writer.append_stamp(None, event_id)
+    print(event_id, flush=True)
+while True:
+    append_event(1)
+    {call}
+"""
+    result = run_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
+    assert result.returncode == signal.SIGTERM
+    assert merge_event_ids(tmp_path / "feed")[0] == list(map(int, result.stdout.split()))
+
+
+@pytest.mark.parametrize(
+    ("ending", "is_complete"),
+    [("writer.close()", True), ("del writer", True), ("pass", True), ("os._exit(0)", False)],
+)
+def test_earlier_python_exit_handler_can_append(
+    tmp_path: Path, ending: str, is_complete: bool
+) -> None:
+    script = f"""
+import atexit
+@atexit.register
+def drain_queue():
+    global writer
+    assert os.path.getsize("stamps") == 120 + 2 * 24
+    append_event(3)
+    writer.flush()
+    {ending}
+{PREAMBLE}
+atexit.register(append_event, 2)
+"""
+    result = run_program(sys.executable, "-SBc", script, cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2, 3], is_complete)
+
+
+def test_close_in_del_does_not_wait_for_a_daemon_thread(tmp_path: Path) -> None:
+    script = """
+import _thread, atexit
+@atexit.register
+def acquire_lock_in_daemon_thread():
+    writer.close()
+    curlew._stamp_writer.writer_handles.clear()
+    lock = writer._lock.get_lock()
+    _thread.start_new_thread(lock.acquire, ())
+    while lock.acquire(blocking=False):
+        lock.release()
+        time.sleep(0.01)
+class Recorder:
+    def __del__(self):
+        writer.close()
+        os.write(1, b"closed")
+recorder = Recorder()
+"""
+    result = run_program(sys.executable, "-Bc", script + PREAMBLE, cwd=tmp_path, timeout=60)
+    assert (result.returncode, result.stdout, result.stderr) == (0, "closed", "")
+
+
+def test_process_ends_with_its_last_application_thread(tmp_path: Path) -> None:
+    source = """
+#include <curlew/stamp_writer.h>
+#include <thread>
+curlew::StampWriter writer, idle_writer;
+int main() {
+  if (writer.create_file("stamps") || idle_writer.create_file("idle")) return 1;
+  std::thread([] {
+    std::this_thread::sleep_for(std::chrono::milliseconds{200});
+    writer.append_stamp(std::nullopt, 1);
+    while (std::filesystem::file_size("stamps") < 144) std::this_thread::yield();
+    writer.append_stamp(std::nullopt, 2);
+  }).detach();
+  pthread_exit(nullptr);
+}
+"""
+    library_directory = BUILD_DIRECTORY.resolve() / "lib"
+    command = ["c++", "-std=c++20", f"-I{SOURCE_DIRECTORY}/include", "-xc++", "-", "-lcurlew"]
+    command += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
+    subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
+    run_program(tmp_path / "a.out", cwd=tmp_path, timeout=60).check_returncode()
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)

@@ -1,0 +1,19 @@
+# `close` confirmed events that no process had synced
+
+**Found by:** the model tester of the clients.
+
+**Symptom:** A worker appended one event, the maximum age passed, and the parent's `close` succeeded. A power loss then
+removed all 1,000 events.
+
+**Cause:** The rotation by age closed the file that the worker had continued, and did not record that it was unfinished.
+Three other paths also left the sync to another process: the close of a child that had not appended, the close of a file
+that another process had finished, and the continuation of a series after such a file.
+
+**Fix:** The first case gives `EBUSY`, as it does before the maximum age. The others sync the file. The kernel reports a
+write error to only one `fsync` of an inherited descriptor, so the processes of a writer sync one at a time and share
+the first error.
+
+**Cost:** A child that closes an inherited writer, as Python does at exit, waits for `fsync`. A process that is stopped
+during a sync delays the syncs of the others that have the same writer.
+
+**Test:** `test_stamp_writer_sync.py`.
