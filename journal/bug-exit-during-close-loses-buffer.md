@@ -6,8 +6,8 @@
 
 **Cause:** The close removed the writer from the registry before it wrote the buffer.
 
-**Fix:** A close holds a shared lock, for which `exit` and `fork` wait. They do not wait in a signal handler that
-interrupted a close, which would deadlock.
+**Fix:** A close holds a shared lock, for which `exit` and `fork` wait. The closing thread
+[defers its signal handlers](bug-exit-in-signal-handler-deadlocks.md).
 
 **Cost:** `exit` and `fork` can take as long as that close, including its `fsync`.
 
