@@ -99,6 +99,8 @@ TEST_F(RequestCopyTest, CarriedAnswersOutlastCopiesInADetour) {
 class DirectCopyTest : public RequestCopyTest, public testing::WithParamInterface<int> {
  protected:
   void start_detour() {
+    // Faster polls would evict the request from the association before its duplicate arrives.
+    settings.min_poll_interval = settings.poll_interval;
     settings.use_route_floors = true;
     synchronize_host();
     for (std::size_t index = 0; index < 4; ++index) {
