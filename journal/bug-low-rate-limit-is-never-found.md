@@ -1,5 +1,7 @@
 # A silent limit below 0.5 requests a second was never found
 
+**Partly fixed.** No answer is wrong.
+
 A model developer simulated servers that drop requests above an average rate, which counts dropped requests too and decays in 20 s. With a limit of 0.3 requests a second,
 the host got no further reply, and had no time.
 
@@ -20,6 +22,10 @@ Such a server then answers only every 17 to 65 s on average, so the host is most
 | After | 63 s | 16 s | 10 s |
 | With long pauses in every cycle (rejected) | 63 s | 62 s | 32 s |
 
+## Open
+
+Holdover ends before the first long pause. With a limit of 0.3 from a cold start, the real daemon answered after about 390 s. With default settings, it then had no time for about 40 of the next 145 s.
+Earlier long pauses would overlap between servers, and delay the answers after ordinary outages.
 The long pauses are not repeated, so the limit stays unknown if the network loses the requests that follow them.
 
-Test: `PollingTest.LowAverageLimitOfEveryServerIsFound`.
+Test: `PollingTest.LowAverageLimitOfEveryServerIsFound`, whose last check is an expected failure.

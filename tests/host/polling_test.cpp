@@ -105,9 +105,10 @@ TEST_F(PollingTest, LowAverageLimitOfEveryServerIsFound) {
     };
   }
   run_for(10min);
-  unanswered_probe_count = 0;
+  const int early_unanswered_count = std::exchange(unanswered_probe_count, 0);
   run_for(30min);
   EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_KNOWN_FAILURE(early_unanswered_count == 0, "journal/bug-low-rate-limit-is-never-found.md");
 }
 
 class SilentLimitTest : public HostFixture, public testing::WithParamInterface<int> {};
