@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <tuple>
 
 #include "bound/bound_driver.h"
 #include "support/known_failure.h"
@@ -31,6 +32,22 @@ class AlternatingLiarTest : public testing::TestWithParam<int>, public BoundDriv
   /// Two of the four distant servers lie at a time, in turns whose length GetParam() selects.
   /// `prepare_turn` precedes each turn.
   void run_alternating_lies(const std::function<void(int)>& prepare_turn = [](int) {});
+
+  void run_lies_with_reloads(const std::function<void()>& reload_settings) {
+    random.seed(GetParam());
+    run_for(2min);
+    run_alternating_lies([&](int turn) {
+      if (turn >= 10 && turn % 3 == 0 && checks_coverage) {
+        reload_settings();
+      }
+    });
+  }
+
+  void apply_settings() {
+    StateIndexes state_indexes{0, 1, 2, 3, 4, 5};
+    state_indexes.resize(settings.server_count);
+    EXPECT_TRUE(estimator->reconfigure(settings, state_indexes));
+  }
 };
 
 void AlternatingLiarTest::run_alternating_lies(const std::function<void(int)>& prepare_turn) {
@@ -82,6 +99,34 @@ TEST_P(AlternatingLiarTest, LiesThatContinueAfterARestartNeverOutvoteTrueTime) {
   run_alternating_lies([this](int turn) {
     if (turn >= 10 && turn % 3 == 0 && checks_coverage) {
       EXPECT_TRUE(restart_from(save_state()));
+    }
+  });
+}
+
+TEST_P(AlternatingLiarTest, LiesThatContinueAfterAnEnvelopeChangeNeverOutvoteTrueTime) {
+  run_lies_with_reloads([this] {
+    settings.envelope.max_nominal_error.ppb -= 1;
+    apply_settings();
+  });
+}
+
+TEST_P(AlternatingLiarTest, LiesThatContinueAfterALowerLiarCountNeverOutvoteTrueTime) {
+  run_lies_with_reloads([this] {
+    // A seventh server raises the default liar count to 3, and its removal lowers it to 2.
+    for (const std::size_t server_count : {7U, 6U}) {
+      settings.server_count = server_count;
+      apply_settings();
+    }
+  });
+}
+
+TEST_P(AlternatingLiarTest, LiesThatContinueAfterAServerCorrectionNeverOutvoteTrueTime) {
+  run_lies_with_reloads([this] {
+    for (const std::size_t index : {2U, 4U}) {
+      std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
+      min_delays[index] = min_delays[index + 1] = std::nullopt;
+      // The bound stays unchanged for the seeds that need a margin of over 500 us.
+      std::ignore = estimator->widen_bound(min_delays, counter);
     }
   });
 }

@@ -1,5 +1,7 @@
 // What a restart keeps besides the rate and the bound.
 
+#include "estimator/bound/saved_state.h"
+#include "estimator/point/point_estimator.h"
 #include "host/replay.h"
 #include "host/world/host_fixture.h"
 #include "support/fixture_file.h"
@@ -78,19 +80,56 @@ TEST_F(RestoredStateTest, Version4CalibrationResumesTheBoundInItsBoot) {
   expect_resumed_bound("host/fixtures/calibration-v4-six-servers", 4);
 }
 
-TEST_F(RestoredStateTest, Version4EstimatorStateIsReadToItsEnd) {
-  const Calibration saved =
-      decode_calibration(read_fixture("host/fixtures/calibration-v4-six-servers")).value();
+TEST_F(RestoredStateTest, Version4CalibrationOfAShiftedServerResumesTheBoundInItsBoot) {
+  expect_resumed_bound("host/fixtures/calibration-v4-shifted-server", 4);
+}
+
+TEST_F(RestoredStateTest, Version5CalibrationResumesTheBoundInItsBoot) {
+  expect_resumed_bound("host/fixtures/calibration-v5-shifted-server", 5);
+}
+
+void expect_complete_estimator_state(const std::string& fixture_name) {
+  SCOPED_TRACE(fixture_name);
+  const Calibration saved = decode_calibration(read_fixture(fixture_name)).value();
   const auto estimator = make_feed_forward_estimator({.server_count = 6});
   ByteReader reader(saved.estimator_state);
   ASSERT_TRUE(estimator->restore_state(reader, {.is_same_boot = true,
                                                 .now = saved.saved_counter,
                                                 .saved_server_indexes = {0, 1, 2, 3, 4, 5},
-                                                .format_version = 4}));
+                                                .format_version = saved.format_version}));
   EXPECT_EQ(reader.get_remaining_size(), 0U);
   const EstimatorDiagnostics diagnostics = estimator->get_diagnostics(saved.saved_counter);
   EXPECT_EQ(diagnostics.acquisition_state, AcquisitionState::kAcquired);
-  EXPECT_NEAR(diagnostics.baseline_rate.value().ppb, kTrueRatePpb, 10);
+  EXPECT_NEAR(diagnostics.baseline_rate.value().ppb, HostFixture::kTrueRatePpb, 10);
+}
+
+TEST_F(RestoredStateTest, Version4EstimatorStateIsReadToItsEnd) {
+  expect_complete_estimator_state("host/fixtures/calibration-v4-six-servers");
+  expect_complete_estimator_state("host/fixtures/calibration-v4-shifted-server");
+}
+
+TEST_F(RestoredStateTest, Version5EstimatorStateIsReadToItsEnd) {
+  expect_complete_estimator_state("host/fixtures/calibration-v5-shifted-server");
+}
+
+// In this fixture, the first server stepped by 150 us at 90 s of a run of 120 s.
+TEST_F(RestoredStateTest, Version5EstimatorStateHasTheShiftMargins) {
+  const Calibration saved =
+      decode_calibration(read_fixture("host/fixtures/calibration-v5-shifted-server")).value();
+  ByteReader reader(saved.estimator_state);
+  point::PointEstimator({.server_count = 6}, {})
+      .restore_state(reader, {.is_same_boot = true,
+                              .now = saved.saved_counter,
+                              .saved_server_indexes = {0, 1, 2, 3, 4, 5},
+                              .format_version = 5});
+  ASSERT_EQ(reader.read_number<std::uint8_t>(), 1);
+  std::ignore = read_snapshot(reader);
+  const std::vector<SavedSource> sources = read_sources(reader, 5);
+  ASSERT_EQ(sources.size(), 6U);
+  EXPECT_NEAR(to_microseconds(sources[0].shifts.margin), 150, 15);
+  EXPECT_GT(sources[0].shifts.expiry, saved.saved_counter + 2min);
+  EXPECT_EQ(sources[1].shifts.margin, 0us);
+  EXPECT_NEAR(to_microseconds(sources[1].steady_width.value()), 200, 40);
 }
 
 TEST_F(RestoredStateTest, ContradictionBeforeTheFirstAnswerOutlastsAKill) {
