@@ -45,5 +45,5 @@ Each was switched off alone, in the topology of `restart.toml`.
 A freeze is outside the fault model. The remaining 0.43 s of wrong answers is the time until three
 servers have been polled; nothing on the host shows the fault before that.
 
-The page is also updated after every exchange while its answer would expire within 3 s. That rule
-was not measured alone.
+An update after every exchange, while the answer would expire within 3 s,
+[multiplied the history](bug-history-grows-near-bound-limit.md). That rule now applies only to the last 0.2 s.

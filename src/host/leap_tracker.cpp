@@ -16,10 +16,17 @@ constexpr Duration kDenialPeriod = std::chrono::seconds{40};
 constexpr Duration kCompletionDelay = std::chrono::minutes{10};
 /// From the start of a deleted second until every server has repeated an inserted one.
 constexpr Duration kMaxLeapDuration = 3 * kSecond;
+/// Covers the counter's drift, and is shorter than the dropped first second of a month.
+constexpr Duration kDriftMargin = kSecond / 2;
 
 UnixTime find_month_end(UnixTime time) {
   const std::chrono::year_month_day date{std::chrono::floor<std::chrono::days>(time)};
   return std::chrono::sys_days{(date.year() / date.month() + std::chrono::months{1}) / 1};
+}
+
+/// Liars can put the estimate of a wide bound in any month.
+bool has_known_date(const Estimate& estimate) {
+  return estimate.bound.latest - estimate.bound.earliest <= kSecond;
 }
 
 /// Servers repeat either the second before midnight or the one after it.
@@ -58,11 +65,21 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
       (state_.direction != 0 && is_ambiguous(exchange, state_.leap_time))) {
     return std::nullopt;
   }
+  if (state_.leap_time != UnixTime{}) {
+    first_undated_counter_.reset();
+  } else if (!first_undated_counter_) {
+    first_undated_counter_ = exchange.counter_send;
+  }
   return state_.offset +
          (exchange.server_receive >= state_.leap_time ? state_.direction : 0) * kSecond;
 }
 
 bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
+  if (first_undated_counter_ && state_.leap_time == UnixTime{} && has_known_date(estimate)) {
+    // The limits that gave the first date may be from before a month end that has passed since.
+    state_.leap_time = find_month_end(estimate.bound.earliest - state_.offset -
+                                      (now - *first_undated_counter_) - kDriftMargin);
+  }
   // Replies from after a month end say nothing about its leap second.
   if (!has_expired(estimate.bound)) {
     apply_votes(estimate, now);
@@ -71,7 +88,7 @@ bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
     return true;
   }
   const Duration elapsed = estimate.bound.earliest - state_.get_expiry_time().value_or(UnixTime{});
-  forget_month_end();
+  handle_counter_discontinuity();
   min_counter_send_ = now + kMaxLeapDuration - std::clamp(elapsed, {}, kMaxLeapDuration);
   return false;
 }
@@ -85,6 +102,7 @@ void LeapTracker::forget_month_end() {
 void LeapTracker::handle_counter_discontinuity() {
   forget_month_end();
   min_counter_send_ = {};
+  first_undated_counter_.reset();
 }
 
 bool LeapTracker::has_expired(const Bound& bound) const {
@@ -96,7 +114,7 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
   const UnixTime utc_before_leap = estimate.time - state_.offset;
   // Servers clear their flags at the leap second, so the vote closes shortly before it.
   if (state_.direction != 0 && utc_before_leap >= state_.leap_time - 2 * kSecond) {
-    if (utc_before_leap >= state_.leap_time + kCompletionDelay) {
+    if (estimate.bound.earliest - state_.offset >= state_.leap_time + kCompletionDelay) {
       state_ = {.offset = state_.offset + state_.direction * kSecond};
     }
     return;
@@ -107,8 +125,7 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
     state_.direction = announcement->direction;
     return;
   }
-  // Liars can put the estimate of a wide bound in any month.
-  if (estimate.bound.latest - estimate.bound.earliest > kSecond) {
+  if (!has_known_date(estimate)) {
     return;
   }
   const UnixTime month_end = find_month_end(utc_before_leap);

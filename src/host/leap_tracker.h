@@ -66,6 +66,8 @@ class LeapTracker {
   LeapState state_;
   /// Earlier exchanges may be from either side of an undecided month end.
   CounterTime min_counter_send_;
+  /// Of the first exchange that was accepted since `state_.leap_time` became zero.
+  std::optional<CounterTime> first_undated_counter_;
   /// The servers that have replied, and those whose latest reply announces a leap second.
   ServerMask voting_servers_;
   ServerMask announcing_servers_;

@@ -61,6 +61,8 @@ class Timekeeper {
   /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
   /// after the update timeout.
   void withdraw_bound();
+  /// Ends the page's answers as withdraw_bound() does, but keeps the estimator's bound.
+  void start_withdrawal();
   /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
   /// may rest on them. The page changes at once.
   void retract_exchanges(std::size_t server_index, CounterTime counter);
@@ -159,9 +161,9 @@ class Timekeeper {
   void handle_missing_estimate();
   void publish_estimate(const Estimate& estimate);
   void discard_bound();
-  void start_withdrawal();
   void withhold_time(ServiceLimit limit);
   void schedule_update(Duration delay);
+  void schedule_update_before_expiry(Duration max_interval);
   void check_contradictions(const EstimatorDiagnostics& diagnostics);
   void restore_guards(const HostSettings& settings, const ResumePlan& plan);
   void record_segment(const Segment& segment);

@@ -9,6 +9,8 @@ namespace {
 
 /// In steady state, the first exchange after this interval updates the page: about once a second.
 constexpr Duration kUpdateInterval = std::chrono::milliseconds{900};
+/// A shorter interval would leave too little margin for a late timer.
+constexpr Duration kMinUpdateInterval = std::chrono::milliseconds{100};
 
 }  // namespace
 
@@ -31,14 +33,18 @@ void Timekeeper::update_page() {
   is_contradicted_ = false;
   alarms_.clear_alarm(AlarmKind::kContradiction);
   alarms_.clear_alarm(AlarmKind::kCounterDiscontinuity);
-  if (!apply_guards(estimate->time)) {
-    return;
+  if (estimate->bound.fresh_until >= now_) {
+    alarms_.clear_alarm(AlarmKind::kQuorumLost);
   }
+  // This precedes the guards, because a bound that they withhold also crosses month ends.
   if (!leap_tracker_.update_state(*estimate, now_)) {
     // The host's own bound would side with the servers that ignore a leap second.
     estimator_->handle_counter_discontinuity();
     declaration_monitor_.forget_proved_bound();
     withhold_time(ServiceLimit::kLeapSecond);
+    return;
+  }
+  if (!apply_guards(estimate->time)) {
     return;
   }
   if (has_inherited_segment_ && !ignores_leap_second(publisher_.get_segment()) &&
@@ -76,9 +82,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   withdrawal_deadline_.reset();
   publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
 
-  if (estimate.bound.fresh_until >= now_) {
-    alarms_.clear_alarm(AlarmKind::kQuorumLost);
-  } else if (now_ >= acquisition_end_) {
+  if (estimate.bound.fresh_until < now_ && now_ >= acquisition_end_) {
     alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
   }
   if (publisher_.get_segment().span_ticks == 0) {
@@ -100,10 +104,15 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (has_lasting_answer && resumed_rate_) {
     resumed_rate_->record_lasting_answer(now_);
   }
-  if (has_lasting_answer && now_ >= acquisition_end_) {
-    const Duration fresh_duration = estimate.bound.fresh_until - now_;
-    exchange_deadline_ =
-        now_ + (fresh_duration >= kUpdateTimeout ? kUpdateInterval : fresh_duration / 4);
+  if (const Duration fresh_duration = estimate.bound.fresh_until - now_;
+      now_ >= acquisition_end_ && fresh_duration > Duration::zero()) {
+    const Duration interval =
+        fresh_duration >= kUpdateTimeout ? kUpdateInterval : fresh_duration / 4;
+    if (has_lasting_answer) {
+      exchange_deadline_ = now_ + interval;
+    } else {
+      schedule_update_before_expiry(interval);
+    }
   }
   if (!has_lasting_answer && find_limit(now_ticks_) == ServiceLimit::kBehindServedTime) {
     alarms_.raise_alarm(AlarmKind::kBehindServedTime,
@@ -124,6 +133,18 @@ void Timekeeper::withhold_time(ServiceLimit limit) {
 
 void Timekeeper::schedule_update(Duration delay) {
   timer_deadline_ = std::min(timer_deadline_, now_ + delay);
+}
+
+/// Defers the next update by `max_interval`, or by at most half of the time for which the page
+/// still answers. Below kMinUpdateInterval, each exchange updates the page instead.
+void Timekeeper::schedule_update_before_expiry(Duration max_interval) {
+  for (Duration interval = max_interval; interval >= kMinUpdateInterval; interval /= 2) {
+    if (publisher_.predict_reading(now_ticks_, 2 * interval).has_time()) {
+      exchange_deadline_ = now_ + interval;
+      schedule_update(interval);
+      return;
+    }
+  }
 }
 
 /// Returns whether `segment` runs through the pending leap second, which was announced after it.

@@ -1,0 +1,40 @@
+// What an update of the page does besides a publication, and how often it publishes.
+
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+class PageUpdateTest : public HostFixture {
+ public:
+  void handle_publication(const Segment& /*segment*/) override { ++publication_count; }
+
+  int publication_count = 0;
+};
+
+TEST_F(PageUpdateTest, QuorumWhoseTimeIsRefusedClearsTheQuorumLostAlarm) {
+  synchronize_host();
+  stop_servers(6);
+  run_for(1min);
+  ASSERT_TRUE(is_alarm_active(AlarmKind::kQuorumLost));
+  servers.assign(6, {});
+  set_server_errors(6, 1h);
+  run_for(1min);
+  ASSERT_EQ(get_status().limit, ServiceLimit::kForwardJump);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kQuorumLost));
+}
+
+TEST_F(PageUpdateTest, BoundNearItsLimitIsNotPublishedAfterEachExchange) {
+  for (const Duration delay : {900us, 940us}) {
+    reboot_machine(1min);
+    set_one_way_delay(delay);
+    synchronize_host();
+    publication_count = 0;
+    run_for(100s);
+    EXPECT_LT(publication_count, 250) << delay.count();
+    EXPECT_EQ(unanswered_probe_count, 0) << delay.count();
+  }
+}
+
+}  // namespace
+}  // namespace curlew
