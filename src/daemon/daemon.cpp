@@ -138,7 +138,7 @@ void Daemon::handle_exchange(const Exchange& exchange) {
 }
 
 void Daemon::handle_publication(const Segment& segment) {
-  page_settings_.record_publication(segment.start_counter);
+  page_settings_.record_publication(settings_counter_);
   const bool is_answering = segment.span_ticks != 0;
   if (std::exchange(is_page_answering_, is_answering) != is_answering) {
     next_status_time_ = {};
@@ -169,8 +169,9 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
   distrust_file_.derive_missing_record(config_, calibrations);
   host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
+  settings_counter_ = page_.counter.read_ticks();
   host_ = std::make_unique<Host>(host_settings_, calibrations, page_writer_, nonce_source_,
-                                 static_cast<HostActions&>(*this), page_.counter.read_ticks());
+                                 static_cast<HostActions&>(*this), settings_counter_);
 }
 
 void Daemon::restart_host(const LoadedCalibrations& calibrations) {

@@ -111,6 +111,8 @@ class Daemon final : private HostActions {
   SecureNonceSource nonce_source_;
   StateStorage storage_;
   HostSettings host_settings_;
+  /// The counter value at which `host_` got `host_settings_`.
+  CounterTicks settings_counter_ = 0;
   std::unique_ptr<Host> host_;
   NtsClientPool nts_clients_;
   ServerLinks links_;

@@ -71,6 +71,7 @@ void Daemon::finish_reload(const Result<DaemonConfig>& config) {
   const CounterTicks now = read_event_counter();
   context_.config = *config;
   page_settings_.apply_config(config_);
+  settings_counter_ = now;
   host_settings_ = make_host_settings();
   links_.assign_servers(config_);
   copy_lookups_to_settings();

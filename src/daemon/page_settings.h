@@ -25,7 +25,7 @@ class PageSettingsFile {
   /// Empties the record if `config` differs from it. Call before the host gets those settings.
   void apply_config(const DaemonConfig& config);
 
-  /// Completes an empty record. `counter` is the start of the new segment.
+  /// Completes an empty record. The host has had the new settings since `counter`.
   void record_publication(CounterTicks counter);
 
   [[nodiscard]] bool has_file() const {
@@ -39,7 +39,7 @@ class PageSettingsFile {
  private:
   std::filesystem::path path_;
   std::string settings_;
-  /// The start of the first segment with `settings_`.
+  /// When the host got `settings_`. Unset until a segment rests on them.
   std::optional<CounterTicks> counter_;
   std::optional<CounterTicks> inherited_counter_;
 };

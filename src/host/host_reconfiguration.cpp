@@ -138,6 +138,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
   state.poll_scheduler = {settings.servers.size(), settings.poll_interval, settings.seed,
                           counter_time};
   state.record_distrust();
+  state.save_changed_settings();
 }
 
 }  // namespace curlew

@@ -19,10 +19,19 @@ void Host::State::record_distrust() {
   actions.write_distrust_record(bytes);
 }
 
-bool Host::State::start_save() {
+bool Host::State::has_state_to_save() const {
   // Until the page answers, the stored calibration is at least as good as a new one.
-  if (save_scheduler.is_saving() ||
-      !(progress.first_published_rate || timekeeper.is_serving_inherited_segment())) {
+  return progress.first_published_rate || timekeeper.is_serving_inherited_segment();
+}
+
+void Host::State::save_changed_settings() {
+  if (has_state_to_save()) {
+    save_scheduler.request_immediate_save(timekeeper.get_counter_time());
+  }
+}
+
+bool Host::State::start_save() {
+  if (save_scheduler.is_saving() || !has_state_to_save()) {
     return false;
   }
   save_scheduler.record_save_start(timekeeper.get_counter_time());

@@ -81,6 +81,9 @@ struct Host::State {
   // Defined in host_saving.cpp.
   /// Calls HostActions::write_distrust_record().
   void record_distrust();
+  [[nodiscard]] bool has_state_to_save() const;
+  /// A start with other settings keeps the bound only if a calibration has the current ones.
+  void save_changed_settings();
   bool start_save();
   void handle_save_deadline(CounterTime now);
 

@@ -18,7 +18,7 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
 
   void handle_publication(const Segment& segment) override {
     RecordedHistoryTest::handle_publication(segment);
-    settings_counter_ = settings_counter_.value_or(segment.start_counter);
+    settings_counter_ = settings_counter_.value_or(change_counter_);
   }
 
   /// Applies the declarations as the daemon does, with its record of the page's settings.
@@ -32,6 +32,7 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
       settings.page_settings_counter =
           std::exchange(settings_counter_, std::nullopt).value_or(UINT64_MAX);
     }
+    change_counter_ = read_counter();
     if (host) {
       host->reconfigure(settings, read_counter());
     } else {
@@ -85,6 +86,7 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
  private:
   std::mt19937 random_{static_cast<unsigned>(std::get<0>(GetParam()))};
   std::optional<CounterTicks> settings_counter_ = 0;
+  CounterTicks change_counter_ = 0;
 };
 
 TEST_P(RandomDeclarationsTest, DisproofContradictsEveryWrongAnswer) {

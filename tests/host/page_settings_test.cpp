@@ -1,0 +1,96 @@
+// A start on a page that rests on other settings, during a detour that only the saved bound spans.
+
+#include <limits>
+
+#include "host/world/host_fixture.h"
+
+namespace curlew {
+namespace {
+
+class PageSettingsTest : public HostFixture {
+ protected:
+  /// The daemon's record has no counter from a change of settings until the next publication.
+  static constexpr CounterTicks kUnknownCounter = std::numeric_limits<CounterTicks>::max();
+
+  void SetUp() override {
+    for (ServerSettings& server : settings.servers) {
+      server.address = server.name + ".invalid:123";
+      server.lookup = {{server.address}};
+    }
+    declare_delays(6, 20us);
+    synchronize_host();
+    for (TestServer& server : servers) {
+      server.forward_delay += 3ms;
+    }
+    run_for(5s);
+  }
+
+  void declare_delays(std::size_t server_count, Duration delay) {
+    for (ServerSettings& server : std::span(settings.servers).first(server_count)) {
+      server.min_delays = {delay, delay};
+    }
+  }
+
+  /// Completes the save that is due, before any reply arrives.
+  void reload_settings() {
+    host->reconfigure(settings, read_counter());
+    run_for(1us);
+  }
+
+  void restart_host(CounterTicks page_settings_counter) {
+    kill_host();
+    settings.page_settings_counter = page_settings_counter;
+    start_host();
+  }
+
+  void expect_continuous_answers() {
+    run_for(10s);
+    EXPECT_EQ(unanswered_probe_count, 0);
+  }
+};
+
+TEST_F(PageSettingsTest, RestartBeforeTheFirstPublicationOfAReloadKeepsTheBound) {
+  declare_delays(6, 30us);
+  reload_settings();
+  restart_host(kUnknownCounter);
+  expect_continuous_answers();
+}
+
+TEST_F(PageSettingsTest, RestartAfterACorrectionOfOneServerKeepsTheBound) {
+  declare_delays(1, 0us);
+  reload_settings();
+  restart_host(kUnknownCounter);
+  expect_continuous_answers();
+}
+
+TEST_F(PageSettingsTest, SeveralChangesWithinOneSaveIntervalKeepTheBound) {
+  CounterTicks change_counter = read_counter();
+  declare_delays(6, 30us);
+  reload_settings();
+  for (const Duration delay : {40us, 50us}) {
+    run_for(500ms);
+    declare_delays(6, delay);
+    restart_host(std::exchange(change_counter, read_counter()));
+  }
+  expect_continuous_answers();
+}
+
+TEST_F(PageSettingsTest, RestartAfterACorrectionOfAllServersEndsTheAnswers) {
+  stop_servers(6);
+  declare_delays(6, 0us);
+  reload_settings();
+  restart_host(kUnknownCounter);
+  run_for(1600ms);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+TEST_F(PageSettingsTest, CalibrationThatIsOlderThanThePageEndsTheAnswers) {
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(3s);
+  restart_host(kUnknownCounter);
+  run_for(1600ms);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+}  // namespace
+}  // namespace curlew
