@@ -10,4 +10,4 @@
   limits of that server instead of none.
 - **Remains.** A server's first shift after the last save is a lie whose start the new daemon cannot see, which is [still open](bug-liars-take-turns.md#open).
 - **Test.** `LiesThatContinueAfterARestartNeverOutvoteTrueTime` in `tests/bound/alternating_liar_test.cpp`; 13 of its 60 seeds fail without the fix.
-  The other `LiesThatContinueAfter*` tests cover the three reloads. `tests/host/restored_state_test.cpp` reads stored calibrations of versions 4 and 5.
+  The other `LiesThatContinueAfter*` tests and `CorrectedServerKeepsItsShiftMargin` cover the three reloads. `tests/host/restored_state_test.cpp` reads stored calibrations of versions 4 and 5.

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <tuple>
 
 #include "bound/bound_driver.h"
 #include "support/known_failure.h"
+#include "support/saved_sources.h"
 
 namespace curlew {
 namespace {
@@ -120,15 +120,14 @@ TEST_P(AlternatingLiarTest, LiesThatContinueAfterALowerLiarCountNeverOutvoteTrue
   });
 }
 
-TEST_P(AlternatingLiarTest, LiesThatContinueAfterAServerCorrectionNeverOutvoteTrueTime) {
-  run_lies_with_reloads([this] {
-    for (const std::size_t index : {2U, 4U}) {
-      std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
-      min_delays[index] = min_delays[index + 1] = std::nullopt;
-      // The bound stays unchanged for the seeds that need a margin of over 500 us.
-      std::ignore = estimator->widen_bound(min_delays, counter);
-    }
-  });
+TEST_F(AlternatingLiarTest, CorrectedServerKeepsItsShiftMargin) {
+  run_for(2min);
+  paths[2].server_error = 300us;
+  run_for(10s);
+  std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
+  min_delays[2].reset();
+  ASSERT_TRUE(estimator->widen_bound(min_delays, counter));
+  EXPECT_NEAR(to_microseconds(decode_saved_sources(save_state()).at(2).shifts.margin), 300, 30);
 }
 
 TEST_F(AlternatingLiarTest, ShortFreezeOnALongerRouteIsDetectedAtOnce) {

@@ -1,10 +1,9 @@
 // What a restart keeps besides the rate and the bound.
 
-#include "estimator/bound/saved_state.h"
-#include "estimator/point/point_estimator.h"
 #include "host/replay.h"
 #include "host/world/host_fixture.h"
 #include "support/fixture_file.h"
+#include "support/saved_sources.h"
 
 namespace curlew {
 namespace {
@@ -116,15 +115,7 @@ TEST_F(RestoredStateTest, Version5EstimatorStateIsReadToItsEnd) {
 TEST_F(RestoredStateTest, Version5EstimatorStateHasTheShiftMargins) {
   const Calibration saved =
       decode_calibration(read_fixture("host/fixtures/calibration-v5-shifted-server")).value();
-  ByteReader reader(saved.estimator_state);
-  point::PointEstimator({.server_count = 6}, {})
-      .restore_state(reader, {.is_same_boot = true,
-                              .now = saved.saved_counter,
-                              .saved_server_indexes = {0, 1, 2, 3, 4, 5},
-                              .format_version = 5});
-  ASSERT_EQ(reader.read_number<std::uint8_t>(), 1);
-  std::ignore = read_snapshot(reader);
-  const std::vector<SavedSource> sources = read_sources(reader, 5);
+  const std::vector<SavedSource> sources = decode_saved_sources(saved.estimator_state, 5);
   ASSERT_EQ(sources.size(), 6U);
   EXPECT_NEAR(to_microseconds(sources[0].shifts.margin), 150, 15);
   EXPECT_GT(sources[0].shifts.expiry, saved.saved_counter + 2min);
