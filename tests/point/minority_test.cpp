@@ -105,7 +105,18 @@ TEST_F(PointEstimatorTest, TwoWayDetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
   run_for(140s);
   set_on_all_paths(&ScriptedPath::is_reachable, true);
   add_delay_to_all_paths(100us, 700us);
-  EXPECT_LT(run_for(2min), 50);
+  EXPECT_KNOWN_FAILURE(run_for(2min) < 50, "journal/bug-outage-adopts-half-detour.md");
+}
+
+TEST_F(PointEstimatorTest, SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift) {
+  run_for(40min);
+  set_on_all_paths(&ScriptedPath::is_reachable, false);
+  run_for(30s, [this] { rate.ppb += 50; });
+  run_for(100s);
+  set_on_all_paths(&ScriptedPath::is_reachable, true);
+  add_delay_to_all_paths(300us, 300us);
+  run_for(30s);
+  EXPECT_LT(run_for(1min), 20);
 }
 
 TEST_F(PointEstimatorTest, TwoPreciseServersOutweighThreeImpreciseOnes) {

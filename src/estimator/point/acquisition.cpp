@@ -30,6 +30,9 @@ constexpr double kReliableSampleCount = 10;
 constexpr double kMaxUnconfirmedChangePpm = 1;
 /// Without levels, the earlier clock's offset is as unknown as this.
 constexpr double kUnalignedErrorUs = 1e6;
+/// An extrapolation matches a one-way detour within this error, and this share of the detour.
+constexpr double kMaxHoldoverErrorUs = 50;
+constexpr double kMaxHoldoverErrorShare = 0.125;
 
 struct DelayPoint {
   double time_s;
@@ -175,10 +178,10 @@ Block acquire_block(std::span<const Sample> samples, double time_s, double slope
 }
 
 /// Returns the advance of the clock that puts the delays of `blocks` at the levels of an earlier
-/// local clock, and so continues that clock. A longer round trip allows a range of advances,
-/// in which `predicted_us` decides as far as it is precise.
+/// local clock, and so continues that clock. New delay counts as symmetric, unless the advance
+/// `predicted_us` leaves one direction at its level.
 UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const PathLevels> paths,
-                                 UncertainValue predicted_us, const VoteMap& votes,
+                                 std::optional<double> predicted_us, const VoteMap& votes,
                                  const Parameters& parameters) {
   std::vector<UncertainValue> advances_us(paths.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
@@ -189,10 +192,12 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
     const double forward_excess_us = blocks[index].delays_us[kForward] - forward.get_level_us();
     const double reverse_excess_us = blocks[index].delays_us[kReverse] - reverse.get_level_us();
     double advance_us = (forward_excess_us - reverse_excess_us) / 2;
-    if (const double radius_us = (forward_excess_us + reverse_excess_us) / 2;
-        radius_us > 0 && predicted_us.is_known()) {
-      advance_us += clamp_number(predicted_us.value - advance_us, -radius_us, radius_us) /
-                    (1 + square(predicted_us.error / radius_us));
+    const double tolerance_us = std::min(
+        kMaxHoldoverErrorUs, kMaxHoldoverErrorShare * (forward_excess_us + reverse_excess_us));
+    for (const double one_way_us : {forward_excess_us, -reverse_excess_us}) {
+      if (predicted_us && std::abs(*predicted_us - one_way_us) < tolerance_us) {
+        advance_us = one_way_us;
+      }
     }
     advances_us[index] = {
         advance_us, parameters.min_noise_us + (std::abs(forward_excess_us + reverse_excess_us) +
@@ -202,9 +207,7 @@ UncertainValue align_with_levels(std::span<const Block> blocks, std::span<const 
   Consensus consensus(parameters.outlier_density_per_us);
   consensus.add_votes(advances_us, votes);
   const UncertainValue advance_us = consensus.find_value();
-  const double holdover_error_us =
-      std::hypot(predicted_us.error, advance_us.value - predicted_us.value);
-  return {advance_us.value, std::min({advance_us.error, holdover_error_us, kUnalignedErrorUs})};
+  return {advance_us.value, std::min(advance_us.error, kUnalignedErrorUs)};
 }
 
 Estimate extrapolate_estimate(const Estimate& estimate, const Bound& bound) {
@@ -265,7 +268,7 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
     return acquire_block(path_samples, origin.time_s, slope_ppm.value);
   });
   const UncertainValue phase_us =
-      origin_ ? align_with_levels(blocks, clock_.get_paths(), predict_phase(bound), votes_,
+      origin_ ? align_with_levels(blocks, clock_.get_paths(), predict_phase_us(bound), votes_,
                                   *parameters_)
               : UncertainValue{0, 0};
   const double drift_variance_us2 = drift_variance_us2_ + square(phase_us.error);
@@ -307,14 +310,15 @@ Estimate PointEstimator::acquire_estimate(const Bound& bound) {
   return acquired_estimate_;
 }
 
-UncertainValue PointEstimator::predict_phase(const Bound& bound) const {
+std::optional<double> PointEstimator::predict_phase_us(const Bound& bound) const {
   if (!is_holdover_valid_) {
-    return {};
+    return std::nullopt;
   }
-  ClockFilter filter = clock_.get_filter();
-  filter.advance_time(origin_->get_time_s(bound.counter), get_long_term_slope_ppm());
-  const OffsetRange range = origin_->get_offset_range(bound, filter.get_trajectory().phase_us);
-  return {-(range.min_us + range.max_us) / 2, std::sqrt(filter.get_phase_variance_us2())};
+  const double time_s = origin_->get_time_s(bound.counter);
+  const Trajectory trajectory =
+      clock_.get_filter().predict_trajectory(time_s, get_long_term_slope_ppm());
+  const OffsetRange range = origin_->get_offset_range(bound, trajectory.get_phase_us(time_s));
+  return -(range.min_us + range.max_us) / 2;
 }
 
 double PointEstimator::get_downtime_s(UnixTime time) const {

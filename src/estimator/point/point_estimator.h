@@ -117,7 +117,7 @@ class PointEstimator {
   [[nodiscard]] Trajectory get_served_trajectory() const;
   [[nodiscard]] Estimate acquire_estimate(const Bound& bound);
   /// Returns the extrapolated local clock minus the middle of `bound`, if `is_holdover_valid_`.
-  [[nodiscard]] UncertainValue predict_phase(const Bound& bound) const;
+  [[nodiscard]] std::optional<double> predict_phase_us(const Bound& bound) const;
   [[nodiscard]] double get_downtime_s(UnixTime time) const;
   [[nodiscard]] UncertainValue get_prior_slope(double downtime_s) const;
   [[nodiscard]] double get_long_term_slope_ppm() const;
@@ -144,7 +144,7 @@ class PointEstimator {
   Estimate acquired_estimate_;
   std::size_t unfitted_count_ = 0;
   bool is_tracking_ = false;
-  /// Whether only a gap started this acquisition, so that nothing has contradicted `clock_`.
+  /// Whether `clock_` is of this boot, and nothing has contradicted it in this process.
   bool is_holdover_valid_ = false;
   /// The origin of `clock_`. It is unset until the first acquisition ends, and stale during others.
   std::optional<Origin> origin_;

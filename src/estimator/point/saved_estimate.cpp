@@ -182,6 +182,7 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   block_end_s_ = trajectory.time_s;
   is_tracking_ =
       was_tracking && context.is_same_boot && origin.get_time_s(context.now) >= trajectory.time_s;
+  is_holdover_valid_ = context.is_same_boot;
   if (!is_tracking_) {
     supported_limits_us_ = {kInfinity, kInfinity};
   }
