@@ -77,10 +77,17 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (!published_estimate_) {
     acquisition_end_ = now_ + kAcquisitionDuration;
   }
+  // Segments that are too wide to answer differ only for the history.
+  const bool is_redundant =
+      now_ >= acquisition_end_ && !has_inherited_segment_ && !can_answer_after(estimate, {}) &&
+      published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
+      now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval;
   published_estimate_ = estimate;
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
-  publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
+  if (!is_redundant) {
+    publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
+  }
 
   if (estimate.bound.fresh_until < now_ && now_ >= acquisition_end_) {
     alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));

@@ -1,6 +1,7 @@
 // What an update of the page does besides a publication, and how often it publishes.
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -34,6 +35,32 @@ TEST_F(PageUpdateTest, BoundNearItsLimitIsNotPublishedAfterEachExchange) {
     EXPECT_LT(publication_count, 250) << delay.count();
     EXPECT_EQ(unanswered_probe_count, 0) << delay.count();
   }
+}
+
+TEST_F(PageUpdateTest, BoundThatIsTooWideIsNotPublishedAfterEachExchange) {
+  synchronize_host();
+  for (TestServer& server : servers) {
+    server.forward_delay += 3ms;
+  }
+  run_for(3min);
+  ASSERT_EQ(get_status().limit, ServiceLimit::kBoundTooWide);
+  publication_count = 0;
+  run_for(100s);
+  EXPECT_LT(publication_count, 120);
+  set_one_way_delay(100us);
+  EXPECT_LT(run_until_answer(), 1500ms);
+}
+
+TEST_F(PageUpdateTest, BoundAtItsLimitIsNotPublishedAfterEachExchange) {
+  set_one_way_delay(950us);
+  for (TestServer& server : servers) {
+    server.queue_mean = 20us;
+  }
+  start_host();
+  run_for(2min);
+  publication_count = 0;
+  run_for(100s);
+  EXPECT_KNOWN_FAILURE(publication_count < 250, "journal/bug-history-grows-near-bound-limit.md");
 }
 
 }  // namespace
