@@ -3,7 +3,7 @@
 - **Found by** the model tester of the operator's tools.
 - **Showed as** 279 MB of history a day instead of 21 to 30, with all servers 900 us away.
 - **Cause.** While the answer would expire within 3 s, each exchange published a segment. With a bound of 950 us that is permanent, and the host also polls faster.
-- **Fix.** Such a page is updated before half of its remaining time has passed, by a timer if no exchange arrives. The tester's script now measures 30 MB a day (one run).
+- **Fix.** Such a page is updated before half of its remaining time has passed, by a timer if no exchange arrives. The tester's script now measures 30 and 47 MB a day (two runs).
   A bound that is too wide to answer had the same cause, and is now published every 0.9 s: 1.0 segments a second instead of 8.1 in a scripted 3 ms detour.
 - **Cost.** A narrower bound can wait up to 0.9 s for its publication, as on any other host.
 - **Tests.** `BoundNearItsLimitIsNotPublishedAfterEachExchange` and `BoundThatIsTooWideIsNotPublishedAfterEachExchange` in `tests/host/page_update_test.cpp`.
