@@ -16,10 +16,12 @@ to the highest possible one before it is `unknown`. No format changes, so this a
 the counter, the values that it will pass again are `unknown` at once, even if the boot ends first.
 A later fix covers [system times just after a jump](bug-restamp-system-time-after-counter-jump.md).
 
-**Open** for a jump without an alarm, as while no daemon runs, that is below 19% of the interval between the samples. A slew
-looks the same, and refusing after every downtime would cost the downtime and 30% more. The samples would need
-`CLOCK_MONOTONIC_RAW`. See also [the order of served time](bug-counter-jump-lowers-served-time.md).
+**Second fix:** A jump while no daemon ran raised no alarm, and looked like a slew if it was below 19% of the downtime. The next daemon
+now [finds it in the runtime file `counter`](bug-counter-jump-lowers-served-time.md), and raises the alarm.
+
+**Open** for a jump that no daemon detects: one below 2% of the downtime, or below 19% if that file is missing. Refusing after every
+downtime would cost the downtime and 30% more.
 
 **Test:** `BatchRestamperTest.ValuesThatTheCounterMayHaveReachedBeforeAJumpAreUnknown`,
 `ValuesThatTheCounterMayPassUnrecordedAfterAJumpAreUnknown`, `AlarmRevealsAJumpThatASlewCouldExplain`, and the expected failure
-`SmallJumpWithinADowntimeMakesTheRepeatedValuesUnknown`.
+`SmallJumpWithinADowntimeMakesTheRepeatedValuesUnknown`. On the real daemon: `tests/system/test_counter_jump.py`.

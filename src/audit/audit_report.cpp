@@ -90,7 +90,8 @@ std::string AuditedHost::get_label() const {
 }
 
 Period AuditedHost::clip_days(const Period& days) const {
-  return {std::clamp(period.begin, days.begin, days.end), days.end};
+  return {std::clamp(period.begin, days.begin, days.end),
+          std::clamp(period.end, days.begin, days.end)};
 }
 
 GradeDurations AuditedHost::sum_days(const Period& days) const {

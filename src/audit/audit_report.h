@@ -160,7 +160,7 @@ struct AuditedHost {
   void add_period(const GradedPeriod& part);
   /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
   [[nodiscard]] GradeDurations sum_days(const Period& days) const;
-  /// Returns `days` without the time before `period`.
+  /// Returns `days` without the time outside `period`.
   [[nodiscard]] Period clip_days(const Period& days) const;
   /// Returns the host name, with the state directory if the name is empty or shared.
   [[nodiscard]] std::string get_label() const;
@@ -192,6 +192,10 @@ struct AuditReport {
   SpillVector<ServerRejection> rejections;
   SpillVector<AlarmEvent> alarms;
   SpillVector<char> alarm_messages;
+  /// From the first to the last record that an estimate dates, and not the system clock.
+  std::optional<Period> estimated_period;
+  /// The file with the first intact block, unless damaged bytes precede that block in it.
+  std::optional<std::uint64_t> first_file_number;
 
   [[nodiscard]] std::string get_message(const AlarmEvent& alarm) const {
     const auto text = alarm_messages.read_elements(alarm.message_offset, alarm.message_size);

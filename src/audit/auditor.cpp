@@ -66,13 +66,15 @@ Result<Period> select_period(const AuditSettings& settings,
   return period;
 }
 
-Auditor::Auditor(const AuditSettings& settings)
+Auditor::Auditor(const AuditSettings& settings, const StepCheckpoint& checkpoint)
     : settings_(settings),
       requested_period_(get_requested_period(settings)),
       report_{.tolerance = settings.tolerance},
       span_grader_(dater_, status_explainer_, timeline_, requested_period_, settings.tolerance),
       system_clock_grader_(dater_, requested_period_, settings.tolerance),
-      server_tracker_(dater_, requested_period_, report_) {}
+      server_tracker_(dater_, requested_period_, report_) {
+  contradiction_finder_.restore_checkpoint(checkpoint);
+}
 
 void Auditor::add_block(const HistoryBlock& block) {
   lookahead_.add_block(block, std::bind_front(&Auditor::grade_block, this));
@@ -132,6 +134,7 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
   lookahead_.release_blocks(std::bind_front(&Auditor::grade_block, this));
   CURLEW_ASSIGN_OR_RETURN(const Period period,
                           select_period(settings_, span_grader_.get_recorded_period()));
+  report_.estimated_period = span_grader_.get_estimated_period();
   contradiction_finder_.add_periods(alias_finder);
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
@@ -266,11 +269,13 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
                                const AuditSettings& settings) {
   const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
   const std::string machine_id = select_machine_id(directory, settings);
-  Auditor auditor(settings);
+  Auditor auditor(settings, read_step_checkpoint(directory));
   MachineAliasScanner alias_scanner;
   bool has_own_block = false;
   std::map<std::string, std::size_t> foreign_block_counts;
-  const auto add_block = [&](const HistoryBlock& block) {
+  std::optional<HistoryExtent> first_extent;
+  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& extent) {
+    first_extent = first_extent.value_or(extent);
     if (is_from_machine(block, machine_id)) {
       has_own_block = true;
       alias_scanner.add_own_block(block);
@@ -279,7 +284,8 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
       ++foreign_block_counts[block.counter_identity.machine_id];
     }
   };
-  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects, read_history(directory, add_block));
+  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects,
+                          read_located_history(directory, add_block));
   for (const auto& [foreign_id, block_count] : foreign_block_counts) {
     defects.insert(defects.begin(), fmt::format("{}: ignored {} blocks of another machine, ID {}",
                                                 directory.string(), block_count, foreign_id));
@@ -295,21 +301,10 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
   CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report(alias_finder));
   report.host.state_directory = state_directory;
   report.host.defects = std::move(defects);
+  if (first_extent && first_extent->begin_offset == 0) {
+    report.first_file_number = first_extent->file_number;
+  }
   return report;
-}
-
-Result<AuditReport> audit_history_ends(const std::filesystem::path& state_directory,
-                                       const AuditSettings& settings) {
-  const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
-  const std::string machine_id = select_machine_id(directory, settings);
-  Auditor auditor(settings);
-  bool has_foreign_block = false;
-  read_history_ends(directory, [&](const HistoryBlock& block) {
-    has_foreign_block = has_foreign_block || !is_from_machine(block, machine_id);
-    auditor.add_block(block);
-  });
-  // The machine's own records may start or end anywhere.
-  return has_foreign_block ? audit_host(state_directory, settings) : auditor.finish_report();
 }
 
 }  // namespace curlew

@@ -34,7 +34,7 @@ struct AuditSettings {
 /// Turns the history blocks of one machine, in their stored order, into a report.
 class Auditor {
  public:
-  explicit Auditor(const AuditSettings& settings);
+  explicit Auditor(const AuditSettings& settings, const StepCheckpoint& checkpoint = {});
   Auditor(const Auditor&) = delete;
   Auditor& operator=(const Auditor&) = delete;
 
@@ -74,9 +74,5 @@ class Auditor {
 /// Audits the history in `state_directory`. The blocks of other machines are reported as defects.
 [[nodiscard]] Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
                                              const AuditSettings& settings);
-
-/// As audit_host(), but skips the middle of a long history, which then shows as a gap.
-[[nodiscard]] Result<AuditReport> audit_history_ends(const std::filesystem::path& state_directory,
-                                                     const AuditSettings& settings);
 
 }  // namespace curlew

@@ -46,13 +46,47 @@ bool may_hold_leap_second(const Period& period) {
 
 }  // namespace
 
+void ContradictionFinder::restore_checkpoint(const StepCheckpoint& checkpoint) {
+  run_key_ = checkpoint.run_key;
+  end_counter_ = checkpoint.end_counter;
+  steps_ = checkpoint.steps;
+  // The answers before these steps are deleted.
+  for (TimeStep& step : steps_) {
+    step.doubt_end = kMinTime;
+  }
+  last_answering_segment_ = compared_segment_ = checkpoint.last_answering_segment;
+  contradicted_segment_ = checkpoint.contradicted_segment;
+  last_fresh_segment_ = checkpoint.last_fresh_segment;
+  has_contradiction_alarm_ = checkpoint.has_contradiction_alarm;
+}
+
+StepCheckpoint ContradictionFinder::make_checkpoint() const {
+  return {run_key_,
+          end_counter_,
+          steps_,
+          last_answering_segment_,
+          contradicted_segment_,
+          last_fresh_segment_,
+          has_contradiction_alarm_};
+}
+
 void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
+  // A restarted daemon's first block may be empty, which must not discard a checkpoint.
+  if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
+    return;
+  }
   const BlockTransition transition = dater_.start_block(block, later_estimate);
   if (transition == BlockTransition::kRepetition) {
     return;
   }
-  counter_change_tracker_.start_block(block, last_answering_segment_);
-  if (transition >= BlockTransition::kCounterRestart) {
+  const bool is_first_block = transition == BlockTransition::kFirstBlock;
+  const bool continues_checkpoint = is_first_block && end_counter_ != 0 &&
+                                    block.get_run_key() == run_key_ &&
+                                    block.end_counter >= end_counter_;
+  counter_change_tracker_.start_block(block, is_first_block ? Segment{} : last_answering_segment_);
+  if (transition >= BlockTransition::kCounterRestart && !continues_checkpoint) {
+    run_key_ = block.get_run_key();
+    end_counter_ = 0;
     if (last_answering_segment_.span_ticks != 0) {
       last_run_unconfirmed_period_ = get_unconfirmed_period();
     }
@@ -66,7 +100,13 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   }
   holdover_tracker_.start_block(block, transition);
   const Period block_period = dater_.visit_records(
-      block, [this](const ServedSpan& span) { add_span(span); },
+      block,
+      [this](const ServedSpan& span) {
+        // A restarted daemon may repeat spans that the checkpoint covers.
+        if (span.end_counter > end_counter_) {
+          add_span(span);
+        }
+      },
       [this](const AlarmRecord& record) {
         if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
           mark_contradiction(FailureCause::kFaultModel);
@@ -79,6 +119,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
           mark_contradiction(FailureCause::kCounterDiscontinuity);
         }
       });
+  end_counter_ = block.end_counter;
   // A run without an estimate gave no answer, and the system clock must not extend a use.
   check_declarations(block, transition,
                      dater_.has_estimate() || !last_answer_period_

@@ -10,12 +10,17 @@
 #include "audit/holdover_tracker.h"
 #include "audit/period_set.h"
 #include "audit/span_dater.h"
+#include "audit/step_checkpoint.h"
 
 namespace curlew {
 
 /// Finds the served times that later evidence in one machine's history puts in doubt.
 class ContradictionFinder {
  public:
+  /// Continues after the deleted blocks from which `checkpoint` was made. Call before add_block().
+  void restore_checkpoint(const StepCheckpoint& checkpoint);
+  [[nodiscard]] StepCheckpoint make_checkpoint() const;
+
   /// Blocks are added in the order of the history, as EstimateLookahead passes them.
   void add_block(const HistoryBlock& block, const Segment& later_estimate);
 
@@ -38,16 +43,6 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
-  /// A change of time between two estimates that no oscillator explains.
-  struct TimeStep {
-    double size_ns = 0;
-    double uncertainty_ns = 0;
-    /// The first time after the step.
-    UnixTime next_time;
-    /// The end of the answers that this step or an earlier one of `steps_` puts in doubt.
-    UnixTime doubt_end;
-  };
-
   void add_span(const ServedSpan& span);
   void check_declarations(const HistoryBlock& block, BlockTransition transition,
                           const Period& period);
@@ -87,6 +82,8 @@ class ContradictionFinder {
   bool was_behind_served_time_ = false;
 
   // The current run of the counter.
+  CounterRunKey run_key_;
+  CounterTicks end_counter_ = 0;
   Segment last_answering_segment_;
   Segment last_fresh_segment_;
   /// Whether the host has reported a contradiction since `last_answering_segment_`.

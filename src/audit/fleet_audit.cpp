@@ -6,19 +6,13 @@
 #include <map>
 #include <set>
 
-#include "audit/history_files.h"
-#include "common/time_text.h"
+#include "audit/host_records.h"
 
 namespace curlew {
 namespace {
 
 /// Each thread reads one history file of up to 16 MiB.
 constexpr int kMaxThreadCount = 16;
-constexpr std::size_t kMaxDefectCount = 10;
-/// Daemons write every 10 s, so the histories of healthy hosts end up to this far apart.
-constexpr Duration kMaxEdgeDifference = std::chrono::seconds{12};
-/// The time for which a starting daemon may be outside the tolerance.
-constexpr Duration kMaxStartDuration = std::chrono::seconds{5};
 
 Result<> check_distinct(std::span<const std::filesystem::path> state_directories) {
   std::set<std::filesystem::path> canonical_paths;
@@ -32,59 +26,26 @@ Result<> check_distinct(std::span<const std::filesystem::path> state_directories
   return {};
 }
 
-Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
-                                   const AuditSettings& settings) {
-  CURLEW_ASSIGN_OR_RETURN(AuditReport report, audit_host(state_directory, settings));
-  std::vector<std::string>& defects = report.host.defects;
-  if (const std::size_t defect_count = defects.size(); defect_count > kMaxDefectCount + 1) {
-    defects.resize(kMaxDefectCount);
-    defects.push_back(fmt::format("{} more defects", defect_count - kMaxDefectCount));
-    defects.shrink_to_fit();
-  }
-  return std::move(report.host);
-}
-
 void visit_in_parallel(std::size_t count, const auto& handle_index) {
   tbb::task_arena(std::min(kMaxThreadCount, tbb::this_task_arena::max_concurrency())).execute([&] {
     tbb::parallel_for(std::size_t{0}, count, handle_index);
   });
 }
 
-/// Returns the host's period without the failures that directly follow the start of its daemon.
-Period get_period_after_start(const AuditedHost& host) {
-  Period period = host.period;
-  for (const FailedPeriod& failed : host.failed_periods) {
-    if ((failed.causes & to_causes(FailureCause::kDaemonStart)).any() &&
-        failed.period.end - host.period.begin <= kMaxStartDuration &&
-        failed.period.end < host.period.end) {
-      period.begin = failed.period.end;
-    }
-  }
-  return period;
-}
-
-/// Both members are in the order of the state directories.
-struct RecordedPeriods {
-  std::vector<std::optional<Period>> periods;
-  /// The start of a history whose older files were deleted, and otherwise UnixTime::min().
-  std::vector<UnixTime> retained_begins;
-};
-
 /// Gives the copies of one history the earliest of their `retained_begins`, so that a copy with
 /// fewer files cannot pass as a second host. Copies have the same block at the latest start of
 /// their machine ID, and clones of a machine do not.
 void align_begins_of_copies(std::span<const std::filesystem::path> state_directories,
-                            const AuditSettings& settings, std::span<const std::string> machine_ids,
-                            std::span<UnixTime> retained_begins) {
+                            const AuditSettings& settings, std::span<HostRecords> hosts) {
   std::map<std::string, std::set<UnixTime>> begins_by_machine_id;
-  for (std::size_t index = 0; index < machine_ids.size(); ++index) {
-    const bool is_in_period = retained_begins[index] < settings.end.value_or(UnixTime::max());
-    begins_by_machine_id[machine_ids[index]].insert(is_in_period ? retained_begins[index]
-                                                                 : UnixTime::min());
+  for (const HostRecords& host : hosts) {
+    const bool is_in_period = host.retained_begin < settings.end.value_or(UnixTime::max());
+    begins_by_machine_id[host.machine_id].insert(is_in_period ? host.retained_begin
+                                                              : UnixTime::min());
   }
-  std::vector<std::string> block_ids(machine_ids.size());
+  std::vector<std::string> block_ids(hosts.size());
   visit_in_parallel(block_ids.size(), [&](std::size_t index) {
-    const std::set<UnixTime>& begins = begins_by_machine_id.at(machine_ids[index]);
+    const std::set<UnixTime>& begins = begins_by_machine_id.at(hosts[index].machine_id);
     if (begins.size() > 1) {
       AuditSettings overlap_settings = settings;
       overlap_settings.begin = *begins.rbegin();
@@ -95,57 +56,70 @@ void align_begins_of_copies(std::span<const std::filesystem::path> state_directo
   });
   std::map<std::string, std::set<UnixTime>> begins_by_block_id;
   for (std::size_t index = 0; index < block_ids.size(); ++index) {
-    begins_by_block_id[block_ids[index]].insert(retained_begins[index]);
+    begins_by_block_id[block_ids[index]].insert(hosts[index].retained_begin);
   }
   for (std::size_t index = 0; index < block_ids.size(); ++index) {
     if (!block_ids[index].empty()) {
-      retained_begins[index] = *begins_by_block_id[block_ids[index]].begin();
+      hosts[index].retained_begin = *begins_by_block_id[block_ids[index]].begin();
     }
   }
 }
 
-RecordedPeriods read_recorded_periods(std::span<const std::filesystem::path> state_directories,
-                                      const AuditSettings& settings) {
-  std::vector<std::optional<Period>> periods(state_directories.size());
-  std::vector<std::string> machine_ids(periods.size());
-  std::vector<UnixTime> retained_begins(periods.size(), UnixTime::min());
-  visit_in_parallel(periods.size(), [&](std::size_t index) {
-    const Result<AuditReport> report =
-        audit_history_ends(state_directories[index],
-                           {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
-    if (report) {
-      const Period period = get_period_after_start(report->host);
-      periods[index] = period;
-      machine_ids[index] = report->host.machine_id;
-      if (has_expired_files(state_directories[index] / kHistoryDirectoryName)) {
-        retained_begins[index] = period.begin;
-      }
-    }
-  });
-  if (!settings.begin) {
-    align_begins_of_copies(state_directories, settings, machine_ids, retained_begins);
+/// The result is in the order of `state_directories`.
+std::vector<HostRecords> read_recorded_periods(
+    std::span<const std::filesystem::path> state_directories, const AuditSettings& settings) {
+  std::vector<HostRecords> hosts(state_directories.size());
+  if (!settings.begin || !settings.end) {
+    visit_in_parallel(hosts.size(), [&](std::size_t index) {
+      hosts[index] = read_host_records(state_directories[index], settings);
+    });
   }
-  return {std::move(periods), std::move(retained_begins)};
+  if (!settings.begin) {
+    align_begins_of_copies(state_directories, settings, hosts);
+  }
+  return hosts;
+}
+
+/// Returns the periods that determine the common one. A system clock may be wrong by any amount, so
+/// it dates a start or an end only if no host has an estimate at its own.
+std::vector<Period> select_reliable_periods(std::span<const HostRecords> hosts) {
+  bool has_estimated_period = false;
+  bool has_estimated_begin = false;
+  bool has_estimated_end = false;
+  for (const HostRecords& host : hosts) {
+    if (host.period && !host.estimated_period.is_empty()) {
+      has_estimated_period = true;
+      has_estimated_begin |= host.estimated_period.begin == host.period->begin;
+      has_estimated_end |= host.estimated_period.end == host.period->end;
+    }
+  }
+  std::vector<Period> periods;
+  for (const HostRecords& host : hosts) {
+    if (host.period && !(has_estimated_period && host.estimated_period.is_empty())) {
+      periods.push_back({has_estimated_begin ? host.estimated_period.begin : host.period->begin,
+                         has_estimated_end ? host.estimated_period.end : host.period->end});
+    }
+  }
+  return periods;
 }
 
 /// Returns the period from the first to the last record of any host, less the seconds in which only
 /// some hosts had started, or had written their last block.
-std::optional<Period> find_common_period(std::vector<std::optional<Period>> periods) {
-  std::erase_if(periods, [](const std::optional<Period>& period) { return !period; });
+std::optional<Period> find_common_period(std::span<const Period> periods) {
   if (periods.empty()) {
     return std::nullopt;
   }
-  Period hull = *periods.front();
-  for (const std::optional<Period>& period : periods) {
-    hull = hull.extend_over(*period);
+  Period hull = periods.front();
+  for (const Period& period : periods) {
+    hull = hull.extend_over(period);
   }
   Period common = hull;
-  for (const std::optional<Period>& period : periods) {
-    if (period->begin - hull.begin <= kMaxEdgeDifference) {
-      common.begin = std::max(common.begin, period->begin);
+  for (const Period& period : periods) {
+    if (period.begin - hull.begin <= kMaxEdgeDifference) {
+      common.begin = std::max(common.begin, period.begin);
     }
-    if (hull.end - period->end <= kMaxEdgeDifference) {
-      common.end = std::min(common.end, period->end);
+    if (hull.end - period.end <= kMaxEdgeDifference) {
+      common.end = std::min(common.end, period.end);
     }
   }
   return common.is_empty() ? hull : common;
@@ -220,26 +194,21 @@ void add_host(FleetTotals& totals, std::size_t host_index, const GradeDurations&
 Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_directories,
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
-  const RecordedPeriods recorded = settings.begin && settings.end
-                                       ? RecordedPeriods{}
-                                       : read_recorded_periods(state_directories, settings);
-  const Result<Period> period = select_period(settings, find_common_period(recorded.periods));
+  const std::vector<HostRecords> recorded = read_recorded_periods(state_directories, settings);
+  const Result<Period> period =
+      select_period(settings, find_common_period(select_reliable_periods(recorded)));
   std::vector<Result<AuditedHost>> results(state_directories.size());
   visit_in_parallel(results.size(), [&](std::size_t index) {
-    AuditSettings host_settings = settings;
-    const bool starts_late = period && !settings.begin &&
-                             recorded.retained_begins[index] > period->begin &&
-                             recorded.retained_begins[index] < period->end;
-    if (period) {
-      host_settings.begin = starts_late ? recorded.retained_begins[index] : period->begin;
-      host_settings.end = period->end;
-    }
-    Result<AuditedHost>& host = results[index] =
-        summarize_host(state_directories[index], host_settings);
-    if (host && starts_late) {
-      host->defects.push_back(
-          fmt::format("not audited before {}: the older history files were deleted",
-                      format_time(host->period.begin)));
+    const std::filesystem::path& directory = state_directories[index];
+    const HostRecords& records = recorded[index];
+    if (!period) {
+      results[index] = summarize_host(directory, settings);
+    } else if (settings.begin ||
+               std::ranges::count(recorded, records.machine_id, &HostRecords::machine_id) > 1) {
+      // A copy is recognized only if it keeps the start of its original.
+      results[index] = summarize_period(directory, settings, *period, records);
+    } else {
+      results[index] = summarize_live_host(directory, settings, *period, records);
     }
   });
   if (!results.empty() &&
@@ -255,6 +224,7 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
     report.hosts.push_back(results[index] ? std::move(*results[index])
                                           : make_unrecorded_host(state_directories[index], *period,
                                                                  results[index].error().message));
+    report.totals.period = report.totals.period.extend_over(report.hosts.back().period);
   }
   compare_identities(report.hosts);
   report.days = list_days(report);

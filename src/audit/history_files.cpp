@@ -4,11 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
-#include <set>
 #include <utility>
 
-#include "audit/span_dater.h"
+#include "audit/contradiction_finder.h"
+#include "audit/history_order.h"
 #include "common/system_clock.h"
 #include "common/text.h"
 #include "platform/file_descriptor.h"
@@ -25,161 +24,9 @@ constexpr auto kRetryDuration = std::chrono::minutes{15};
 constexpr std::size_t kMinRetrySize = std::size_t{256} << 10;
 /// After that it accepts only blocks with an alarm, up to this size.
 constexpr std::size_t kMaxLateAlarmSize = std::size_t{1} << 20;
-/// The part of a file that is read for its first or last few minutes.
-constexpr std::uint64_t kEndSize = std::uint64_t{64} << 10;
-/// The part of a file that is read for one of its first blocks.
-constexpr std::uint64_t kHeadSize = std::uint64_t{32} << 10;
 
 /// File names have ten digits.
 constexpr std::uint64_t kMaxFileNumber = 9'999'999'999;
-
-struct HistoryFile {
-  std::uint64_t number = 0;
-  std::filesystem::path path;
-  std::uint64_t size = 0;
-};
-
-std::string format_file_name(std::uint64_t number) { return fmt::format("{:010}.history", number); }
-
-/// Returns the files that have a history file's name, in the order of their numbers.
-Result<std::vector<HistoryFile>> list_history_files(const std::filesystem::path& directory) {
-  std::vector<HistoryFile> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    std::error_code size_error;
-    HistoryFile file{.path = entry->path(), .size = entry->file_size(size_error)};
-    std::from_chars(name.data(), name.data() + name.size(), file.number);
-    if (!size_error && name == format_file_name(file.number)) {
-      files.push_back(std::move(file));
-    }
-  }
-  if (error) {
-    return make_input_error("{}: cannot list the history directory: {}", directory.string(),
-                            error.message());
-  }
-  std::ranges::sort(files, {}, &HistoryFile::number);
-  return files;
-}
-
-/// Reads up to `max_size` bytes. A mapping would raise SIGBUS if the file were truncated meanwhile.
-Result<Bytes> read_file_range(const std::filesystem::path& path, std::uint64_t offset,
-                              std::size_t max_size) {
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, open_file(path, O_RDONLY | O_NONBLOCK));
-  if (lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
-    return make_errno_failure("cannot seek in {}", path.string());
-  }
-  return read_prefix(file, max_size, path);
-}
-
-/// Returns the last intact block in a range of `file`.
-std::optional<HistoryBlock> read_block(const HistoryFile& file, std::uint64_t offset,
-                                       std::uint64_t size) {
-  return decode_last_history_block(read_file_range(file.path, offset, size).value_or(Bytes()));
-}
-
-/// The first block of a start may have no estimate, and so only the system clock as its date.
-std::optional<HistoryBlock> read_early_block(const HistoryFile& file) {
-  return read_block(file, 0, std::min(kHeadSize, file.size));
-}
-
-std::optional<HistoryBlock> read_last_block(const HistoryFile& file) {
-  const std::uint64_t size = std::min(kEndSize, file.size);
-  const std::optional<HistoryBlock> block = read_block(file, file.size - size, size);
-  return block ? block : read_block(file, 0, file.size);
-}
-
-bool is_same_counter_run(const HistoryBlock& left, const HistoryBlock& right) {
-  return left.get_run_key() == right.get_run_key();
-}
-
-/// Returns whether all three clocks of the last samples, none of which is served time, are lower in
-/// `left`.
-bool is_sampled_earlier(const HistoryBlock& left, const HistoryBlock& right) {
-  if (!is_same_counter_run(left, right) || left.clock_samples.empty() ||
-      right.clock_samples.empty()) {
-    return false;
-  }
-  const ClockSample& left_sample = left.clock_samples.back();
-  const ClockSample& right_sample = right.clock_samples.back();
-  return left_sample.counter.latest < right_sample.counter.earliest &&
-         left_sample.monotonic_time_ns < right_sample.monotonic_time_ns &&
-         left_sample.system_time_ns < right_sample.system_time_ns;
-}
-
-/// Returns false if either block is missing.
-bool is_older(const std::optional<HistoryBlock>& left, const std::optional<HistoryBlock>& right) {
-  const auto estimate_end = [](const HistoryBlock& block) {
-    SpanDater dater;
-    std::ignore = dater.start_block(block, {});
-    return dater.estimate_time(block.end_counter);
-  };
-  // A new page file reuses the run ID after a restart of the counter, so the times must agree.
-  return left && right &&
-         (estimate_end(*left) < estimate_end(*right) || is_sampled_earlier(*left, *right)) &&
-         (!is_same_counter_run(*left, *right) || left->end_counter < right->end_counter);
-}
-
-/// A daemon that has lost its state numbers its files from 1, and a backup that is restored later
-/// follows them. Moves such a backup to the front, and returns whether there was one.
-///
-/// A step back of the servers also gives later files earlier times. So the backup must end before
-/// the first file, and either the counter shows that, or the first files are continued after it:
-/// by another file, or by `next_block`.
-bool move_backup_to_front(std::span<HistoryFile> files,
-                          const std::optional<HistoryBlock>& next_block) {
-  std::optional<HistoryBlock> first_block;
-  auto backup_begin = files.end();
-  auto backup_end = files.end();
-  std::optional<HistoryBlock> following_block;
-  std::set<std::uint64_t> backup_numbers;
-  for (auto file = files.begin(); file != files.end(); ++file) {
-    std::optional<HistoryBlock> block = read_early_block(*file);
-    if (!first_block) {
-      first_block = std::move(block);
-    } else if (is_older(block, first_block)) {
-      backup_begin = std::min(backup_begin, file);
-      backup_end = file + 1;
-      backup_numbers.insert(file->number);
-      following_block.reset();
-    } else if (!following_block) {
-      following_block = std::move(block);
-    }
-  }
-  if (backup_begin == files.end()) {
-    return false;
-  }
-  std::optional<HistoryBlock> preceding_block;
-  for (auto file = backup_begin; !preceding_block && file != files.begin();) {
-    preceding_block = read_last_block(*--file);
-  }
-  const std::optional<HistoryBlock> last_block = read_last_block(backup_end[-1]);
-  if (!is_older(last_block, first_block) ||
-      !(is_same_counter_run(*last_block, *first_block) ||
-        is_older(preceding_block, following_block ? following_block : next_block))) {
-    return false;
-  }
-  // The daemon's files are among those of the backup if it wrote during the copy.
-  std::ranges::stable_partition(
-      files, [&](const HistoryFile& file) { return backup_numbers.contains(file.number); });
-  return true;
-}
-
-/// `files` must be in the order of their numbers. `next_block` is about to be written after them.
-void sort_by_age(std::span<HistoryFile> files, const std::optional<HistoryBlock>& next_block = {}) {
-  // A backup may itself hold a restored one.
-  std::size_t move_count = 0;
-  while (move_count < files.size() && move_backup_to_front(files, next_block)) {
-    ++move_count;
-  }
-}
-
-Result<std::vector<HistoryFile>> list_files_by_age(const std::filesystem::path& directory) {
-  CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files, list_history_files(directory));
-  sort_by_age(files);
-  return files;
-}
 
 /// The file is beside the directory, so that it stays when an operator archives the directory.
 std::filesystem::path get_number_path(const std::filesystem::path& directory) {
@@ -225,9 +72,66 @@ Result<> write_last_file_number(const std::filesystem::path& directory, std::uin
   return sync_descriptor(file, path);
 }
 
-/// That empty file exists if the size limit has deleted the files before `file`.
+/// That file exists if the size limit has deleted the files before `file`, and has their
+/// checkpoint.
 std::filesystem::path get_retention_marker_path(const HistoryFile& file) {
   return std::filesystem::path(file.path).replace_extension(".oldest");
+}
+
+/// Returns the marker of `oldest_file`, or else the last one with a lower number, whose file an
+/// operator or an interrupted deletion has removed. Returns an empty path if there is none.
+std::filesystem::path find_retention_marker(const HistoryFile& oldest_file) {
+  const std::filesystem::path expected_path = get_retention_marker_path(oldest_file);
+  std::filesystem::path marker_path;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(expected_path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == expected_path.extension() && entry->path() <= expected_path) {
+      marker_path = std::max(marker_path, entry->path());
+    }
+  }
+  return marker_path;
+}
+
+/// Returns the checkpoint of the files before `oldest_file`, which is empty without a marker.
+Result<StepCheckpoint> read_retention_marker(const HistoryFile& oldest_file) {
+  constexpr std::size_t kMaxMarkerSize = std::size_t{64} << 10;
+  const std::filesystem::path path = find_retention_marker(oldest_file);
+  if (path.empty()) {
+    return StepCheckpoint{};
+  }
+  CURLEW_ASSIGN_OR_RETURN(const Bytes bytes, read_file_range(path, 0, kMaxMarkerSize));
+  if (std::optional<StepCheckpoint> checkpoint = decode_step_checkpoint(bytes)) {
+    return std::move(*checkpoint);
+  }
+  return make_input_error("{}: corrupt checkpoint; time steps in the deleted files are unknown",
+                          path.string());
+}
+
+/// Returns the contents of the marker that replaces `expired_files`.
+Bytes summarize_expired_files(std::span<const HistoryFile> expired_files) {
+  ContradictionFinder finder;
+  finder.restore_checkpoint(
+      read_retention_marker(expired_files.front()).value_or(StepCheckpoint{}));
+  for (const HistoryFile& file : expired_files) {
+    std::ignore = decode_history_blocks(
+        read_file_range(file.path, 0, file.size).value_or(Bytes()),
+        [&finder](const HistoryBlock& block) { finder.add_block(block, {}); });
+  }
+  return encode_step_checkpoint(finder.make_checkpoint());
+}
+
+Result<> write_retention_marker(const std::filesystem::path& path, ByteView contents) {
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, recreate_file(path));
+  CURLEW_RETURN_IF_ERROR(write_all(file, contents, path));
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
+  return sync_directory(path.parent_path());
+}
+
+/// Returns whether an interrupted deletion has left a complete marker for `file`.
+bool has_complete_marker(const HistoryFile& file) {
+  return find_retention_marker(file) == get_retention_marker_path(file) &&
+         read_retention_marker(file).value_or(StepCheckpoint{}).end_counter != 0;
 }
 
 /// Deletes the oldest of `files` until all but the newest fit `max_byte_count`. They must be in the
@@ -240,14 +144,19 @@ Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t 
   if (expired_count == 0) {
     return {};
   }
-  // A full disk must not prevent the deletion. Without the marker, an audit reports a gap.
   const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
-  std::ignore = open_file(marker_path, O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CREAT);
+  const Bytes marker = summarize_expired_files(files.first(expired_count));
+  const bool is_marker_written =
+      has_complete_marker(files[expired_count]) || write_retention_marker(marker_path, marker);
   std::error_code error;
   for (const HistoryFile& file : files.first(expired_count)) {
     if (!std::filesystem::remove(file.path, error) && error) {
       return make_failure("cannot delete {}: {}", file.path.string(), error.message());
     }
+  }
+  // A full disk must not prevent the deletion, which frees the space for the marker.
+  if (!is_marker_written && !write_retention_marker(marker_path, marker)) {
+    return {};
   }
   for (std::filesystem::directory_iterator entry(marker_path.parent_path(), error), end;
        !error && entry != end; entry.increment(error)) {
@@ -387,7 +296,7 @@ Result<> HistoryWriter::select_file() {
   // Readers skip a torn block, so it is safe to append after one.
   if (files.empty() || files.back().number < std::max(last_number, min_file_number_) ||
       !has_space_after(files.back().size) || !open_file(files.back().path, O_WRONLY | O_NOFOLLOW) ||
-      is_older(read_last_block(files.back()), read_early_block(files.front()))) {
+      may_precede_file(files.back(), files.front())) {
     files.push_back({last_number + 1, directory_ / format_file_name(last_number + 1)});
   }
   sort_by_age(std::span(files).first(files.size() - 1),
@@ -418,6 +327,12 @@ Result<std::vector<std::string>> read_located_history(
     const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_files_by_age(directory));
   std::vector<std::string> defects;
+  if (!files.empty()) {
+    if (const Result<StepCheckpoint> checkpoint = read_retention_marker(files.front());
+        !checkpoint) {
+      defects.push_back(checkpoint.error().message);
+    }
+  }
   bool has_block = false;
   for (const HistoryFile& file : files) {
     if (stop_token.stop_requested()) {
@@ -427,6 +342,9 @@ Result<std::vector<std::string>> read_located_history(
     if (!contents) {
       defects.push_back(contents.error().message);
       continue;
+    }
+    if (contents->empty() && &file != &files.back()) {
+      defects.push_back(fmt::format("{}: the file is empty", file.path.string()));
     }
     const auto forward_block = [&](const HistoryBlock& block, ByteView bytes) {
       const std::size_t offset = bytes.data() - contents->data();
@@ -456,36 +374,18 @@ Result<> read_history_extent(const std::filesystem::path& directory, const Histo
   return {};
 }
 
-void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block) {
+StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
-  for (std::size_t index = 0; index < files.size(); ++index) {
-    // The last file may have no block yet.
-    const bool is_last = index + 2 >= files.size();
-    if (index != 0 && !is_last) {
-      continue;
-    }
-    const HistoryFile& file = files[index];
-    const auto decode_range = [&](std::uint64_t offset, std::size_t size) {
-      std::ignore = decode_history_blocks(
-          read_file_range(file.path, offset, size).value_or(Bytes()), handle_block);
-    };
-    if (file.size <= 2 * kEndSize) {
-      decode_range(0, file.size);
-      continue;
-    }
-    if (index == 0) {
-      decode_range(0, kEndSize);
-    }
-    if (is_last) {
-      decode_range(file.size - kEndSize, kEndSize);
-    }
-  }
+  return files.empty() ? StepCheckpoint{}
+                       : read_retention_marker(files.front()).value_or(StepCheckpoint{});
 }
 
-bool has_expired_files(const std::filesystem::path& directory) {
+std::optional<std::uint64_t> find_first_retained_number(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
   std::error_code error;
-  return !files.empty() && std::filesystem::exists(get_retention_marker_path(files.front()), error);
+  return !files.empty() && std::filesystem::exists(get_retention_marker_path(files.front()), error)
+             ? std::optional{files.front().number}
+             : std::nullopt;
 }
 
 std::string find_newest_machine_id(const std::filesystem::path& directory) {

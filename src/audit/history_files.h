@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "audit/history_block.h"
+#include "audit/step_checkpoint.h"
 #include "common/result.h"
 
 namespace curlew {
@@ -99,11 +100,14 @@ struct HistoryExtent {
                                            const HistoryExtent& extent,
                                            const BlockHandler& handle_block);
 
-/// Calls `handle_block` for the intact blocks of the first and the last few minutes in `directory`.
-void read_history_ends(const std::filesystem::path& directory, const BlockHandler& handle_block);
+/// Returns the checkpoint of the files that the size limit has deleted from `directory`. It is
+/// empty if it is missing or corrupt; read_history() lists the latter as a defect.
+[[nodiscard]] StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory);
 
-/// Returns whether the size limit has deleted the start of the history in `directory`.
-[[nodiscard]] bool has_expired_files(const std::filesystem::path& directory);
+/// Returns the number of the oldest file in `directory` if the size limit has deleted those before
+/// it.
+[[nodiscard]] std::optional<std::uint64_t> find_first_retained_number(
+    const std::filesystem::path& directory);
 
 /// Returns the machine ID in the newest intact block, or an empty string. Blocks of another machine
 /// precede it if the state directory came from a disk image or a backup.

@@ -53,13 +53,17 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
+  const StepCheckpoint checkpoint = read_step_checkpoint(history.directory_);
+  const auto get_contradictions = [&](const std::string& machine_id) -> MachineContradictions& {
+    return finders_by_machine_id.try_emplace(machine_id, checkpoint).first->second;
+  };
   std::set<std::string> selected_machine_ids;
   MachineAliasScanner alias_scanner;
   CounterRangeFinder counter_range_finder;
   SystemTimeRangeFinder time_range_finder;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
     boots.add_block(block);
-    finders_by_machine_id[block.counter_identity.machine_id].add_block(block);
+    get_contradictions(block.counter_identity.machine_id).add_block(block);
     if (!history.is_selected(block)) {
       return;
     }
@@ -86,11 +90,11 @@ Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) 
         "--boot-id must name the boot in which the input was recorded. The history has:{}",
         boots.text);
   }
-  history.finder_ = finders_by_machine_id[history.machine_id_].take_finder();
+  history.finder_ = get_contradictions(history.machine_id_).take_finder();
   // Without /etc/machine-id, a new host name changes the machine ID within a boot.
   selected_machine_ids.erase(history.machine_id_);
   for (const std::string& machine_id : selected_machine_ids) {
-    history.finder_.add_periods(finders_by_machine_id[machine_id].take_finder());
+    history.finder_.add_periods(get_contradictions(machine_id).take_finder());
   }
   if (finders_by_machine_id.size() > 1) {
     CURLEW_ASSIGN_OR_RETURN(

@@ -30,7 +30,7 @@ void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
 
 Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
     const std::filesystem::path& directory, const std::stop_token& stop_token) const {
-  MachineContradictions contradictions;
+  MachineContradictions contradictions(read_step_checkpoint(directory));
   bool has_reached_own_boot = false;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent&) {
     if (boot_ids_.contains(block.counter_identity.boot_id) ||

@@ -14,6 +14,10 @@ namespace curlew {
 /// The contradictions in the blocks of one machine.
 class MachineContradictions {
  public:
+  explicit MachineContradictions(const StepCheckpoint& checkpoint) {
+    finder_.restore_checkpoint(checkpoint);
+  }
+
   /// Blocks are added in the order of the history.
   void add_block(const HistoryBlock& block);
 

@@ -130,6 +130,9 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
+  if (!entry.is_dated_by_system_clock) {
+    estimated_period_ = estimated_period_.value_or(entry.period).extend_over(entry.period);
+  }
   timeline_.add_period(entry);
 }
 

@@ -28,6 +28,11 @@ class SpanGrader {
     return recorded_period_;
   }
 
+  /// As get_recorded_period(), without the times that only the system clock dates.
+  [[nodiscard]] const std::optional<Period>& get_estimated_period() const {
+    return estimated_period_;
+  }
+
  private:
   void add_convex_span(const Segment& segment, CounterTicks begin_counter,
                        CounterTicks end_counter);
@@ -40,6 +45,7 @@ class SpanGrader {
   Period requested_period_;
   Duration tolerance_;
   std::optional<Period> recorded_period_;
+  std::optional<Period> estimated_period_;
   std::optional<UnixTime> last_period_end_;
 };
 

@@ -28,12 +28,12 @@ class HistoryRetentionTest : public testing::Test {
 
 TEST_F(HistoryRetentionTest, OnlyFilesThatTheSizeLimitDeletedAreExpired) {
   write_files(16);
-  EXPECT_FALSE(has_expired_files(history_directory));
+  EXPECT_FALSE(find_first_retained_number(history_directory));
   for (const int oldest_number : {1, 3}) {
     ASSERT_TRUE(std::filesystem::remove(get_file_path(oldest_number)));
-    EXPECT_FALSE(has_expired_files(history_directory));
+    EXPECT_FALSE(find_first_retained_number(history_directory));
     write_files(2);
-    EXPECT_TRUE(has_expired_files(history_directory));
+    EXPECT_TRUE(find_first_retained_number(history_directory));
   }
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(history_directory), {}), 16 + 1);
 }

@@ -36,6 +36,7 @@ class Block:
     counter_name: str = "tsc"
     # CLOCK_MONOTONIC minus the counter.
     monotonic_offset_ns: int = 0
+    has_estimate: bool = True
 
     def encode_span(self) -> bytes:
         begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
@@ -44,7 +45,7 @@ class Block:
             for offset_ns in (0, 0, -self.bound_ns, self.bound_ns)
         )
         return (
-            struct.pack("<5Q", begin, end, begin, end - begin, 0)
+            struct.pack("<5Q", begin, end, begin, end - begin if self.has_estimate else 0, 0)
             + lines
             + struct.pack("<QQdffII", 0, end - begin, 0, 0, 0, self.is_route_compensated, 0)
         )

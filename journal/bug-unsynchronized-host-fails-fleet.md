@@ -1,0 +1,11 @@
+# One unsynchronized host with a wrong system clock failed a whole fleet
+
+**Found by:** the model tester of the operator's tools.
+
+**Symptom:** One host reached no server, and its system clock was 60 s ahead. The default period ended in the future, and every healthy host failed.
+
+**Cause:** The shared period included records that only the system clock dates.
+
+**Fix:** Such records set an end of the period only if no host has an estimate at its own. A host that would pass without them is audited over them too, so it still fails.
+
+**Test:** `test_host_that_never_synchronized_fails_alone` and `test_outage_outside_the_common_period_fails_only_its_host`.

@@ -1,0 +1,104 @@
+#include "audit/host_records.h"
+
+#include "audit/history_files.h"
+#include "common/time_text.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::size_t kMaxDefectCount = 10;
+/// The time for which a starting daemon may be outside the tolerance.
+constexpr Duration kMaxStartDuration = std::chrono::seconds{5};
+
+/// Returns the host's period without the failures that directly follow the start of its daemon.
+Period get_period_after_start(const AuditedHost& host) {
+  Period period = host.period;
+  for (const FailedPeriod& failed : host.failed_periods) {
+    if ((failed.causes & to_causes(FailureCause::kDaemonStart)).any() &&
+        failed.period.end - host.period.begin <= kMaxStartDuration &&
+        failed.period.end < host.period.end) {
+      period.begin = failed.period.end;
+    }
+  }
+  return period;
+}
+
+}  // namespace
+
+Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
+                                   const AuditSettings& settings) {
+  CURLEW_ASSIGN_OR_RETURN(AuditReport report, audit_host(state_directory, settings));
+  std::vector<std::string>& defects = report.host.defects;
+  if (const std::size_t defect_count = defects.size(); defect_count > kMaxDefectCount + 1) {
+    defects.resize(kMaxDefectCount);
+    defects.push_back(fmt::format("{} more defects", defect_count - kMaxDefectCount));
+    defects.shrink_to_fit();
+  }
+  return std::move(report.host);
+}
+
+HostRecords read_host_records(const std::filesystem::path& state_directory,
+                              const AuditSettings& settings) {
+  HostRecords records{.retained_number =
+                          find_first_retained_number(state_directory / kHistoryDirectoryName)};
+  const Result<AuditReport> report = audit_host(
+      state_directory, {.tolerance = settings.tolerance, .machine_id = settings.machine_id});
+  if (!report) {
+    return records;
+  }
+  const Period period = get_period_after_start(report->host);
+  records.period = period;
+  records.estimated_period = period.intersect_with(report->estimated_period.value_or(Period{}));
+  records.machine_id = report->host.machine_id;
+  // The size limit does not explain the time that damage has removed after it.
+  if (records.retained_number && records.retained_number == report->first_file_number) {
+    records.retained_begin = period.begin;
+  }
+  return records;
+}
+
+Result<AuditedHost> summarize_period(const std::filesystem::path& state_directory,
+                                     const AuditSettings& settings, const Period& period,
+                                     const HostRecords& records) {
+  const bool starts_late = !settings.begin && records.retained_begin > period.begin &&
+                           records.retained_begin < period.end;
+  AuditSettings host_settings = settings;
+  host_settings.begin = starts_late ? records.retained_begin : period.begin;
+  host_settings.end = period.end;
+  Result<AuditedHost> host = summarize_host(state_directory, host_settings);
+  // A host must not pass because its system clock dates an outage outside `period`.
+  if (host && host->durations.is_compliant() && records.period) {
+    const bool starts_earlier =
+        !settings.begin && records.period->begin < period.begin - kMaxEdgeDifference;
+    const bool ends_later = !settings.end && records.period->end > period.end + kMaxEdgeDifference;
+    if (starts_earlier || ends_later) {
+      host_settings.begin = starts_earlier ? records.period->begin : host->period.begin;
+      host_settings.end = ends_later ? records.period->end : period.end;
+      host = summarize_host(state_directory, host_settings);
+    }
+  }
+  if (host && starts_late) {
+    host->defects.push_back(
+        fmt::format("not audited before {}: the older history files were deleted",
+                    format_time(host->period.begin)));
+  }
+  return host;
+}
+
+Result<AuditedHost> summarize_live_host(const std::filesystem::path& state_directory,
+                                        const AuditSettings& settings, const Period& period,
+                                        HostRecords records) {
+  constexpr int kMaxRetryCount = 3;
+  for (int retry_count = 0;; ++retry_count) {
+    Result<AuditedHost> host = summarize_period(state_directory, settings, period, records);
+    if (retry_count == kMaxRetryCount || !host ||
+        host->durations.get_duration(Grade::kGap).count() == 0 ||
+        find_first_retained_number(state_directory / kHistoryDirectoryName) ==
+            records.retained_number) {
+      return host;
+    }
+    records = read_host_records(state_directory, settings);
+  }
+}
+
+}  // namespace curlew

@@ -1,0 +1,121 @@
+#include "audit/step_checkpoint.h"
+
+#include <gmock/gmock.h>
+
+#include "audit/history_files.h"
+#include "audit/history_order.h"
+#include "audit/host_records.h"
+#include "audit/late_evidence_fixture.h"
+#include "support/temporary_directory.h"
+
+namespace curlew {
+namespace {
+
+/// Audits a recorded history after the size limit has deleted its first blocks.
+class StepCheckpointTest : public LateEvidenceTest {
+ public:
+  /// Stores each block in a file of kFileSize bytes.
+  void store_blocks() {
+    flush_history();
+    std::filesystem::create_directory(history_directory);
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      Bytes bytes;
+      append_history_block(blocks[index], bytes);
+      ASSERT_LE(bytes.size(), kFileSize);
+      bytes.resize(kFileSize);
+      std::ignore =
+          state_directory.write_file("history/" + format_file_name(index + 1), view_as_text(bytes));
+    }
+    std::ignore = state_directory.write_file("history/" + format_file_name(blocks.size() + 1), "");
+  }
+
+  /// Lowers the size limit until it has deleted one more file.
+  void expire_file() {
+    const auto files = list_history_files(history_directory).value();
+    // A sixteenth of the limit is reserved for the newest file, which stays empty.
+    HistoryWriter writer(history_directory, (files.size() - 2) * kFileSize * 16 / 15 + 16);
+    ASSERT_TRUE(writer.append_blocks({}));
+    ASSERT_EQ(find_first_retained_number(history_directory), files.front().number + 1);
+  }
+
+  Duration audit_period(const Period& period, Grade grade) {
+    return get_duration(audit_host(state_directory.get_path(),
+                                   {.begin = period.begin, .end = period.end, .tolerance = 1ms})
+                            .value(),
+                        grade);
+  }
+
+  /// Checks the grade of 10 s between two steps, after each deletion of an earlier block.
+  void expect_grade_between_steps(Duration first_error, Duration second_error,
+                                  Grade expected_grade) {
+    expected_error.reset();
+    run_for(30s);
+    set_server_errors(6, first_error);
+    run_for(5s);
+    flush_history();
+    kill_host();
+    start_host();
+    run_for(1min);
+    const std::size_t earlier_block_count = blocks.size();
+    const Period period{true_time + 1s, true_time + 11s};
+    run_for(2min);
+    set_server_errors(6, second_error);
+    run_for(1min);
+    store_blocks();
+    for (std::size_t index = 0; index < earlier_block_count; ++index) {
+      expire_file();
+      EXPECT_EQ(audit_period(period, expected_grade), 10s) << index;
+    }
+  }
+
+  static constexpr std::size_t kFileSize = 16'000;
+  TemporaryDirectory state_directory;
+  std::filesystem::path history_directory = state_directory.get_path() / kHistoryDirectoryName;
+};
+
+TEST_F(StepCheckpointTest, DeletedStepBackIsStillUndone) {
+  expect_grade_between_steps(-200ms, 0s, Grade::kContradicted);
+  EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));
+}
+
+TEST_F(StepCheckpointTest, DeletedStepForwardIsStillUndone) {
+  expect_grade_between_steps(200ms, 0s, Grade::kContradicted);
+}
+
+TEST_F(StepCheckpointTest, FreezeAfterADeletionKeepsEarlierAnswers) {
+  expect_grade_between_steps(0s, 200ms, Grade::kProved);
+}
+
+TEST_F(StepCheckpointTest, DeletionBetweenThePassesOfAFleetAuditIsNoGap) {
+  run_for(2min);
+  store_blocks();
+  expire_file();
+  const AuditSettings audit_settings{.tolerance = 1ms};
+  const HostRecords records = read_host_records(state_directory.get_path(), audit_settings);
+  expire_file();
+  const AuditedHost audited_host = summarize_live_host(state_directory.get_path(), audit_settings,
+                                                       records.period.value(), records)
+                                       .value();
+  EXPECT_GT(audited_host.period.begin, records.retained_begin);
+  EXPECT_TRUE(audited_host.durations.is_compliant());
+}
+
+TEST_F(StepCheckpointTest, CorruptCheckpointIsADefect) {
+  StepCheckpoint checkpoint;
+  checkpoint.steps = {{.size_ns = -5}};
+  const Bytes bytes = encode_step_checkpoint(checkpoint);
+  EXPECT_EQ(decode_step_checkpoint(bytes).value().steps.at(0).size_ns, -5);
+  for (std::size_t index = 1; index < bytes.size(); ++index) {
+    EXPECT_FALSE(decode_step_checkpoint(ByteView(bytes).first(index))) << index;
+    Bytes corrupt_bytes = bytes;
+    corrupt_bytes[index] ^= 0x80;
+    EXPECT_FALSE(decode_step_checkpoint(corrupt_bytes)) << index;
+  }
+  store_blocks();
+  std::ignore = state_directory.write_file("history/0000000001.oldest", "text");
+  EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
+              testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+}
+
+}  // namespace
+}  // namespace curlew

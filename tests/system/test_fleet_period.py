@@ -1,0 +1,147 @@
+"""Tests the default audit period and the file order with damaged files and wrong system clocks."""
+
+import json
+from pathlib import Path
+
+import pytest
+from history_files import SECOND_NS, Block
+from programs import run_program
+
+DAY_S = 86_400
+
+
+def write_files(state_directory: Path, *files: list[Block]) -> Path:
+    """Numbers `files` from 1, and returns `state_directory`."""
+    (state_directory / "history").mkdir(parents=True)
+    for number, blocks in enumerate(files, 1):
+        for block in blocks:
+            block.machine_id = state_directory.name
+        path = state_directory / f"history/{number:010}.history"
+        path.write_bytes(b"".join(block.encode_block() for block in blocks))
+    return state_directory
+
+
+def make_blocks(begin_second: int, end_second: int, **fields: object) -> list[Block]:
+    """Returns about 80 bytes of blocks for each second."""
+    return [Block(second, second + 10, **fields) for second in range(begin_second, end_second, 10)]
+
+
+def make_outage(begin_second: int, end_second: int, system_error_s: int) -> list[Block]:
+    return make_blocks(
+        begin_second,
+        end_second,
+        boot_id="outage",
+        has_estimate=False,
+        system_error_ns=system_error_s * SECOND_NS,
+    )
+
+
+def run_audit(*arguments: str | Path) -> dict:
+    return json.loads(run_program("curlewctl", "audit", "--json", *arguments).stdout)
+
+
+def count_interruptions(report: dict) -> dict[str, int]:
+    return {entry["kind"]: entry["count"] for entry in report["interruptions"]}
+
+
+@pytest.mark.parametrize("damaged_size", [0, 1000])
+@pytest.mark.parametrize("damaged_numbers", [[1], [5, 6]])
+def test_damaged_end_hides_no_violation(
+    tmp_path: Path, damaged_numbers: list[int], damaged_size: int
+) -> None:
+    blocks = make_blocks(0, 60)
+    blocks[2].bound_ns = 500_000
+    host = write_files(tmp_path / "host", *([block] for block in blocks))
+    for number in damaged_numbers:
+        (host / f"history/{number:010}.history").write_bytes(bytes(damaged_size))
+    (report,) = run_audit(host)["hosts"]
+    assert report["above_tolerance_ns"] == 10 * SECOND_NS
+    assert f"{damaged_numbers[0]}.history" in report["defects"][0]
+
+
+@pytest.mark.parametrize(("zeroed_size", "expected_count"), [(0, 0), (100, 1), (100_000, 1)])
+def test_size_limit_does_not_excuse_a_damaged_oldest_file(
+    tmp_path: Path, zeroed_size: int, expected_count: int
+) -> None:
+    complete = write_files(tmp_path / "complete", make_blocks(0, 300))
+    short = write_files(tmp_path / "short", make_blocks(100, 200), make_blocks(200, 300))
+    (short / "history/0000000001.oldest").touch()
+    with (short / "history/0000000001.history").open("r+b") as file:
+        file.write(bytes(zeroed_size))
+    assert run_audit(complete, short)["failed_host_count"] == expected_count
+
+
+@pytest.mark.parametrize("system_error_s", [-DAY_S, 60, DAY_S])
+def test_host_that_never_synchronized_fails_alone(tmp_path: Path, system_error_s: int) -> None:
+    healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
+    isolated = write_files(tmp_path / "isolated", make_outage(0, 200, system_error_s))
+    report = run_audit(healthy, isolated)
+    assert report["duration_ns"] == 200 * SECOND_NS
+    assert [host["within_tolerance"] for host in report["hosts"]] == [1, 0]
+
+
+@pytest.mark.parametrize("is_outage_first", [False, True])
+def test_outage_outside_the_common_period_fails_only_its_host(
+    tmp_path: Path, is_outage_first: bool
+) -> None:
+    healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
+    if is_outage_first:
+        blocks = make_outage(0, 100, -DAY_S) + make_blocks(0, 200)
+    else:
+        blocks = make_blocks(0, 200) + make_outage(200, 300, DAY_S)
+    failed = write_files(tmp_path / "failed", blocks)
+    for hosts in ([failed], [failed, healthy]):
+        report = run_audit(*hosts)
+        assert report["hosts"][0]["unsynchronized_ns"] == 100 * SECOND_NS
+        assert report["failed_host_count"] == 1
+        assert max(day["failed_host_count"] for day in report["days"]) == 1
+
+
+def test_long_misdated_outage_at_the_start_hides_no_violation(tmp_path: Path) -> None:
+    blocks = make_outage(0, 2000, DAY_S) + make_blocks(2000, 3000, boot_id="outage")
+    host = write_files(tmp_path / "host", blocks + make_blocks(3000, 6000))
+    (report,) = run_audit(host, "--to=2027-01-15T09:40:00Z")["hosts"]
+    assert report["unsynchronized_ns"] == 2000 * SECOND_NS
+
+
+@pytest.mark.parametrize("outage_end_second", [200, 2000])
+@pytest.mark.parametrize("has_answers", [False, True])
+def test_file_that_starts_without_an_estimate_is_no_backup(
+    tmp_path: Path, outage_end_second: int, has_answers: bool
+) -> None:
+    answers = make_blocks(outage_end_second, 2100, boot_id="outage")
+    host = write_files(
+        tmp_path / "host",
+        make_blocks(0, 100),
+        make_outage(100, outage_end_second, -DAY_S) + answers[:has_answers],
+        answers[has_answers:],
+    )
+    report = run_audit("--state-dir", host)
+    assert report["duration_ns"] == 2100 * SECOND_NS
+    assert count_interruptions(report) == {"reboot": 1}
+
+
+def test_answers_between_two_outages_are_no_backup(tmp_path: Path) -> None:
+    later_outage = make_outage(2100, 2200, -DAY_S)
+    for block in later_outage:
+        block.boot_id = "last"
+    host = write_files(
+        tmp_path / "host",
+        make_blocks(0, 100),
+        make_outage(100, 2000, -DAY_S) + make_blocks(2000, 2100, boot_id="outage") + later_outage,
+        make_blocks(2200, 2300, boot_id="last"),
+    )
+    assert count_interruptions(run_audit("--state-dir", host)) == {"reboot": 2}
+
+
+def test_backup_is_found_among_files_without_an_estimate(tmp_path: Path) -> None:
+    host = write_files(
+        tmp_path / "host",
+        make_blocks(1000, 1010, has_estimate=False, system_error_ns=-DAY_S * SECOND_NS),
+        make_blocks(0, 100, boot_id="backup"),
+        make_outage(100, 200, 0),
+        make_blocks(1010, 1100),
+    )
+    report = run_audit("--state-dir", host)
+    assert report["duration_ns"] == 1100 * SECOND_NS
+    assert count_interruptions(report) == {"reboot": 2}
