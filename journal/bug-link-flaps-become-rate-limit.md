@@ -34,3 +34,8 @@ Tests: `PollingTest.FlappingLinkIsNoRateLimit`, `RandomLossIsNoRateLimit` and `S
 
 Outages that happen to end in all three pauses, such as 8, 4 and 8 s, give the same requests and replies as a rate limit.
 The expected failure is `RequestBackoffTest.OutagesThatEachEndInAPauseAreNoRateLimit`.
+
+The early second pause added a trigger, which the model tester of this fix found: any two lost requests between two such outages supply it. With 20% loss and two
+outages of 9 s, 11 of 20 real hosts slowed a server; before the fix, none did. With 10% loss, 1 of 12 did. No further change was tried: a later second pause
+is what made regular flaps a limit, and a fourth pause would delay the detection of real limits.
+The expected failure is `RequestBackoffTest.TwoOutagesAndTwoLostRequestsAreNoRateLimit`.

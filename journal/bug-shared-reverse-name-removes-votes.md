@@ -20,3 +20,10 @@ IPv4 and two IPv6 addresses, so the entries still share a vote (`MachineWithThre
 Test: `tests/host/alias_invariants_test.cpp` enumerates small configurations against the invariants in `alias_claims.h`.
 
 A dual-stack name, or a `group` of IPv4 addresses, acts as that one IPv4 entry, even if it is polled over IPv6.
+
+## A name of two IPv4 machines (open)
+
+A reverse name with two IPv4 addresses [counts as one machine](bug-two-ipv4-addresses-vote-twice.md). The model tester of that fix gave each of two sites one name for its
+two IPv4 servers and its IPv6 server. The host had two votes and no time; before the fix, it answered. One such name beside two liars also ends the answers.
+The lookups equal those of one machine, to which separate votes gave wrong answers. Give each IPv6 server its own reverse name.
+The expected failure is `SiteNameWithTwoIpv4MachinesLeavesThemTheirVotes`.

@@ -22,3 +22,7 @@ neither was polled. Test: `EntryOrderChangesNeitherTheExclusionsNorTheVotes`.
 A machine whose name has three or more IPv4 addresses gives the same lookups as that many machines with a round-robin reverse name. Joining those would
 [leave such hosts without time](bug-shared-reverse-name-removes-votes.md), so its IPv4 entries keep separate votes, as they do without an IPv6 entry.
 The expected failure is `AliasInvariantsTest.MachineWithThreeIpv4EntriesHasOneVote`.
+
+Two IPv4 entries also keep separate votes if only a third entry's NTS redirect relates them: by a name with both addresses, or by the reverse name of its IPv6 target.
+That entry is excluded. A lying key server gives the same lookups for two honest machines, and would spoil both votes if they were joined. Such entries need a `group`.
+The expected failure is `TwoIpv4EntriesThatOnlyARedirectRelatesHaveOneVote`. `RedirectsToANameWithTwoIpv4AddressesHaveOneVote` covers the machine with one other entry.

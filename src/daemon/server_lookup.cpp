@@ -51,7 +51,7 @@ void ServerLookup::post_lookup() {
 }
 
 void ServerLookup::start_alias_lookup() {
-  if (!result_.alias.value_or("").empty() || is_alias_lookup_pending_ || addresses_.size() != 1 ||
+  if (is_alias_lookup_pending_ || addresses_.size() != 1 ||
       addresses_.front().get_family() != AF_INET6) {
     return;
   }
@@ -91,7 +91,12 @@ bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSe
 }
 
 void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addresses) {
-  const bool is_confirmed = std::ranges::count(addresses, addresses_.front()) != 0;
+  const std::string previous_alias = result_.alias.value_or("");
+  if (std::ranges::count(addresses, addresses_.front()) == 0) {
+    // A failed or unconfirmed lookup keeps the known aliases.
+    result_.alias = previous_alias;
+    return;
+  }
   // The servers of a pool often map back to its name, so this relates no two IPv6 addresses.
   std::vector<std::string> ipv4_addresses;
   for (const SocketAddress& address : addresses) {
@@ -100,17 +105,18 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
     }
   }
   // A name with more addresses than one of each family may stand for several machines.
-  const bool is_pair = is_confirmed && addresses.size() == 2 && ipv4_addresses.size() == 1;
+  const bool is_pair = addresses.size() == 2 && ipv4_addresses.size() == 1;
   result_.alias = is_pair ? ipv4_addresses.front() : "";
-  if (is_confirmed) {
-    result_.has_reverse_name = true;
-    std::ranges::sort(ipv4_addresses);
-    reverse_addresses_ = is_pair ? std::vector<std::string>{} : std::move(ipv4_addresses);
-    result_.reverse_aliases = reverse_addresses_.size() <= kMaxReverseAliasCount
-                                  ? reverse_addresses_
-                                  : std::vector<std::string>{};
-    update_possible_aliases();
+  if (!previous_alias.empty() && result_.alias != previous_alias) {
+    reset_stability();
   }
+  result_.has_reverse_name = true;
+  std::ranges::sort(ipv4_addresses);
+  reverse_addresses_ = is_pair ? std::vector<std::string>{} : std::move(ipv4_addresses);
+  result_.reverse_aliases = reverse_addresses_.size() <= kMaxReverseAliasCount
+                                ? reverse_addresses_
+                                : std::vector<std::string>{};
+  update_possible_aliases();
 }
 
 void ServerLookup::update_possible_aliases() {

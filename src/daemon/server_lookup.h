@@ -44,7 +44,7 @@ class ServerLookup {
   bool refresh_lookup(SteadyTime now, Duration interval = kLookupInterval);
   /// Returns whether refresh_lookup() started the latest lookup.
   [[nodiscard]] bool is_refreshed() const { return is_refreshed_; }
-  /// For a server with only an IPv6 address: looks for its IPv4 address, until one is found.
+  /// For a server with only an IPv6 address: looks for the IPv4 addresses of its reverse name.
   void start_alias_lookup();
 
   [[nodiscard]] bool is_pending() const { return is_lookup_pending_ || is_alias_lookup_pending_; }

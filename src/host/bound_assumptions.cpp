@@ -2,8 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
+#include <optional>
+#include <utility>
 
 #include "estimator/bound/fault_model.h"
+#include "host/identity/dual_stack_members.h"
 #include "host/identity/server_addresses.h"
 
 namespace curlew {
@@ -53,6 +57,62 @@ bool has_left_member(const ServerIdentity& successor, const ServerIdentity& prev
          find_common_address(targets, get_related_addresses(successor)).empty();
 }
 
+/// By current vote index: the earlier vote that it continues.
+using PreviousVotes = std::array<std::optional<std::uint8_t>, kMaxServerCount>;
+
+/// Records that `current` continues the vote of `previous`. Returns false if it continues another.
+bool record_previous_vote(PreviousVotes& votes, const ServerIdentity& current,
+                          const ServerIdentity& previous) {
+  return std::exchange(votes[current.vote_index], previous.vote_index)
+             .value_or(previous.vote_index) == previous.vote_index;
+}
+
+/// Returns whether `previous` is a pool name whose path none of `current` has.
+bool has_lost_pool_path(const ServerIdentity& previous, std::span<const ServerIdentity> current) {
+  // Calibrations do not store `is_pool_name`.
+  const auto is_same_pool = [&previous](const ServerIdentity& server) {
+    return server.is_pool_name && server.configured_address == previous.configured_address;
+  };
+  return !previous.path_address.empty() &&
+         (previous.is_pool_name || std::ranges::any_of(current, is_same_pool)) &&
+         std::ranges::count(current, previous.path_address, &ServerIdentity::path_address) == 0;
+}
+
+/// Returns whether a pool name has stopped polling a member that may be the machine of another
+/// earlier vote. It then moves or becomes a duplicate, so the two votes never merge.
+bool has_member_with_two_votes(std::span<const SavedServer> previous_servers,
+                               std::span<const SavedServer> current_servers,
+                               PreviousVotes previous_votes) {
+  std::vector<ServerIdentity> current;
+  std::ranges::transform(current_servers, std::back_inserter(current), &SavedServer::identity);
+  const DualStackMembers members(current);
+  for (const SavedServer& previous : previous_servers) {
+    const ServerIdentity& pool = previous.identity;
+    if (!has_lost_pool_path(pool, current)) {
+      continue;
+    }
+    const auto may_be_same_member = [&](const ServerIdentity& other) {
+      return !other.path_address.empty() && other.vote_index != pool.vote_index &&
+             members.may_be_machine_of(pool.path_address, other);
+    };
+    if (std::ranges::any_of(previous_servers, may_be_same_member, &SavedServer::identity)) {
+      return true;
+    }
+    for (const ServerIdentity& server : current) {
+      // Another pool name that moves to the member has voted for a different machine.
+      const Addresses addresses = server.is_pool_name
+                                      ? join_addresses(server.lookup.other_family_aliases,
+                                                       {server.lookup.alias.value_or("")})
+                                      : get_related_addresses(server);
+      if (contains_address(addresses, pool.path_address) &&
+          !record_previous_vote(previous_votes, server, pool)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) const {
@@ -61,7 +121,7 @@ Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) co
   }
   ServerMask withdrawn_votes;
   ServerMask corrected_servers;
-  std::array<std::optional<std::uint8_t>, kMaxServerCount> previous_votes;
+  PreviousVotes previous_votes;
   for (const SavedServer& previous : servers) {
     if (previous.identity.path_address.empty()) {
       continue;
@@ -83,10 +143,12 @@ Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) co
       withdrawn_votes.set(previous_vote);
       corrected_servers.set(*index);
     }
-    if (std::exchange(previous_votes[successor.identity.vote_index], previous_vote)
-            .value_or(previous_vote) != previous_vote) {
+    if (!record_previous_vote(previous_votes, successor.identity, previous.identity)) {
       return {kMaxServerCount};
     }
+  }
+  if (has_member_with_two_votes(servers, current.servers, previous_votes)) {
+    return {kMaxServerCount};
   }
   return {withdrawn_votes.count(), corrected_servers};
 }

@@ -239,6 +239,38 @@ TEST_F(AliasTest, LookupIsRepeatedUntilItGivesOneAddressOfEachFamily) {
   EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
 }
 
+TEST_F(AliasTest, PairOutlastsAFailedLookupAndGainsASecondIpv4Address) {
+  Addresses aliases = dual_stack_pair;
+  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
+  start_link();
+  ServerLookup& lookup = link->get_lookup();
+  for (const Addresses& answer :
+       {Addresses{}, Addresses{ipv6_address, first_address, second_address}}) {
+    EXPECT_EQ(lookup.get_result().alias, first_address.to_string());
+    aliases = answer;
+    lookup.start_lookup();
+    finish_lookup();
+  }
+  EXPECT_THAT(lookup.get_result().reverse_aliases,
+              testing::ElementsAre(first_address.to_string(), second_address.to_string()));
+}
+
+TEST_F(AliasTest, ChangedPairIsNotStable) {
+  environment.resolver.find_aliases = [this](const SocketAddress&) { return dual_stack_pair; };
+  start_link();
+  ServerLookup& lookup = link->get_lookup();
+  for (const SteadyTime end = now + kStableLookupDuration; now <= end; now += kLookupInterval) {
+    lookup.refresh_lookup(now);
+    finish_lookup();
+  }
+  ASSERT_TRUE(lookup.get_result().is_stable);
+  dual_stack_pair.back() = second_address;
+  lookup.refresh_lookup(now);
+  finish_lookup();
+  EXPECT_EQ(lookup.get_result().alias, second_address.to_string());
+  EXPECT_FALSE(lookup.get_result().is_stable);
+}
+
 TEST_F(AliasTest, BlockedLookupDelaysTheFirstRequestBriefly) {
   std::promise<Addresses> answer;
   environment.resolver.find_aliases = [&](const SocketAddress&) {

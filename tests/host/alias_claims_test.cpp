@@ -87,6 +87,29 @@ TEST_F(AliasClaimsTest, ReverseAliasesDoNotExpireWhileReverseLookupsFail) {
   }
 }
 
+TEST_F(AliasClaimsTest, RotatingReverseNameJoinsAtMostTwoOtherVotes) {
+  for (const bool is_pair : {false, true}) {
+    for (std::size_t step = 0; step < 10; ++step) {
+      const std::vector aliases{std::to_string(1 + 2 * step % 5),
+                                std::to_string(1 + (2 * step + 1) % 5)};
+      set_claims(is_pair ? LookupResult{.alias = aliases[0], .has_reverse_name = true}
+                         : LookupResult{{}, "", {}, aliases, aliases, true});
+      EXPECT_GE(count_polled_votes(), kServerCount - 2) << is_pair << " " << step;
+    }
+    restart_host({.alias = "", .has_reverse_name = true});
+    EXPECT_GE(count_polled_votes(), kServerCount - 2) << is_pair;
+  }
+}
+
+TEST_F(AliasClaimsTest, RenumberedReverseNameKeepsItsListedAddressesInOneVote) {
+  set_claims({.alias = "1", .has_reverse_name = true});
+  set_claims({.alias = "2", .has_reverse_name = true});
+  EXPECT_EQ(count_polled_votes(), kServerCount - 2);
+  const std::vector<std::string> aliases{"unlisted1", "unlisted2"};
+  set_claims({{}, "", {}, aliases, aliases, true});
+  EXPECT_EQ(count_polled_votes(), kServerCount - 2);
+}
+
 TEST_F(AliasClaimsTest, RedirectToOtherServersAliasesCostsOnlyItsOwnVote) {
   set_claims({.possible_aliases = {"[1]", "[2]", "[3]", "[4]", "[5]"}});
   EXPECT_TRUE(is_excluded());

@@ -182,6 +182,34 @@ TEST_F(AliasInvariantsTest, MachineWithTwoIpv4EntriesHasOneVote) {
   }
 }
 
+TEST_F(AliasInvariantsTest, RedirectsToANameWithTwoIpv4AddressesHaveOneVote) {
+  for (Lookups lookups : enumerate_lookups(1, true)) {
+    lookups.resize(3);
+    for (const char* const first : {"first", "[first]"}) {
+      for (const char* const second : {"second", "[second]"}) {
+        lookups[1] = make_claims(first, 0b111);
+        lookups[2] = make_claims(second, 0b111);
+        EXPECT_EQ(count_polled_votes(assign_entries(lookups)), 1U) << format_lookups(lookups);
+      }
+    }
+  }
+}
+
+TEST_F(AliasInvariantsTest, TwoIpv4EntriesThatOnlyARedirectRelatesHaveOneVote) {
+  for (const LookupResult& redirect :
+       {LookupResult{{"[0]"}, "", {}, {"0", "1"}}, make_claims("key", 0b101)}) {
+    EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries({{{"0"}}, {{"1"}}, redirect})) == 1U,
+                         "journal/bug-two-ipv4-addresses-vote-twice.md");
+  }
+}
+
+TEST_F(AliasInvariantsTest, SiteNameWithTwoIpv4MachinesLeavesThemTheirVotes) {
+  const Addresses aliases{"0", "1"};
+  const Lookups lookups{{{"0"}}, {{"1"}}, {{"[2]"}, "", {}, aliases, aliases}};
+  EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries(lookups)) >= 2U,
+                       "journal/bug-shared-reverse-name-removes-votes.md");
+}
+
 TEST_F(AliasInvariantsTest, MachineWithThreeIpv4EntriesHasOneVote) {
   const Lookups lookups{{{"0"}}, {{"1"}}, {{"2"}}, {{"[0]"}, "", {}, {"0", "1", "2"}}};
   EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries(lookups)) == 1U,

@@ -201,6 +201,17 @@ TEST(RequestBackoffTest, OutagesThatEachEndInAPauseAreNoRateLimit) {
   EXPECT_KNOWN_FAILURE(!backoff.has_rate_limit(), "journal/bug-link-flaps-become-rate-limit.md");
 }
 
+TEST(RequestBackoffTest, TwoOutagesAndTwoLostRequestsAreNoRateLimit) {
+  RequestBackoff backoff(1s, 0);
+  for (int second = 0; second < 60; ++second) {
+    const bool is_lost = second % 40 < 8 || second == 20 || second == 21;
+    if (backoff.admit_request(CounterTime{second * 1s}) && !is_lost) {
+      backoff.handle_valid_reply();
+    }
+  }
+  EXPECT_KNOWN_FAILURE(!backoff.has_rate_limit(), "journal/bug-link-flaps-become-rate-limit.md");
+}
+
 TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
   servers[0].server_error = 100us;
   run_for(10min);

@@ -35,6 +35,27 @@ class ServerVotesTest : public HostFixture {
     }
   }
 
+  /// Machines 0 and 1 lie, and must have three votes, which prove a wrong bound.
+  void synchronize_to_liars() {
+    settings.tolerated_liars = 2;
+    for (std::size_t index = 0; index < machines.size(); ++index) {
+      machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 500us;
+      machines[index].server_error = index < 2 ? 400us : 0us;
+    }
+    expected_error.reset();
+    synchronize_host();
+    ASSERT_GT(read_clock().earliest_ns, get_utc().time_since_epoch().count());
+  }
+
+  void expect_corrected_bound() {
+    run_for(1500ms);
+    for (int second = 0; second < 30; ++second) {
+      ASSERT_TRUE(read_clock().has_time());
+      ASSERT_LE(read_clock().earliest_ns, get_utc().time_since_epoch().count());
+      run_for(1s);
+    }
+  }
+
   std::vector<TestServer> machines{8};
 };
 
@@ -183,22 +204,56 @@ INSTANTIATE_TEST_SUITE_P(Lookups, LateDuplicateTest,
 
 TEST_P(LateDuplicateTest, BoundFromBothVotesIsWithdrawn) {
   list_machines("0012345");
-  settings.tolerated_liars = 2;
   settings.servers[1].lookup = {{"[0]"}};
-  for (std::size_t index = 0; index < machines.size(); ++index) {
-    machines[index].forward_delay = machines[index].reverse_delay = index < 2 ? 20us : 500us;
-    machines[index].server_error = index < 2 ? 400us : 0us;
-  }
-  expected_error.reset();
-  synchronize_host();
-  ASSERT_GT(read_clock().earliest_ns, get_utc().time_since_epoch().count());
+  ASSERT_NO_FATAL_FAILURE(synchronize_to_liars());
   host->set_server_lookup(1, GetParam(), read_counter());
-  run_for(1500ms);
-  for (int second = 0; second < 30; ++second) {
-    ASSERT_TRUE(read_clock().has_time());
-    ASSERT_LE(read_clock().earliest_ns, get_utc().time_since_epoch().count());
-    run_for(1s);
+  expect_corrected_bound();
+}
+
+/// The lookups that show that servers 0 and 1 may have polled one machine. Server 1 is a pool.
+struct PoolMemberLookups {
+  std::string name;
+  std::vector<LookupResult> lookups;
+};
+
+/// The second parameter is whether the lookups change during a restart.
+class LatePoolMemberTest : public ServerVotesTest,
+                           public testing::WithParamInterface<std::tuple<PoolMemberLookups, bool>> {
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Lookups, LatePoolMemberTest,
+    testing::Combine(
+        testing::Values(PoolMemberLookups{"Duplicate", {{{"[0]"}}, {{"0.0", "2.0", "[0]", "[2]"}}}},
+                        PoolMemberLookups{"OtherFamily",
+                                          {{{"[0]"}}, {{"0.0", "6.0", "[0]", "[6]"}}}},
+                        PoolMemberLookups{"Alias", {{{"[0]"}, "0.0"}, {{"0.0", "6.0"}}}},
+                        PoolMemberLookups{
+                            "ReverseAliases",
+                            {{{"[0]"}, "", {}, {"0.0", "0.1"}, {"0.0", "0.1"}}, {{"0.0", "6.0"}}}}),
+        testing::Bool()),
+    [](const auto& parameter) {
+      return std::get<0>(parameter.param).name + (std::get<1>(parameter.param) ? "AtRestart" : "");
+    });
+
+TEST_P(LatePoolMemberTest, BoundFromBothVotesIsWithdrawn) {
+  const auto& [change, has_restart] = GetParam();
+  list_machines("0012345");
+  settings.servers[0].lookup = {{"[0]"}};
+  settings.servers[1].is_pool = true;
+  ASSERT_NO_FATAL_FAILURE(synchronize_to_liars());
+  if (has_restart) {
+    run_for(2min);
+    kill_host();
+    settings.servers[0].lookup = change.lookups[0];
+    settings.servers[1].lookup = change.lookups[1];
+    start_host();
+  } else {
+    std::vector<LookupResult> lookups = change.lookups;
+    lookups.resize(settings.servers.size());
+    host->set_server_lookups(lookups, read_counter());
   }
+  expect_corrected_bound();
 }
 
 /// Two of the machines lie, and have shorter paths than the others. Every configuration has all

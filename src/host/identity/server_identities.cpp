@@ -9,6 +9,7 @@
 
 #include "host/identity/alias_claims.h"
 #include "host/identity/connected_components.h"
+#include "host/identity/dual_stack_members.h"
 #include "host/identity/server_addresses.h"
 
 namespace curlew {
@@ -48,39 +49,6 @@ void update_former_addresses(std::span<ServerIdentity> servers) {
     server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
   }
 }
-
-/// The addresses of the pools that have both families. Nothing tells which two are one machine.
-class DualStackMembers {
- public:
-  explicit DualStackMembers(Servers servers) {
-    for (const ServerIdentity& server : servers) {
-      const Addresses members = join_addresses(server.lookup.addresses, server.former_addresses);
-      if (server.is_pool_name && std::ranges::any_of(members, is_ipv6_address) &&
-          !std::ranges::all_of(members, is_ipv6_address)) {
-        addresses_ = join_addresses(std::move(addresses_), members);
-      }
-    }
-  }
-
-  /// Returns whether `addresses` has a member, and all its members are in the given family.
-  [[nodiscard]] bool has_single_family(Addresses addresses, bool is_ipv6) const {
-    std::erase_if(addresses,
-                  [this](const auto& address) { return !contains_address(addresses_, address); });
-    return !addresses.empty() && std::ranges::all_of(addresses, [is_ipv6](const auto& address) {
-      return is_ipv6_address(address) == is_ipv6;
-    });
-  }
-
-  /// Returns whether `address` is a member that `server` may have in the other family.
-  [[nodiscard]] bool may_be_machine_of(const std::string& address,
-                                       const ServerIdentity& server) const {
-    return contains_address(addresses_, address) &&
-           has_single_family(get_related_addresses(server), !is_ipv6_address(address));
-  }
-
- private:
-  Addresses addresses_;
-};
 
 /// Sets `is_ipv6_pool`. Dual-stack pools use the family in which other servers list their members,
 /// and otherwise IPv6 only if all pools prefer it.
@@ -299,20 +267,40 @@ bool awaits_reverse_lookup(const std::string& alias, const LookupResult& lookup)
          lookup.addresses.size() == 1 && is_ipv6_address(lookup.addresses.front());
 }
 
+/// Counts the elements of `addresses` that one of `servers` has or is redirected to.
+std::size_t count_used_addresses(const Addresses& addresses, Servers servers) {
+  return std::ranges::count_if(addresses, [servers](const std::string& address) {
+    return std::ranges::any_of(servers, [&address](const ServerIdentity& server) {
+      return server.has_machine_address(address) ||
+             contains_address(server.lookup.possible_aliases, address);
+    });
+  });
+}
+
 /// Keeps the aliases of `earlier` until they expire. They remain aliases, because a former address
 /// can join the votes of other servers.
 void inherit_aliases(LookupResult& lookup, const LookupResult& earlier, Servers previous) {
   const auto is_expired = [&](const std::string& address) {
     return is_address_expired(address, lookup, previous) && !awaits_reverse_lookup(address, lookup);
   };
-  Addresses aliases = join_addresses(earlier.possible_aliases, earlier.other_family_aliases);
+  const Addresses replaced_alias{earlier.addresses == lookup.addresses &&
+                                         earlier.alias != lookup.alias
+                                     ? earlier.alias.value_or("")
+                                     : ""};
+  Addresses aliases = join_addresses(
+      join_addresses(earlier.possible_aliases, earlier.other_family_aliases), replaced_alias);
   std::erase_if(aliases, [&](const std::string& address) {
     return contains_address(lookup.possible_aliases, address) || is_expired(address);
   });
   lookup.other_family_aliases = join_addresses(std::move(lookup.other_family_aliases), aliases);
-  Addresses reverse_aliases = earlier.reverse_aliases;
+  Addresses reverse_aliases = join_addresses(earlier.reverse_aliases, replaced_alias);
   std::erase_if(reverse_aliases, is_expired);
-  lookup.reverse_aliases = join_addresses(std::move(lookup.reverse_aliases), reverse_aliases);
+  reverse_aliases = join_addresses(lookup.reverse_aliases, reverse_aliases);
+  // A round-robin name may return a subset each time. Its earlier results are then only claims.
+  if (count_used_addresses(join_addresses(reverse_aliases, {lookup.alias.value_or("")}),
+                           previous) <= kMaxReverseAliasCount) {
+    lookup.reverse_aliases = std::move(reverse_aliases);
+  }
 }
 
 /// Replaces the inherited aliases of each excluded server with those in `configured`, if all are
@@ -329,7 +317,8 @@ void refresh_conflicting_aliases(std::span<ServerIdentity> servers, Servers conf
     const LookupResult& latest = configured[index].lookup;
     lookup.has_reverse_name = latest.has_reverse_name;
     std::erase_if(lookup.other_family_aliases, [&lookup](const std::string& alias) {
-      return !awaits_reverse_lookup(alias, lookup);
+      return !awaits_reverse_lookup(alias, lookup) &&
+             !contains_address(lookup.reverse_aliases, alias);
     });
     lookup.other_family_aliases =
         join_addresses(latest.other_family_aliases, lookup.other_family_aliases);
@@ -370,7 +359,9 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
   std::erase_if(
       former, [&](const std::string& address) { return history.is_reassignment(server, address); });
   if (!former.empty()) {
-    former = join_addresses(std::move(former), {earlier.alias.value_or("")});
+    if (lookup.addresses != earlier.addresses || server.is_pool_name) {
+      former = join_addresses(std::move(former), {earlier.alias.value_or("")});
+    }
     if (!server.is_pool_name) {
       inherit_aliases(lookup, earlier, previous);
     }
