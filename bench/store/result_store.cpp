@@ -80,7 +80,10 @@ Result<> ResultStore::prepare_schema(StoreAccess access) {
       return {};
     }
   } else if (access == StoreAccess::kRead) {
-    has_tables_ = false;
+    // A damaged name of the other table must not hide the batches.
+    CURLEW_ASSIGN_OR_RETURN(
+        rows, execute_statement(connection_->get_table_lookup_statement(), {"curlew_batches"}));
+    has_tables_ = !rows.empty();
     return {};
   } else {
     for (const char* statement : kCreateTables) {

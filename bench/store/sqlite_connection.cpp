@@ -79,6 +79,9 @@ std::optional<std::string> format_read_only_uri(const std::filesystem::path& rea
 constexpr const char* kSqliteTableLookupStatement =
     "SELECT 1 FROM sqlite_schema WHERE name = $1 COLLATE NOCASE";
 
+/// Without this, SQLite reads nothing from a file that is shorter than its header says.
+constexpr const char* kPermitTruncatedFile = "PRAGMA writable_schema = ON";
+
 class SqliteConnection final : public SqlConnection {
  public:
   // The "./" prefix makes ":memory:" and "file:..." ordinary file names. A reader also asks for
@@ -88,6 +91,9 @@ class SqliteConnection final : public SqlConnection {
             ("." / path).string(),
             SQLite::OPEN_READWRITE | (access == StoreAccess::kWrite ? SQLite::OPEN_CREATE : 0),
             kBusyTimeoutMilliseconds) {
+    if (access == StoreAccess::kRead) {
+      database_.exec(kPermitTruncatedFile);
+    }
     // In WAL mode EXTRA equals FULL, which synchronizes the log before a commit returns. Where WAL
     // is unavailable, SQLite keeps its rollback journal without an error, and that needs EXTRA.
     database_.exec("PRAGMA synchronous = EXTRA");
@@ -99,6 +105,7 @@ class SqliteConnection final : public SqlConnection {
   /// The exclusive mode keeps the log's index in memory.
   explicit SqliteConnection(const std::string& read_only_uri)
       : database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
+    database_.exec(kPermitTruncatedFile);
     database_.exec("PRAGMA locking_mode = EXCLUSIVE");
   }
 

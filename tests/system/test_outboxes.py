@@ -324,6 +324,16 @@ def test_intact_batches_are_delivered_despite_a_damaged_index(tmp_path: Path) ->
     assert "another process" not in result.stderr
 
 
+def test_intact_batches_of_a_truncated_file_are_delivered(tmp_path: Path) -> None:
+    path = tmp_path / "source.db"
+    first_batches = record_store(tmp_path, "first", path.name)
+    run_bench(tmp_path, *SIMULATE, "--results", path)
+    os.truncate(path, path.stat().st_size - 4096)
+    arguments = ("results", "deliver", path, "--results", "new.db")
+    assert "not delivered" in run_bench(tmp_path, *arguments, exit_code=2)
+    assert first_batches < read_sqlite_batches(tmp_path / "new.db")
+
+
 def test_bench_overwrites_no_batch_through_a_damaged_free_list(tmp_path: Path) -> None:
     run_bench(tmp_path, *SIMULATE)
     path = tmp_path / "curlew-results.db"
@@ -342,10 +352,11 @@ def test_bench_overwrites_no_batch_through_a_damaged_free_list(tmp_path: Path) -
     assert "the file is damaged" in result.stderr
 
 
-def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path) -> None:
+@pytest.mark.parametrize("name", [b"Curlew_schema", b"burlew_schema"])
+def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path, name: bytes) -> None:
     batches = record_store(tmp_path, "run", "source.db")
     path = tmp_path / "source.db"
-    path.write_bytes(path.read_bytes().replace(b"tablecurlew_schema", b"tableCurlew_schema"))
+    path.write_bytes(path.read_bytes().replace(b"tablecurlew_schema", b"table" + name))
     run_bench(tmp_path, "results", "deliver", path, "--results", "backup.db")
     assert read_sqlite_batches(tmp_path / "backup.db") == batches
 
