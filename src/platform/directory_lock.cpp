@@ -211,6 +211,10 @@ std::vector<std::filesystem::path> find_renamed_directories(
   const std::filesystem::path path = std::filesystem::canonical(runtime_directory, error);
   std::vector<std::filesystem::path> directories;
   for (const std::filesystem::path& directory : list_rename_targets(path, state_directory)) {
+    // The source of a bind mount on `path` is the runtime directory itself.
+    if (std::filesystem::equivalent(directory, path, error)) {
+      continue;
+    }
     const std::filesystem::path name = directory / kLockFileName;
     const FileDescriptor file =
         open_file(name, O_RDONLY | O_NONBLOCK | O_NOFOLLOW).value_or(FileDescriptor());

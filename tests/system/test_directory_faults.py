@@ -262,6 +262,23 @@ def test_page_moved_within_a_tmpfs_must_stop_before_a_new_one_starts(
         assert f"renamed to {root / target}" in run_second_daemon(Host(root / "host", addresses))
 
 
+@requires_mount_namespace
+def test_restart_accepts_a_runtime_directory_mounted_from_the_same_tmpfs() -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name, start_local_servers(3) as addresses:
+        host = Host(Path(name), addresses)
+        stop_in_holdover(host)
+        source = Path(name) / "volumes" / "clock"
+        source.parent.mkdir()
+        host.runtime_directory.rename(source)
+        mount_point, host.runtime_directory = host.runtime_directory, source
+        mount_point.mkdir()
+        script = 'mount --bind "$1" "$2" && shift 2 && exec "$@"'
+        prefix = ["/usr/bin/unshare", "--mount", "sh", "-c", script, "sh", source, mount_point]
+        command = build_command("curlewd", "--config", host.config_path)
+        with start_program(*prefix, *command) as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-two-pages-of-one-path.md"
 )
