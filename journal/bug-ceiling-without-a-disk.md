@@ -12,8 +12,9 @@
 - **Also removed:** every case in which the system clock is right, at this start and at the previous one. The new boot's system clock,
   less 2 s, then raises the ceiling. It counts only if it agreed with the first answer of the previous daemon, so a clock that is always
   wrong costs nothing. A first version ignored a clock that was over 10 minutes past the ceiling, and so failed after a longer disk fault.
-- **Cost.** If the system clock is ahead for the first time, a reboot waits for that error, however large, with `behind_served_time`.
-  `accept-jump` ends the wait, and so does a restart with a corrected clock.
+- **Cost.** If the system clock is ahead and was right at the previous start, a reboot waits for that error, however large, with `behind_served_time`.
+  `accept-jump` ends the wait, and so does a restart with a corrected clock. A wait of over 10 minutes needs only the correction
+  (`bug-fast-system-clock-blocks-reboots.md`).
 - **Open** if the system clock is wrong too. No input then differs between the two worlds, so only the first option below could fix it.
 - **Test.** In `tests/host/ceiling_test.cpp`: `SystemClockOrdersARebootAfterAnswersPastTheCeiling`, `SystemClockOrdersARebootAfterAnHourWithoutASave`,
   `WrongSystemClockDelaysOnlyTheFirstReboot`, and the expected failure `OrderSurvivesARebootAfterTheDiskHasFailed`.

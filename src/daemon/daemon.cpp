@@ -164,6 +164,7 @@ void Daemon::handle_alarm(const Alarm& alarm) {
 void Daemon::start_host(const LoadedCalibrations& calibrations) {
   if (page_.description.kind != CounterKind::kExternal) {
     host_settings_.system_time = read_system_clock();
+    host_settings_.read_system_time = read_system_clock;
   }
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
   distrust_file_.derive_missing_record(config_, calibrations);

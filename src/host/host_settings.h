@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -63,6 +64,8 @@ struct HostSettings {
   /// The system clock at start-up. It is evidence of the date and the downtime, and is never
   /// served.
   std::optional<UnixTime> system_time;
+  /// If set, shows a later correction of `system_time`.
+  std::function<UnixTime()> read_system_time;
   /// Set if the inherited page rests on other settings. Only a calibration that was saved at or
   /// after this counter value describes them.
   std::optional<CounterTicks> page_settings_counter;

@@ -20,6 +20,9 @@ constexpr Duration kMaxAnswerDifference{2 * kMaxBoundNs};
 constexpr Duration kMaxUnattendedHoldover = std::chrono::minutes{10};
 /// A real-time clock is set and read in whole seconds, and a reboot takes longer than this.
 constexpr Duration kSystemClockTolerance = std::chrono::seconds{2};
+/// A system clock that is further ahead of the ceiling may be set to a time zone, so its correction
+/// must end the wait.
+constexpr Duration kMaxFixedCeilingExtension = std::chrono::minutes{10};
 
 /// Saturates, so that no sequence of events overflows an anchor.
 UnixTime advance_time(UnixTime time, Duration duration) {
@@ -71,7 +74,7 @@ void JumpGuard::save_state(Calibration& calibration, CounterTime now) {
       anchor_ ? advance_time(anchor_->time, now - anchor_->counter + kCeilingLead) : UnixTime{});
   calibration.anchor = anchor_;
   calibration.ceiling = saved_ceiling_;
-  calibration.inherited_ceiling = inherited_ceiling_;
+  calibration.inherited_ceiling = unextended_ceiling_.value_or(inherited_ceiling_);
   calibration.has_accurate_system_clock = has_accurate_system_clock_;
   calibration.disputed_jump = disputed_jump_;
 }
@@ -95,6 +98,7 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
   needs_save_ = std::chrono::abs(ceiling_ - saved_ceiling_) > kCeilingLead / 2;
   // From here on, the page keeps time monotonic.
   inherited_ceiling_ = {};
+  unextended_ceiling_.reset();
 }
 
 void JumpGuard::check_saved_ceiling(CounterTime now) {
@@ -127,7 +131,17 @@ void JumpGuard::permit_time(UnixTime time, CounterTime now) {
 
 void JumpGuard::extend_ceiling(UnixTime system_time) {
   if (has_accurate_system_clock_) {
+    if (system_time > inherited_ceiling_ + kMaxFixedCeilingExtension) {
+      unextended_ceiling_ = inherited_ceiling_;
+    }
     inherited_ceiling_ = std::max(inherited_ceiling_, system_time - kSystemClockTolerance);
+  }
+}
+
+void JumpGuard::limit_provisional_ceiling(UnixTime system_time) {
+  if (unextended_ceiling_) {
+    inherited_ceiling_ =
+        std::clamp(system_time - kSystemClockTolerance, *unextended_ceiling_, inherited_ceiling_);
   }
 }
 
@@ -152,6 +166,7 @@ void JumpGuard::review_disputed_jump(std::span<const SourceDiagnostics> sources,
 
 void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
   inherited_ceiling_ = {};
+  unextended_ceiling_.reset();
   record_answer(estimate);
   inherited_ceiling_ = std::max(estimate.time - kCeilingLead, UnixTime{});
 }

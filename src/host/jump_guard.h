@@ -48,6 +48,12 @@ class JumpGuard {
   /// `system_time`. Has no effect if the system clock was wrong then.
   void extend_ceiling(UnixTime system_time);
 
+  /// Returns whether an extension of over 10 minutes is in effect.
+  [[nodiscard]] bool has_provisional_ceiling() const { return unextended_ceiling_.has_value(); }
+
+  /// Lowers such an extension if the system clock has been set back to `system_time`.
+  void limit_provisional_ceiling(UnixTime system_time);
+
   /// Records the system clock at the start, for a comparison with the next answer.
   void record_system_clock(const TimeAnchor& system_clock) { system_clock_ = system_clock; }
 
@@ -82,6 +88,8 @@ class JumpGuard {
   std::optional<TimeAnchor> allowance_;
   UnixTime ceiling_;
   UnixTime inherited_ceiling_;
+  /// The value of `inherited_ceiling_` before a provisional extension.
+  std::optional<UnixTime> unextended_ceiling_;
   /// Of the last save that started.
   UnixTime saved_ceiling_;
   bool needs_save_ = false;

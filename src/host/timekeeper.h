@@ -226,6 +226,7 @@ class Timekeeper {
   AlarmSet& alarms_;
   PagePublisher publisher_;
   JumpGuard jump_guard_;
+  std::function<UnixTime()> read_system_time_;
   bool is_ceiling_unread_ = false;
   PlausibilityGuard plausibility_guard_;
   LeapTracker leap_tracker_;

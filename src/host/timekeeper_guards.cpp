@@ -32,6 +32,7 @@ void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& 
     is_ceiling_unread_ = true;
     jump_guard_.refuse_all_times();
   } else if (!plan.is_same_boot && settings.system_time) {
+    read_system_time_ = settings.read_system_time;
     jump_guard_.extend_ceiling(*settings.system_time + leap_tracker_.get_state().offset);
   }
   jump_guard_.record_past_time(page_time, now_);
@@ -76,6 +77,9 @@ bool Timekeeper::apply_guards(UnixTime time) {
     return false;
   }
   alarms_.clear_alarm(AlarmKind::kForwardJump);
+  if (jump_guard_.has_provisional_ceiling() && read_system_time_) {
+    jump_guard_.limit_provisional_ceiling(read_system_time_() + leap_tracker_.get_state().offset);
+  }
   if (const std::optional<Duration> wait = jump_guard_.find_ceiling_wait(time)) {
     withhold_time(ServiceLimit::kBehindServedTime);
     // A short wait is the normal result of a fast reboot.

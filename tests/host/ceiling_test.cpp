@@ -202,6 +202,44 @@ TEST_F(JumpInvariantTest, WrongSystemClockDelaysOnlyTheFirstReboot) {
   }
 }
 
+TEST_F(JumpInvariantTest, CorrectionOfTheSystemClockEndsTheWaitAfterEachReboot) {
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    settings.system_time = true_time;
+    restart_host();
+    run_for(1min);
+    reboot_machine(1min);
+    settings.read_system_time = [this, correction_time = true_time + 21s] {
+      return true_time + (true_time < correction_time ? 2h : 0h);
+    };
+    settings.system_time = settings.read_system_time();
+    start_host();
+    expect_limit(ServiceLimit::kBehindServedTime);
+    run_for(3s);
+    ASSERT_TRUE(read_clock().has_time());
+  }
+}
+
+TEST_F(JumpInvariantTest, BackwardStepOfTheSystemClockKeepsTheSavedCeilingAndASmallExtension) {
+  for (const bool is_extension_small : {false, true}) {
+    set_server_errors(6, 0s);
+    settings.system_time = true_time;
+    restart_host();
+    run_for(2min);
+    kill_host();
+    run_for(is_extension_small ? 70s : 1s);
+    ASSERT_TRUE(read_clock().has_time());
+    const std::int64_t last_time_ns = read_clock().time_ns;
+    reboot_machine(10s);
+    set_server_errors(6, -20s);
+    expected_error.reset();
+    settings.system_time = true_time + (is_extension_small ? 0h : 2h);
+    settings.read_system_time = [this] { return true_time - 1h; };
+    start_host();
+    EXPECT_LT(run_until_answer(), 45s);
+    EXPECT_GT(read_clock().time_ns, last_time_ns);
+  }
+}
+
 TEST_F(JumpInvariantTest, LateFirstAnswerKeepsTheCeilingExtension) {
   reboot_machine(1min);
   set_reachability(false);
