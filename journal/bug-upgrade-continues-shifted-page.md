@@ -12,17 +12,9 @@ also after a rollback.
 
 **Cost:** Without that file, a move into a time namespace resets the page, and answers can pause for 30 s.
 
-**Second case:** A new daemon *outside* the namespace found a page of its own kind, and continued it. Neither the page nor the
-calibration has the offset.
+**Still open:** If the new daemon runs *outside* the time namespace of release 0.1.0, it continues the shifted page. Neither the page
+nor the calibration has the offset, and a reset of every page of 0.1.0 would interrupt ordinary upgrades. Upgrade inside the namespace first.
 
-**Fix:** A time namespace does not shift the system clock. Without a readable status file, a page of kind 2 now continues only if its
-interval contains the system clock's time. A shifted page passes only if the system clock is wrong by the same offset, to within the
-page's bound. An offset below that bound is such a case.
+**Undone:** A comparison of the page with the system clock also reset the pages of ordinary hosts (`bug-page-reset-loses-history.md`).
 
-**Cost:** On a host without a TSC, an upgrade from 0.1.0, or a restart without the status file, resets the page if the system clock is
-not synchronized or the page has stopped answering. Answers can then pause for 30 s.
-
-**Not chosen:** A reset of every page of 0.1.0 interrupts all such upgrades, which `test_running_readers_stay_right_through_an_upgrade`
-forbids. File timestamps give the offset only to some milliseconds, and tmpfs has none for writes through a mapping.
-
-**Test:** `test_upgrade_discards_a_page_with_shifted_counter_values` in `test_counter_change.py`.
+**Test:** `test_upgrade_discards_a_page_with_shifted_counter_values` in `test_counter_change.py`. Its case with offset 0 is the expected failure.

@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <stdexcept>
 #include <thread>
@@ -109,20 +108,6 @@ bool may_have_shifted_counter(const ClockPage& page,
                               const std::filesystem::path& runtime_directory) {
   return page.counter_kind == CounterKind::kMonotonicRaw &&
          read_daemon_status(runtime_directory).value_or(DaemonReport{}).status.counter_name.empty();
-}
-
-/// Returns whether the newest segment answers on the counter of `page`, and contains the time of
-/// the system clock. A time namespace does not shift that clock.
-bool contains_system_time(PublishedPage& page) {
-  const Segment& segment = page.get_page().get_segment(page.get_page().head / 2);
-  const ClockSample sample = sample_system_clock([&page] { return page.counter.read_ticks(); },
-                                                 page.description.ticks_per_second);
-  const auto evaluate_at = [&segment](std::uint64_t counter) {
-    return evaluate_segment(segment, std::max(counter, segment.start_counter));
-  };
-  const Reading first = evaluate_at(sample.counter.earliest);
-  return first.has_time() && first.earliest_ns <= sample.system_time_ns &&
-         sample.system_time_ns <= evaluate_at(sample.counter.latest).latest_ns;
 }
 
 /// Only the page's own counter tells how far it has run, so this precedes a change of counter.
@@ -245,12 +230,6 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
     } else {
       page.ended_page = end_answers(page.get_page(), config.runtime_directory);
     }
-  } else if (has_equivalent_counter(page.get_page(), description) &&
-             may_have_shifted_counter(page.get_page(), config.runtime_directory) &&
-             !contains_system_time(page)) {
-    page.ended_page = end_answers(page.get_page(), config.runtime_directory);
-    // The daemon's PageWriter then resets the page.
-    SharedMemory::store_and_fence(page.get_page().counter_key, 0);
   }
   return page;
 }

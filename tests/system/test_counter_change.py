@@ -9,6 +9,7 @@ import curlew
 import pytest
 from curlew_daemon import Host, start_local_servers
 from programs import build_command, run_program, start_program, wait_until
+from scripted_server import get_addresses, start_scripted_servers
 from test_containers import FIRST_SEQUENCE_BYTES, make_time_prefix, requires_time_namespace
 from test_upgrade import RELEASE_DIRECTORY, requires_releases
 
@@ -20,8 +21,15 @@ from test_upgrade import RELEASE_DIRECTORY, requires_releases
     [
         (False, -2),
         (True, -2),
-        (False, 0),
-        (True, 0),
+        pytest.param(
+            False,
+            0,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-upgrade-continues-shifted-page.md",
+            ),
+        ),
     ],
 )
 def test_upgrade_discards_a_page_with_shifted_counter_values(
@@ -51,6 +59,24 @@ def test_upgrade_discards_a_page_with_shifted_counter_values(
         wait_until(lambda: host.run_control("status", "--json").stdout, "a new status file")
         assert page_path.read_bytes()[FIRST_SEQUENCE_BYTES] != first_sequence
         assert curlew.Clock(host.runtime_directory).now() is None
+
+
+def test_restart_without_a_status_file_keeps_the_page_despite_a_wrong_system_clock(
+    tmp_path: Path,
+) -> None:
+    with start_scripted_servers(3) as servers:
+        for server in servers:
+            server.offset_ns = 2_000_000_000
+        host = Host(tmp_path, get_addresses(servers), 'counter = "monotonic_raw"')
+        first_sequences = []
+        for _ in range(2):
+            with host.start_daemon() as daemon:
+                host.wait_for_status(process_id=daemon.pid)
+                host.wait_for_sync()
+            (host.runtime_directory / "status").unlink()
+            page = (host.runtime_directory / "clock").read_bytes()
+            first_sequences.append(page[FIRST_SEQUENCE_BYTES])
+    assert first_sequences[0] == first_sequences[1]
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
