@@ -96,6 +96,17 @@ TEST_F(ServerConfigTest, DeclarationMayPrecedeTheEntryWithItsDefaultName) {
   EXPECT_EQ(config->servers[0].min_delays, (MinDelays{1us, 1us}));
 }
 
+TEST_F(ServerConfigTest, DeclarationByAddressMayPrecedeItsNamedEntry) {
+  directory.write_file("a[1]/conf.d/delays", "server = [{address = '::1', min_delay = '1us'}]");
+  directory.write_file("a[1]/conf.d/servers",
+                       "server = [{name = 'b', address = '::2'}, {name = 'a', address = '::1'}]");
+  const Result<DaemonConfig> config = load_text("include = 'conf.d/*'");
+  ASSERT_TRUE(config) << config.error().message;
+  ASSERT_EQ(config->servers.size(), 2U);
+  EXPECT_EQ(config->servers[0].name, "a");
+  EXPECT_EQ(config->servers[0].min_delays, (MinDelays{1us, 1us}));
+}
+
 TEST_F(ServerConfigTest, IncludedTableFindsAnEntryByAnySpellingOfItsPath) {
   directory.write_file("a[1]/rack", R"(
     server = [{address = "[0::1]:123", source_address = "0::2", min_delay = "1us"},
