@@ -281,37 +281,42 @@ struct curlew_stamp_file {
     ++get_gap_size(appended_count_);
   }
 
-  /// Records the gap before the next unwritten event. Returns the number of events up to the next
-  /// gap, at most `max_count`.
-  std::uint64_t record_gap(std::uint64_t max_count) {
-    if (refused_count_ == recorded_refused_count_) {
-      return max_count;
-    }
-    const std::uint64_t gap_size = get_gap_size(written_count_).exchange(0);
-    recorded_refused_count_ += gap_size;
-    files_.record_refused_events(gap_size);
-    for (std::uint64_t count = 1; count < max_count; ++count) {
-      if (get_gap_size(written_count_ + count) != 0) {
-        return count;
+  /// Records the gaps before the unwritten events below `end_index`, in one update of the header.
+  void record_gaps(std::uint64_t end_index) {
+    const std::uint64_t unrecorded_count = refused_count_ - recorded_refused_count_;
+    std::uint64_t count = 0;
+    for (std::uint64_t index = written_count_; index < end_index && count < unrecorded_count;
+         ++index) {
+      if (get_gap_size(index) != 0) {  // A store would allocate the page.
+        count += get_gap_size(index).exchange(0);
       }
     }
-    return max_count;
+    recorded_refused_count_ += count;
+    files_.record_refused_events(count);
+  }
+
+  void write_events(std::uint64_t end_index) {
+    // The producer regains space after each write.
+    static constexpr std::uint64_t kMaxWriteEventCount = 65'536;
+    while (written_count_ < end_index) {
+      const auto rest = ring_.subspan(written_count_ % ring_.size());
+      const auto count = std::min({end_index - written_count_, rest.size(), kMaxWriteEventCount});
+      // In this order, the index is at least as new as the identifier.
+      const std::uint32_t page_id = page_id_;
+      files_.write_records(rest.first(count), page_id, page_event_index_);
+      written_count_ += count;
+    }
   }
 
   int drain_ring() {
-    // The producer regains space after each write.
-    static constexpr std::uint64_t kMaxWriteEventCount = 65'536;
     return run_unless_failed([this] {
-      for (const std::uint64_t end_count = appended_count_; written_count_ < end_count;) {
-        const auto rest = ring_.subspan(written_count_ % ring_.size());
-        const auto count =
-            record_gap(std::min({end_count - written_count_, rest.size(), kMaxWriteEventCount}));
-        // In this order, the index is at least as new as the identifier.
-        const std::uint32_t page_id = page_id_;
-        files_.write_records(rest.first(count), page_id, page_event_index_);
-        written_count_ += count;
+      const std::uint64_t end_count = appended_count_;
+      // One iteration for each file. The last includes the gap after the last buffered event.
+      for (std::uint64_t end_index = written_count_; end_index <= end_count;) {
+        end_index += std::min(end_count + 1 - end_index, files_.get_remaining_event_count());
+        record_gaps(end_index);
+        write_events(std::min(end_index, end_count));
       }
-      record_gap(0);
     });
   }
 

@@ -132,6 +132,15 @@ void write_metadata(int descriptor, const StampFileMetadata& metadata) {
                                          sizeof(StampFileHeader))) == sizeof metadata);
 }
 
+/// Returns the device and inode numbers, or zeros if `descriptor` is not open.
+std::pair<dev_t, ino_t> read_inode_id(int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) {
+    return {};
+  }
+  return {status.st_dev, status.st_ino};
+}
+
 StampFileMetadata mark_series_end(StampFileMetadata metadata) {
   metadata.host_name.back() = '\0';
   return metadata;
@@ -238,6 +247,8 @@ void StampFileSequence::open_file() {
     descriptor_ = create_file(path);
     check_call(descriptor_ >= 0);
   }
+  file_inode_id_ = read_inode_id(descriptor_);
+  directory_inode_id_ = read_inode_id(directory_descriptor_);
   event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
@@ -334,15 +345,19 @@ void StampFileSequence::check_resumed_file() const {
   check_call(!has_resumed_file_ || (::fstat(descriptor_, &status) == 0 && status.st_nlink > 0));
 }
 
-void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id,
-                                      std::uint64_t page_event_index) {
+std::uint64_t StampFileSequence::get_remaining_event_count() const {
   const std::uint64_t max_event_count =
       options_.max_file_size == 0
           ? std::numeric_limits<std::uint64_t>::max()
           : (options_.max_file_size - kMinFileSize) / sizeof(StampRecord) + 1;
+  return max_event_count - (descriptor_ >= 0 ? event_count_ : 0);
+}
+
+void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id,
+                                      std::uint64_t page_event_index) {
   while (!records.empty()) {
     prepare_write();
-    const auto part = records.first(std::min(records.size(), max_event_count - event_count_));
+    const auto part = records.first(std::min(records.size(), get_remaining_event_count()));
     StampFileMetadata metadata = metadata_;
     metadata.page_id =
         page_event_index <= total_event_count_ - event_count_ ? metadata.mask_page_id(page_id) : 0;
@@ -360,7 +375,7 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
     records = records.subspan(part.size());
     event_count_ += part.size();
     total_event_count_ += part.size();
-    if (event_count_ == max_event_count && !try_finish_file()) {
+    if (get_remaining_event_count() == 0 && !try_finish_file()) {
       throw std::system_error(EBUSY, std::generic_category());
     }
   }
@@ -391,6 +406,12 @@ void StampFileSequence::rotate_by_age() {
 }
 
 void StampFileSequence::finish_abandoned_series() {
+  // A child may have closed the inherited descriptors, and reused their numbers.
+  if (descriptor_ >= 0 && (read_inode_id(descriptor_) != file_inode_id_ ||
+                           read_inode_id(directory_descriptor_) != directory_inode_id_)) {
+    descriptor_ = directory_descriptor_ = -1;
+    check_error_number(EBADF);
+  }
   if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
     finish_series();
   } else {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "client/access_monitor.h"
 #include "client/background_thread.h"
@@ -75,6 +76,9 @@ class StampFileSequence {
   /// `records`. A file with an earlier event gets the identifier 0.
   void write_records(std::span<const StampRecord> records, std::uint32_t page_id,
                      std::uint64_t page_event_index);
+
+  /// Returns how many more events fit in the open file, or else in the next one.
+  [[nodiscard]] std::uint64_t get_remaining_event_count() const;
 
   void record_refused_events(std::uint64_t event_count);
 
@@ -145,6 +149,8 @@ class StampFileSequence {
   // These describe the open file, or else the last one.
   int descriptor_ = -1;
   int directory_descriptor_ = -1;
+  std::pair<dev_t, ino_t> file_inode_id_;
+  std::pair<dev_t, ino_t> directory_inode_id_;
   std::uint64_t event_count_ = 0;
   std::int64_t max_time_ns_ = 0;
   std::chrono::steady_clock::time_point creation_time_;

@@ -10,6 +10,7 @@ from pathlib import Path
 from socket import SOCK_STREAM
 from typing import Any
 
+import pytest
 from curlew_daemon import Host
 from programs import find_free_port, start_program, wait_until
 from prometheus import ALERT_RULES, PROMETHEUS, run_promtool
@@ -156,3 +157,17 @@ def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: P
         print(f"all alerts fired within {time.monotonic() - fault_time:.0f} s")
         assert {key for key in alerts if key[0].startswith("CurlewServer")} <= expected
         assert query_api('query?query=count_over_time(ALERTS{site="quiet"}[1h])')["result"] == []
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-contradiction-before-first-scrape.md")
+def test_alerts_on_an_equal_contradiction_count_after_a_reboot(tmp_path: Path) -> None:
+    series = [
+        {"series": "curlew_contradictions_total", "values": "1x29 _ 1x5"},
+        {"series": "curlew_uptime_seconds", "values": "9000+60x29 _ 10+60x5"},
+    ]
+    query = 'count(ALERTS{alertname="CurlewFaultModelViolated"})'
+    check = {"eval_time": "33m", "expr": query, "exp_samples": [{"labels": "{}", "value": 1}]}
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    path = tmp_path / "reboot.yml"
+    path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
+    run_promtool("test", "rules", path)

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from programs import SOURCE_DIRECTORY, run_program
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
+from test_stamp_writer_lifetime import compile_program
 
 # Defines a function that prints the error number of close(), after a write has failed.
 CLOSE_AFTER_FAILURE = f"""
@@ -195,3 +196,22 @@ with contextlib.suppress(OSError):
         last_event_id = int.from_bytes(data[-32:-24], "little")
         assert event_count == last_event_id + 1
     assert event_count > 30
+
+
+def test_one_header_update_covers_the_gaps_of_several_writes(tmp_path: Path) -> None:
+    source = """
+#include <curlew/stamp_writer.h>
+int main() {
+  curlew::StampWriter writer;
+  if (writer.create_file("feed", {.buffer_event_count = 1 << 19, .refuses_when_full = 1})) return 1;
+  for (long event_id = 0, accepted_count = 0; accepted_count < 1 << 21; ++event_id) {
+    accepted_count += !writer.append_stamp(std::nullopt, event_id);
+  }
+  (void)writer.close_file();
+}
+"""
+    tracer = ["/usr/bin/strace", "-f", "--trace=write,pwrite64", "--inject=write:delay_enter=20ms"]
+    result = run_program(*tracer, compile_program(tmp_path, source), cwd=tmp_path)
+    assert result.returncode == 0
+    # The events fill the buffer 4 times, and need at least 32 writes.
+    assert result.stderr.count("pwrite64(") <= 16

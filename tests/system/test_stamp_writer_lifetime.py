@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from namespaces import requires_mount_namespace, wrap_in_mounts
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, start_program, wait_until
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 
@@ -359,6 +360,14 @@ recorder = Recorder()
     assert (result.returncode, result.stdout, result.stderr) == (0, "closed", "")
 
 
+def compile_program(directory: Path, source: str) -> Path:
+    library_directory = BUILD_DIRECTORY.resolve() / "lib"
+    command = ["c++", "-std=c++20", f"-I{SOURCE_DIRECTORY}/include", "-xc++", "-", "-lcurlew"]
+    command += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
+    subprocess.run(command, input=source, text=True, cwd=directory, check=True)
+    return directory / "a.out"
+
+
 def test_process_ends_with_its_last_application_thread(tmp_path: Path) -> None:
     source = """
 #include <curlew/stamp_writer.h>
@@ -375,9 +384,25 @@ int main() {
   pthread_exit(nullptr);
 }
 """
-    library_directory = BUILD_DIRECTORY.resolve() / "lib"
-    command = ["c++", "-std=c++20", f"-I{SOURCE_DIRECTORY}/include", "-xc++", "-", "-lcurlew"]
-    command += [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}"]
-    subprocess.run(command, input=source, text=True, cwd=tmp_path, check=True)
-    run_program(tmp_path / "a.out", cwd=tmp_path, timeout=60).check_returncode()
+    run_program(compile_program(tmp_path, source), cwd=tmp_path, timeout=60).check_returncode()
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+@requires_mount_namespace
+@pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.TimeoutExpired,
+    reason="journal/bug-writer-outlives-application-threads.md",
+)
+def test_process_ends_after_pthread_exit_without_proc(tmp_path: Path) -> None:
+    source = """
+#include <curlew/stamp_writer.h>
+#include <pthread.h>
+curlew::StampWriter writer;
+int main() {
+  if (writer.create_file("stamps")) return 1;
+  pthread_exit(nullptr);
+}
+"""
+    command = wrap_in_mounts({tmp_path: Path("/proc")}, [str(compile_program(tmp_path, source))])
+    run_program(*command, cwd=tmp_path, timeout=5).check_returncode()

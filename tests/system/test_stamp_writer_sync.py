@@ -68,3 +68,20 @@ expect_close_error(errno.EIO)
     script = PREAMBLE + EXPECT_CLOSE_ERROR + script
     result = run_program(*tracer, sys.executable, "-Bc", script, cwd=tmp_path)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.parametrize("pipe_count", [0, 20])
+def test_child_without_descriptors_does_not_fail_its_parent(
+    tmp_path: Path, pipe_count: int
+) -> None:
+    script = f"""
+if os.fork() == 0:
+    os.closerange(3, 1024)
+    pipes = [os.pipe() for _ in range({pipe_count})]
+    expect_close_error(errno.EBADF)
+    os._exit(0)
+os.wait()
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, EXPECT_CLOSE_ERROR + script)
