@@ -7,7 +7,7 @@ certain. CSV files and captures were affected too, also in `restamp`. No other c
 
 **Cause:** Zeros and most other damage are valid deflate symbols, and the decoder released bytes before their checksum.
 
-**Fix:** A first pass decodes the whole input. The second stops at the first 64 zeros or the trailing zeros of a defective member, at
+**Fix:** A first pass decodes the whole input. The second stops at the first 512 zeros or the trailing zeros of a defective member, at
 its truncation, or else at its start.
 
 **Cost:** CSV files and captures are decompressed twice, as stamp files were. A piped gzip input is stored whole in `TMPDIR` before the

@@ -171,6 +171,7 @@ Result<> CsvReader::fill_buffer() {
   std::memmove(buffer_.data(), buffer_.data() + begin_index_, end_index_);
   begin_index_ = 0;
   if (end_index_ > kMaxRowSize) {
+    has_line_terminator_ = true;  // The unread input may have more rows.
     return make_input_error("{}:{}: row exceeds the limit of {} bytes, or has an unclosed quote",
                             name_, next_line_number_, kMaxRowSize);
   }
@@ -199,6 +200,20 @@ Result<bool> CsvReader::read_nonblank_row() {
   return false;
 }
 
+/// Returns the error of a quoted field, or false if only more input shows whether its row is the
+/// last. `quote_end` follows the closing quote, or is null without one.
+Result<bool> CsvReader::reject_quoted_field(const char* field_start, const char* quote_end) {
+  const char* const end = buffer_.data() + end_index_;
+  const std::string_view rest(quote_end != nullptr ? quote_end : field_start, end);
+  has_line_terminator_ = (quote_end != nullptr && *quote_end != '\0') ||
+                         rest.find_first_of("\r\n") != std::string_view::npos;
+  if (!has_line_terminator_ && !is_input_exhausted_) {
+    return false;
+  }
+  return make_input_error("{}:{}: field {}: a quoted field must end with a closing quote", name_,
+                          next_line_number_, fields_.size() + 1);
+}
+
 /// Consumes one row, or returns false and consumes nothing if it needs more input.
 Result<bool> CsvReader::split_buffered_row() {
   const char* position = buffer_.data() + begin_index_;
@@ -214,10 +229,7 @@ Result<bool> CsvReader::split_buffered_row() {
         return false;
       }
       if (position == nullptr || !is_field_terminator(*position)) {
-        has_line_terminator_ =
-            position != nullptr ? *position != '\0' : end[-1] == '\n' || end[-1] == '\r';
-        return make_input_error("{}:{}: field {}: a quoted field must end with a closing quote",
-                                name_, next_line_number_, fields_.size() + 1);
+        return reject_quoted_field(field_start, position);
       }
     }
     while (!is_field_terminator(*position)) {

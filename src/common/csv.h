@@ -79,6 +79,7 @@ class CsvReader {
   Result<> fill_buffer();
   Result<bool> read_nonblank_row();
   Result<bool> split_buffered_row();
+  Result<bool> reject_quoted_field(const char* field_start, const char* quote_end);
   void unquote_fields();
 
   std::string name_;

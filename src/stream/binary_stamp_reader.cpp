@@ -171,18 +171,23 @@ class BinaryStampReader final : public StampReader {
     return fmt::format("{} {}", get_host_key(), writer_id);
   }
 
+  void set_writer_keys(InputOrigin& origin, std::uint64_t writer_id) const {
+    origin.writer_key = format_writer_key(writer_id);
+    origin.series_writer_key = fmt::format("{} {}", get_summary().boot_id, writer_id);
+  }
+
   [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
     if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
       InputOrigin origin = infer_stamp_file_origin(file_.get_path());
       if (origin.file_number && header_writer_id_ != 0) {
-        origin.writer_key = format_writer_key(header_writer_id_);
+        set_writer_keys(origin, header_writer_id_);
         origin.successor_key = format_writer_key(get_successor_id(header_writer_id_));
       }
       return origin;
     }
     InputOrigin origin = identify_by_ordinal(file_id.ordinal);
-    origin.writer_key = format_writer_key(file_id.writer_id);
+    set_writer_keys(origin, file_id.writer_id);
     // The 36 bits of `writer_id` collide among 100,000 writers.
     origin.fingerprint = fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
                                      first_record_bytes_);

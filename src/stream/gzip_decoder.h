@@ -53,7 +53,8 @@ class GzipDecoder {
 
  private:
   /// In a defective member, this many consecutive zeros count as data that was never written.
-  static constexpr std::uint64_t kMinHoleSize = 64;
+  /// It is the size of a disk sector. Valid deflate data has one zero for each KiB of a long run.
+  static constexpr std::uint64_t kMinHoleSize = 512;
 
   /// Returns false at the end of the input.
   Result<bool> fill_input(const ReadFunction& read_compressed);

@@ -243,11 +243,12 @@ void check_restarts(std::span<const NumberedInput> series) {
   std::set<std::string_view> later_writer_keys;
   for (std::size_t index = series.size() - 1; index > 0; --index) {
     const IdentifiedInput& input = *series[index - 1].input;
-    const std::string& next_key = series[index].input->origin.writer_key;
+    const std::string& next_key = series[index].input->origin.series_writer_key;
     later_writer_keys.insert(next_key);
     // A gap in the numbers, and a truncated file without a key, have their own messages.
-    if (input.origin.is_series_continued && !later_writer_keys.contains(input.origin.writer_key) &&
-        !next_key.empty() && series[index].index == series[index - 1].index + 1) {
+    if (input.origin.is_series_continued &&
+        !later_writer_keys.contains(input.origin.series_writer_key) && !next_key.empty() &&
+        series[index].index == series[index - 1].index + 1) {
       input.add_warning(fmt::format(
           "the writer was still running after this file, so the output lacks any later events from "
           "before its restart in {}",

@@ -49,6 +49,8 @@ struct InputOrigin {
   std::string writer_key;     ///< Equal exactly for the files of one StampWriter. May be empty.
   std::string fingerprint;    ///< Equal exactly for copies. Empty without a `writer_key`.
   std::string successor_key;  ///< The `writer_key` of a rotating writer after one restart.
+  /// As `writer_key` within one series, but independent of the host name, which can change.
+  std::string series_writer_key;
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
   std::uint64_t event_count = 0;  ///< Set with `fingerprint`. A child can continue a finished file.
   bool is_provisional = false;    ///< The end record is still unread in a pipe, or unwritten.

@@ -74,3 +74,24 @@ def test_changed_byte_of_a_truncated_member_gives_no_event(tmp_path: Path) -> No
     command = build_command("curlewctl", "merge", "-")
     result = subprocess.run(command, input=damaged, capture_output=True, check=False)
     assert b"1,1,3" not in result.stdout
+
+
+@pytest.mark.parametrize(
+    "run_size",
+    [
+        2**18,
+        pytest.param(
+            10**6,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-gzip-run-taken-for-hole.md"
+            ),
+        ),
+    ],
+)
+def test_truncated_member_keeps_the_events_after_a_long_run(run_size: int) -> None:
+    rows = [f"{index},{index},{index},{'x' * run_size}\n" for index in range(3)]
+    compressed = gzip.compress("".join(["time_ns,earliest_ns,latest_ns,note\n", *rows]).encode())
+    assert bytes(64) in compressed
+    command = build_command("curlewctl", "merge", "-")
+    result = subprocess.run(command, input=compressed[:-4], capture_output=True, check=False)
+    assert (result.returncode, len(result.stdout.splitlines())) == (2, 4)

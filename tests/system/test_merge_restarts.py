@@ -82,3 +82,11 @@ for event_ids in (range(100), range(100, 200), range(200, 400)):
     assert merge_slice() == merge_slice("--from=0") == expected_ids
     for time_ns in (500, 985, 986, 991, 992, 2000, 2500):
         assert merge_slice(f"--to={time_ns}") + merge_slice(f"--from={time_ns}") == expected_ids
+
+
+def test_changed_host_name_is_no_restart(tmp_path: Path) -> None:
+    paths = write_rotated_stamps(tmp_path / "feed", 1, 2)
+    with paths[0].open("r+b") as file:
+        os.pwrite(file.fileno(), b"earlier-name\0", BOOT_ID_OFFSET + 16)
+    result = run_program("curlewctl", "merge", *paths)
+    assert (result.returncode, "lacks" in result.stderr) == (0, False)

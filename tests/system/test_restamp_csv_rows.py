@@ -68,3 +68,22 @@ def test_converts_no_row_of_another_boot(
     exit_code, rows, _ = restamp_text(tmp_path, text, *options)
     assert [row["time_ns"] != "" for row in rows] == expected_conversions
     assert exit_code == expected_exit_code
+
+
+@pytest.mark.parametrize("is_recorded_boot", [False, True])
+def test_option_overrides_only_an_unrecorded_boot_id(
+    tmp_path: Path, is_recorded_boot: bool
+) -> None:
+    boot_ids = [OTHER_BOOT_ID, BOOT_ID] if is_recorded_boot else [BOOT_ID]
+    write_history(tmp_path, *(Block(0, 100, boot_id=boot_id) for boot_id in boot_ids))
+    text = f"boot_id,counter\n{OTHER_BOOT_ID},{COUNTER}\n"
+    exit_code, rows, messages = restamp_text(tmp_path, text, "--boot-id", BOOT_ID)
+    assert (exit_code, len(rows)) == ((2, 0) if is_recorded_boot else (0, 1))
+    assert ("contradicts" if is_recorded_boot else "overrides") in messages
+
+
+@pytest.mark.parametrize("field", ["x" * 2**21, '"a', '"a"\0'], ids=["long", "quote", "zero"])
+def test_refuses_a_bad_row_before_the_last(tmp_path: Path, field: str) -> None:
+    write_history(tmp_path, Block(0, 100))
+    text = f"counter,note\n{COUNTER},a\n{COUNTER},{field}\n{COUNTER},a"
+    assert restamp_text(tmp_path, text)[:2] == (2, [])

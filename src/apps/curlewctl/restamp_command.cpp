@@ -45,6 +45,12 @@ Result<BatchRestamper> read_input_and_history(
 
 Result<> print_counters(const RestampTable& table, BatchRestamper& restamper) {
   CURLEW_ASSIGN_OR_RETURN(const std::size_t unknown_count, table.print_rows(restamper));
+  if (const auto& alias = table.get_boot_id_alias()) {
+    fmt::print(stderr,
+               "warning: --boot-id overrides the input's boot_id {}; the times are valid only if "
+               "that is the ID of a container in the selected boot\n",
+               *alias);
+  }
   if (table.get_other_boot_row_count() != 0) {
     return make_failure(
         "{} of {} counter values are unknown, of which {} have another boot_id than {}; "
@@ -107,6 +113,12 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
                                       selection.boot_id));
     if (selects_boot) {
       selection.boot_id = table->get_boot_id();
+    }
+    HistorySelection alias_selection = selection;
+    alias_selection.boot_id = table->get_boot_id_alias();
+    if (alias_selection.boot_id && IndexedHistory::create_index(alias_selection)) {
+      return make_input_error("--boot-id contradicts the input's boot_id {}, which the history has",
+                              *alias_selection.boot_id);
     }
     return {};
   };

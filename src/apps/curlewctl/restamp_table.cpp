@@ -149,6 +149,11 @@ void RestampTable::add_boot_field(std::string_view field) {
     boot_id_ = row_boot_id;
   }
   const bool is_other_boot = is_kernel_id && boot_id_ != row_boot_id;
+  if (other_boot_flags_.empty() && is_other_boot) {
+    boot_id_alias_ = row_boot_id;
+  } else if (boot_id_alias_ != row_boot_id) {
+    boot_id_alias_.reset();
+  }
   other_boot_flags_.push_back(is_other_boot ? 1 : 0);
   other_boot_row_count_ += is_other_boot ? 1 : 0;
 }
@@ -183,8 +188,8 @@ std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const R
   std::string_view remainder(carried.data(), carried.size());
   std::size_t unknown_count = 0;
   const std::vector<char> other_boot_flags =
-      other_boot_row_count_ == 0 ? std::vector<char>(values.size())
-                                 : other_boot_flags_.read_elements(first_index, values.size());
+      get_other_boot_row_count() == 0 ? std::vector<char>(values.size())
+                                      : other_boot_flags_.read_elements(first_index, values.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
     const Reading reading = other_boot_flags[index] == 0
                                 ? readings[index]

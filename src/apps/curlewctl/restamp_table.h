@@ -39,8 +39,14 @@ class RestampTable {
   /// Returns an error if read_csv() left out a row.
   [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
   [[nodiscard]] const std::optional<std::string>& get_boot_id() const { return boot_id_; }
-  /// Returns the number of rows that name another boot than get_boot_id().
-  [[nodiscard]] std::size_t get_other_boot_row_count() const { return other_boot_row_count_; }
+  /// Returns the ID that all rows have in place of get_boot_id(), as in a container, if any.
+  [[nodiscard]] const std::optional<std::string>& get_boot_id_alias() const {
+    return boot_id_alias_;
+  }
+  /// Returns the number of rows that name another boot than get_boot_id() or its alias.
+  [[nodiscard]] std::size_t get_other_boot_row_count() const {
+    return boot_id_alias_ ? 0 : other_boot_row_count_;
+  }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   /// Returns up to BatchRestamper::kBatchLength values.
   [[nodiscard]] std::vector<RestampValue> read_batch(std::size_t first_index) const;
@@ -55,6 +61,7 @@ class RestampTable {
 
   std::string carried_header_;
   std::optional<std::string> boot_id_;
+  std::optional<std::string> boot_id_alias_;
   std::size_t other_boot_row_count_ = 0;
   SpillVector<char> other_boot_flags_;  ///< One for each row, or empty without a `boot_id` column.
   Result<> truncation_error_;
