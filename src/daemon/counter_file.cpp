@@ -11,6 +11,23 @@
 
 namespace curlew {
 
+EventCounter read_counter_sample(const CounterSource& counter, const CounterScale& scale) {
+  const Duration raw_before(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+  const CounterTicks ticks = counter.read_ticks();
+  const Duration raw_after(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
+  return {ticks, {raw_before, scale.to_counter_time(ticks), raw_after}};
+}
+
+std::optional<CounterTicks> find_max_counter_before_jump(const CounterSample& previous,
+                                                         const CounterSample& current,
+                                                         const CounterScale& scale) {
+  if (!has_counter_lost_time(previous, current)) {
+    return std::nullopt;
+  }
+  const CounterTime max_counter = previous.counter + get_max_counter_advance(previous, current);
+  return scale.to_ticks(max_counter.time_since_epoch());
+}
+
 CounterFile::CounterFile(const std::filesystem::path& runtime_directory,
                          const CounterDescription& counter)
     : path_(runtime_directory / "counter"),

@@ -5,10 +5,23 @@
 #include <optional>
 
 #include "client/counter_description.h"
+#include "client/counter_source.h"
 #include "daemon/counter_monitor.h"
 #include "host/counter_scale.h"
 
 namespace curlew {
+
+struct EventCounter {
+  CounterTicks ticks = 0;
+  CounterSample sample;
+};
+
+[[nodiscard]] EventCounter read_counter_sample(const CounterSource& counter,
+                                               const CounterScale& scale);
+
+/// Returns the largest value that the counter can have had since `previous`, if it has lost time.
+[[nodiscard]] std::optional<CounterTicks> find_max_counter_before_jump(
+    const CounterSample& previous, const CounterSample& current, const CounterScale& scale);
 
 /// Keeps a CounterSample beside the clock page, so that the next daemon finds a backward jump of
 /// the counter during the downtime. A sample of any age is valid for that.

@@ -218,23 +218,19 @@ void Daemon::add_outputs() {
   }
 }
 
-Daemon::EventCounter Daemon::sample_counter() const {
-  const Duration raw_before(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
-  const CounterTicks ticks = page_.counter.read_ticks();
-  const Duration raw_after(read_posix_clock_ns(CLOCK_MONOTONIC_RAW));
-  return {ticks, {raw_before, scale_.to_counter_time(ticks), raw_after}};
+EventCounter Daemon::sample_counter() const {
+  return read_counter_sample(page_.counter, scale_);
 }
 
 std::optional<CounterTicks> Daemon::detect_startup_jump() {
   const CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
-  if (!has_counter_lost_time(previous, last_event_.sample)) {
+  const auto max_counter = find_max_counter_before_jump(previous, last_event_.sample, scale_);
+  if (!max_counter) {
     return std::nullopt;
   }
   has_startup_jump_ = true;
   log_.write_line(LogLevel::kWarn, "the counter stopped or jumped backward before this start");
-  const CounterTime max_counter =
-      previous.counter + get_max_counter_advance(previous, last_event_.sample);
-  return scale_.to_ticks(max_counter.time_since_epoch());
+  return max_counter;
 }
 
 CounterTicks Daemon::read_event_counter() {

@@ -51,11 +51,6 @@ class Daemon final : private HostActions {
   [[nodiscard]] bool shut_down(SteadyTime deadline);
 
  private:
-  struct EventCounter {
-    CounterTicks ticks = 0;
-    CounterSample sample;
-  };
-
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override;
   void start_save(ByteView encoded_calibration) override;
   void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }

@@ -13,6 +13,7 @@
 #include "client/system_clock_map.h"
 #include "client/time_namespace.h"
 #include "curlew/clock.h"
+#include "daemon/counter_file.h"
 #include "daemon/status_file.h"
 #include "host/counter_identification.h"
 #include "platform/directory_lock.h"
@@ -121,7 +122,13 @@ std::unique_ptr<EndedPage> end_answers(ClockPage& page,
   }
   const CounterDescription description = counter->measure_description();
   const auto read_ticks = [&counter] { return counter->read_ticks(); };
-  PageWriter writer(page, description, read_ticks);
+  std::optional<CounterTicks> max_counter;
+  if (const auto previous = CounterFile(runtime_directory, description).read_sample()) {
+    const CounterScale scale(description.ticks_per_second);
+    max_counter =
+        find_max_counter_before_jump(*previous, read_counter_sample(*counter, scale).sample, scale);
+  }
+  PageWriter writer(page, description, read_ticks, max_counter);
   writer.publish_unsynchronized();
   if (may_have_shifted_counter(page, runtime_directory)) {
     return nullptr;

@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import time
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,12 +16,13 @@ from scripted_server import get_addresses, start_scripted_servers
 
 SECOND_NS = 10**9
 COUNTER_OFFSET_NS = 100 * SECOND_NS
+BOOT_ID = uuid.UUID(Path("/proc/sys/kernel/random/boot_id").read_text().strip()).bytes
 
 
 def encode_counter_table(offset_ns: int) -> bytes:
     """Returns the table of a counter that is `offset_ns` ahead of CLOCK_MONOTONIC_RAW."""
     knots = (0, offset_ns, SECOND_NS, SECOND_NS + offset_ns)
-    return struct.pack("<8sII16sqQqQ", b"CURLEWCT", 1, 2, b"1" * 16, *knots)
+    return struct.pack("<8sII16sqQqQ", b"CURLEWCT", 1, 2, BOOT_ID, *knots)
 
 
 def read_answering_segments(page_path: Path) -> dict[int, tuple[int, int]]:
@@ -91,7 +93,10 @@ def test_backward_jump_within_a_pause_keeps_the_order(tmp_path: Path) -> None:
             assert wait_for_time_after(sequence + 1, page_path) - paused_time_ns > 2.9 * SECOND_NS
 
 
-def test_backward_jump_within_a_downtime_keeps_the_order(tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_counter_change", [False, True])
+def test_backward_jump_within_a_downtime_keeps_the_order(
+    tmp_path: Path, has_counter_change: bool
+) -> None:
     with start_scripted_servers(6) as servers:
         host = create_host(tmp_path, get_addresses(servers))
         page_path = host.runtime_directory / "clock"
@@ -103,6 +108,8 @@ def test_backward_jump_within_a_downtime_keeps_the_order(tmp_path: Path) -> None
         lower_counter(host, 2 * SECOND_NS)
         for server in servers:
             server.offset_ns = -3 * SECOND_NS
+        if has_counter_change:
+            host.program = ["curlew-bench-daemon"]
         with host.start_daemon():
             assert wait_for_time_after(sequence, page_path) - last_time_ns > 2.9 * SECOND_NS
 
