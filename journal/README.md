@@ -19,13 +19,13 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | W-9 | False declarations | Partly open | [false-declarations-restored](bug-false-declarations-restored.md), [small-false-declaration](bug-small-false-declaration.md) |
 | W-10 | A queue during a survey | Partly open | [survey-constant-queue](bug-survey-constant-queue.md) |
 | W-11 | Hidden holdover of a server | Partly open | [hidden-server-holdover](bug-hidden-server-holdover.md) |
-| W-12 | Two votes for one machine | Fixed | [lookups-give-one-machine-two-votes](bug-lookups-give-one-machine-two-votes.md) |
+| W-12 | Two votes for one machine | Partly open | [lookups-give-one-machine-two-votes](bug-lookups-give-one-machine-two-votes.md), [two-ipv4-addresses-vote-twice](bug-two-ipv4-addresses-vote-twice.md) |
 | W-13, W-15 | The estimate misses 50 us | Open | [estimate-misses-target](bug-estimate-misses-target.md) |
 | W-14 | Cold starts beside near liars | Fixed | [tuning-hurt-cold-starts](bug-tuning-hurt-cold-starts.md) |
 | W-16 | A correction keeps a wrong bound | Fixed | [correction-keeps-or-drops-bound](bug-correction-keeps-or-drops-bound.md) |
 | W-17 | Opposite NIC adjustments | Partly open | [undone-nic-step](bug-undone-nic-step.md) |
 | W-18 | Slews above 15% | Fixed | [slew-limit-below-kernels](bug-slew-limit-below-kernels.md) |
-| W-19 | The audit passes wrong answers | Partly open | [audit-misses-step-during-reboot](bug-audit-misses-step-during-reboot.md), [audit-takes-drained-queue-for-new-route](bug-audit-takes-drained-queue-for-new-route.md), [audit-passes-stalled-commit](bug-audit-passes-stalled-commit.md) |
+| W-19 | The audit passes wrong answers | Partly open | [audit-misses-step-during-reboot](bug-audit-misses-step-during-reboot.md), [audit-takes-drained-queue-for-new-route](bug-audit-takes-drained-queue-for-new-route.md), [audit-passes-stalled-commit](bug-audit-passes-stalled-commit.md), [retention-forgets-step-back](bug-retention-forgets-step-back.md) |
 | W-20 | The 0.1.0 library on a deleted page | Open | [first-library-keeps-deleted-page](bug-first-library-keeps-deleted-page.md) |
 | W-21 | A chronyd that was not restarted | Fixed | [feed-to-unrestarted-chronyd](bug-feed-to-unrestarted-chronyd.md) |
 | W-22 | Slow recoveries | Partly open | [estimate-recovers-slowly](bug-estimate-recovers-slowly.md) |
@@ -36,7 +36,7 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | H-1, H-3 | A boot, a long gap or a start behind a detour or queue | Limit | No exchange proves 1 ms, so promise 1 requires "unsynchronized". |
 | H-2 | A large change in a detour | Partly open | [large-change-in-detour](bug-large-change-in-detour.md) |
 | H-4, P-9 | Faster polls overload servers | Open | [fast-server-overload](bug-fast-server-overload.md) |
-| H-5 | Commits stall | Fixed for a hung Patroni | [store-hung-patroni](bug-store-hung-patroni.md). A paused primary without a standby may hold the only copy, so commits wait. |
+| H-5 | Commits stall | Fixed for a hung Patroni; partly open | [store-hung-patroni](bug-store-hung-patroni.md). A paused primary without a standby may hold the only copy, so commits wait. Open: [store-two-current-nodes](bug-store-two-current-nodes.md). |
 | H-6 | Truncating the page | Limit | It needs write access, and the reader gets no answer. |
 | H-7, H-8 | Gaps after a deletion, a fast reboot or a long freeze | Limit | Each refusal keeps promise 1 or 3, and the rate is kept. |
 | H-9 | Frequent restarts | Fixed | [frequent-restarts-learn-nothing](bug-frequent-restarts-learn-nothing.md) |
@@ -44,7 +44,7 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | S-1, S-4, S-6 | No authentication by default, no revocation, no access lists | Limit | They need features. `docs/nts.md` and `docs/server.md` state them. |
 | S-2 | A resolver lowers f | Fixed | [resolver-lowers-liar-count](bug-resolver-lowers-liar-count.md) |
 | S-3 | A majority advances a host | Partly open | [reboot-disables-jump-guard](bug-reboot-disables-jump-guard.md), [majority-advances-in-steps](bug-majority-advances-in-steps.md) |
-| S-5 | Liars disprove declarations | Fixed | [overstated-residence-time](bug-overstated-residence-time.md) |
+| S-5 | Liars disprove declarations | Fixed; open beside a disproved declaration | [overstated-residence-time](bug-overstated-residence-time.md), [two-liars-contradict-history](bug-two-liars-contradict-history.md) |
 | T-1, P-3 | Small opposite steps | Strict again; open with `route_floors` | [opposite-ramps-move-carried-end](bug-opposite-ramps-move-carried-end.md) |
 | T-2, T-5, T-6, T-7 | Weakened coverage tests | Strict again | [carried-limit-takes-back-drift](bug-carried-limit-takes-back-drift.md), [wrong-rate-bound-passes](bug-wrong-rate-bound-passes.md), [default-bound-is-not-proved](bug-default-bound-is-not-proved.md) |
 | T-3, T-4 | Weakened width limits | Restored for the carried limits | The served 850 us is a fixed safety margin. One restored ramp workload is an expected failure of [opposite-ramps-move-carried-end](bug-opposite-ramps-move-carried-end.md). |
@@ -53,10 +53,10 @@ The letters stand for wrong answers, lost data, hangs and outages, security, wea
 | T-11 | Skipped upgrade tests | Fixed | [upgrade-tests-skipped](bug-upgrade-tests-skipped.md). Tests that need privileges still skip without them. |
 | T-12 | Gaps of the independent check | Limit | Unit tests cover the directory `fsync`, and the check sets `route_floors` on hosts with detours. |
 | P-1 | The paced queue in the assumption | Removed | [paced-queue-hides-drift](bug-paced-queue-hides-drift.md) |
-| P-2, P-4, P-5, P-6, P-10 | Conditions on carried bounds | Gone by default; limits with `route_floors` | Apart from W-5, the host widens or refuses, and is not wrong. |
+| P-2, P-4, P-5, P-6, P-10 | Conditions on carried bounds | Gone by default; limits with `route_floors` | Apart from W-5 and W-6, the host widens or refuses, and is not wrong. |
 | P-7 | Errors of the estimate as limits | As W-13 to W-15 |  |
 | P-8 | A late alert for a small lie | Limit | No answer depends on the alert. |
-| P-11 | Caveats of partial fixes | As their entries |  |
+| P-11 | Caveats of partial fixes | As their entries | W-7, W-9 to W-12, S-2, L-1 and H-3 |
 | O-1, O-7, O-8, O-11 | A 50 us bound without declarations, certain merges at full rate, the bench's sampling, speed targets | Limit | They need features or speed work. `docs/accuracy.md`, `docs/merge.md` and `docs/performance.md` state them. |
 | O-2 | Liars that take turns | Partly open | [liars-take-turns](bug-liars-take-turns.md) |
 | O-3 | Slack in the width check | Partly fixed | `tests/bound/liar_width_test.cpp` is exact; the scorer and the independent check keep their slack. See [liars-discard-prior](bug-liars-discard-prior.md). |

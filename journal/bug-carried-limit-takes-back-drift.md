@@ -13,7 +13,7 @@
   `OppositeRampsThatChangeRoundTripAreNotDrift`. The swarm now fails on one wrong answer, and no longer only below 99.9%.
 
 `GradualQueueThatTheClockIgnoresKeepsTheAnswer` demanded answers while the requests' delay grew by 1.8 ms. An oscillator that slows by 3 ppm, with a
-queue of the replies that follows it, gives the same timestamps, so that test required a wrong answer. Its replacement requires answers
+queue of the replies that follows it, gives the same timestamps, so that test required a wrong answer. Its replacement, `GradualQueueKeepsTheAnswerAsLongAsAProof`, requires answers
 while the proof lasts, and none afterwards.
 
 Scenario 1770 of the swarm's seed 9916, once 3 us outside, has no wrong answer before or after this change.

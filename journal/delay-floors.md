@@ -1,5 +1,7 @@
 # Delay floors and path rate limits
 
+[The carried interval](carried-interval.md) replaced this design. Commit 26cb69c removed its code and tests.
+
 ## Problem
 
 Causal limits alone answer 63.5% of probes on `reroute.toml`. The first floors (last section) summed
@@ -16,8 +18,8 @@ above it. The design keeps that statistical part in one function, `CompensatedPa
 
 ## Choice
 
-Account for every fall of an edge, and release it only as far as the round trip allows
-([the rules](../docs/reference/bound.md#floors)). No detector decides whether delay has left.
+Account for every fall of an edge, and release it only as far as the round trip allows.
+No detector decides whether delay has left.
 
 ## Each part by itself
 

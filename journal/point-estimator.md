@@ -27,7 +27,8 @@ the final measurement. The other columns are p99.9 errors in us at 48 hosts.
 | Curvature, short window | 2.09 | 3.26 | 2.12 | 100 | 0.98 |
 | **Curvature, adaptive window** | 2.09 | 5.95 | 1.75 | 51 | 0.62 |
 
-All five are settings of `clock_filter.cpp`. Linear: curvature walks of zero, `kSlopeWalk` 0.003 or
+All five were settings of `clock_filter.cpp`. The constants in this entry have their names from before commit 1c862bb.
+Linear: curvature walks of zero, `kSlopeWalk` 0.003 or
 0.03. Fixed curvature: all three walks 2.6e-4 or 2e-3. The adaptive window halves the rate error of
 the short windows and is best when quiet. It loses to the short curvature window on congestion,
 where sparse edges delay the detection of the temperature step.

@@ -265,8 +265,10 @@ void Auditor::add_graded_period(GradedPeriod part) {
   }
 }
 
-Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
-                               const AuditSettings& settings) {
+namespace {
+
+Result<AuditReport> audit_files(const std::filesystem::path& state_directory,
+                                const AuditSettings& settings) {
   const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
   const std::string machine_id = select_machine_id(directory, settings);
   Auditor auditor(settings, read_step_checkpoint(directory));
@@ -305,6 +307,14 @@ Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
     report.first_file_number = first_extent->file_number;
   }
   return report;
+}
+
+}  // namespace
+
+Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
+                               const AuditSettings& settings) {
+  return retry_after_deletion(state_directory / kHistoryDirectoryName,
+                              [&] { return audit_files(state_directory, settings); });
 }
 
 }  // namespace curlew

@@ -281,7 +281,9 @@ bool ContradictionFinder::check_interval(const SegmentInterval& interval, const 
     steps_.pop_back();
     return true;
   }
-  step.doubt_end = std::max(get_stepped_period().end, step.size_ns < 0 ? last_span_end_ : kMinTime);
+  // A step forward may undo an unknown step back.
+  const bool is_past_in_doubt = step.size_ns < 0 || has_unknown_steps(steps_);
+  step.doubt_end = std::max(get_stepped_period().end, is_past_in_doubt ? last_span_end_ : kMinTime);
   steps_.push_back(step);
   return true;
 }

@@ -108,11 +108,15 @@ Result<StepCheckpoint> read_retention_marker(const HistoryFile& oldest_file) {
                           path.string());
 }
 
+/// As read_retention_marker(), with kUnknownSteps in place of an error.
+StepCheckpoint recover_checkpoint(const HistoryFile& oldest_file) {
+  return read_retention_marker(oldest_file).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
+}
+
 /// Returns the contents of the marker that replaces `expired_files`.
 Bytes summarize_expired_files(std::span<const HistoryFile> expired_files) {
   ContradictionFinder finder;
-  finder.restore_checkpoint(
-      read_retention_marker(expired_files.front()).value_or(StepCheckpoint{}));
+  finder.restore_checkpoint(recover_checkpoint(expired_files.front()));
   for (const HistoryFile& file : expired_files) {
     std::ignore = decode_history_blocks(
         read_file_range(file.path, 0, file.size).value_or(Bytes()),
@@ -331,6 +335,10 @@ Result<std::vector<std::string>> read_located_history(
     if (const Result<StepCheckpoint> checkpoint = read_retention_marker(files.front());
         !checkpoint) {
       defects.push_back(checkpoint.error().message);
+    } else if (has_unknown_steps(checkpoint->steps)) {
+      defects.push_back(
+          fmt::format("{}: continues a corrupt checkpoint; earlier time steps are unknown",
+                      find_retention_marker(files.front()).string()));
     }
   }
   bool has_block = false;
@@ -376,8 +384,7 @@ Result<> read_history_extent(const std::filesystem::path& directory, const Histo
 
 StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
-  return files.empty() ? StepCheckpoint{}
-                       : read_retention_marker(files.front()).value_or(StepCheckpoint{});
+  return files.empty() ? StepCheckpoint{} : recover_checkpoint(files.front());
 }
 
 std::optional<std::uint64_t> find_first_retained_number(const std::filesystem::path& directory) {

@@ -109,6 +109,21 @@ struct HistoryExtent {
 [[nodiscard]] std::optional<std::uint64_t> find_first_retained_number(
     const std::filesystem::path& directory);
 
+/// Returns the result of a call of `read_files` during which the size limit deleted nothing from
+/// `directory`. A deletion moves steps from a file to the checkpoint, and a reader can miss both.
+[[nodiscard]] auto retry_after_deletion(const std::filesystem::path& directory,
+                                        const auto& read_files) -> decltype(read_files()) {
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
+    const std::optional<std::uint64_t> retained_number = find_first_retained_number(directory);
+    if (auto result = read_files(); find_first_retained_number(directory) == retained_number) {
+      return result;
+    }
+  }
+  return make_failure("{}: files were deleted during each of {} reads", directory.string(),
+                      kMaxAttemptCount);
+}
+
 /// Returns the machine ID in the newest intact block, or an empty string. Blocks of another machine
 /// precede it if the state directory came from a disk image or a backup.
 [[nodiscard]] std::string find_newest_machine_id(const std::filesystem::path& directory);

@@ -49,6 +49,11 @@ IndexedHistory::IndexedHistory(HistorySelection selection)
 }
 
 Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) {
+  return retry_after_deletion(selection.state_directory / kHistoryDirectoryName,
+                              [&] { return index_files(selection); });
+}
+
+Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
   IndexedHistory history(std::move(selection));
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;

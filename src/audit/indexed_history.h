@@ -60,6 +60,7 @@ class IndexedHistory {
 
  private:
   explicit IndexedHistory(HistorySelection selection);
+  [[nodiscard]] static Result<IndexedHistory> index_files(HistorySelection selection);
 
   [[nodiscard]] bool is_selected(const HistoryBlock& block) const;
   void add_to_extents(const HistoryExtent& location, const ValueRange& values);

@@ -3,12 +3,16 @@
 namespace curlew {
 
 /// Before a run's first estimate, uses that estimate, or the system clock if the run has none.
+/// The system clock cannot date a run before the records that precede it.
 BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment& later_estimate) {
   const BlockTransition transition = find_transition(block);
   if (transition == BlockTransition::kRepetition) {
     return transition;
   }
   if (transition >= BlockTransition::kCounterRestart) {
+    if (has_estimated_reference_) {
+      min_end_time_ = estimate_time(covered_counter_);
+    }
     run_key_ = block.get_run_key();
     covered_counter_ = 0;
     has_estimated_reference_ = false;
@@ -23,6 +27,16 @@ BlockTransition SpanDater::start_block(const HistoryBlock& block, const Segment&
     reference_time_ns_ = block.system_time.time_since_epoch().count();
     reference_ns_per_tick_ =
         1e9 / static_cast<double>(block.counter_identity.nominal_ticks_per_second);
+    if (min_end_time_) {
+      const CounterTicks begin_counter =
+          block.spans.empty()
+              ? block.end_counter
+              : std::clamp(block.spans.front().begin_counter, covered_counter_, block.end_counter);
+      min_end_time_ = add_to_time(
+          min_end_time_->time_since_epoch().count(),
+          static_cast<double>(block.end_counter - begin_counter) * reference_ns_per_tick_);
+      reference_time_ns_ = std::max(reference_time_ns_, min_end_time_->time_since_epoch().count());
+    }
   }
   return transition;
 }

@@ -101,6 +101,9 @@ class SpanDater {
     }
   }
 
+  /// The end of the last block with an estimate, plus the recorded duration of the later blocks.
+  std::optional<UnixTime> min_end_time_;
+
   // The current run of the counter.
   std::optional<CounterRunKey> run_key_;
   CounterTicks covered_counter_ = 0;

@@ -46,6 +46,8 @@ class SpanGrader {
   Duration tolerance_;
   std::optional<Period> recorded_period_;
   std::optional<Period> estimated_period_;
+  /// The sum of the entries before the first that an estimate dates.
+  Duration initial_outage_duration_{};
   std::optional<UnixTime> last_period_end_;
 };
 

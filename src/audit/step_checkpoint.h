@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -16,6 +17,13 @@ struct TimeStep {
   /// The end of the answers that this step or an earlier open one puts in doubt. It is not stored.
   UnixTime doubt_end;
 };
+
+/// Replaces the steps of an unreadable checkpoint. Its negative uncertainty matches no later step.
+inline constexpr TimeStep kUnknownSteps{.uncertainty_ns = std::numeric_limits<double>::lowest()};
+
+[[nodiscard]] inline bool has_unknown_steps(const std::vector<TimeStep>& steps) {
+  return !steps.empty() && steps.front().uncertainty_ns == kUnknownSteps.uncertainty_ns;
+}
 
 /// The state with which ContradictionFinder continues to find and pair steps after the blocks
 /// before it are deleted. docs/reference/history.md specifies the encoding.

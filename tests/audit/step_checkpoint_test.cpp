@@ -6,6 +6,7 @@
 #include "audit/history_order.h"
 #include "audit/host_records.h"
 #include "audit/late_evidence_fixture.h"
+#include "support/known_failure.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -68,6 +69,45 @@ class StepCheckpointTest : public LateEvidenceTest {
     }
   }
 
+  /// Records a step back, optionally at a reboot, and its reversal. Sets `wrong_period` and the
+  /// counts.
+  void record_undone_step(bool has_reboot = false) {
+    expected_error.reset();
+    run_for(30s);
+    const Duration server_error = has_reboot ? -20s : -200ms;
+    set_server_errors(6, server_error);
+    if (has_reboot) {
+      reboot_host(1s);
+    }
+    block_count_before_step = blocks.size();
+    run_for(2min);
+    block_count_before_period = blocks.size();
+    wrong_period = {true_time + 21s, true_time + 31s};
+    run_for(3min);
+    set_server_errors(6, 0s);
+    run_for(1min);
+    flush_history();
+  }
+
+  void expire_files(std::size_t file_count) {
+    for (std::size_t index = 0; index < file_count; ++index) {
+      expire_file();
+    }
+  }
+
+  [[nodiscard]] std::filesystem::path get_marker_path() const {
+    return list_history_files(history_directory).value().front().path.replace_extension(".oldest");
+  }
+
+  bool is_wrong_period_contradicted() {
+    const Duration duration = audit_period(wrong_period, Grade::kContradicted);
+    EXPECT_EQ(duration + audit_period(wrong_period, Grade::kProved), 10s);
+    return duration == 10s;
+  }
+
+  Period wrong_period;
+  std::size_t block_count_before_step = 0;
+  std::size_t block_count_before_period = 0;
   static constexpr std::size_t kFileSize = 16'000;
   TemporaryDirectory state_directory;
   std::filesystem::path history_directory = state_directory.get_path() / kHistoryDirectoryName;
@@ -98,6 +138,86 @@ TEST_F(StepCheckpointTest, DeletionBetweenThePassesOfAFleetAuditIsNoGap) {
                                        .value();
   EXPECT_GT(audited_host.period.begin, records.retained_begin);
   EXPECT_TRUE(audited_host.durations.is_compliant());
+}
+
+TEST_F(StepCheckpointTest, StepForwardAfterACorruptCheckpointContradictsEarlierAnswers) {
+  record_undone_step();
+  store_blocks();
+  expire_files(block_count_before_period);
+  std::filesystem::resize_file(get_marker_path(), 10);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  expire_file();
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  EXPECT_EQ(audit_period({true_time - 11s, true_time - 1s}, Grade::kProved), 10s);
+  EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
+              testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+}
+
+TEST_F(StepCheckpointTest, DeletionAfterReadingTheCheckpointRepeatsTheRead) {
+  record_undone_step();
+  store_blocks();
+  const auto read_checkpoint = [this]() -> Result<StepCheckpoint> {
+    StepCheckpoint checkpoint = read_step_checkpoint(history_directory);
+    expire_files(std::exchange(block_count_before_period, 0));
+    return checkpoint;
+  };
+  EXPECT_THAT(retry_after_deletion(history_directory, read_checkpoint).value().steps,
+              testing::SizeIs(1));
+  EXPECT_FALSE(retry_after_deletion(history_directory, [this] {
+    expire_file();
+    return Result<>{};
+  }));
+}
+
+TEST_F(StepCheckpointTest, StepBackInArchivedFilesIsStillUndone) {
+  record_undone_step();
+  store_blocks();
+  ASSERT_TRUE(is_wrong_period_contradicted());
+  for (std::size_t number = 1; number <= block_count_before_period; ++number) {
+    ASSERT_TRUE(std::filesystem::remove(history_directory / format_file_name(number)));
+  }
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
+                       "journal/bug-retention-forgets-step-back.md");
+}
+
+// An earlier release and a failed write both leave no checkpoint.
+TEST_F(StepCheckpointTest, StepBackThatWasDeletedWithoutACheckpointIsStillUndone) {
+  record_undone_step();
+  store_blocks();
+  expire_files(block_count_before_period);
+  ASSERT_TRUE(is_wrong_period_contradicted());
+  ASSERT_TRUE(std::filesystem::remove(get_marker_path()));
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
+                       "journal/bug-retention-forgets-step-back.md");
+}
+
+TEST_F(StepCheckpointTest, StepBackAcrossARebootIsUndone) {
+  record_undone_step(true);
+  store_blocks();
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
+                       "journal/bug-retention-forgets-step-back.md");
+  expire_files(block_count_before_step);
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
+                       "journal/bug-retention-forgets-step-back.md");
+}
+
+TEST_F(StepCheckpointTest, StepBackAcrossADeletedCounterChangeIsStillUndone) {
+  record_undone_step(true);
+  // Converts the reboot to a change of the counter source within one boot.
+  const std::string boot_id = blocks.front().counter_identity.boot_id;
+  for (HistoryBlock& block : blocks) {
+    if (std::exchange(block.counter_identity.boot_id, boot_id) != boot_id) {
+      block.counter_identity.source_name = "other";
+    }
+    for (ClockSample& sample : block.clock_samples) {
+      sample.monotonic_time_ns = sample.system_time_ns;
+    }
+  }
+  store_blocks();
+  ASSERT_TRUE(is_wrong_period_contradicted());
+  expire_files(block_count_before_step);
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
+                       "journal/bug-retention-forgets-step-back.md");
 }
 
 TEST_F(StepCheckpointTest, CorruptCheckpointIsADefect) {

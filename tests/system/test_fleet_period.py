@@ -97,6 +97,29 @@ def test_outage_outside_the_common_period_fails_only_its_host(
         assert max(day["failed_host_count"] for day in report["days"]) == 1
 
 
+@pytest.mark.parametrize("system_error_s", [-DAY_S, -150, -50, 0])
+def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s: int) -> None:
+    host = write_files(
+        tmp_path / "host", make_blocks(0, 200), make_outage(200, 300, system_error_s)
+    )
+    healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
+    fleet_report = run_audit(host, healthy)
+    assert fleet_report["failed_host_count"] == 1
+    for report in (
+        run_audit("--state-dir", host),
+        *run_audit(host)["hosts"],
+        fleet_report["hosts"][0],
+    ):
+        assert report["unsynchronized_ns"] == 100 * SECOND_NS
+        assert report["within_tolerance"] == pytest.approx(2 / 3)
+
+
+def test_first_outage_that_is_dated_inside_later_records_fails(tmp_path: Path) -> None:
+    host = write_files(tmp_path / "host", make_outage(0, 100, 150), make_blocks(100, 300))
+    for report in (run_audit("--state-dir", host), *run_audit(host)["hosts"]):
+        assert report["within_tolerance"] == pytest.approx(2 / 3)
+
+
 def test_long_misdated_outage_at_the_start_hides_no_violation(tmp_path: Path) -> None:
     blocks = make_outage(0, 2000, DAY_S) + make_blocks(2000, 3000, boot_id="outage")
     host = write_files(tmp_path / "host", blocks + make_blocks(3000, 6000))
