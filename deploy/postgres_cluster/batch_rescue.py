@@ -20,7 +20,9 @@ from .index_check import list_damaged_catalogs
 from .log_reader import LogReader
 from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
-from .row_archive import open_archive
+from .row_archive import ArchiveError, open_archive
+from .row_logging import has_lost_functions
+from .standby_check import repair_standby_tables, wait_for_replay
 from .table_repair import LOCK_TIMEOUT_CODE, archive_table, list_tables, repair_tables
 
 # It doubles each time that it expires.
@@ -28,6 +30,7 @@ REPLAY_TIMEOUT_SECONDS = 60
 MIN_CHECK_INTERVAL_SECONDS = 4
 # The interval between two checks of a large store, as a multiple of the duration of one.
 CHECK_INTERVAL_FACTOR = 10
+CHECK_LOCK_TIMEOUT_SECONDS = 10
 CONNECTION_TIMEOUTS = {"connect_timeout": 10, "keepalives_idle": 10, "keepalives_interval": 2}
 DATA_CORRUPTED_CODE = "XX001"
 READ_ERRORS = (ClusterError, OSError, ValueError, psycopg.Error)
@@ -79,6 +82,8 @@ class BatchRescue:
         self.check_threads: dict[str, threading.Thread] = {}
         self.next_check_time = 0.0
         self.last_check_seconds = 0.0
+        # The term of a primary that has lost functions that this standby has.
+        self.damaged_term: str | None = None
 
     def archive_tables(self, connection: Any) -> int:
         """Returns the system identifier of the data, which selects the archive."""
@@ -104,6 +109,9 @@ class BatchRescue:
             self.verify_checksums(copy_directory)
             if catalogs:
                 raise ClusterError(f"{', '.join(sorted(catalogs))} or an index of it is damaged")
+        except ArchiveError as error:
+            self.report_error("Keeping this node's data, because its archive is unusable", error)
+            return False
         except READ_ERRORS as error:
             self.report_error("Keeping this node's data, because the copy is unreadable", error)
             if getattr(error, "pgcode", None) == DATA_CORRUPTED_CODE:
@@ -161,11 +169,40 @@ class BatchRescue:
         thread = self.check_threads.get(leader.name)
         if time.monotonic() >= self.next_check_time and not (thread and thread.is_alive()):
             login = leader.conn_kwargs(self.postgresql.config.superuser) | CONNECTION_TIMEOUTS
-            thread = threading.Thread(target=self.check_primary, args=(login,), daemon=True)
+            term = leader.member.tags.get("term")
+            thread = threading.Thread(target=self.check_primary, args=(login, term), daemon=True)
             self.check_threads[leader.name] = thread
             thread.start()
 
-    def check_primary(self, login: dict[str, Any]) -> None:
+    def is_running_standby(self) -> bool:
+        return bool(self.postgresql.role == "replica" and self.postgresql.state == "running")
+
+    def compare_tables(self, primary: Any, term: str | None) -> bool:
+        """Returns False if the comparison must be repeated in the next cycle."""
+        local_login = self.postgresql.config.local_connect_kwargs
+        if has_lost_functions(primary):
+            # Their page also had built-in functions, and a write to it would spread that loss.
+            if not self.is_running_standby():
+                return False
+            with connect_database(local_login) as standby:
+                if not wait_for_replay(standby, primary):
+                    return False
+                if not has_lost_functions(standby) and has_lost_functions(primary):
+                    logger.error("The primary of term %s has lost rows of its catalog", term)
+                    self.damaged_term = term
+                    return False
+        self.damaged_term = None
+        identifier, directory = read_identifier(primary), self.data_directory.parent
+        with open_archive(directory, identifier, CHECK_LOCK_TIMEOUT_SECONDS) as archive:
+            expected_rows = archive.list_rows()
+            if not repair_tables(primary, archive, expected_rows):
+                return False
+        if self.is_running_standby():
+            with connect_database(local_login) as standby:
+                repair_standby_tables(standby, primary, set(expected_rows))
+        return True
+
+    def check_primary(self, login: dict[str, Any], term: str | None) -> None:
         try:
             if has_data(self.data_directory):
                 self.log_reader.archive_new_rows()
@@ -173,11 +210,8 @@ class BatchRescue:
             logger.error("Keeping the log, because its batches cannot be archived: %s", error)
         start_time = time.monotonic()
         try:
-            with (
-                connect_database(login) as connection,
-                open_archive(self.data_directory.parent, read_identifier(connection)) as archive,
-            ):
-                if not repair_tables(connection, archive):
+            with connect_database(login) as connection:
+                if not self.compare_tables(connection, term):
                     return
         except READ_ERRORS as error:
             logger.error("Cannot compare or repair the primary's tables yet: %s", error)

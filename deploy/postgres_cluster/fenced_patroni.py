@@ -247,8 +247,9 @@ class FencedHa(patroni.ha.Ha):
 
     def get_effective_tags(self) -> Any:
         tags = super().get_effective_tags() | {"term": self.format_term()}
-        if self.standby_repair.damaged_term:
-            tags["damaged_term"] = self.standby_repair.damaged_term
+        batch_rescue = self.standby_repair.batch_rescue
+        if damaged_term := self.standby_repair.damaged_term or batch_rescue.damaged_term:
+            tags["damaged_term"] = damaged_term
         if self.standby_repair.unreadable_name:
             tags["unreadable_name"] = self.standby_repair.unreadable_name
         # The leader then removes this node from the sync key, and checks its LSN to add it again.
@@ -349,7 +350,7 @@ class FencedHa(patroni.ha.Ha):
         ):
             self.state_handler.stop("immediate")
             (self.data_directory / DAMAGE_FILE_NAME).touch()
-            self.exit_as_leader(f"a file in {self.data_directory} fails its checksum")
+            self.exit_as_leader(f"a file in {self.data_directory} is damaged")
         for member in self.cluster.members:
             name = member.tags.get("unreadable_name")
             if name and is_unreadable(self.data_directory / name):

@@ -37,6 +37,16 @@ def is_internal_error(error: Any) -> bool:
     return str(error.pgcode).startswith(INTERNAL_ERROR_CLASS)
 
 
+def run_damage_query(connection: Any, statement: str) -> bool:
+    """Returns whether `statement` returns a row, or fails because of damage."""
+    try:
+        return bool(run_query(connection, statement))
+    except psycopg.Error as error:
+        if is_internal_error(error):
+            return True
+        raise
+
+
 def has_unindexed_row(connection: Any, table: str, key_columns: list[str]) -> bool:
     condition = " AND ".join(f"{name} = scanned.{name}" for name in (*key_columns, "ctid"))
     # OFFSET prevents a join, so that each row is looked up from the root of the index.
@@ -45,12 +55,22 @@ def has_unindexed_row(connection: Any, table: str, key_columns: list[str]) -> bo
         f" SELECT 1 FROM {table} scanned"
         f" WHERE NOT EXISTS (SELECT FROM {table} WHERE {condition} OFFSET 0) LIMIT 1"
     )
-    try:
-        return bool(run_query(connection, statement))
-    except psycopg.Error as error:
-        if is_internal_error(error):
-            return True
-        raise
+    return run_damage_query(connection, statement)
+
+
+def has_damaged_index(connection: Any, table: str, key_columns: list[str]) -> bool:
+    """Also finds surplus entries. `key_columns` must be in the order of the index."""
+    key = ", ".join(key_columns)
+    # An index-only scan returns an entry whose ctid is unused, if its page is all-visible.
+    # The scan for ctids comes second, because it hides such entries on the primary.
+    statements = (
+        "SET LOCAL enable_seqscan = off; SET LOCAL enable_sort = off; SET LOCAL jit = off;"
+        f" SELECT 1 FROM (SELECT {column} FROM {table} ORDER BY {key}) indexed"
+        f" HAVING count({column}) <> (SELECT count(ctid) FROM {table})"
+        for column in (key_columns[0], "ctid")
+    )
+    has_wrong_count = any(run_damage_query(connection, statement) for statement in statements)
+    return has_wrong_count or has_unindexed_row(connection, table, key_columns)
 
 
 def list_indexed_blocks(index_path: Path) -> Iterator[int]:

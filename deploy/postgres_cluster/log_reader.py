@@ -100,6 +100,9 @@ class LogReader:
         for path in status_directory.glob(f"{SEGMENT_PATTERN}*.ready"):
             if parse_segment_start(path, segment_size) + segment_size <= lsn:
                 path.rename(path.with_suffix(".done"))
+        for path in segments.values():  # The last segment of a copy can lack a status file.
+            if parse_segment_start(path, segment_size) + segment_size <= lsn:
+                (status_directory / f"{path.name}.done").touch()
 
     def read_records(self, archive: RowArchive, directory: Path, start_lsn: int) -> int:
         """Returns the LSN of the last valid record, or `start_lsn` if there is none."""

@@ -7,6 +7,7 @@ their own checksum. It keeps every payload that a key has had.
 import contextlib
 import hashlib
 import json
+import os
 import secrets
 import sqlite3
 import zlib
@@ -20,15 +21,14 @@ from .node import ClusterError
 TABLE = "public.curlew_batches"
 SCHEMA_TABLE = "public.curlew_schema"
 KEY_COLUMNS = {TABLE: ["run_id", "shard", "sequence"], SCHEMA_TABLE: ["version"]}
-LOCK_TIMEOUT_SECONDS = 10
+# Another thread holds the lock for as long as it reads a backlog of the log, or the whole archive.
+LOCK_TIMEOUT_SECONDS = 24 * 3600
 # The transaction_id of a committed row. PostgreSQL assigns it to no transaction.
 COMMITTED_ID = 0
-CREATE_TABLE = """
-    PRAGMA synchronous = EXTRA;
-    CREATE TABLE IF NOT EXISTS rows (
+# Existing files must have exactly this text, including its whitespace.
+TABLE_DEFINITION = """rows (
         transaction_id INTEGER, identity BLOB, checksum INTEGER, compressed_row BLOB,
-        UNIQUE (transaction_id, identity) ON CONFLICT REPLACE)
-"""
+        UNIQUE (transaction_id, identity) ON CONFLICT REPLACE)"""
 
 
 class RowIdentity(NamedTuple):
@@ -38,8 +38,12 @@ class RowIdentity(NamedTuple):
     digest: str | None
 
 
+class ArchiveError(ClusterError):
+    """The archive cannot be read or written."""
+
+
 class DamagedArchiveError(sqlite3.DatabaseError):
-    """An entry fails its checksum."""
+    """An entry fails its checksum, or the table definition is wrong."""
 
     sqlite_errorcode = sqlite3.SQLITE_CORRUPT
 
@@ -118,18 +122,40 @@ class RowArchive:
         raise DamagedArchiveError(f"the entry of {identity.key} is unreadable")
 
 
+def prepare_table(database: sqlite3.Connection) -> None:
+    """Creates the table, or verifies its definition, which has no checksum."""
+    database.text_factory = bytes
+    try:
+        database.execute("PRAGMA synchronous = EXTRA")
+        database.execute(f"CREATE TABLE IF NOT EXISTS {TABLE_DEFINITION}")
+    except UnicodeDecodeError as error:  # SQLite's error message quotes the damaged text.
+        raise DamagedArchiveError("the schema is malformed") from error
+    definitions = database.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL").fetchall()
+    if definitions != [(f"CREATE TABLE {TABLE_DEFINITION}".encode(),)]:
+        raise DamagedArchiveError("the table definition has changed")
+
+
+def is_file_damaged(path: Path, error: sqlite3.Error) -> bool:
+    """Returns False for a lock or a lack of resources, which a new file would not remedy."""
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
+    if code & 0xFF == sqlite3.SQLITE_CANTOPEN:
+        return path.exists() and not os.access(path, os.R_OK)
+    if code & 0xFF == sqlite3.SQLITE_IOERR:
+        return code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
+    return code & 0xFF not in (sqlite3.SQLITE_OK, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL)
+
+
 @contextlib.contextmanager
-def open_archive(node_directory: Path, system_identifier: int) -> Iterator[RowArchive]:
+def open_archive(
+    node_directory: Path, system_identifier: int, lock_timeout_seconds: float = LOCK_TIMEOUT_SECONDS
+) -> Iterator[RowArchive]:
     """Renames a damaged file, so that the next call creates an empty one."""
     path = node_directory / f"archive-{system_identifier}.db"
     try:
-        with contextlib.closing(sqlite3.connect(path, timeout=LOCK_TIMEOUT_SECONDS)) as database:
-            database.text_factory = bytes
-            database.executescript(CREATE_TABLE)
+        with contextlib.closing(sqlite3.connect(path, timeout=lock_timeout_seconds)) as database:
+            prepare_table(database)
             yield RowArchive(database)
     except sqlite3.Error as error:
-        # SQLITE_ERROR results from a damaged table definition.
-        damage_codes = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in damage_codes:
+        if is_file_damaged(path, error):
             rename_durably(path, path.with_suffix(f".kept-{secrets.token_hex(8)}"))
-        raise ClusterError(f"{path}: {error}") from error
+        raise ArchiveError(f"{path}: {error}") from error

@@ -16,23 +16,23 @@ SELECT_TABLES_WITHOUT_TRIGGER = f"""
 # A bench or pg_restore creates the tables, and the event trigger adds the row triggers at once.
 # pg_dump omits pg_catalog, internal triggers and members of extensions, so dumps are unchanged.
 CREATE_FUNCTIONS = f"""
-    CREATE FUNCTION pg_catalog.curlew_compute_digest(payload bytea) RETURNS text
+    CREATE OR REPLACE FUNCTION pg_catalog.curlew_compute_digest(payload bytea) RETURNS text
     LANGUAGE plpgsql AS $$ BEGIN
         RETURN md5(payload);
     EXCEPTION WHEN internal_error THEN
         RETURN NULL;
     END $$;
 
-    CREATE FUNCTION pg_catalog.curlew_list_cached_pages() RETURNS SETOF record
+    CREATE OR REPLACE FUNCTION pg_catalog.curlew_list_cached_pages() RETURNS SETOF record
     AS 'pg_buffercache', 'pg_buffercache_pages' LANGUAGE C;
 
-    CREATE FUNCTION pg_catalog.curlew_log_row() RETURNS trigger
+    CREATE OR REPLACE FUNCTION pg_catalog.curlew_log_row() RETURNS trigger
     LANGUAGE plpgsql SET bytea_output = hex AS $$ BEGIN
         PERFORM pg_logical_emit_message(true, '{MESSAGE_PREFIX}', to_json(NEW)::text);
         RETURN NULL;
     END $$;
 
-    CREATE PROCEDURE pg_catalog.curlew_add_triggers()
+    CREATE OR REPLACE PROCEDURE pg_catalog.curlew_add_triggers()
     LANGUAGE plpgsql AS $$ DECLARE relation regclass; BEGIN
         FOR relation IN {SELECT_TABLES_WITHOUT_TRIGGER} LOOP
             EXECUTE format('CREATE TRIGGER curlew_log_row AFTER INSERT OR UPDATE ON %s'
@@ -42,7 +42,7 @@ CREATE_FUNCTIONS = f"""
         END LOOP;
     END $$;
 
-    CREATE FUNCTION pg_catalog.curlew_handle_new_table() RETURNS event_trigger
+    CREATE OR REPLACE FUNCTION pg_catalog.curlew_handle_new_table() RETURNS event_trigger
     LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
         CALL curlew_add_triggers();
     END $$;
@@ -51,6 +51,27 @@ CREATE_FUNCTIONS = f"""
     WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'ALTER TABLE')
     EXECUTE FUNCTION curlew_handle_new_table();
     ALTER EXTENSION plpgsql ADD EVENT TRIGGER curlew_handle_new_table
+"""
+# One transaction creates all these objects.
+SELECT_OBJECTS = """
+    SELECT to_regproc('pg_catalog.curlew_compute_digest'),
+        to_regproc('pg_catalog.curlew_list_cached_pages'),
+        to_regproc('pg_catalog.curlew_log_row'),
+        to_regproc('pg_catalog.curlew_add_triggers'),
+        to_regproc('pg_catalog.curlew_handle_new_table'),
+        (SELECT oid FROM pg_event_trigger WHERE evtname = 'curlew_handle_new_table')
+"""
+# Index entries and triggers may still refer to a lost function.
+REMOVE_REFERENCES = f"""
+    REINDEX TABLE pg_proc; REINDEX TABLE pg_event_trigger;
+    DROP TRIGGER IF EXISTS curlew_log_row ON {TABLE};
+    DROP TRIGGER IF EXISTS curlew_log_row ON {SCHEMA_TABLE};
+    DO $$ BEGIN
+        IF EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'curlew_handle_new_table') THEN
+            ALTER EXTENSION plpgsql DROP EVENT TRIGGER curlew_handle_new_table;
+            DROP EVENT TRIGGER curlew_handle_new_table;
+        END IF;
+    END $$
 """
 ADD_TRIGGERS = "CALL curlew_add_triggers()"
 TERMINATE_WRITERS = f"""
@@ -63,10 +84,17 @@ PREDATES_STANDBY = (
 )
 
 
+def has_lost_functions(connection: Any) -> bool:
+    (objects,) = run_query(connection, SELECT_OBJECTS)
+    return any(objects) and not all(objects)
+
+
 def install_triggers(connection: Any) -> None:
     """Also replaces triggers that a damaged page has lost, and that an index still refers to."""
-    if not run_query(connection, "SELECT to_regproc('pg_catalog.curlew_log_row')")[0][0]:
-        run_query(connection, f"{CREATE_FUNCTIONS}; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
+    (objects,) = run_query(connection, SELECT_OBJECTS)
+    if not all(objects):
+        cleanup = f"{TERMINATE_WRITERS}; {REMOVE_REFERENCES};" if any(objects) else ""
+        run_query(connection, f"{cleanup} {CREATE_FUNCTIONS}; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
     elif run_query(connection, SELECT_TABLES_WITHOUT_TRIGGER):
         run_query(connection, f"REINDEX TABLE pg_trigger; {TERMINATE_WRITERS}; {ADD_TRIGGERS}")
 

@@ -10,10 +10,10 @@ from typing import Any
 
 from patroni import psycopg
 
-from .index_check import has_unindexed_row, is_internal_error
+from .index_check import has_damaged_index, is_internal_error
 from .private_server import POLL_INTERVAL_SECONDS, run_query
 from .row_archive import KEY_COLUMNS, TABLE, RowArchive, RowIdentity
-from .row_logging import install_triggers
+from .row_logging import has_lost_functions, install_triggers
 
 UNIQUE_VIOLATION_CODE = "23505"
 LOCK_TIMEOUT_CODE = "55P03"
@@ -146,6 +146,11 @@ def insert_rows(connection: Any, archive: RowArchive, identities: list[RowIdenti
         )
 
 
+def needs_reindex(connection: Any, table: str, stored_rows: list[StoredRow]) -> bool:
+    has_duplicates = len({identity.key for identity, _ in stored_rows}) < len(stored_rows)
+    return has_duplicates or has_damaged_index(connection, table, KEY_COLUMNS[table])
+
+
 def repair_table(
     connection: Any, table: str, archive: RowArchive, expected_rows: list[RowIdentity]
 ) -> None:
@@ -154,10 +159,7 @@ def repair_table(
     intact_keys = {identity.key for identity, _ in stored_rows if identity in archived}
     newest_rows = {identity.key: identity for identity in expected_rows if identity.table == table}
     missing_rows = [identity for key, identity in newest_rows.items() if key not in intact_keys]
-    has_duplicates = len({identity.key for identity, _ in stored_rows}) < len(stored_rows)
-    if not (
-        missing_rows or has_duplicates or has_unindexed_row(connection, table, KEY_COLUMNS[table])
-    ):
+    if not (missing_rows or needs_reindex(connection, table, stored_rows)):
         return
     logger.warning("Repairing the primary's %s, which lacks %d rows", table, len(missing_rows))
     run_query(connection, CREATE_KILL_FUNCTION)
@@ -174,15 +176,17 @@ def repair_table(
     insert_rows(connection, archive, missing_rows)
 
 
-def repair_tables(connection: Any, archive: RowArchive) -> bool:
+def repair_tables(connection: Any, archive: RowArchive, expected_rows: list[RowIdentity]) -> bool:
     """Returns False if a writer or an unfinished promotion prevents the comparison."""
     # No lock is held during a wait for the standby. The archive keeps the rows in any case.
     run_query(connection, "SET synchronous_commit = local")
     run_query(connection, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
-    expected_rows, tables = archive.list_rows(), list_tables(connection)
+    tables = list_tables(connection)
     ((is_standby,),) = run_query(connection, "SELECT pg_is_in_recovery()")
     if is_standby or not wait_for_writers(connection, tables):
         return False
+    if has_lost_functions(connection):  # The row trigger would fail each INSERT of a repair.
+        install_triggers(connection)
     for table in tables:
         try:
             repair_table(connection, table, archive, expected_rows)

@@ -5,6 +5,7 @@ import functools
 import shutil
 import sqlite3
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -129,6 +130,37 @@ def test_damaged_archive_is_rebuilt(cluster: Cluster, tmp_path: Path) -> None:
     wait_for_archived_batches(cluster, index, batches)
 
 
+def test_locked_archive_discards_no_copy(cluster: Cluster, tmp_path: Path) -> None:
+    url = cluster.wait_for_url()
+    batches = record_batches(tmp_path, "first", url)
+    wait_for_batches_on_every_node(cluster, batches)
+    primary, index = cluster.find_primary(), cluster.find_standby("async")
+    pid_path = cluster.get_node_directory(index) / "postgresql.copy/postmaster.pid"
+    with block_archives(cluster):
+        cluster.kill_node(primary)
+        wait_until(pid_path.exists, "the private server", 300)
+        time.sleep(20)  # Twice the lock timeout of the periodic comparison.
+    batches |= record_batches(tmp_path, "second", url)
+    assert batches == set(cluster.query_node(cluster.find_primary(), SELECT_BATCHES))
+    assert "Keeping this node's data" not in cluster.read_patroni_log(index)
+
+
+def test_segment_without_a_status_file_is_marked_as_archived(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    wait_for_batches_on_every_node(cluster, record_batches(tmp_path, "first", url))
+    directory = cluster.get_node_directory(cluster.find_standby("sync"))
+    with block_archives(cluster):
+        record_batches(tmp_path, "second", url)
+        ((name,),) = cluster.query_node(primary, "SELECT pg_walfile_name(pg_switch_wal())")
+        record_batches(tmp_path, "third", url)
+        path = directory / f"postgresql/pg_wal/archive_status/{name}.ready"
+        wait_until(path.exists, "the status file")
+        path.unlink()
+    wait_until(path.with_suffix(".done").exists, "the new status file", 120)
+
+
 def test_archive_restores_its_batches_into_a_new_cluster(cluster: Cluster, tmp_path: Path) -> None:
     batches = record_batches(tmp_path, "first", cluster.wait_for_url())
     wait_for_archived_batches(cluster, 0, batches)
@@ -163,6 +195,24 @@ def test_backup_before_the_repair_fails_or_has_every_batch(
         exit_code = run_program("/bin/bash", "-c", script, cwd=SOURCE_DIRECTORY).returncode
     dump = run_program(PSQL.with_name("pg_restore"), "--file=-", tmp_path / "results.dump").stdout
     assert exit_code != 0 or dump.count("hidden") == len(batches)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-store-archive-backlog.md"
+)
+def test_log_of_a_compressible_batch_is_smaller_than_its_payload(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    wait_for_batches_on_every_node(cluster, record_batches(tmp_path, "first", url))
+    payload_size = 1_000_000
+    (start_lsn,), _, (end_lsn,) = cluster.query_node(
+        primary,
+        "SELECT pg_current_wal_insert_lsn() - '0/0'; INSERT INTO curlew_batches"
+        f" VALUES ('large', 0, 0, 0, 0, 1, repeat('x', {payload_size})::bytea);"
+        " SELECT pg_current_wal_insert_lsn() - '0/0'",
+    )
+    assert int(end_lsn) - int(start_lsn) < payload_size
 
 
 @requires_releases

@@ -1,6 +1,8 @@
 """The next primary has damage that no checksum detects, and the other nodes copy its data."""
 
 import os
+import re
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -19,6 +21,8 @@ from programs import wait_until
 from recorded_runs import BatchRow
 
 PAGE_SIZE = 8192
+# Each node compares a small store about three times in this period.
+IDLE_PERIOD_SECONDS = 20
 
 
 @pytest.fixture
@@ -75,6 +79,19 @@ def restart_with_damaged_primary(
     return primary, batches
 
 
+def wait_for_end_of_repairs(cluster: Cluster) -> None:
+    def count_attempts() -> int:
+        logs = "".join(map(cluster.read_patroni_log, NODE_INDEXES))
+        return len(re.findall("Repairing the|Rewriting the|Cannot compare|copying the data", logs))
+
+    def is_idle() -> bool:
+        attempt_count = count_attempts()
+        time.sleep(IDLE_PERIOD_SECONDS)
+        return count_attempts() == attempt_count
+
+    wait_until(is_idle, "the end of the repairs", timeout=300)
+
+
 @pytest.mark.parametrize("damage_files", [clear_commit_status, zero_page, truncate_table])
 def test_batches_that_a_copy_lacks_are_committed_again(
     cluster: Cluster, tmp_path: Path, damage_files: Callable[[Path, Path, int], None]
@@ -84,6 +101,7 @@ def test_batches_that_a_copy_lacks_are_committed_again(
     wait_for_batches_on_every_node(cluster, batches)
     statement = "SET enable_seqscan = off; SELECT count(*) FROM curlew_batches WHERE run_id > ''"
     assert cluster.query_node(primary, statement)[-1] == (str(len(batches)),)
+    wait_for_end_of_repairs(cluster)
 
 
 def test_primary_steps_down_when_both_copies_fail_a_checksum(

@@ -1,0 +1,62 @@
+"""Finds damage that a standby's tables have and the primary's lack. It runs inside Patroni.
+
+The primary's log assumes that both have the same pages, which is false if either has a stale one.
+"""
+
+import logging
+import time
+from typing import Any
+
+from patroni import psycopg
+
+from .index_check import is_internal_error
+from .private_server import POLL_INTERVAL_SECONDS, run_query
+from .row_archive import RowIdentity
+from .table_repair import (
+    LOCK_TIMEOUT_SECONDS,
+    TERMINATE_LONG_READERS,
+    list_stored_rows,
+    list_tables,
+    needs_reindex,
+)
+
+REPLAY_TIMEOUT_SECONDS = 2
+
+logger = logging.getLogger(__name__)
+
+
+def is_table_damaged(connection: Any, table: str, expected_rows: set[RowIdentity]) -> bool:
+    try:
+        stored_rows = list_stored_rows(connection, table)
+    except psycopg.Error as error:
+        if is_internal_error(error):
+            return True
+        raise
+    intact_keys = {identity.key for identity, _ in stored_rows if identity in expected_rows}
+    expected_keys = {identity.key for identity in expected_rows if identity.table == table}
+    return intact_keys != expected_keys or needs_reindex(connection, table, stored_rows)
+
+
+def wait_for_replay(standby: Any, primary: Any) -> bool:
+    ((lsn,),) = run_query(primary, "SELECT pg_current_wal_flush_lsn()")
+    deadline = time.monotonic() + REPLAY_TIMEOUT_SECONDS
+    while not run_query(standby, "SELECT 1 WHERE pg_last_wal_replay_lsn() >= %s", lsn):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return True
+
+
+def repair_standby_tables(standby: Any, primary: Any, expected_rows: set[RowIdentity]) -> None:
+    """A rewrite on the primary logs every page of a table and of its indexes."""
+    run_query(standby, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
+    for table in list_tables(standby):
+        if (
+            is_table_damaged(standby, table, expected_rows)
+            and not is_table_damaged(primary, table, expected_rows)
+            and wait_for_replay(standby, primary)
+            and is_table_damaged(standby, table, expected_rows)
+        ):
+            logger.warning("Rewriting the primary's %s, because this standby's is damaged", table)
+            run_query(primary, TERMINATE_LONG_READERS, table)
+            run_query(primary, f"VACUUM FULL {table}")
