@@ -43,29 +43,12 @@ bool is_silent_server_superseded(ServerSet& servers, const VoteTable& votes,
           }));
 }
 
-/// Returns whether each end of the served bound follows from a server outside `local_servers`. The
-/// bound keeps excluding servers that local clocks have outvoted, even once those are superseded.
-bool is_served_bound_traceable(ServerMask local_servers, const Timekeeper& timekeeper) {
-  const auto limits = timekeeper.get_served_limits();
-  const std::vector<SourceDiagnostics> sources = timekeeper.get_sources();
-  bool has_earliest = false;
-  bool has_latest = false;
-  for (std::size_t index = 0; limits && index < sources.size(); ++index) {
-    if (const SourceDiagnostics& source = sources[index];
-        !local_servers[index] && source.latest && !timekeeper.is_disagreeing(index)) {
-      has_earliest = has_earliest || source.earliest >= limits->first;
-      has_latest = has_latest || source.latest <= limits->second;
-    }
-  }
-  return has_earliest && has_latest;
-}
-
 /// Call before `timekeeper` gets `measurement`, which `servers` has not recorded yet. A silent
 /// server keeps its reference until it is superseded.
 void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t server_index,
                          const Measurement& measurement, Timekeeper& timekeeper) {
   const bool is_local = is_local_reference(measurement.stratum, measurement.reference_id);
-  if (is_local == timekeeper.is_untraceable()) [[likely]] {
+  if (!is_local && !timekeeper.is_untraceable()) [[likely]] {
     return;
   }
   ServerMask fresh_servers;
@@ -83,13 +66,15 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
   if (is_quorum(fresh_servers & local_servers)) {
     timekeeper.set_untraceable(true);
   } else if (timekeeper.is_untraceable() && is_quorum(fresh_servers) &&
-             (!is_quorum(local_servers) || is_served_bound_traceable(local_servers, timekeeper))) {
+             timekeeper.is_bound_confirmed()) {
     for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
       local_servers[index] =
           local_servers[index] &&
           (fresh_servers[index] || !is_silent_server_superseded(servers, votes, index, timekeeper));
     }
-    timekeeper.set_untraceable(is_quorum(local_servers));
+    if (!is_quorum(local_servers)) {
+      timekeeper.set_untraceable(false);
+    }
   }
 }
 
@@ -144,6 +129,10 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
       timekeeper.add_exchange(exchange, get_leap_direction(measurement.leap));
   if (!continuous_exchange) {
     return false;
+  }
+  if (timekeeper.is_untraceable() &&
+      !is_local_reference(measurement.stratum, measurement.reference_id)) [[unlikely]] {
+    timekeeper.confirm_bound(*continuous_exchange);
   }
   if (timekeeper.is_disagreeing(server_index) ||
       (declaration_state == DeclarationState::kTrusted &&

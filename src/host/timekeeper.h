@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <utility>
 
 #include "host/alarm_set.h"
 #include "host/declaration_monitor.h"
@@ -79,7 +78,19 @@ class Timekeeper {
 
   /// As the functions of PagePublisher with the same names.
   [[nodiscard]] bool is_untraceable() const { return publisher_.is_untraceable(); }
-  void set_untraceable(bool is_untraceable) { publisher_.set_untraceable(is_untraceable); }
+  void set_untraceable(bool is_untraceable) {
+    publisher_.set_untraceable(is_untraceable);
+    is_earliest_confirmed_ = is_latest_confirmed_ = false;
+  }
+
+  /// Records which ends of the served bound follow from `exchange` alone, a result of
+  /// add_exchange(). get_sources() cannot show that: a server's limits outlast a change of its
+  /// reference, and a restart.
+  void confirm_bound(const Exchange& exchange);
+  /// Whether confirm_bound() has confirmed both ends since the last set_untraceable().
+  [[nodiscard]] bool is_bound_confirmed() const {
+    return is_earliest_confirmed_ && is_latest_confirmed_;
+  }
 
   /// As the functions of Host with the same names.
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
@@ -121,17 +132,6 @@ class Timekeeper {
   /// Returns whether the server's last exchange excludes the served bound.
   [[nodiscard]] bool is_disagreeing(std::size_t server_index) const {
     return disagreeing_servers_[server_index];
-  }
-
-  /// Returns the limits of the newest segment at the current counter value, on the time scale of
-  /// get_sources().
-  [[nodiscard]] std::optional<std::pair<UnixTime, UnixTime>> get_served_limits() const {
-    const Reading reading = publisher_.predict_reading(now_ticks_);
-    if (!reading.has_time()) {
-      return std::nullopt;
-    }
-    const UnixTime origin{leap_tracker_.get_state().offset};
-    return std::pair{origin + Duration{reading.earliest_ns}, origin + Duration{reading.latest_ns}};
   }
 
   /// Whether the newest segment answers at the current counter value.
@@ -214,6 +214,8 @@ class Timekeeper {
   /// A restored estimator may have only a rate.
   bool has_restored_bound_ = false;
   bool is_contradicted_ = false;
+  bool is_earliest_confirmed_ = false;
+  bool is_latest_confirmed_ = false;
   /// Set while the inherited segment is from a withdrawn bound.
   std::optional<CounterTime> withdrawal_deadline_;
   /// The latest estimate, whether it was published or refused.

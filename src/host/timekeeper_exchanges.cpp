@@ -44,6 +44,30 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   return continuous_exchange;
 }
 
+void Timekeeper::confirm_bound(const Exchange& exchange) {
+  const Reading reading = publisher_.predict_reading(now_ticks_);
+  if (!published_estimate_ || !reading.has_time() || is_disagreeing(exchange.server_index)) {
+    return;
+  }
+  // `reading.counter` is after `now_ticks_` if the segment has not started yet.
+  const auto project_to_page_ns = [&](UnixTime time, CounterTime counter, Rate rate) {
+    const Duration age = scale_.to_counter_time(reading.counter) - counter;
+    time += age - round_to_duration(to_seconds(age) * rate.ppb) - leap_tracker_.get_state().offset;
+    return time.time_since_epoch().count();
+  };
+  const Bound& bound = published_estimate_->bound;
+  const UnixTime earliest =
+      exchange.server_transmit - exchange.root_distance + exchange.min_delays.reverse;
+  const UnixTime latest =
+      exchange.server_receive + exchange.root_distance - exchange.min_delays.forward;
+  is_earliest_confirmed_ =
+      is_earliest_confirmed_ ||
+      project_to_page_ns(earliest, exchange.counter_receive, bound.max_rate) >= reading.earliest_ns;
+  is_latest_confirmed_ =
+      is_latest_confirmed_ ||
+      project_to_page_ns(latest, exchange.counter_send, bound.min_rate) <= reading.latest_ns;
+}
+
 /// Leaves only usable minimum delays in `exchange`.
 void Timekeeper::check_declaration(Exchange& exchange) {
   switch (declaration_monitor_.check_exchange(exchange)) {

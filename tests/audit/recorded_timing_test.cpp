@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <functional>
+
 #include "audit/recorded_history_fixture.h"
 
 namespace curlew {
@@ -219,9 +221,11 @@ TEST_F(TraceabilityTest, QuorumWithOneLocalClockSupersedesSilentLocalClocks) {
 }
 
 /// Stops two of the local clocks, which are 400 us ahead, beside `gps_count` imprecise GPS servers.
-/// Returns the number of seconds with a wrong answer and without kUntraceableFlag.
-int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count,
-                                  int duration_s = 60) {
+/// Returns the number of seconds with a wrong answer and without kUntraceableFlag. Calls
+/// `inject_event` 5 s after the stop.
+int count_unflagged_wrong_seconds(
+    TraceabilityTest& test, std::size_t gps_count, int duration_s = 60,
+    const std::function<void()>& inject_event = [] {}) {
   test.expected_error.reset();
   test.set_references(gps_count, "GPS");
   for (std::size_t index = 0; index < gps_count; ++index) {
@@ -236,6 +240,9 @@ int count_unflagged_wrong_seconds(TraceabilityTest& test, std::size_t gps_count,
   test.stop_servers(2);
   int second_count = 0;
   for (int second = 0; second < duration_s; ++second) {
+    if (second == 5) {
+      inject_event();
+    }
     const bool is_flagged =
         (test.page->get_segment(test.page->head / 2).flags & kUntraceableFlag) != 0;
     test.wrong_times.clear();
@@ -251,6 +258,28 @@ TEST_F(TraceabilityTest, BoundThatStillComesFromSilentLocalClocksIsFlagged) {
 
 TEST_F(TraceabilityTest, BoundOfSilentLocalClocksIsFlaggedBesideATraceableQuorum) {
   EXPECT_EQ(count_unflagged_wrong_seconds(*this, 3), 0);
+}
+
+TEST_F(TraceabilityTest, RestoredBoundOfSilentLocalClocksIsFlagged) {
+  const auto restart_daemon = [this] {
+    kill_host();
+    start_host();
+  };
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, restart_daemon), 0);
+}
+
+TEST_F(TraceabilityTest, RestoredBoundOfSilentLocalClocksIsFlaggedOnANewPage) {
+  const auto restart_daemon = [this] {
+    kill_host();
+    delete_runtime_files();
+    start_host();
+  };
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, restart_daemon), 0);
+}
+
+TEST_F(TraceabilityTest, BoundOfFormerLocalClocksIsFlagged) {
+  const auto regain_references = [this] { servers[0] = servers[1] = servers[5]; };
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, regain_references), 0);
 }
 
 TEST_F(TraceabilityTest, FlagEndsOnlyAfterTheBoundOfSilentLocalClocks) {
