@@ -3,15 +3,19 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <map>
+#include <string>
 #include <tuple>
+#include <utility>
 
 #include "common/checksum.h"
 #include "common/field_codec.h"
+#include "common/text.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::string_view kEndedPageFileName = "clock.ended";
+constexpr std::string_view kEndedPageFilePrefix = "clock.ended.";
 
 void visit_ended_page_fields(MaybeConst<EndedPage> auto& ended,
                              MaybeConst<CounterRange> auto& stall, auto visitor) {
@@ -53,29 +57,60 @@ std::unique_ptr<EndedPage> read_ended_page_file(const std::filesystem::path& pat
   }
   ended->description.kind = ended->page.counter_kind;
   ended->description.boot_id = boot_id;
+  ended->saved_path = path;
   if (stall != CounterRange{}) {
     ended->stalled_commit = stall;
   }
   return ended;
 }
 
+/// Returns the paths by sequence number.
+std::map<std::uint64_t, std::filesystem::path> list_ended_page_files(
+    const std::filesystem::path& directory) {
+  std::map<std::uint64_t, std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (const std::string name = entry->path().filename(); name.starts_with(kEndedPageFilePrefix)) {
+      if (const auto number =
+              parse_integer<std::uint64_t>(name.substr(kEndedPageFilePrefix.size()))) {
+        paths.emplace(*number, entry->path());
+      }
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 void preserve_ended_page(const DaemonConfig& config, PublishedPage& page) {
-  const std::filesystem::path path = config.runtime_directory / kEndedPageFileName;
+  std::vector<std::unique_ptr<EndedPage>> new_pages = std::exchange(page.ended_pages, {});
+  std::uint64_t next_number = 0;
+  for (const auto& [number, path] : list_ended_page_files(config.runtime_directory)) {
+    auto saved_page = read_ended_page_file(path, page.description.boot_id);
+    if (saved_page && config.history.is_enabled) {
+      page.ended_pages.push_back(std::move(saved_page));
+      next_number = number + 1;
+    } else {
+      remove_ended_page_file(path);
+    }
+  }
   if (!config.history.is_enabled) {
-    remove_ended_page_file(config.runtime_directory);
-  } else if (auto saved_page = read_ended_page_file(path, page.description.boot_id)) {
-    page.ended_page = std::move(saved_page);
-  } else if (page.ended_page) {
+    return;
+  }
+  for (std::unique_ptr<EndedPage>& ended : new_pages) {
+    ended->saved_path = config.runtime_directory / kEndedPageFilePrefix;
+    ended->saved_path += std::to_string(next_number++);
     // A full runtime directory must not stop the time service.
-    std::ignore = write_ended_page_file(path, *page.ended_page);
+    std::ignore = write_ended_page_file(ended->saved_path, *ended);
+    page.ended_pages.push_back(std::move(ended));
   }
 }
 
-void remove_ended_page_file(const std::filesystem::path& runtime_directory) {
-  std::error_code error;
-  std::filesystem::remove(runtime_directory / kEndedPageFileName, error);
+void remove_ended_page_file(const std::filesystem::path& path) {
+  if (std::error_code error; !path.empty()) {
+    std::filesystem::remove(path, error);
+  }
 }
 
 }  // namespace curlew

@@ -21,7 +21,7 @@ HistoryOutput::HistoryOutput(const DaemonConfig& config, const HostSettings& set
       page_writer_(page_writer),
       storage_(storage),
       completions_(completions),
-      ended_page_(std::move(page.ended_page)),
+      ended_pages_(std::move(page.ended_pages)),
       recorder_(page.get_page(), settings, read_host_name()),
       writer_(std::make_shared<HistoryWriter>(
           config.state_directory / kHistoryDirectoryName,
@@ -45,7 +45,7 @@ void HistoryOutput::handle_status(const HostStatus& status, CounterTicks now) {
   recorder_.record_status(status, get_addresses(), now);
   record_clock_sample();
   // The write needs time too.
-  if (ended_page_ ||
+  if (!ended_pages_.empty() ||
       recorder_.is_flush_due(now, kMaxStatusInterval + std::chrono::milliseconds{250})) {
     flush_blocks();
   }
@@ -94,11 +94,12 @@ void HistoryOutput::write_ended_page(const EndedPage& ended_page) {
   write_batch(
       [blocks = recorder.take_blocks(
            sample.counter.latest, UnixTime{Duration{sample.system_time_ns}})] { return blocks; });
+  recorded_page_path_ = ended_page.saved_path;
 }
 
 void HistoryOutput::flush_blocks() {
-  if (ended_page_) {
-    write_ended_page(*std::exchange(ended_page_, nullptr));
+  for (const std::unique_ptr<EndedPage>& ended_page : std::exchange(ended_pages_, {})) {
+    write_ended_page(*ended_page);
   }
   write_blocks(recorder_.take_blocks(counter_.read_ticks(), read_system_clock()));
 }
@@ -106,18 +107,19 @@ void HistoryOutput::flush_blocks() {
 void HistoryOutput::write_blocks(Bytes blocks) {
   auto take_batch = batcher_.add_blocks(std::move(blocks), std::chrono::steady_clock::now());
   if (take_batch) {
-    write_batch([take_batch, runtime_directory = config_.runtime_directory] {
-      remove_ended_page_file(runtime_directory);
-      return take_batch();
-    });
+    write_batch(take_batch);
   }
 }
 
 void HistoryOutput::write_batch(const std::function<Bytes()>& take_batch) {
+  const auto start_batch = [take_batch, path = std::exchange(recorded_page_path_, {})] {
+    remove_ended_page_file(path);
+    return take_batch();
+  };
   start_write(storage_.get_worker(), completions_,
               storage_.guard_write(
-                  [writer = writer_, take_batch] { return writer->append_blocks(take_batch()); },
-                  [writer = writer_, take_batch] { writer->defer_blocks(take_batch()); }));
+                  [writer = writer_, start_batch] { return writer->append_blocks(start_batch()); },
+                  [writer = writer_, start_batch] { writer->defer_blocks(start_batch()); }));
 }
 
 }  // namespace curlew

@@ -45,7 +45,9 @@ class HistoryOutput final : public Output {
   PageWriter& page_writer_;
   StateStorage& storage_;
   CompletionQueue& completions_;
-  std::unique_ptr<EndedPage> ended_page_;
+  std::vector<std::unique_ptr<EndedPage>> ended_pages_;
+  /// The file of the ended page in the last batch, if any. The next batch deletes it.
+  std::filesystem::path recorded_page_path_;
   HistoryRecorder recorder_;
   HistoryBatcher batcher_;
   std::shared_ptr<HistoryWriter> writer_;

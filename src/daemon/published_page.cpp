@@ -234,8 +234,8 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
     if (has_equivalent_counter(page.get_page(), description) &&
         !may_have_shifted_counter(page.get_page(), config.runtime_directory)) {
       set_counter_kind(page.get_page(), description);
-    } else {
-      page.ended_page = end_answers(page.get_page(), config.runtime_directory);
+    } else if (auto ended_page = end_answers(page.get_page(), config.runtime_directory)) {
+      page.ended_pages.push_back(std::move(ended_page));
     }
   }
   return page;

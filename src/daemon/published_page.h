@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "client/counter_source.h"
 #include "client/page_writer.h"
 #include "daemon/daemon_config.h"
@@ -17,7 +19,8 @@ struct EndedPage {
   ClockPage page;
   CounterDescription description;
   std::optional<CounterRange> stalled_commit;
-  ClockSample clock_sample;  ///< Follows the last answer.
+  ClockSample clock_sample;          ///< Follows the last answer.
+  std::filesystem::path saved_path;  ///< Set by preserve_ended_page().
 };
 
 /// The mapped clock page and the counter on which it is defined.
@@ -32,8 +35,9 @@ struct PublishedPage {
   /// answer would put a backward jump into the old file.
   bool needs_new_file = false;
   FileDescriptor reserved_file;
-  /// Set if the previous daemon used another counter. The history may lack its last answers.
-  std::unique_ptr<EndedPage> ended_page;
+  /// Of earlier daemons with another counter, oldest first. The history may lack their last
+  /// answers.
+  std::vector<std::unique_ptr<EndedPage>> ended_pages;
 
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());
