@@ -30,17 +30,25 @@ void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
 
 Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
     const std::filesystem::path& directory, const std::stop_token& stop_token) const {
-  MachineContradictions contradictions(read_step_checkpoint(directory));
+  const StepCheckpoint checkpoint = read_step_checkpoint(directory);
+  MachineContradictions all_boots(checkpoint);
+  // Earlier blocks may be another machine's, whose step forward must not undo a later step back.
+  MachineContradictions since_own_boot(checkpoint);
   bool has_reached_own_boot = false;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent&) {
-    if (boot_ids_.contains(block.counter_identity.boot_id) ||
-        (has_reached_own_boot && (has_host_name_id_ || has_host_name_id(block)))) {
-      has_reached_own_boot = true;
-      contradictions.add_block(block);
+    const bool is_own_boot = boot_ids_.contains(block.counter_identity.boot_id);
+    has_reached_own_boot = has_reached_own_boot || is_own_boot;
+    if (is_own_boot || has_host_name_id_ || has_host_name_id(block)) {
+      all_boots.add_block(block);
+      if (has_reached_own_boot) {
+        since_own_boot.add_block(block);
+      }
     }
   };
   CURLEW_RETURN_IF_ERROR(read_located_history(directory, add_block, stop_token));
-  return contradictions.take_finder();
+  ContradictionFinder finder = all_boots.take_finder();
+  finder.add_periods(since_own_boot.take_finder());
+  return finder;
 }
 
 }  // namespace curlew

@@ -35,7 +35,7 @@ class MachineAliasScanner {
   /// Call with each block that has the machine's own ID.
   void add_own_block(const HistoryBlock& block);
 
-  /// Reads from `directory` the blocks of the machine's boots, and later blocks if either machine
+  /// Reads from `directory` the blocks of the machine's boots, and other blocks if either machine
   /// ID is a host name. Those may be a clone's, which no record distinguishes from a rename.
   [[nodiscard]] Result<ContradictionFinder> find_contradictions(
       const std::filesystem::path& directory, const std::stop_token& stop_token = {}) const;

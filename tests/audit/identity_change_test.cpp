@@ -71,6 +71,27 @@ TEST_F(IdentityChangeTest, StepBackAfterANewHostNameContradictsTheAnswersOfTheOl
   EXPECT_EQ(get_duration(report, Grade::kContradicted), 1min);
 }
 
+TEST_F(IdentityChangeTest, StepBackBeforeARebootWithANewHostNameContradictsLaterAnswers) {
+  record_audited_minute();
+  set_server_errors(6, -200ms);
+  run_for(2min);
+  reboot_host();
+  run_for(3min);
+  const AuditSettings audit_settings{
+      .begin = true_time - 150s, .end = true_time - 90s, .tolerance = 1ms};
+  set_server_errors(6, 0s);
+  run_for(2min);
+  ASSERT_EQ(get_duration(audit_history(audit_settings), Grade::kContradicted), 1min);
+  for (HistoryBlock& block : blocks) {
+    if (block.counter_identity.boot_id == blocks.back().counter_identity.boot_id) {
+      block.counter_identity.machine_id = block.host_name = "new-host-name";
+    }
+  }
+  write_history();
+  const AuditReport report = curlew::audit_host(directory.get_path(), audit_settings).value();
+  EXPECT_EQ(get_duration(report, Grade::kContradicted), 1min);
+}
+
 TEST_F(IdentityChangeTest, StepBackAcrossAChangeOfCounterContradictsEarlierAnswers) {
   // The fixture has one counter, so the blocks of a second boot stand in for those of another one.
   reboot_host(1s);
