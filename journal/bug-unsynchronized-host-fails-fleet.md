@@ -6,6 +6,6 @@
 
 **Cause:** The shared period included records that only the system clock dates.
 
-**Fix:** Such records set an end of the period only if no host has an estimate at its own. A host that would pass without them is audited over them too, so it still fails.
+**Fix:** Such records set an end of the period only if [the other hosts' answers do not cover them](bug-stopped-host-passes-fleet-audit.md).
 
-**Test:** `test_host_that_never_synchronized_fails_alone` and `test_outage_outside_the_common_period_fails_only_its_host`.
+**Test:** `test_host_that_never_synchronized_fails_alone` and `test_outage_fails_only_its_host`.

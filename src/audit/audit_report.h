@@ -192,8 +192,11 @@ struct AuditReport {
   SpillVector<ServerRejection> rejections;
   SpillVector<AlarmEvent> alarms;
   SpillVector<char> alarm_messages;
-  /// From the first to the last record that an estimate dates, and not the system clock.
-  std::optional<Period> estimated_period;
+  /// From the earliest to the latest answer that is not contradicted.
+  std::optional<Period> answered_period;
+  /// From the first record that was written to the last. Misdated ones may be outside it.
+  /// Valid only with `answered_period`.
+  Period written_period;
   /// The file with the first intact block, unless damaged bytes precede that block in it.
   std::optional<std::uint64_t> first_file_number;
 

@@ -80,24 +80,39 @@ std::vector<HostRecords> read_recorded_periods(
   return hosts;
 }
 
-/// Returns the periods that determine the common one. A system clock may be wrong by any amount, so
-/// it dates a start or an end only if no host has an estimate at its own.
-std::vector<Period> select_reliable_periods(std::span<const HostRecords> hosts) {
-  bool has_estimated_period = false;
-  bool has_estimated_begin = false;
-  bool has_estimated_end = false;
+/// Returns whether the fleet's answers, which reach `excess_duration` beyond a host's own, have
+/// room for its `outage_duration`. That host then fails whatever the dates of its outage are.
+bool covers_outage(Duration excess_duration, Duration outage_duration) {
+  return excess_duration > std::max(kMaxEdgeDifference, outage_duration - kMaxEdgeDifference);
+}
+
+/// Returns the periods that determine the common one. A system clock or a contradicted estimate may
+/// be wrong by any amount, so it dates an end only if the fleet's answers do not cover that outage.
+std::vector<Period> select_reliable_periods(std::span<const HostRecords> hosts,
+                                            const AuditSettings& settings) {
+  std::optional<Period> fleet_answers;
   for (const HostRecords& host : hosts) {
-    if (host.period && !host.estimated_period.is_empty()) {
-      has_estimated_period = true;
-      has_estimated_begin |= host.estimated_period.begin == host.period->begin;
-      has_estimated_end |= host.estimated_period.end == host.period->end;
+    if (const std::optional<Period>& answers = host.answered_period) {
+      fleet_answers = fleet_answers.value_or(*answers).extend_over(*answers);
     }
+  }
+  if (!select_period(settings, fleet_answers)) {
+    fleet_answers.reset();
   }
   std::vector<Period> periods;
   for (const HostRecords& host : hosts) {
-    if (host.period && !(has_estimated_period && host.estimated_period.is_empty())) {
-      periods.push_back({has_estimated_begin ? host.estimated_period.begin : host.period->begin,
-                         has_estimated_end ? host.estimated_period.end : host.period->end});
+    if (!host.period) {
+      continue;
+    }
+    if (!fleet_answers) {
+      periods.push_back(*host.period);
+    } else if (const std::optional<Period>& answers = host.answered_period) {
+      const bool covers_begin =
+          covers_outage(answers->begin - fleet_answers->begin, host.leading_duration);
+      const bool covers_end =
+          covers_outage(fleet_answers->end - answers->end, host.trailing_duration);
+      periods.push_back({covers_begin ? answers->begin : host.period->begin,
+                         covers_end ? answers->end : host.period->end});
     }
   }
   return periods;
@@ -196,7 +211,7 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
   const std::vector<HostRecords> recorded = read_recorded_periods(state_directories, settings);
   const Result<Period> period =
-      select_period(settings, find_common_period(select_reliable_periods(recorded)));
+      select_period(settings, find_common_period(select_reliable_periods(recorded, settings)));
   std::vector<Result<AuditedHost>> results(state_directories.size());
   visit_in_parallel(results.size(), [&](std::size_t index) {
     const std::filesystem::path& directory = state_directories[index];
@@ -224,7 +239,6 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
     report.hosts.push_back(results[index] ? std::move(*results[index])
                                           : make_unrecorded_host(state_directories[index], *period,
                                                                  results[index].error().message));
-    report.totals.period = report.totals.period.extend_over(report.hosts.back().period);
   }
   compare_identities(report.hosts);
   report.days = list_days(report);

@@ -23,6 +23,16 @@ Period get_period_after_start(const AuditedHost& host) {
   return period;
 }
 
+Duration sum_violations(const AuditReport& report, const Period& period) {
+  Duration sum{};
+  report.violations.visit_elements([&](const GradedPeriod& violation) {
+    if (const Period part = period.intersect_with(violation.period); !part.is_empty()) {
+      sum += part.get_duration();
+    }
+  });
+  return sum;
+}
+
 }  // namespace
 
 Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
@@ -46,9 +56,15 @@ HostRecords read_host_records(const std::filesystem::path& state_directory,
   if (!report) {
     return records;
   }
-  const Period period = get_period_after_start(report->host);
+  Period period = get_period_after_start(report->host);
+  if (const Period answered = period.intersect_with(report->answered_period.value_or(Period{}));
+      !answered.is_empty()) {
+    period = period.intersect_with(answered.extend_over(report->written_period));
+    records.answered_period = answered;
+    records.leading_duration = sum_violations(*report, {period.begin, answered.begin});
+    records.trailing_duration = sum_violations(*report, {answered.end, period.end});
+  }
   records.period = period;
-  records.estimated_period = period.intersect_with(report->estimated_period.value_or(Period{}));
   records.machine_id = report->host.machine_id;
   // The size limit does not explain the time that damage has removed after it.
   if (records.retained_number && records.retained_number == report->first_file_number) {
@@ -66,17 +82,6 @@ Result<AuditedHost> summarize_period(const std::filesystem::path& state_director
   host_settings.begin = starts_late ? records.retained_begin : period.begin;
   host_settings.end = period.end;
   Result<AuditedHost> host = summarize_host(state_directory, host_settings);
-  // A host must not pass because its system clock dates an outage outside `period`.
-  if (host && host->durations.is_compliant() && records.period) {
-    const bool starts_earlier =
-        !settings.begin && records.period->begin < period.begin - kMaxEdgeDifference;
-    const bool ends_later = !settings.end && records.period->end > period.end + kMaxEdgeDifference;
-    if (starts_earlier || ends_later) {
-      host_settings.begin = starts_earlier ? records.period->begin : host->period.begin;
-      host_settings.end = ends_later ? records.period->end : period.end;
-      host = summarize_host(state_directory, host_settings);
-    }
-  }
   if (host && starts_late) {
     host->defects.push_back(
         fmt::format("not audited before {}: the older history files were deleted",

@@ -14,10 +14,13 @@ inline constexpr Duration kMaxEdgeDifference = std::chrono::seconds{12};
 
 /// What the default period needs to know about one history.
 struct HostRecords {
-  /// Unset if the history is unreadable.
+  /// Unset if the history is unreadable. Omits misdated records from the middle of the history.
   std::optional<Period> period;
-  /// The part of `period` between the ends that only the system clock dates. It may be empty.
-  Period estimated_period;
+  /// The part of `period` from the earliest to the latest answer that is not contradicted.
+  std::optional<Period> answered_period;
+  /// The recorded time in `period` before and after `answered_period`.
+  Duration leading_duration{};
+  Duration trailing_duration{};
   std::string machine_id;
   /// From find_first_retained_number().
   std::optional<std::uint64_t> retained_number;

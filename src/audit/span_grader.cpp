@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace curlew {
 namespace {
@@ -130,17 +131,15 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
-  if (!estimated_period_ && entry.is_dated_by_system_clock) {
+  if (!has_estimated_entry_ && entry.is_dated_by_system_clock) {
     initial_outage_duration_ +=
         std::min(entry.period.get_duration(), Duration{kMaxTimeNs} - initial_outage_duration_);
-  } else if (!estimated_period_) {
+  } else if (!std::exchange(has_estimated_entry_, true)) {
     // A system clock that was ahead must not hide the earlier entries inside later ones.
     recorded_period_->begin =
         std::min(recorded_period_->begin, add_to_time(entry.period.begin.time_since_epoch().count(),
                                                       -to_nanoseconds(initial_outage_duration_)));
-  }
-  if (!entry.is_dated_by_system_clock) {
-    estimated_period_ = estimated_period_.value_or(entry.period).extend_over(entry.period);
+    first_period_begin_ = recorded_period_->begin;
   }
   timeline_.add_period(entry);
 }

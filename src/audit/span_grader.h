@@ -28,9 +28,9 @@ class SpanGrader {
     return recorded_period_;
   }
 
-  /// As get_recorded_period(), without the times that only the system clock dates.
-  [[nodiscard]] const std::optional<Period>& get_estimated_period() const {
-    return estimated_period_;
+  /// From the first added time to the last, which may be earlier. Requires a span with an estimate.
+  [[nodiscard]] Period get_written_period() const {
+    return {first_period_begin_, last_period_end_.value_or(first_period_begin_)};
   }
 
  private:
@@ -45,7 +45,8 @@ class SpanGrader {
   Period requested_period_;
   Duration tolerance_;
   std::optional<Period> recorded_period_;
-  std::optional<Period> estimated_period_;
+  bool has_estimated_entry_ = false;
+  UnixTime first_period_begin_;
   /// The sum of the entries before the first that an estimate dates.
   Duration initial_outage_duration_{};
   std::optional<UnixTime> last_period_end_;

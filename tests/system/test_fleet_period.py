@@ -40,6 +40,14 @@ def run_audit(*arguments: str | Path) -> dict:
     return json.loads(run_program("curlewctl", "audit", "--json", *arguments).stdout)
 
 
+def assert_fails_alone(directory: Path, blocks: list[Block]) -> None:
+    """Audits `blocks` beside a host that is healthy from second 0 to second 300."""
+    healthy = write_files(directory / "healthy", make_blocks(0, 300))
+    report = run_audit(healthy, write_files(directory / "failed", blocks))
+    assert [host["within_tolerance"] == 1 for host in report["hosts"]] == [True, False]
+    assert {entry["duration_ns"] for entry in (report, *report["hosts"])} == {300 * SECOND_NS}
+
+
 def count_interruptions(report: dict) -> dict[str, int]:
     return {entry["kind"]: entry["count"] for entry in report["interruptions"]}
 
@@ -81,20 +89,21 @@ def test_host_that_never_synchronized_fails_alone(tmp_path: Path, system_error_s
 
 
 @pytest.mark.parametrize("is_outage_first", [False, True])
-def test_outage_outside_the_common_period_fails_only_its_host(
+def test_outage_beyond_all_answers_also_fails_a_host_without_records(
     tmp_path: Path, is_outage_first: bool
 ) -> None:
-    healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
+    stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     if is_outage_first:
         blocks = make_outage(0, 100, -DAY_S) + make_blocks(0, 200)
     else:
         blocks = make_blocks(0, 200) + make_outage(200, 300, DAY_S)
     failed = write_files(tmp_path / "failed", blocks)
-    for hosts in ([failed], [failed, healthy]):
+    for hosts in ([failed], [failed, stopped]):
         report = run_audit(*hosts)
         assert report["hosts"][0]["unsynchronized_ns"] == 100 * SECOND_NS
-        assert report["failed_host_count"] == 1
-        assert max(day["failed_host_count"] for day in report["days"]) == 1
+        assert report["failed_host_count"] == len(hosts)
+        assert max(day["failed_host_count"] for day in report["days"]) == len(hosts)
+        assert {host["duration_ns"] for host in report["hosts"]} == {report["duration_ns"]}
 
 
 @pytest.mark.parametrize("system_error_s", [-DAY_S, -150, -50, 0])
@@ -102,9 +111,9 @@ def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s:
     host = write_files(
         tmp_path / "host", make_blocks(0, 200), make_outage(200, 300, system_error_s)
     )
-    healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
-    fleet_report = run_audit(host, healthy)
-    assert fleet_report["failed_host_count"] == 1
+    stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
+    fleet_report = run_audit(host, stopped)
+    assert fleet_report["failed_host_count"] == 2
     for report in (
         run_audit("--state-dir", host),
         *run_audit(host)["hosts"],
@@ -112,6 +121,55 @@ def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s:
     ):
         assert report["unsynchronized_ns"] == 100 * SECOND_NS
         assert report["within_tolerance"] == pytest.approx(2 / 3)
+
+
+@pytest.mark.parametrize("system_error_s", [-DAY_S, -150, 0, 150, DAY_S])
+@pytest.mark.parametrize("outage_second", [0, 100, 200])
+def test_outage_fails_only_its_host(
+    tmp_path: Path, outage_second: int, system_error_s: int
+) -> None:
+    blocks = (
+        make_blocks(0, outage_second, boot_id="first")
+        + make_outage(outage_second, outage_second + 100, system_error_s)
+        + make_blocks(outage_second + 100, 300)
+    )
+    assert_fails_alone(tmp_path, blocks)
+
+
+@pytest.mark.parametrize("error_s", [-900, -150, 150, 900])
+def test_contradicted_answers_fail_only_their_host(tmp_path: Path, error_s: int) -> None:
+    wrong_blocks = make_blocks(100, 200, served_error_ns=error_s * SECOND_NS)
+    assert_fails_alone(tmp_path, make_blocks(0, 100) + wrong_blocks + make_blocks(200, 300))
+
+
+@pytest.mark.parametrize("errors_s", [(900, 0), (0, -900)])
+def test_step_back_fails_only_its_host(tmp_path: Path, errors_s: tuple[int, int]) -> None:
+    blocks = make_blocks(0, 100, served_error_ns=errors_s[0] * SECOND_NS)
+    blocks += make_blocks(100, 300, served_error_ns=errors_s[1] * SECOND_NS)
+    assert_fails_alone(tmp_path, blocks)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-contradicted-time-fails-fleet.md"
+)
+@pytest.mark.parametrize("has_answers", [False, True])
+def test_uncontradicted_wrong_end_fails_only_its_host(tmp_path: Path, has_answers: bool) -> None:
+    answers = make_blocks(290, 300, served_error_ns=900 * SECOND_NS)
+    last_blocks = answers if has_answers else make_outage(290, 300, 900)
+    assert_fails_alone(tmp_path, make_blocks(0, 290) + last_blocks)
+
+
+@pytest.mark.parametrize("outage_duration_s", [10, 100])
+@pytest.mark.parametrize("options", [[], ["--tolerance=1us"], ["--from=2027-01-15T08:05:00Z"]])
+def test_stopped_host_fails_beside_an_unsynchronized_one(
+    tmp_path: Path, options: list[str], outage_duration_s: int
+) -> None:
+    stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
+    outage = make_outage(300, 300 + outage_duration_s, 0)
+    rebooted = write_files(tmp_path / "rebooted", make_blocks(0, 200) + outage)
+    report = run_audit(*options, stopped, rebooted)
+    assert report["failed_host_count"] == 2
+    assert report["hosts"][1]["unsynchronized_ns"] == outage_duration_s * SECOND_NS
 
 
 def test_first_outage_that_is_dated_inside_later_records_fails(tmp_path: Path) -> None:
