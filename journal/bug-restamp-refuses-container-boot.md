@@ -8,6 +8,7 @@
 
 **Fix:** `--boot-id` overrides, with a warning, an ID that all rows have and the history lacks.
 
-**Cost:** One more scan of the history. An input with several IDs must be split.
+**Cost:** One more scan of the history. An input with several IDs must be split. A boot whose history is gone looks the same,
+so an operator who names another boot for it gets wrong times, as for rows without an ID. The error that lists the boots says so.
 
 **Test:** `test_option_overrides_only_an_unrecorded_boot_id`.

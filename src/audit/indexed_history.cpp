@@ -92,7 +92,8 @@ Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
       boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
               : has_counters && boots.normalized_ids.size() > 1) {
     return make_input_error(
-        "--boot-id must name the boot in which the input was recorded. The history has:{}",
+        "--boot-id must name the boot in which the input was recorded; any other gives wrong "
+        "times. The history has:{}",
         boots.text);
   }
   history.finder_ = get_contradictions(history.machine_id_).take_finder();

@@ -107,12 +107,7 @@ std::vector<TomlValue> read_included_files(const TomlValue& include) {
 /// `root` has the top-level keys of all files.
 bool names_same_server(const TomlValue& table, const TomlValue& earlier, const TomlValue& root) {
   if (table.find_key("name").is_present() || !find_address_key(earlier, "address").is_present()) {
-    if (equals_ignoring_case(read_server_name(table), read_server_name(earlier))) {
-      return true;
-    }
-    if (earlier.find_key("name").is_present() || !find_address_key(table, "address").is_present()) {
-      return false;
-    }
+    return equals_ignoring_case(read_server_name(table), read_server_name(earlier));
   }
   const auto get_path = [&root](const TomlValue& server) {
     const TomlValue source = find_address_key(server, "source_address");
