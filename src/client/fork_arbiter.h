@@ -15,6 +15,8 @@
 #include <tuple>
 #include <utility>
 
+#include "client/descriptor_id.h"
+
 namespace curlew {
 
 /// Decides which of the processes that inherit a stamp writer through fork() continues its files.
@@ -61,7 +63,18 @@ class ForkArbiter {
     announcement_count_ = shared_->announcement_count;
     if (!std::exchange(has_forked_, true)) {
       std::ignore = ::pipe2(pipe_.data(), O_CLOEXEC);
+      pipe_ids_ = {tag_descriptor(pipe_[0]), tag_descriptor(pipe_[1])};
     }
+  }
+
+  /// Returns whether an end of the pipe was stale. Neither end is then used or closed.
+  [[nodiscard]] bool discard_stale_pipe() {
+    const bool is_stale =
+        is_descriptor_stale(pipe_[0], pipe_ids_[0]) || is_descriptor_stale(pipe_[1], pipe_ids_[1]);
+    if (is_stale) {
+      pipe_ = {-1, -1};
+    }
+    return is_stale;
   }
 
   /// Returns whether this was the last process with the writer.
@@ -138,6 +151,7 @@ class ForkArbiter {
   SharedState* shared_;
   bool has_forked_ = false;
   std::array<int, 2> pipe_{-1, -1};
+  std::array<DescriptorId, 2> pipe_ids_;
 };
 
 }  // namespace curlew

@@ -132,15 +132,6 @@ void write_metadata(int descriptor, const StampFileMetadata& metadata) {
                                          sizeof(StampFileHeader))) == sizeof metadata);
 }
 
-/// Returns the device and inode numbers, or zeros if `descriptor` is not open.
-std::pair<dev_t, ino_t> read_inode_id(int descriptor) {
-  struct stat status {};
-  if (::fstat(descriptor, &status) != 0) {
-    return {};
-  }
-  return {status.st_dev, status.st_ino};
-}
-
 StampFileMetadata mark_series_end(StampFileMetadata metadata) {
   metadata.host_name.back() = '\0';
   return metadata;
@@ -182,12 +173,28 @@ StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_o
 }
 
 StampFileSequence::~StampFileSequence() {
+  discard_stale_descriptors();
   close_descriptors();
   // Any other process with this writer needs the watch to resume the file.
   if (!arbiter_.has_forked() || arbiter_.leave_processes()) {
     const auto lock = arbiter_.lock_file_end();
     access_monitor_.remove_watch(arbiter_.get_watch_id());
   }
+}
+
+bool StampFileSequence::discard_stale_descriptors() {
+  // One stale descriptor discards both: another writer's directory may have an equal identifier.
+  if (arbiter_.has_forked() &&
+      (arbiter_.discard_stale_pipe() || is_descriptor_stale(descriptor_, file_descriptor_id_) ||
+       is_descriptor_stale(directory_descriptor_, directory_descriptor_id_))) {
+    directory_descriptor_ = -1;
+    return std::exchange(descriptor_, -1) >= 0;
+  }
+  return false;
+}
+
+void StampFileSequence::check_descriptors() {
+  check_error_number(discard_stale_descriptors() ? EBADF : 0);
 }
 
 void StampFileSequence::close_descriptors() {
@@ -236,6 +243,7 @@ void StampFileSequence::open_file() {
   // A directory without read permission cannot be synced.
   directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
   check_call(directory_descriptor_ >= 0 || errno == EACCES);
+  directory_descriptor_id_ = tag_descriptor(directory_descriptor_);
   check_error_number(pending_number_sync_.wait_for_result());
   NumberLock lock(is_rotating() ? directory_descriptor_ : -1, path_);
   // A stopped writer can hold the lock for long, and must not delay every rotation.
@@ -247,8 +255,7 @@ void StampFileSequence::open_file() {
     descriptor_ = create_file(path);
     check_call(descriptor_ >= 0);
   }
-  file_inode_id_ = read_inode_id(descriptor_);
-  directory_inode_id_ = read_inode_id(directory_descriptor_);
+  file_descriptor_id_ = tag_descriptor(descriptor_);
   event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
@@ -296,6 +303,7 @@ void StampFileSequence::prepare_fork() {
 }
 
 void StampFileSequence::prepare_write() {
+  check_descriptors();
   const ForkArbiter::Claim claim = arbiter_.claim_write();
   if (claim == ForkArbiter::Claim::kFileFinished) {
     resume_finished_file();
@@ -406,12 +414,7 @@ void StampFileSequence::rotate_by_age() {
 }
 
 void StampFileSequence::finish_abandoned_series() {
-  // A child may have closed the inherited descriptors, and reused their numbers.
-  if (descriptor_ >= 0 && (read_inode_id(descriptor_) != file_inode_id_ ||
-                           read_inode_id(directory_descriptor_) != directory_inode_id_)) {
-    descriptor_ = directory_descriptor_ = -1;
-    check_error_number(EBADF);
-  }
+  check_descriptors();
   if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
     finish_series();
   } else {
@@ -452,6 +455,7 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
   if (descriptor_ < 0) {
     return !was_finish_denied_;
   }
+  check_descriptors();
   auto lock = arbiter_.lock_file_end();
   const ForkArbiter::Claim claim = arbiter_.claim_finish();
   if (claim == ForkArbiter::Claim::kDenied) {

@@ -7,10 +7,10 @@
 #include <filesystem>
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "client/access_monitor.h"
 #include "client/background_thread.h"
+#include "client/descriptor_id.h"
 #include "client/fork_arbiter.h"
 #include "client/stamp_file_format.h"
 #include "curlew/curlew.h"
@@ -131,6 +131,11 @@ class StampFileSequence {
   [[nodiscard]] StampRecord make_end_record() const;
   [[nodiscard]] off_t get_end_offset() const;
   void close_descriptors();
+  /// A child may have closed the inherited descriptors, and reused their numbers. Returns whether
+  /// the open file was discarded.
+  bool discard_stale_descriptors();
+  /// Throws EBADF if discard_stale_descriptors() discards the open file.
+  void check_descriptors();
 
   std::filesystem::path path_;
   curlew_stamp_file_options options_;
@@ -149,8 +154,8 @@ class StampFileSequence {
   // These describe the open file, or else the last one.
   int descriptor_ = -1;
   int directory_descriptor_ = -1;
-  std::pair<dev_t, ino_t> file_inode_id_;
-  std::pair<dev_t, ino_t> directory_inode_id_;
+  DescriptorId file_descriptor_id_;
+  DescriptorId directory_descriptor_id_;
   std::uint64_t event_count_ = 0;
   std::int64_t max_time_ns_ = 0;
   std::chrono::steady_clock::time_point creation_time_;

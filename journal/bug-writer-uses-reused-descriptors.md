@@ -1,0 +1,15 @@
+# An inherited writer closed and wrote the child's own files
+
+**Found by:** the model tester of the writer's second fixes.
+
+**Symptom:** A child called `closerange`, created its own writers, and closed the inherited one. One of its writers then wrote all 1,000 events into an unrelated file, and its close succeeded.
+
+**Cause:** Only an idle child's close checked for reused numbers, and only those of the file and the directory. The pipe and the inotify instance were closed unchecked, and an append checked nothing.
+
+**Fix:** After a fork, each write, end of a file and close first compares the inode and an `F_SETSIG` tag of the descriptors. On a mismatch, the writer discards them without closing them, and gives `EBADF` if a file was open. The next fork replaces a stale inotify instance.
+
+**Cost:** After a fork, 8 more system calls for each batch of events. If a child closes only some of the descriptors, the others may stay open until it exits.
+
+**Open:** The check and the use are separate system calls. A child that has appended has background threads, and can reuse a number between a thread's check and its write or sync.
+
+**Test:** `test_stamp_writer_descriptors.py`. `test_descriptor_reused_during_a_background_write_gets_no_event` is the expected failure.
