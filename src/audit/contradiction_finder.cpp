@@ -50,6 +50,7 @@ void ContradictionFinder::restore_checkpoint(const StepCheckpoint& checkpoint) {
   run_key_ = checkpoint.run_key;
   end_counter_ = checkpoint.end_counter;
   steps_ = checkpoint.steps;
+  deferred_steps_ = checkpoint.deferred_steps;
   // The answers before these steps are deleted.
   for (TimeStep& step : steps_) {
     step.doubt_end = kMinTime;
@@ -70,7 +71,30 @@ StepCheckpoint ContradictionFinder::make_checkpoint() const {
           has_contradiction_alarm_};
 }
 
+void ContradictionFinder::merge_deferred_steps(const HistoryBlock& block) {
+  for (DeferredSteps& deferred : deferred_steps_) {
+    if (block.end_counter < deferred.end_counter || block.get_run_key() != deferred.run_key) {
+      continue;
+    }
+    std::vector<TimeStep> steps = std::exchange(deferred.steps, {});
+    for (TimeStep& step : steps) {
+      step.doubt_end = kMinTime;
+      // The restored files may contain the same step.
+      if (const auto duplicate = std::ranges::find(steps_, step.next_time, &TimeStep::next_time);
+          duplicate != steps_.end()) {
+        step.doubt_end = duplicate->doubt_end;
+        steps_.erase(duplicate);
+      }
+    }
+    for (TimeStep& step : steps) {
+      step.doubt_end = std::max(step.doubt_end, get_stepped_period().end);
+      steps_.push_back(step);
+    }
+  }
+}
+
 void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
+  merge_deferred_steps(block);
   // A restarted daemon's first block may be empty, which must not discard a checkpoint.
   if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
     return;

@@ -43,6 +43,8 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
+  /// Adds the steps of the checkpoints that directly precede `block`.
+  void merge_deferred_steps(const HistoryBlock& block);
   void add_span(const ServedSpan& span);
   void check_declarations(const HistoryBlock& block, BlockTransition transition,
                           const Period& period);
@@ -69,6 +71,7 @@ class ContradictionFinder {
   std::map<FailureCause, PeriodSet> periods_by_cause_;
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps_;
+  std::vector<DeferredSteps> deferred_steps_;
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;
   /// The start of the last answering segment in any boot, and the end of its span.

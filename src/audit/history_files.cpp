@@ -108,16 +108,45 @@ Result<StepCheckpoint> read_retention_marker(const HistoryFile& oldest_file) {
                           path.string());
 }
 
-/// As read_retention_marker(), with kUnknownSteps in place of an error.
-StepCheckpoint recover_checkpoint(const HistoryFile& oldest_file) {
-  return read_retention_marker(oldest_file).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
+std::optional<HistoryBlock> find_first_block(std::span<const HistoryFile> files) {
+  std::optional<HistoryBlock> first_block;
+  for (auto file = files.begin(); !first_block && file != files.end(); ++file) {
+    std::ignore =
+        decode_history_blocks(read_file_range(file->path, 0, file->size).value_or(Bytes()),
+                              [&first_block](const HistoryBlock& block) {
+                                if (!first_block) {
+                                  first_block = block;
+                                }
+                              });
+  }
+  return first_block;
 }
 
-/// Returns the contents of the marker that replaces `expired_files`.
-Bytes summarize_expired_files(std::span<const HistoryFile> expired_files) {
+/// As read_retention_marker() for the first of `files`, with kUnknownSteps in place of an error.
+/// A later file has a marker too if an operator has restored files that the size limit deleted.
+StepCheckpoint recover_checkpoint(std::span<const HistoryFile> files) {
+  StepCheckpoint checkpoint =
+      read_retention_marker(files.front()).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
+  for (std::size_t index = 1; index < files.size(); ++index) {
+    if (std::error_code error;
+        !std::filesystem::exists(get_retention_marker_path(files[index]), error)) {
+      continue;
+    }
+    // An interrupted deletion can leave a torn marker, whose files still exist.
+    const Result<StepCheckpoint> marker = read_retention_marker(files[index]);
+    if (const auto block = find_first_block(files.subspan(index)); block && marker) {
+      checkpoint.deferred_steps.push_back(
+          {block->get_run_key(), block->end_counter, marker->steps});
+    }
+  }
+  return checkpoint;
+}
+
+/// Returns the contents of the marker that replaces the first `expired_count` of `files`.
+Bytes summarize_expired_files(std::span<const HistoryFile> files, std::size_t expired_count) {
   ContradictionFinder finder;
-  finder.restore_checkpoint(recover_checkpoint(expired_files.front()));
-  for (const HistoryFile& file : expired_files) {
+  finder.restore_checkpoint(recover_checkpoint(files));
+  for (const HistoryFile& file : files.first(expired_count)) {
     std::ignore = decode_history_blocks(
         read_file_range(file.path, 0, file.size).value_or(Bytes()),
         [&finder](const HistoryBlock& block) { finder.add_block(block, {}); });
@@ -149,7 +178,7 @@ Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t 
     return {};
   }
   const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
-  const Bytes marker = summarize_expired_files(files.first(expired_count));
+  const Bytes marker = summarize_expired_files(files, expired_count);
   const bool is_marker_written =
       has_complete_marker(files[expired_count]) || write_retention_marker(marker_path, marker);
   std::error_code error;
@@ -164,7 +193,9 @@ Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t 
   }
   for (std::filesystem::directory_iterator entry(marker_path.parent_path(), error), end;
        !error && entry != end; entry.increment(error)) {
-    if (entry->path().extension() == marker_path.extension() && entry->path() != marker_path) {
+    if (entry->path().extension() == marker_path.extension() &&
+        std::ranges::count(files.subspan(expired_count), entry->path(),
+                           get_retention_marker_path) == 0) {
       std::filesystem::remove(entry->path(), error);
     }
   }
@@ -384,7 +415,7 @@ Result<> read_history_extent(const std::filesystem::path& directory, const Histo
 
 StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
-  return files.empty() ? StepCheckpoint{} : recover_checkpoint(files.front());
+  return files.empty() ? StepCheckpoint{} : recover_checkpoint(files);
 }
 
 std::optional<std::uint64_t> find_first_retained_number(const std::filesystem::path& directory) {

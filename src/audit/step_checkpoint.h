@@ -25,6 +25,13 @@ inline constexpr TimeStep kUnknownSteps{.uncertainty_ns = std::numeric_limits<do
   return !steps.empty() && steps.front().uncertainty_ns == kUnknownSteps.uncertainty_ns;
 }
 
+/// The steps of a checkpoint that follows restored files, and the block before which they apply.
+struct DeferredSteps {
+  CounterRunKey run_key;
+  CounterTicks end_counter = 0;
+  std::vector<TimeStep> steps;
+};
+
 /// The state with which ContradictionFinder continues to find and pair steps after the blocks
 /// before it are deleted. docs/reference/history.md specifies the encoding.
 struct StepCheckpoint {
@@ -39,6 +46,8 @@ struct StepCheckpoint {
   std::optional<Segment> contradicted_segment;
   Segment last_fresh_segment;
   bool has_contradiction_alarm = false;
+  /// From the checkpoints of later files. They are not stored.
+  std::vector<DeferredSteps> deferred_steps;
 };
 
 /// Returns no bytes if `checkpoint` has neither a step nor an answer.

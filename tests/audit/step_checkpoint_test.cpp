@@ -169,6 +169,35 @@ TEST_F(StepCheckpointTest, DeletionAfterReadingTheCheckpointRepeatsTheRead) {
   }));
 }
 
+TEST_F(StepCheckpointTest, RestoredFilesKeepTheCheckpoint) {
+  record_undone_step();
+  store_blocks();
+  const std::filesystem::path archive_directory = state_directory.get_path() / "archive";
+  std::filesystem::copy(history_directory, archive_directory);
+  const auto restore_files = [&](std::size_t file_count) {
+    for (std::size_t index = 0; index < file_count; ++index) {
+      std::filesystem::copy(archive_directory / format_file_name(block_count_before_period - index),
+                            history_directory);
+    }
+  };
+  expire_files(block_count_before_period);
+  for (const std::size_t file_count : {std::size_t{1}, std::size_t{3}, block_count_before_period}) {
+    restore_files(file_count);
+    for (std::size_t index = 0; index < file_count; ++index) {
+      EXPECT_TRUE(is_wrong_period_contradicted()) << file_count << " " << index;
+      expire_file();
+    }
+  }
+  // One rotation deletes the restored file and the file of the checkpoint.
+  restore_files(1);
+  const std::size_t file_count = list_history_files(history_directory).value().size();
+  HistoryWriter writer(history_directory, (file_count - 3) * kFileSize * 16 / 15 + 16);
+  ASSERT_TRUE(writer.append_blocks({}));
+  EXPECT_EQ(find_first_retained_number(history_directory), block_count_before_period + 2);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));
+}
+
 TEST_F(StepCheckpointTest, StepBackInArchivedFilesIsStillUndone) {
   record_undone_step();
   store_blocks();
