@@ -9,7 +9,7 @@ The bound held.
   the other direction has the whole detour.
 - **Tried.** Letting the extrapolation select any division of the delay. The model tester of that fix showed that it kept a drift of 180 us, or ended
   the answers, when the paths returned symmetrically longer.
-- **Open** after a reboot, after a drift of over 50 us, and for a detour with two unequal directions. That detour has the timestamps of a symmetric one and a drift.
+- **Open** after a reboot, after a drift of over 50 us or an eighth of the detour, and for a detour with two unequal directions. That detour has the timestamps of a symmetric one and a drift.
 - **Cost.** A drift within 50 us of a symmetric detour's one-way delay is kept, and at 500 us ends the answers. A one-way detour near 1 ms now ends the answers, as it does without an outage;
   before, they were about 500 us off.
 - **Tests.** `DetourAtTheEndOfAnOutageDoesNotMoveTheTime` and `SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift`. The expected failure is
