@@ -91,12 +91,6 @@ bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSe
 }
 
 void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addresses) {
-  const std::string previous_alias = result_.alias.value_or("");
-  if (std::ranges::count(addresses, addresses_.front()) == 0) {
-    // A failed or unconfirmed lookup keeps the known aliases.
-    result_.alias = previous_alias;
-    return;
-  }
   // The servers of a pool often map back to its name, so this relates no two IPv6 addresses.
   std::vector<std::string> ipv4_addresses;
   for (const SocketAddress& address : addresses) {
@@ -104,9 +98,18 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
       ipv4_addresses.push_back(address.to_string());
     }
   }
+  const std::string previous_alias = result_.alias.value_or("");
+  // A failed or unconfirmed lookup keeps the known aliases. If only the A query fails,
+  // getaddrinfo() succeeds without IPv4 addresses.
+  if (ipv4_addresses.empty() || std::ranges::count(addresses, addresses_.front()) == 0) {
+    result_.alias = previous_alias;
+    return;
+  }
   // A name with more addresses than one of each family may stand for several machines.
   const bool is_pair = addresses.size() == 2 && ipv4_addresses.size() == 1;
-  result_.alias = is_pair ? ipv4_addresses.front() : "";
+  if (std::ranges::count(ipv4_addresses, previous_alias) == 0) {
+    result_.alias = is_pair ? ipv4_addresses.front() : "";
+  }
   if (!previous_alias.empty() && result_.alias != previous_alias) {
     reset_stability();
   }

@@ -255,6 +255,34 @@ TEST_F(AliasTest, PairOutlastsAFailedLookupAndGainsASecondIpv4Address) {
               testing::ElementsAre(first_address.to_string(), second_address.to_string()));
 }
 
+TEST_F(AliasTest, ResultWithoutIpv4AddressesCountsAsAFailedLookup) {
+  Addresses aliases;
+  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
+  start_link();
+  ServerLookup& lookup = link->get_lookup();
+  const auto run_lookup = [&](const Addresses& answer) {
+    aliases = answer;
+    lookup.start_lookup();
+    finish_lookup();
+    return lookup.get_result();
+  };
+  for (const Addresses& answer :
+       {Addresses{}, dual_stack_pair, Addresses{ipv6_address, first_address, second_address}}) {
+    const LookupResult expected = run_lookup(answer);
+    EXPECT_EQ(run_lookup({ipv6_address}), expected) << answer.size();
+  }
+}
+
+TEST_F(AliasTest, AliasLastsWhileTheReverseNameHasIt) {
+  Addresses aliases = dual_stack_pair;
+  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
+  start_link();
+  aliases.push_back(second_address);
+  link->get_lookup().start_lookup();
+  finish_lookup();
+  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
+}
+
 TEST_F(AliasTest, ChangedPairIsNotStable) {
   environment.resolver.find_aliases = [this](const SocketAddress&) { return dual_stack_pair; };
   start_link();

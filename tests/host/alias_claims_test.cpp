@@ -87,6 +87,18 @@ TEST_F(AliasClaimsTest, ReverseAliasesDoNotExpireWhileReverseLookupsFail) {
   }
 }
 
+TEST_F(AliasClaimsTest, FormerAddressDoesNotExpireWhileLookupsLackItsFamily) {
+  for (const auto& [missing, remaining] : {std::pair{"1", "[1]"}, std::pair{"[1]", "1"}}) {
+    configuration[0] = {.configured_address = "name",
+                        .lookup = {.addresses = {missing, remaining}}};
+    configuration[1].lookup = {.addresses = {missing}, .is_stable = true};
+    identities = {{}, 0};
+    std::ignore = identities.assign_servers(configuration, std::nullopt);
+    std::ignore = identities.set_lookup(0, {.addresses = {remaining}, .is_stable = true});
+    EXPECT_FALSE(has_separate_vote(1)) << missing;
+  }
+}
+
 TEST_F(AliasClaimsTest, RotatingReverseNameJoinsAtMostTwoOtherVotes) {
   for (const bool is_pair : {false, true}) {
     for (std::size_t step = 0; step < 10; ++step) {

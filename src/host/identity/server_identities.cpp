@@ -43,8 +43,11 @@ void update_former_addresses(std::span<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
     const LookupResult& lookup = server.lookup;
     std::erase_if(server.former_addresses, [&](const std::string& address) {
+      // A result without the family of `address` may come from a failed A or AAAA query.
+      const bool has_family =
+          std::ranges::count(lookup.addresses, is_ipv6_address(address), is_ipv6_address) != 0;
       return lookup.has_address(address) || address == lookup.alias ||
-             is_address_expired(address, lookup, servers);
+             (has_family && is_address_expired(address, lookup, servers));
     });
     server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
   }
