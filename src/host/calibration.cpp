@@ -51,6 +51,7 @@ constexpr std::uint8_t kHasAnchorFlag = 2;
 constexpr std::uint8_t kContradictedFlag = 4;
 constexpr std::uint8_t kAccurateSystemClockFlag = 8;
 constexpr std::uint8_t kHasReverseAliasesFlag = 16;
+constexpr std::uint8_t kUntraceableBoundFlag = 32;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -121,6 +122,7 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
     calibration.anchor = anchor;
   }
   calibration.is_contradicted = (flags & kContradictedFlag) != 0;
+  calibration.is_untraceable = (flags & kUntraceableBoundFlag) != 0;
   calibration.has_accurate_system_clock = (flags & kAccurateSystemClockFlag) != 0;
   calibration.servers.resize(reader.read_number<std::uint8_t>());
   reader.require_valid(calibration.servers.size() <= kMaxServerCount);
@@ -172,6 +174,7 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   writer.write_number(static_cast<std::uint8_t>(
       (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
       (calibration.is_contradicted ? kContradictedFlag : 0) |
+      (calibration.is_untraceable ? kUntraceableBoundFlag : 0) |
       (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0) |
       (has_reverse_aliases ? kHasReverseAliasesFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,

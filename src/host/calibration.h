@@ -84,6 +84,8 @@ struct Calibration {
   LeapState leap_state;
   /// Whether there has been no bound since a contradiction.
   bool is_contradicted = false;
+  /// Whether the bound in `estimator_state` gets kUntraceableFlag.
+  bool is_untraceable = false;
   /// Whether the system clock at the start agreed with the first answer.
   bool has_accurate_system_clock = false;
   /// The sum of the forward jumps that the host has followed and some server may not have made.

@@ -44,6 +44,10 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
   }
 
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
+  // An unsynchronized segment has no flags.
+  if (has_restored_bound_ && !has_inherited_segment_) {
+    set_untraceable(plan.calibration->is_untraceable);
+  }
   restore_guards(settings, plan);
 }
 
@@ -118,6 +122,7 @@ void Timekeeper::update_calibration(Calibration& calibration) {
   jump_guard_.save_state(calibration, now_);
   calibration.leap_state = leap_tracker_.get_state();
   calibration.is_contradicted = is_contradicted_;
+  calibration.is_untraceable = is_untraceable();
 }
 
 void Timekeeper::save_state(Calibration& calibration, Bytes& output) {

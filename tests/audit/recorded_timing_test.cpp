@@ -277,6 +277,22 @@ TEST_F(TraceabilityTest, RestoredBoundOfSilentLocalClocksIsFlaggedOnANewPage) {
   EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, restart_daemon), 0);
 }
 
+TEST_F(TraceabilityTest, RestoredBoundOfSilentLocalClocksIsFlaggedAfterARefusedJump) {
+  const auto restart_during_refusal = [this] {
+    servers[0] = servers[1] = servers[2];
+    freeze_machine(1001s);
+    run_for(2min);
+    stop_servers(2);
+    run_for(5s);
+    kill_host();
+    start_host();
+    run_for(3s);
+    ASSERT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+    ASSERT_LT(run_until_answer(), 1s);
+  };
+  EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, restart_during_refusal), 0);
+}
+
 TEST_F(TraceabilityTest, BoundOfFormerLocalClocksIsFlagged) {
   const auto regain_references = [this] { servers[0] = servers[1] = servers[5]; };
   EXPECT_EQ(count_unflagged_wrong_seconds(*this, 2, 300, regain_references), 0);
