@@ -114,8 +114,9 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
       const DelayStatistics& delays = block.directions[direction];
       movements[direction] = measure_movement(direction, block, step);
       // A rise to the level that the filter has counted would show no movement.
+      sides_[direction].uncounted_decrease_us = select_max(0.0, -movements[direction].residual_us);
       sides_[direction].server_limit_us =
-          delays.min_us + select_max(0.0, -movements[direction].residual_us) -
+          delays.min_us + sides_[direction].uncounted_decrease_us -
           to_microseconds(direction == kForward ? min_delays.forward : min_delays.reverse);
       if (delays.step_interval_s >= kMinStepIntervalS) {
         unresolved_ppm = select_min(unresolved_ppm,
@@ -229,9 +230,11 @@ void CarriedPath::follow_vote(std::size_t end, double valid_us, double majority_
   // The delays measure the movement of the server's clock, so a proof that lies outside this path's
   // own limit on that clock already allows for so much of the server's error.
   const double included_us = clamp_number(valid_us - side.server_limit_us, 0, server_error_us_);
-  if (valid_us + server_error_us_ - included_us <
+  // Movement is measured from the counted level, so drift can undo a decrease without showing any.
+  const double shown_us = valid_us + side.uncounted_decrease_us;
+  if (shown_us + server_error_us_ - included_us <
       side.shown_us + side.server_error_us - side.included_error_us) {
-    side.shown_us = valid_us;
+    side.shown_us = shown_us;
     side.server_error_us = server_error_us_;
     side.included_error_us = included_us;
   }

@@ -113,6 +113,8 @@ class CarriedPath {
     double included_error_us = 0;
     /// The limit on the server's clock by the latest block alone. It is not saved.
     double server_limit_us = kInfinity;
+    /// How far the latest delay is below the level that `minima` has counted. It is not saved.
+    double uncounted_decrease_us = 0;
   };
 
   /// How far true time can have moved toward one end in a block.
