@@ -90,6 +90,9 @@ void ContradictionFinder::merge_deferred_steps(const HistoryBlock& block) {
       step.doubt_end = std::max(step.doubt_end, get_stepped_period().end);
       steps_.push_back(step);
     }
+    if (has_unknown_steps(steps) && !has_unknown_steps(steps_)) {
+      steps_.insert(steps_.begin(), kUnknownSteps);
+    }
   }
 }
 

@@ -125,18 +125,18 @@ std::optional<HistoryBlock> find_first_block(std::span<const HistoryFile> files)
 /// As read_retention_marker() for the first of `files`, with kUnknownSteps in place of an error.
 /// A later file has a marker too if an operator has restored files that the size limit deleted.
 StepCheckpoint recover_checkpoint(std::span<const HistoryFile> files) {
-  StepCheckpoint checkpoint =
-      read_retention_marker(files.front()).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
+  const auto read_checkpoint = [](const HistoryFile& file) {
+    return read_retention_marker(file).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
+  };
+  StepCheckpoint checkpoint = read_checkpoint(files.front());
   for (std::size_t index = 1; index < files.size(); ++index) {
     if (std::error_code error;
         !std::filesystem::exists(get_retention_marker_path(files[index]), error)) {
       continue;
     }
-    // An interrupted deletion can leave a torn marker, whose files still exist.
-    const Result<StepCheckpoint> marker = read_retention_marker(files[index]);
-    if (const auto block = find_first_block(files.subspan(index)); block && marker) {
+    if (const auto block = find_first_block(files.subspan(index))) {
       checkpoint.deferred_steps.push_back(
-          {block->get_run_key(), block->end_counter, marker->steps});
+          {block->get_run_key(), block->end_counter, read_checkpoint(files[index]).steps});
     }
   }
   return checkpoint;
@@ -161,10 +161,14 @@ Result<> write_retention_marker(const std::filesystem::path& path, ByteView cont
   return sync_directory(path.parent_path());
 }
 
-/// Returns whether an interrupted deletion has left a complete marker for `file`.
-bool has_complete_marker(const HistoryFile& file) {
-  return find_retention_marker(file) == get_retention_marker_path(file) &&
-         read_retention_marker(file).value_or(StepCheckpoint{}).end_counter != 0;
+/// Returns whether `file` has a nonempty marker, even a corrupt one. The files before it may be
+/// only a part of those that it covers, so their summary must not replace it.
+bool has_nonempty_marker(const HistoryFile& file) {
+  if (find_retention_marker(file) != get_retention_marker_path(file)) {
+    return false;
+  }
+  const Result<StepCheckpoint> checkpoint = read_retention_marker(file);
+  return !checkpoint || checkpoint->end_counter != 0;
 }
 
 /// Deletes the oldest of `files` until all but the newest fit `max_byte_count`. They must be in the
@@ -180,7 +184,7 @@ Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t 
   const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
   const Bytes marker = summarize_expired_files(files, expired_count);
   const bool is_marker_written =
-      has_complete_marker(files[expired_count]) || write_retention_marker(marker_path, marker);
+      has_nonempty_marker(files[expired_count]) || write_retention_marker(marker_path, marker);
   std::error_code error;
   for (const HistoryFile& file : files.first(expired_count)) {
     if (!std::filesystem::remove(file.path, error) && error) {
@@ -362,14 +366,17 @@ Result<std::vector<std::string>> read_located_history(
     const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_files_by_age(directory));
   std::vector<std::string> defects;
-  if (!files.empty()) {
-    if (const Result<StepCheckpoint> checkpoint = read_retention_marker(files.front());
-        !checkpoint) {
+  for (const HistoryFile& file : files) {
+    if (std::error_code error; &file != &files.front() &&
+                               !std::filesystem::exists(get_retention_marker_path(file), error)) {
+      continue;
+    }
+    if (const Result<StepCheckpoint> checkpoint = read_retention_marker(file); !checkpoint) {
       defects.push_back(checkpoint.error().message);
     } else if (has_unknown_steps(checkpoint->steps)) {
       defects.push_back(
           fmt::format("{}: continues a corrupt checkpoint; earlier time steps are unknown",
-                      find_retention_marker(files.front()).string()));
+                      find_retention_marker(file).string()));
     }
   }
   bool has_block = false;

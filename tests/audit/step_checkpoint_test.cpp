@@ -198,6 +198,37 @@ TEST_F(StepCheckpointTest, RestoredFilesKeepTheCheckpoint) {
   EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));
 }
 
+TEST_F(StepCheckpointTest, RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint) {
+  record_undone_step();
+  store_blocks();
+  const std::string file_name = format_file_name(block_count_before_period);
+  std::filesystem::copy(history_directory / file_name, state_directory.get_path());
+  expire_files(block_count_before_period);
+  std::filesystem::resize_file(get_marker_path(), 10);
+  std::filesystem::copy(state_directory.get_path() / file_name, history_directory);
+  for (int deletion_count = 0; deletion_count < 2; ++deletion_count) {
+    EXPECT_TRUE(is_wrong_period_contradicted()) << deletion_count;
+    EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
+                testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+    expire_file();
+  }
+}
+
+TEST_F(StepCheckpointTest, RestoredStepForwardDoesNotPairWithALaterStepBack) {
+  record_undone_step();
+  const std::size_t first_restored_number = block_count_before_period;
+  record_undone_step();
+  store_blocks();
+  const std::filesystem::path archive_directory = state_directory.get_path() / "archive";
+  std::filesystem::copy(history_directory, archive_directory);
+  expire_files(block_count_before_step);
+  ASSERT_TRUE(is_wrong_period_contradicted());
+  for (std::size_t number = first_restored_number; number <= block_count_before_step; ++number) {
+    std::filesystem::copy(archive_directory / format_file_name(number), history_directory);
+  }
+  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(), "journal/bug-restored-step-pairs-twice.md");
+}
+
 TEST_F(StepCheckpointTest, StepBackInArchivedFilesIsStillUndone) {
   record_undone_step();
   store_blocks();
