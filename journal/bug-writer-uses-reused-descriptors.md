@@ -13,3 +13,6 @@
 **Open:** The check and the use are separate system calls. A child that has appended has background threads, and can reuse a number between a thread's check and its write or sync.
 
 **Test:** `test_stamp_writer_descriptors.py`. `test_descriptor_reused_during_a_background_write_gets_no_event` is the expected failure.
+
+The first fix also discarded an intact file if only the pipe was stale, as after `daemon(1, 0)` with a closed standard input. The model tester of that fix
+lost 999 events so. `test_redirecting_a_closed_standard_input_after_a_fork_keeps_the_file` covers it.

@@ -67,14 +67,12 @@ class ForkArbiter {
     }
   }
 
-  /// Returns whether an end of the pipe was stale. Neither end is then used or closed.
-  [[nodiscard]] bool discard_stale_pipe() {
-    const bool is_stale =
-        is_descriptor_stale(pipe_[0], pipe_ids_[0]) || is_descriptor_stale(pipe_[1], pipe_ids_[1]);
-    if (is_stale) {
+  /// If an end of the pipe is stale, neither end is used or closed afterwards.
+  void discard_stale_pipe() {
+    if (is_descriptor_stale(pipe_[0], pipe_ids_[0]) ||
+        is_descriptor_stale(pipe_[1], pipe_ids_[1])) {
       pipe_ = {-1, -1};
     }
-    return is_stale;
   }
 
   /// Returns whether this was the last process with the writer.

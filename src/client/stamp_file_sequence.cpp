@@ -183,9 +183,10 @@ StampFileSequence::~StampFileSequence() {
 }
 
 bool StampFileSequence::discard_stale_descriptors() {
+  arbiter_.discard_stale_pipe();
   // One stale descriptor discards both: another writer's directory may have an equal identifier.
   if (arbiter_.has_forked() &&
-      (arbiter_.discard_stale_pipe() || is_descriptor_stale(descriptor_, file_descriptor_id_) ||
+      (is_descriptor_stale(descriptor_, file_descriptor_id_) ||
        is_descriptor_stale(directory_descriptor_, directory_descriptor_id_))) {
     directory_descriptor_ = -1;
     return std::exchange(descriptor_, -1) >= 0;

@@ -63,6 +63,21 @@ if os.fork() == 0:
     assert merge_event_ids(tmp_path / "child") == ([1, 2], True)
 
 
+def test_redirecting_a_closed_standard_input_after_a_fork_keeps_the_file(tmp_path: Path) -> None:
+    script = """
+os.closerange(0, 2)
+if os.fork() == 0:
+    os._exit(0)
+os.wait()
+for descriptor in (0, 1):
+    os.dup2(os.open(os.devnull, os.O_RDWR), descriptor)
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-writer-uses-reused-descriptors.md"
 )
