@@ -10,4 +10,7 @@
 
 **Cost:** An outage that is dated outside the period appears as a gap.
 
+**Open** if the hosts stopped further apart than the later outage lasts, as the model tester of this fix showed. The period then ends with the last answer,
+so that host passes. The same histories come from a healthy host beside a misdated outage, and no other rule was tried. The expected failure is `test_host_that_stopped_last_fails_beside_a_later_outage`.
+
 **Test:** `test_stopped_host_fails_beside_an_unsynchronized_one` and `test_outage_beyond_all_answers_also_fails_a_host_without_records`.

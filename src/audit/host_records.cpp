@@ -33,6 +33,12 @@ Duration sum_violations(const AuditReport& report, const Period& period) {
   return sum;
 }
 
+/// Returns the contradicted time, unless `period` has more violations than its edges can hide.
+Duration find_omitted_contradiction(const AuditReport& report, const Period& period) {
+  const Duration contradicted_duration = report.host.durations.get_duration(Grade::kContradicted);
+  return sum_violations(report, period) > kMaxEdgeDifference ? Duration{} : contradicted_duration;
+}
+
 }  // namespace
 
 Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
@@ -63,6 +69,10 @@ HostRecords read_host_records(const std::filesystem::path& state_directory,
     records.answered_period = answered;
     records.leading_duration = sum_violations(*report, {period.begin, answered.begin});
     records.trailing_duration = sum_violations(*report, {answered.end, period.end});
+    // Misdated records at the start of a history leave no gap, so the period gets one for them.
+    const Duration omitted_duration = find_omitted_contradiction(*report, period);
+    period.begin -= omitted_duration;
+    records.leading_duration += omitted_duration;
   }
   records.period = period;
   records.machine_id = report->host.machine_id;

@@ -113,6 +113,26 @@ class StepCheckpointTest : public LateEvidenceTest {
   std::filesystem::path history_directory = state_directory.get_path() / kHistoryDirectoryName;
 };
 
+TEST_F(StepCheckpointTest, FirstAnswersThatAreDatedAfterTheLastFailTheDefaultPeriod) {
+  expected_error.reset();
+  run_for(30s);
+  set_server_errors(6, 900s);
+  run_for(1min);
+  const std::size_t earlier_block_count = blocks.size();
+  run_for(1min);
+  set_server_errors(6, 0s);
+  run_for(8s);
+  ASSERT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+  last_served_time_ns = 0;
+  run_for(1min);
+  store_blocks();
+  for (std::size_t index = 0; index < earlier_block_count; ++index) {
+    expire_file();
+  }
+  const HostRecords records = read_host_records(state_directory.get_path(), {.tolerance = 1ms});
+  EXPECT_GT(audit_period({records.retained_begin, records.period.value().end}, Grade::kGap), 30s);
+}
+
 TEST_F(StepCheckpointTest, DeletedStepBackIsStillUndone) {
   expect_grade_between_steps(-200ms, 0s, Grade::kContradicted);
   EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));

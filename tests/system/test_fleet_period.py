@@ -150,6 +150,15 @@ def test_step_back_fails_only_its_host(tmp_path: Path, errors_s: tuple[int, int]
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-stopped-host-passes-fleet-audit.md"
+)
+def test_host_that_stopped_last_fails_beside_a_later_outage(tmp_path: Path) -> None:
+    stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
+    rebooted = write_files(tmp_path / "rebooted", make_blocks(0, 100) + make_outage(300, 400, 0))
+    assert run_audit(stopped, rebooted)["failed_host_count"] == 2
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-contradicted-time-fails-fleet.md"
 )
 @pytest.mark.parametrize("has_answers", [False, True])
