@@ -218,9 +218,7 @@ void Daemon::add_outputs() {
   }
 }
 
-EventCounter Daemon::sample_counter() const {
-  return read_counter_sample(page_.counter, scale_);
-}
+EventCounter Daemon::sample_counter() const { return read_counter_sample(page_.counter, scale_); }
 
 std::optional<CounterTicks> Daemon::detect_startup_jump() {
   const CounterSample previous = std::exchange(last_event_, sample_counter()).sample;
