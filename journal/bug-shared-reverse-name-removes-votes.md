@@ -12,6 +12,7 @@ of a dual-stack name does not separate the entries that redirect to its two addr
 
 The second configuration is still open: the host has no time. Its lookups equal those of one machine with several addresses, to which separate votes
 [gave wrong answers](bug-two-ipv6-addresses-vote-twice.md). List all servers in one family, or give each its own reverse name.
+If that name has no IPv4 address, [also remove the entry for one reload](bug-corrected-reverse-name-keeps-duplicates.md).
 `SharedReverseNameCostsAtMostTheLessUsedFamily` has this case as an expected failure.
 
 Taking a name with three or more IPv4 addresses for several machines would restore the time. It would also give two votes to a machine on three networks that is listed by one

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "host/identity/server_identities.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -97,6 +98,36 @@ TEST_F(AliasClaimsTest, FormerAddressDoesNotExpireWhileLookupsLackItsFamily) {
     std::ignore = identities.set_lookup(0, {.addresses = {remaining}, .is_stable = true});
     EXPECT_FALSE(has_separate_vote(1)) << missing;
   }
+}
+
+TEST_F(AliasClaimsTest, TwoNamesShareAVoteWhileLookupsLackTheFamilyOfTheirCommonAddress) {
+  for (const auto& [common, first, second] :
+       {std::tuple{"0", "[0]", "[1]"}, std::tuple{"[0]", "0", "1"}}) {
+    configuration[0] = {.configured_address = "first", .lookup = {.addresses = {common, first}}};
+    configuration[1] = {.configured_address = "second", .lookup = {.addresses = {common, second}}};
+    identities = {{}, 0};
+    std::ignore = identities.assign_servers(configuration, std::nullopt);
+    std::ignore = identities.set_lookup(0, {.addresses = {first}, .is_stable = true});
+    std::ignore = identities.set_lookup(1, {.addresses = {second}, .is_stable = true});
+    EXPECT_FALSE(has_separate_vote(1)) << common;
+    EXPECT_TRUE(has_separate_vote(2)) << common;
+  }
+}
+
+TEST_F(AliasClaimsTest, DuplicateRemainsWhileLookupsLackItsFamily) {
+  configuration[0] = {.configured_address = "name", .lookup = {.addresses = {"[1]", "1"}}};
+  std::ignore = identities.assign_servers(configuration, std::nullopt);
+  ASSERT_TRUE(identities.get_servers()[1].is_duplicate);
+  std::ignore = identities.set_lookup(0, {.addresses = {"[1]"}});
+  EXPECT_KNOWN_FAILURE(identities.get_servers()[1].is_duplicate,
+                       "journal/bug-partial-lookup-ends-answers.md");
+}
+
+TEST_F(AliasClaimsTest, RestartWithAnIpv6OnlyReverseNameEndsTheExclusion) {
+  set_claims({.alias = "", .other_family_aliases = {"1", "2", "3"}, .has_reverse_name = true});
+  ASSERT_TRUE(is_excluded());
+  restart_host({.alias = ""});
+  EXPECT_KNOWN_FAILURE(!is_excluded(), "journal/bug-corrected-reverse-name-keeps-duplicates.md");
 }
 
 TEST_F(AliasClaimsTest, RotatingReverseNameJoinsAtMostTwoOtherVotes) {

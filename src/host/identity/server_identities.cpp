@@ -39,15 +39,17 @@ bool is_address_expired(const std::string& address, const LookupResult& lookup, 
          });
 }
 
+/// A result without the family of `address` may come from a failed A or AAAA query.
+bool has_address_family(const LookupResult& lookup, const std::string& address) {
+  return std::ranges::count(lookup.addresses, is_ipv6_address(address), is_ipv6_address) != 0;
+}
+
 void update_former_addresses(std::span<ServerIdentity> servers) {
   for (ServerIdentity& server : servers) {
     const LookupResult& lookup = server.lookup;
     std::erase_if(server.former_addresses, [&](const std::string& address) {
-      // A result without the family of `address` may come from a failed A or AAAA query.
-      const bool has_family =
-          std::ranges::count(lookup.addresses, is_ipv6_address(address), is_ipv6_address) != 0;
       return lookup.has_address(address) || address == lookup.alias ||
-             (has_family && is_address_expired(address, lookup, servers));
+             (has_address_family(lookup, address) && is_address_expired(address, lookup, servers));
     });
     server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
   }
@@ -145,6 +147,18 @@ bool has_many_addresses(const ServerIdentity& server) {
          (server.lookup.addresses.size() > 2 || server.lookup.possible_aliases.size() > 1);
 }
 
+/// Returns a former address of both names whose family one of them lacks, as after a failed A or
+/// AAAA query, or an empty string.
+std::string find_common_unresolved_address(const ServerIdentity& left,
+                                           const ServerIdentity& right) {
+  Addresses addresses =
+      left.is_pool_name || right.is_pool_name ? Addresses{} : left.former_addresses;
+  std::erase_if(addresses, [&](const std::string& address) {
+    return has_address_family(left.lookup, address) && has_address_family(right.lookup, address);
+  });
+  return find_common_address(addresses, right.former_addresses);
+}
+
 /// Returns which lookup relates the server at `index` to one with another configured vote, or else
 /// which setting relates it to another server.
 std::string describe_shared_vote(Servers servers, std::span<const std::size_t> configured_votes,
@@ -152,7 +166,10 @@ std::string describe_shared_vote(Servers servers, std::span<const std::size_t> c
   const ServerIdentity& server = servers[index];
   for (std::size_t other_index = 0; other_index < servers.size(); ++other_index) {
     const ServerIdentity& other = servers[other_index];
-    const std::string address = find_relating_address(server, other);
+    std::string address = find_relating_address(server, other);
+    if (address.empty()) {
+      address = find_common_unresolved_address(server, other);
+    }
     if (address.empty() || configured_votes[other_index] == configured_votes[index] ||
         votes[other_index] != votes[index]) {
       continue;
@@ -190,7 +207,8 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
   const ServerMask excluded = claims.get_excluded_servers();
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
     return configured_votes[first] == configured_votes[second] ||
-           machines[first] == machines[second] || claims.must_share_vote(first, second);
+           machines[first] == machines[second] || claims.must_share_vote(first, second) ||
+           !find_common_unresolved_address(servers[first], servers[second]).empty();
   };
   std::vector<std::size_t> votes = number_components(find_components(servers.size(), is_same_vote));
 
