@@ -16,3 +16,6 @@
 
 The first fix also discarded an intact file if only the pipe was stale, as after `daemon(1, 0)` with a closed standard input. The model tester of that fix
 lost 999 events so. `test_redirecting_a_closed_standard_input_after_a_fork_keeps_the_file` covers it.
+
+Without the pipe's evidence, a new writer whose file reused the inode passed for the inherited one, and the next model tester lost confirmed events.
+Tags now cycle through 64 values. The test is `test_inherited_writer_does_not_close_a_new_writer_with_its_inode`.

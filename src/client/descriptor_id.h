@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <csignal>
 
 namespace curlew {
@@ -26,10 +27,12 @@ struct DescriptorId {
 }
 
 /// Distinguishes `descriptor` from the application's descriptors with the same inode, such as all
-/// of inotify, epoll and eventfd. Without O_ASYNC, the signal is never sent.
+/// of inotify, epoll and eventfd. Successive tags differ, because a later writer's file may reuse
+/// the inode. Without O_ASYNC, the signal is never sent.
 [[nodiscard]] inline DescriptorId tag_descriptor(int descriptor) {
+  static std::atomic<unsigned> tag_count = 0;
   if (descriptor >= 0) {
-    ::fcntl(descriptor, F_SETSIG, SIGWINCH);
+    ::fcntl(descriptor, F_SETSIG, static_cast<int>(tag_count++ % (NSIG - 1)) + 1);
   }
   return read_descriptor_id(descriptor);
 }

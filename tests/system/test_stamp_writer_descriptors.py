@@ -78,6 +78,26 @@ writer.close()
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
 
 
+def test_inherited_writer_does_not_close_a_new_writer_with_its_inode(tmp_path: Path) -> None:
+    script = """
+import contextlib
+if os.fork() != 0:
+    writer.close()
+    os.unlink("stamps")
+    os._exit(0)
+os.closerange(3, 1024)
+while os.path.exists("stamps"):
+    time.sleep(0.1)
+inherited_writer, writer = writer, curlew.StampWriter("stamps")
+with contextlib.suppress(OSError):
+    inherited_writer.close()
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([2], True)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-writer-uses-reused-descriptors.md"
 )
