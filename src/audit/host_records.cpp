@@ -33,10 +33,14 @@ Duration sum_violations(const AuditReport& report, const Period& period) {
   return sum;
 }
 
-/// Returns the contradicted time, unless `period` has more violations than its edges can hide.
+/// Returns the contradicted time, unless `period` has as many violations, or more than its edges
+/// can hide.
 Duration find_omitted_contradiction(const AuditReport& report, const Period& period) {
   const Duration contradicted_duration = report.host.durations.get_duration(Grade::kContradicted);
-  return sum_violations(report, period) > kMaxEdgeDifference ? Duration{} : contradicted_duration;
+  const Duration violation_duration = sum_violations(report, period);
+  return violation_duration >= std::min(contradicted_duration, kMaxEdgeDifference)
+             ? Duration{}
+             : contradicted_duration;
 }
 
 }  // namespace
