@@ -9,5 +9,6 @@
 **Fix:** Every corrupt checkpoint is a defect and stands for unknown steps, and no deletion overwrites it.
 
 **Cost:** That includes a torn one whose files still exist. A later step forward then contradicts all earlier answers.
+That stays open, with the expected failure `DeletionRewritesATornCheckpoint`. Writing the checkpoint through a temporary file is untried.
 
 **Test:** `StepCheckpointTest.RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint`.

@@ -234,6 +234,30 @@ TEST_F(StepCheckpointTest, RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint)
   }
 }
 
+TEST_F(StepCheckpointTest, ShortContradictionDoesNotMoveTheDefaultPeriod) {
+  expected_error.reset();
+  run_for(5s);
+  set_server_errors(6, 200ms);
+  run_for(1min);
+  store_blocks();
+  const AuditReport report = audit_host(state_directory.get_path(), {.tolerance = 1ms}).value();
+  EXPECT_GT(get_duration(report, Grade::kContradicted), 0s);
+  EXPECT_GE(read_host_records(state_directory.get_path(), {.tolerance = 1ms}).period.value().begin,
+            report.host.period.begin);
+}
+
+TEST_F(StepCheckpointTest, DeletionRewritesATornCheckpoint) {
+  record_undone_step();
+  store_blocks();
+  std::ignore = state_directory.write_file("history/0000000002.oldest", std::string(10, '\0'));
+  expire_file();
+  const std::vector<std::string> defects =
+      audit_host(state_directory.get_path(), {}).value().host.defects;
+  EXPECT_KNOWN_FAILURE(
+      !testing::Value(defects, testing::Contains(testing::HasSubstr("corrupt checkpoint"))),
+      "journal/bug-restored-file-hides-corrupt-checkpoint.md");
+}
+
 TEST_F(StepCheckpointTest, RestoredStepForwardDoesNotPairWithALaterStepBack) {
   record_undone_step();
   const std::size_t first_restored_number = block_count_before_period;

@@ -114,6 +114,16 @@ TEST_F(AliasClaimsTest, TwoNamesShareAVoteWhileLookupsLackTheFamilyOfTheirCommon
   }
 }
 
+TEST_F(AliasClaimsTest, WithdrawnRecordOfTheOtherFamilyDoesNotJoinVotes) {
+  configuration[0] = {.configured_address = "first", .lookup = {.addresses = {"[0]", "0"}}};
+  configuration[1] = {.configured_address = "second", .lookup = {.addresses = {"[0]", "1"}}};
+  identities = {{}, 0};
+  std::ignore = identities.assign_servers(configuration, std::nullopt);
+  std::ignore = identities.set_lookup(0, {.addresses = {"0"}, .is_stable = true});
+  std::ignore = identities.set_lookup(1, {.addresses = {"1"}, .is_stable = true});
+  EXPECT_KNOWN_FAILURE(has_separate_vote(1), "journal/bug-partial-lookup-separates-two-names.md");
+}
+
 TEST_F(AliasClaimsTest, DuplicateRemainsWhileLookupsLackItsFamily) {
   configuration[0] = {.configured_address = "name", .lookup = {.addresses = {"[1]", "1"}}};
   std::ignore = identities.assign_servers(configuration, std::nullopt);
