@@ -236,7 +236,7 @@ TEST_F(StepCheckpointTest, RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint)
 
 TEST_F(StepCheckpointTest, ShortContradictionDoesNotMoveTheDefaultPeriod) {
   expected_error.reset();
-  run_for(5s);
+  run_for(8s);
   set_server_errors(6, 200ms);
   run_for(1min);
   store_blocks();
