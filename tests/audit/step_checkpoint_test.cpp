@@ -236,6 +236,8 @@ TEST_F(StepCheckpointTest, RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint)
 
 TEST_F(StepCheckpointTest, ShortContradictionDoesNotMoveTheDefaultPeriod) {
   expected_error.reset();
+  reboot_host();
+  blocks.clear();
   run_for(8s);
   set_server_errors(6, 200ms);
   run_for(1min);
