@@ -133,15 +133,36 @@ void add_servers(const TomlValue& file_root, ConfigFiles& files) {
   }
 }
 
+/// Merges each unnamed entry from `first_index` on into a later entry of another file that has its
+/// path. A named entry's path is final only after the last file, which may add a source_address.
+void merge_unnamed_servers(std::size_t first_index, ConfigFiles& files) {
+  auto table = files.servers.begin() + static_cast<std::ptrdiff_t>(first_index);
+  while (table != files.servers.end()) {
+    const auto match = std::find_if(table + 1, files.servers.end(), [&](const TomlValue& later) {
+      return !table->find_key("name").is_present() &&
+             table->get_file_name() != later.get_file_name() &&
+             names_same_server(*table, later, files.root);
+    });
+    if (match == files.servers.end()) {
+      ++table;
+    } else {
+      *match = match->merge_table(*table);
+      table = files.servers.erase(table);
+    }
+  }
+}
+
 }  // namespace
 
 ConfigFiles include_config_files(const TomlValue& main_root) {
   ConfigFiles files{.root = main_root};
   add_servers(main_root, files);
+  const std::size_t main_server_count = files.servers.size();
   for (const TomlValue& root : read_included_files(main_root.find_key("include"))) {
     files.root = files.root.merge_table(root);
     add_servers(root, files);
   }
+  merge_unnamed_servers(main_server_count, files);
   if (files.servers.empty()) {
     std::ignore = main_root.require_key("server");
   }

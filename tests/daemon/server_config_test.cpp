@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "daemon/daemon_config.h"
-#include "support/known_failure.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -102,8 +101,20 @@ TEST_F(ServerConfigTest, DeclarationByAddressMayPrecedeItsNamedEntry) {
   directory.write_file("a[1]/conf.d/servers",
                        "server = [{name = 'b', address = '::2'}, {name = 'a', address = '::1'}]");
   const Result<DaemonConfig> config = load_text("include = 'conf.d/*'");
-  EXPECT_KNOWN_FAILURE(config && config->servers.size() == 2,
-                       "journal/bug-include-rejects-address-declaration.md");
+  ASSERT_TRUE(config) << config.error().message;
+  ASSERT_EQ(config->servers.size(), 2U);
+  EXPECT_EQ(config->servers[0].min_delays, MinDelays{});
+  EXPECT_EQ(config->servers[1].name, "a");
+  EXPECT_EQ(config->servers[1].min_delays, (MinDelays{1us, 1us}));
+}
+
+TEST_F(ServerConfigTest, DeclarationByAddressIgnoresANamedEntryWithALaterSourceAddress) {
+  directory.write_file("a[1]/conf.d/1", "server = [{address = '::1', min_delay = '1us'}]");
+  directory.write_file("a[1]/conf.d/2", "server = [{name = 'backup', address = '::1'}]");
+  directory.write_file("a[1]/conf.d/3", "server = [{name = 'backup', source_address = '::2'}]");
+  const DaemonConfig config = load_text("include = 'conf.d/*'").value();
+  ASSERT_EQ(config.servers.size(), 2U);
+  EXPECT_EQ(config.servers[1].min_delays, MinDelays{});
 }
 
 TEST_F(ServerConfigTest, NamedEntryStaysSeparateFromAnEarlierOneWithItsAddress) {
