@@ -7,10 +7,10 @@
 **Cause:** `increase()` of a series that starts at 1 is 0.
 
 **Fix:** The alert also fires for a positive count in a daemon's first 15 minutes, unless the host had that count 15
-minutes earlier.
+minutes earlier and has not rebooted since. The metric `curlew_host_uptime_seconds` shows the reboot; without it, an
+equal count in two boots looked like a restart of the daemon.
 
-**Cost:** A restart after more than an hour without samples repeats the alert of an old contradiction. The rule still
-misses a boot whose first scraped count equals the last one of the previous boot, because that looks like a restart of
-the daemon.
+**Cost:** A restart after more than an hour without samples repeats the alert of an old contradiction. So does one
+in a boot's first 75 minutes.
 
-**Test:** `test_alert_rules` in `test_alerts.py`.
+**Test:** `test_alert_rules` and `test_alerts_on_an_equal_contradiction_count_after_a_reboot` in `test_alerts.py`.

@@ -114,14 +114,16 @@ groups:
           summary: "{{ $value }} hosts refuse a time jump. Check the servers before accept-jump."
 
       # increase() misses a contradiction before the first scrape of a boot. A restart of the
-      # daemon keeps the count.
+      # daemon keeps the count, but an equal count after a reboot is new.
       - alert: CurlewFaultModelViolated
         expr: |
           count by (site) (
             increase(curlew_contradictions_total[15m]) > 0
             or curlew_contradictions_total > 0 and curlew_uptime_seconds < 15 * 60
-              unless curlew_contradictions_total
-                == last_over_time(curlew_contradictions_total[1h] offset 15m))
+              unless (
+                curlew_contradictions_total
+                  == last_over_time(curlew_contradictions_total[1h] offset 15m)
+                unless resets(curlew_host_uptime_seconds[75m]) > 0))
         labels: {severity: critical}
         annotations:
           summary: "No time fitted the servers on {{ $value }} hosts. Audit their recent stamps."

@@ -159,11 +159,11 @@ def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: P
         assert query_api('query?query=count_over_time(ALERTS{site="quiet"}[1h])')["result"] == []
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-contradiction-before-first-scrape.md")
 def test_alerts_on_an_equal_contradiction_count_after_a_reboot(tmp_path: Path) -> None:
     series = [
         {"series": "curlew_contradictions_total", "values": "1x29 _ 1x5"},
         {"series": "curlew_uptime_seconds", "values": "9000+60x29 _ 10+60x5"},
+        {"series": "curlew_host_uptime_seconds", "values": "9020+60x29 _ 30+60x5"},
     ]
     query = 'count(ALERTS{alertname="CurlewFaultModelViolated"})'
     check = {"eval_time": "33m", "expr": query, "exp_samples": [{"labels": "{}", "value": 1}]}

@@ -89,6 +89,8 @@ void add_daemon_metrics(const DaemonStatus& status, MetricList& list) {
                   !status.reload_error.empty());
   list.add_sample("uptime_seconds", "Time since curlewd started.",
                   status.update_time - status.start_time);
+  list.add_sample("host_uptime_seconds", "Time that the host has run since its boot.",
+                  status.update_time);
   list.add_sample("limit", "1 for the condition that limits the answer.", 1,
                   {{"limit", std::string(get_name(host.limit))}});
   list.add_sample("tolerated_liars", "Number of servers that may lie.", host.tolerated_liar_count);
