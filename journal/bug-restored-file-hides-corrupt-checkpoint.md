@@ -6,9 +6,11 @@
 
 **Cause:** `recover_checkpoint()` skipped a corrupt checkpoint of any file but the oldest, as if an interrupted deletion had torn it. The next deletion overwrote it.
 
-**Fix:** Every corrupt checkpoint is a defect and stands for unknown steps, and no deletion overwrites it.
+**Fix:** Every corrupt checkpoint is a defect. At first no deletion overwrote one, so a checkpoint that a power loss had torn stayed for good.
+Now the daemon writes a temporary file and renames it. On a full disk it still deletes first and then writes again.
+[Missing files stand for unknown steps](bug-retention-forgets-step-back.md), so a summary of restored files can safely replace a corrupt checkpoint.
 
-**Cost:** That includes a torn one whose files still exist. A later step forward then contradicts all earlier answers.
-That stays open, with the expected failure `DeletionRewritesATornCheckpoint`. Writing the checkpoint through a temporary file is untried.
+**Cost:** A crash between that deletion and the second write leaves the deleted steps unknown.
 
-**Test:** `StepCheckpointTest.RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint`.
+**Test:** `StepCheckpointTest.RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint`, `DeletionRewritesATornCheckpoint` and
+`CrashDuringTheWriteOfACheckpointLeavesNoDefect`.

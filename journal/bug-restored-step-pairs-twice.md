@@ -6,6 +6,12 @@
 
 **Cause:** `merge_deferred_steps()` keeps the restored step forward, although the checkpoint shows that it was paired. It then pairs with the second step back.
 
-**Open.** No fix was attempted.
+**Fix:** The invariant is that restored files can add doubt after a checkpoint, but never remove any. At a checkpoint, `skip_missing_blocks()` closes
+the steps forward that it lacks, and continues from its segments. Otherwise the step would be measured again across files that were not restored.
+The same test showed two more faults: restored files passed although they lay between two deleted steps, or before a deleted step back.
+The checkpoint now also keeps the periods between undone steps, and its open steps apply to restored files.
 
-**Test:** the expected failure `StepCheckpointTest.RestoredStepForwardDoesNotPairWithALaterStepBack`.
+**Cost:** Restored files with a step that the checkpoint lacks are contradicted as a whole if later files are still missing.
+
+**Test:** `StepCheckpointTest.RestoredStepForwardDoesNotPairWithALaterStepBack`, `NoRangeOfRestoredFilesPassesAWrongAnswer`,
+`DeletedStepBackContradictsEarlierRestoredFiles` and `RestoredFilesBetweenDeletedStepsOfAnEarlierBootAreContradicted`.

@@ -66,14 +66,14 @@ Result<Period> select_period(const AuditSettings& settings,
   return period;
 }
 
-Auditor::Auditor(const AuditSettings& settings, const StepCheckpoint& checkpoint)
+Auditor::Auditor(const AuditSettings& settings, const HistoryCheckpoints& checkpoints)
     : settings_(settings),
       requested_period_(get_requested_period(settings)),
       report_{.tolerance = settings.tolerance},
       span_grader_(dater_, status_explainer_, timeline_, requested_period_, settings.tolerance),
       system_clock_grader_(dater_, requested_period_, settings.tolerance),
       server_tracker_(dater_, requested_period_, report_) {
-  contradiction_finder_.restore_checkpoint(checkpoint);
+  contradiction_finder_.restore_checkpoints(checkpoints);
 }
 
 void Auditor::add_block(const HistoryBlock& block) {
@@ -275,7 +275,7 @@ Result<AuditReport> audit_files(const std::filesystem::path& state_directory,
                                 const AuditSettings& settings) {
   const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
   const std::string machine_id = select_machine_id(directory, settings);
-  Auditor auditor(settings, read_step_checkpoint(directory));
+  Auditor auditor(settings, read_checkpoints(directory));
   MachineAliasScanner alias_scanner;
   bool has_own_block = false;
   std::map<std::string, std::size_t> foreign_block_counts;

@@ -34,7 +34,7 @@ struct AuditSettings {
 /// Turns the history blocks of one machine, in their stored order, into a report.
 class Auditor {
  public:
-  explicit Auditor(const AuditSettings& settings, const StepCheckpoint& checkpoint = {});
+  explicit Auditor(const AuditSettings& settings, const HistoryCheckpoints& checkpoints = {});
   Auditor(const Auditor&) = delete;
   Auditor& operator=(const Auditor&) = delete;
 

@@ -46,58 +46,105 @@ bool may_hold_leap_second(const Period& period) {
 
 }  // namespace
 
-void ContradictionFinder::restore_checkpoint(const StepCheckpoint& checkpoint) {
+void ContradictionFinder::restore_checkpoints(const HistoryCheckpoints& checkpoints) {
+  discontinuities_ = checkpoints.discontinuities;
+  restore_run(checkpoints.initial_checkpoint);
+  for (const TimeStep& step : checkpoints.initial_checkpoint.steps) {
+    push_step(step, kMinTime);  // The answers before it are deleted.
+  }
+}
+
+void ContradictionFinder::restore_run(const StepCheckpoint& checkpoint) {
+  if (checkpoint.end_counter == 0) {
+    return;
+  }
+  follows_checkpoint_ = true;
   run_key_ = checkpoint.run_key;
   end_counter_ = checkpoint.end_counter;
-  steps_ = checkpoint.steps;
-  deferred_steps_ = checkpoint.deferred_steps;
-  // The answers before these steps are deleted.
-  for (TimeStep& step : steps_) {
-    step.doubt_end = kMinTime;
-  }
   last_answering_segment_ = compared_segment_ = checkpoint.last_answering_segment;
   contradicted_segment_ = checkpoint.contradicted_segment;
   last_fresh_segment_ = checkpoint.last_fresh_segment;
   has_contradiction_alarm_ = checkpoint.has_contradiction_alarm;
+  // Version 1 lacks the remaining members, and restored files may have supplied them.
+  if (checkpoint.machine_id.empty() && !checkpoint.last_answer_period) {
+    return;
+  }
+  boot_counter_ = checkpoint.boot_counter;
+  counter_change_tracker_.restore_state(run_key_, end_counter_, checkpoint.counter_change_state);
+  last_answer_period_ = checkpoint.last_answer_period;
+  machine_id_ = checkpoint.machine_id;
+  for (const Period& period : checkpoint.contradicted_periods) {
+    periods_by_cause_[FailureCause::kServerStep].add_period(period);
+  }
 }
 
 StepCheckpoint ContradictionFinder::make_checkpoint() const {
+  std::vector<Period> periods;
+  if (const auto entry = periods_by_cause_.find(FailureCause::kServerStep);
+      entry != periods_by_cause_.end()) {
+    entry->second.visit_periods([&periods](const Period& period) { periods.push_back(period); });
+  }
   return {run_key_,
           end_counter_,
           steps_,
           last_answering_segment_,
           contradicted_segment_,
           last_fresh_segment_,
-          has_contradiction_alarm_};
+          has_contradiction_alarm_,
+          boot_counter_,
+          counter_change_tracker_.get_state(),
+          last_answer_period_,
+          machine_id_,
+          std::move(periods)};
 }
 
-void ContradictionFinder::merge_deferred_steps(const HistoryBlock& block) {
-  for (DeferredSteps& deferred : deferred_steps_) {
-    if (block.end_counter < deferred.end_counter || block.get_run_key() != deferred.run_key) {
-      continue;
-    }
-    std::vector<TimeStep> steps = std::exchange(deferred.steps, {});
-    for (TimeStep& step : steps) {
-      step.doubt_end = kMinTime;
-      // The restored files may contain the same step.
-      if (const auto duplicate = std::ranges::find(steps_, step.next_time, &TimeStep::next_time);
-          duplicate != steps_.end()) {
-        step.doubt_end = duplicate->doubt_end;
-        steps_.erase(duplicate);
-      }
-    }
-    for (TimeStep& step : steps) {
-      step.doubt_end = std::max(step.doubt_end, get_stepped_period().end);
-      steps_.push_back(step);
-    }
-    if (has_unknown_steps(steps) && !has_unknown_steps(steps_)) {
-      steps_.insert(steps_.begin(), kUnknownSteps);
-    }
+/// Restored files can add doubt to the answers after a checkpoint, but never remove any.
+void ContradictionFinder::skip_missing_blocks(const std::optional<StepCheckpoint>& checkpoint) {
+  if (!checkpoint) {
+    push_step(kUnknownSteps, kMinTime);
+    return;
   }
+  const bool is_same_run = checkpoint->run_key == run_key_;
+  const bool lacks_blocks = !is_same_run || checkpoint->end_counter > end_counter_;
+  if (is_same_run && lacks_blocks && checkpoint->last_fresh_segment.span_ticks != 0) {
+    check_time_steps(checkpoint->last_fresh_segment);
+  }
+  std::erase_if(steps_, [&checkpoint](const TimeStep& step) {
+    return is_unknown_step(step) ||
+           std::ranges::count(checkpoint->steps, step.next_time, &TimeStep::next_time) != 0;
+  });
+  // The missing blocks may have undone the steps that the checkpoint lacks.
+  if (lacks_blocks && !steps_.empty()) {
+    periods_by_cause_[FailureCause::kServerStep].add_period({kMinTime, last_span_end_});
+  }
+  close_forward_steps();
+  for (const TimeStep& step : checkpoint->steps) {
+    push_step(step, add_to_time(step.next_time.time_since_epoch().count(), -step.size_ns));
+  }
+  restore_run(*checkpoint);
+}
+
+/// A step forward is taken for a frozen machine only if it cannot be the correction of a step back.
+void ContradictionFinder::push_step(TimeStep step, UnixTime previous_end) {
+  const bool is_freeze = step.is_forward() && std::ranges::all_of(steps_, &TimeStep::is_forward);
+  step.doubt_end = std::max(get_stepped_period().end, is_freeze ? kMinTime : previous_end);
+  steps_.push_back(step);
+}
+
+void ContradictionFinder::close_forward_steps() {
+  periods_by_cause_[FailureCause::kServerStep].add_period(get_stepped_period());
+  std::erase_if(steps_, std::mem_fn(&TimeStep::is_forward));
 }
 
 void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
-  merge_deferred_steps(block);
+  for (auto entry = discontinuities_.begin(); entry != discontinuities_.end();) {
+    if (block.end_counter >= entry->end_counter && block.get_run_key() == entry->run_key) {
+      skip_missing_blocks(entry->checkpoint);
+      entry = discontinuities_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
   // A restarted daemon's first block may be empty, which must not discard a checkpoint.
   if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
     return;
@@ -106,12 +153,23 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   if (transition == BlockTransition::kRepetition) {
     return;
   }
-  const bool is_first_block = transition == BlockTransition::kFirstBlock;
-  const bool continues_checkpoint = is_first_block && end_counter_ != 0 &&
-                                    block.get_run_key() == run_key_ &&
-                                    block.end_counter >= end_counter_;
-  counter_change_tracker_.start_block(block, is_first_block ? Segment{} : last_answering_segment_);
-  if (transition >= BlockTransition::kCounterRestart && !continues_checkpoint) {
+  if (const CounterIdentity& identity = block.counter_identity;
+      identity.machine_id != machine_id_) {
+    if (!machine_id_.empty() && identity.boot_id != run_key_.boot_id) {
+      close_forward_steps();
+    }
+    machine_id_ = identity.machine_id;
+  }
+  bool starts_run = transition >= BlockTransition::kCounterRestart;
+  if (std::exchange(follows_checkpoint_, false)) {
+    const bool is_same_run = block.get_run_key() == run_key_;
+    starts_run = !is_same_run || block.end_counter < end_counter_;
+    if (is_same_run && starts_run) {
+      last_answer_period_.reset();  // A repetition of deleted blocks is no step back.
+    }
+  }
+  counter_change_tracker_.start_block(block, last_answering_segment_);
+  if (starts_run) {
     run_key_ = block.get_run_key();
     end_counter_ = 0;
     if (last_answering_segment_.span_ticks != 0) {
@@ -308,10 +366,7 @@ bool ContradictionFinder::check_interval(const SegmentInterval& interval, const 
     steps_.pop_back();
     return true;
   }
-  // A step forward may undo an unknown step back.
-  const bool is_past_in_doubt = step.size_ns < 0 || has_unknown_steps(steps_);
-  step.doubt_end = std::max(get_stepped_period().end, is_past_in_doubt ? last_span_end_ : kMinTime);
-  steps_.push_back(step);
+  push_step(step, last_span_end_);
   return true;
 }
 
@@ -345,7 +400,7 @@ void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
   if (last_answer_period_ && latest_boot_time < last_answer_period_->begin &&
       (was_behind_served_time_ || latest_boot_time >= first_answer_time_)) {
     // No later step undoes one of unknown size.
-    steps_.push_back({.doubt_end = std::max(get_stepped_period().end, last_answer_period_->end)});
+    push_step({.next_time = last_answer_period_->end}, last_answer_period_->end);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "audit/counter_change_tracker.h"
@@ -17,8 +18,11 @@ namespace curlew {
 /// Finds the served times that later evidence in one machine's history puts in doubt.
 class ContradictionFinder {
  public:
-  /// Continues after the deleted blocks from which `checkpoint` was made. Call before add_block().
-  void restore_checkpoint(const StepCheckpoint& checkpoint);
+  /// Call before add_block().
+  void restore_checkpoints(const HistoryCheckpoints& checkpoints);
+  /// Continues after the blocks from which `checkpoint` was made, of which any may have been added.
+  /// Without a `checkpoint`, continues after lost blocks.
+  void skip_missing_blocks(const std::optional<StepCheckpoint>& checkpoint);
   [[nodiscard]] StepCheckpoint make_checkpoint() const;
 
   /// Blocks are added in the order of the history, as EstimateLookahead passes them.
@@ -43,8 +47,11 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
-  /// Adds the steps of the checkpoints that directly precede `block`.
-  void merge_deferred_steps(const HistoryBlock& block);
+  void restore_run(const StepCheckpoint& checkpoint);
+  /// Adds a step that undoes no other. The answers before it end at `previous_end`.
+  void push_step(TimeStep step, UnixTime previous_end);
+  /// Keeps later steps from undoing the open steps forward, or from ending any current doubt.
+  void close_forward_steps();
   void add_span(const ServedSpan& span);
   void check_declarations(const HistoryBlock& block, BlockTransition transition,
                           const Period& period);
@@ -71,7 +78,10 @@ class ContradictionFinder {
   std::map<FailureCause, PeriodSet> periods_by_cause_;
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps_;
-  std::vector<DeferredSteps> deferred_steps_;
+  std::vector<HistoryDiscontinuity> discontinuities_;
+  /// Whether no block has been added since restore_run().
+  bool follows_checkpoint_ = false;
+  std::string machine_id_;
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;
   /// The start of the last answering segment in any boot, and the end of its span.

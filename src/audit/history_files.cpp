@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "audit/contradiction_finder.h"
 #include "audit/history_order.h"
+#include "audit/retention_marker.h"
 #include "common/system_clock.h"
 #include "common/text.h"
 #include "platform/file_descriptor.h"
@@ -70,105 +70,6 @@ Result<> write_last_file_number(const std::filesystem::path& directory, std::uin
   CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, std::move(opened_file));
   CURLEW_RETURN_IF_ERROR(write_all(file, view_as_bytes(fmt::format("{:31}\n", number)), path));
   return sync_descriptor(file, path);
-}
-
-/// That file exists if the size limit has deleted the files before `file`, and has their
-/// checkpoint.
-std::filesystem::path get_retention_marker_path(const HistoryFile& file) {
-  return std::filesystem::path(file.path).replace_extension(".oldest");
-}
-
-/// Returns the marker of `oldest_file`, or else the last one with a lower number, whose file an
-/// operator or an interrupted deletion has removed. Returns an empty path if there is none.
-std::filesystem::path find_retention_marker(const HistoryFile& oldest_file) {
-  const std::filesystem::path expected_path = get_retention_marker_path(oldest_file);
-  std::filesystem::path marker_path;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(expected_path.parent_path(), error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (entry->path().extension() == expected_path.extension() && entry->path() <= expected_path) {
-      marker_path = std::max(marker_path, entry->path());
-    }
-  }
-  return marker_path;
-}
-
-/// Returns the checkpoint of the files before `oldest_file`, which is empty without a marker.
-Result<StepCheckpoint> read_retention_marker(const HistoryFile& oldest_file) {
-  constexpr std::size_t kMaxMarkerSize = std::size_t{64} << 10;
-  const std::filesystem::path path = find_retention_marker(oldest_file);
-  if (path.empty()) {
-    return StepCheckpoint{};
-  }
-  CURLEW_ASSIGN_OR_RETURN(const Bytes bytes, read_file_range(path, 0, kMaxMarkerSize));
-  if (std::optional<StepCheckpoint> checkpoint = decode_step_checkpoint(bytes)) {
-    return std::move(*checkpoint);
-  }
-  return make_input_error("{}: corrupt checkpoint; time steps in the deleted files are unknown",
-                          path.string());
-}
-
-std::optional<HistoryBlock> find_first_block(std::span<const HistoryFile> files) {
-  std::optional<HistoryBlock> first_block;
-  for (auto file = files.begin(); !first_block && file != files.end(); ++file) {
-    std::ignore =
-        decode_history_blocks(read_file_range(file->path, 0, file->size).value_or(Bytes()),
-                              [&first_block](const HistoryBlock& block) {
-                                if (!first_block) {
-                                  first_block = block;
-                                }
-                              });
-  }
-  return first_block;
-}
-
-/// As read_retention_marker() for the first of `files`, with kUnknownSteps in place of an error.
-/// A later file has a marker too if an operator has restored files that the size limit deleted.
-StepCheckpoint recover_checkpoint(std::span<const HistoryFile> files) {
-  const auto read_checkpoint = [](const HistoryFile& file) {
-    return read_retention_marker(file).value_or(StepCheckpoint{.steps = {kUnknownSteps}});
-  };
-  StepCheckpoint checkpoint = read_checkpoint(files.front());
-  for (std::size_t index = 1; index < files.size(); ++index) {
-    if (std::error_code error;
-        !std::filesystem::exists(get_retention_marker_path(files[index]), error)) {
-      continue;
-    }
-    if (const auto block = find_first_block(files.subspan(index))) {
-      checkpoint.deferred_steps.push_back(
-          {block->get_run_key(), block->end_counter, read_checkpoint(files[index]).steps});
-    }
-  }
-  return checkpoint;
-}
-
-/// Returns the contents of the marker that replaces the first `expired_count` of `files`.
-Bytes summarize_expired_files(std::span<const HistoryFile> files, std::size_t expired_count) {
-  ContradictionFinder finder;
-  finder.restore_checkpoint(recover_checkpoint(files));
-  for (const HistoryFile& file : files.first(expired_count)) {
-    std::ignore = decode_history_blocks(
-        read_file_range(file.path, 0, file.size).value_or(Bytes()),
-        [&finder](const HistoryBlock& block) { finder.add_block(block, {}); });
-  }
-  return encode_step_checkpoint(finder.make_checkpoint());
-}
-
-Result<> write_retention_marker(const std::filesystem::path& path, ByteView contents) {
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, recreate_file(path));
-  CURLEW_RETURN_IF_ERROR(write_all(file, contents, path));
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, path));
-  return sync_directory(path.parent_path());
-}
-
-/// Returns whether `file` has a nonempty marker, even a corrupt one. The files before it may be
-/// only a part of those that it covers, so their summary must not replace it.
-bool has_nonempty_marker(const HistoryFile& file) {
-  if (find_retention_marker(file) != get_retention_marker_path(file)) {
-    return false;
-  }
-  const Result<StepCheckpoint> checkpoint = read_retention_marker(file);
-  return !checkpoint || checkpoint->end_counter != 0;
 }
 
 /// Deletes the oldest of `files` until all but the newest fit `max_byte_count`. They must be in the
@@ -365,20 +266,7 @@ Result<std::vector<std::string>> read_located_history(
     const std::function<void(const HistoryBlock&, const HistoryExtent&)>& handle_block,
     const std::stop_token& stop_token) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<HistoryFile> files, list_files_by_age(directory));
-  std::vector<std::string> defects;
-  for (const HistoryFile& file : files) {
-    if (std::error_code error; &file != &files.front() &&
-                               !std::filesystem::exists(get_retention_marker_path(file), error)) {
-      continue;
-    }
-    if (const Result<StepCheckpoint> checkpoint = read_retention_marker(file); !checkpoint) {
-      defects.push_back(checkpoint.error().message);
-    } else if (has_unknown_steps(checkpoint->steps)) {
-      defects.push_back(
-          fmt::format("{}: continues a corrupt checkpoint; earlier time steps are unknown",
-                      find_retention_marker(file).string()));
-    }
-  }
+  std::vector<std::string> defects = list_marker_defects(files);
   bool has_block = false;
   for (const HistoryFile& file : files) {
     if (stop_token.stop_requested()) {
@@ -420,9 +308,9 @@ Result<> read_history_extent(const std::filesystem::path& directory, const Histo
   return {};
 }
 
-StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory) {
+HistoryCheckpoints read_checkpoints(const std::filesystem::path& directory) {
   const auto files = list_files_by_age(directory).value_or(std::vector<HistoryFile>());
-  return files.empty() ? StepCheckpoint{} : recover_checkpoint(files);
+  return files.empty() ? HistoryCheckpoints{} : recover_checkpoints(files);
 }
 
 std::optional<std::uint64_t> find_first_retained_number(const std::filesystem::path& directory) {

@@ -100,9 +100,8 @@ struct HistoryExtent {
                                            const HistoryExtent& extent,
                                            const BlockHandler& handle_block);
 
-/// Returns the checkpoint of the files that the size limit has deleted from `directory`. It is
-/// empty if it is missing or corrupt; read_history() lists the latter as a defect.
-[[nodiscard]] StepCheckpoint read_step_checkpoint(const std::filesystem::path& directory);
+/// Lost files without an intact checkpoint count as kUnknownSteps.
+[[nodiscard]] HistoryCheckpoints read_checkpoints(const std::filesystem::path& directory);
 
 /// Returns the number of the oldest file in `directory` if the size limit has deleted those before
 /// it.

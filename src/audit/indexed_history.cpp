@@ -58,9 +58,9 @@ Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
-  const StepCheckpoint checkpoint = read_step_checkpoint(history.directory_);
+  const HistoryCheckpoints checkpoints = read_checkpoints(history.directory_);
   const auto get_contradictions = [&](const std::string& machine_id) -> MachineContradictions& {
-    return finders_by_machine_id.try_emplace(machine_id, checkpoint).first->second;
+    return finders_by_machine_id.try_emplace(machine_id, checkpoints).first->second;
   };
   std::set<std::string> selected_machine_ids;
   MachineAliasScanner alias_scanner;

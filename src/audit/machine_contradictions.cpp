@@ -30,10 +30,10 @@ void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
 
 Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
     const std::filesystem::path& directory, const std::stop_token& stop_token) const {
-  const StepCheckpoint checkpoint = read_step_checkpoint(directory);
-  MachineContradictions all_boots(checkpoint);
+  const HistoryCheckpoints checkpoints = read_checkpoints(directory);
+  MachineContradictions all_boots(checkpoints);
   // Earlier blocks may be another machine's, whose step forward must not undo a later step back.
-  MachineContradictions since_own_boot(checkpoint);
+  MachineContradictions since_own_boot(checkpoints);
   bool has_reached_own_boot = false;
   const auto add_block = [&](const HistoryBlock& block, const HistoryExtent&) {
     const bool is_own_boot = boot_ids_.contains(block.counter_identity.boot_id);

@@ -14,8 +14,8 @@ namespace curlew {
 /// The contradictions in the blocks of one machine.
 class MachineContradictions {
  public:
-  explicit MachineContradictions(const StepCheckpoint& checkpoint) {
-    finder_.restore_checkpoint(checkpoint);
+  explicit MachineContradictions(const HistoryCheckpoints& checkpoints) {
+    finder_.restore_checkpoints(checkpoints);
   }
 
   /// Blocks are added in the order of the history.

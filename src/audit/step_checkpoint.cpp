@@ -2,14 +2,16 @@
 
 #include <array>
 #include <bit>
+#include <functional>
 
+#include "client/segment_builder.h"
 #include "common/checksum.h"
 #include "common/field_codec.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 1;
+constexpr std::uint32_t kCheckpointVersion = 2;
 
 struct CheckpointFormat : FixedWidthFormat {
   using ElementCount = std::uint32_t;
@@ -32,6 +34,24 @@ void visit_fields(MaybeConst<TimeStep> auto& step, auto& visitor) {
   visitor(step.size_ns, step.uncertainty_ns, step.next_time);
 }
 
+void visit_fields(MaybeConst<Period> auto& period, auto& visitor) {
+  visitor(period.begin, period.end);
+}
+
+void visit_fields(MaybeConst<ClockSample> auto& sample, auto& visitor) {
+  visitor(sample.counter.earliest, sample.counter.latest, sample.system_time_ns,
+          sample.monotonic_time_ns);
+}
+
+void visit_fields(MaybeConst<SegmentInterval> auto& interval, auto& visitor) {
+  visitor(interval.first_segment, interval.elapsed_ns, interval.uncertainty_ns,
+          interval.is_lower_limit);
+}
+
+void visit_fields(MaybeConst<CounterChangeState> auto& state, auto& visitor) {
+  visitor(state.nominal_ns_per_tick, state.last_sample, state.interval, state.interval_end_counter);
+}
+
 void visit_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto& visitor) {
   visitor(checkpoint.run_key.boot_id, checkpoint.run_key.source_name, checkpoint.run_key.run_id,
           checkpoint.end_counter, checkpoint.steps, checkpoint.last_answering_segment,
@@ -39,19 +59,46 @@ void visit_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto& visitor) {
           checkpoint.has_contradiction_alarm);
 }
 
+void visit_version_2_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto visitor) {
+  visitor(checkpoint.boot_counter, checkpoint.counter_change_state, checkpoint.last_answer_period,
+          checkpoint.machine_id, checkpoint.contradicted_periods);
+}
+
+/// Returns whether no difference with a time of `checkpoint` overflows.
+bool has_valid_times(const StepCheckpoint& checkpoint) {
+  const ClockSample sample = checkpoint.counter_change_state.last_sample.value_or(ClockSample{});
+  const Period period = checkpoint.last_answer_period.value_or(Period{});
+  const auto [min_ns, max_ns] =
+      std::minmax({sample.system_time_ns, sample.monotonic_time_ns,
+                   period.begin.time_since_epoch().count(), period.end.time_since_epoch().count()});
+  return min_ns >= -kMaxTimeNs && max_ns < kTimestampLimit.count();
+}
+
 }  // namespace
 
 Bytes encode_step_checkpoint(StepCheckpoint checkpoint) {
   std::vector<TimeStep>& steps = checkpoint.steps;
-  if (steps.empty() && checkpoint.last_answering_segment.span_ticks == 0) {
+  if (steps.empty() && checkpoint.last_answering_segment.span_ticks == 0 &&
+      !checkpoint.last_answer_period) {
     return {};
   }
   if (steps.size() > CheckpointFormat::kMaxElementCount) {
-    steps.erase(steps.begin(), steps.end() - CheckpointFormat::kMaxElementCount);
+    const auto first_kept = steps.end() - CheckpointFormat::kMaxElementCount;
+    if (!std::all_of(steps.begin(), first_kept, std::mem_fn(&TimeStep::is_forward))) {
+      *first_kept = kUnknownSteps;
+    }
+    steps.erase(steps.begin(), first_kept);
+  }
+  if (std::vector<Period>& periods = checkpoint.contradicted_periods;
+      periods.size() > CheckpointFormat::kMaxElementCount) {
+    const auto first_kept = periods.end() - CheckpointFormat::kMaxElementCount;
+    first_kept->begin = periods.front().begin;
+    periods.erase(periods.begin(), first_kept);
   }
   Bytes bytes;
   ByteWriter writer(bytes);
   FieldEncoder<CheckpointFormat>{writer}(kCheckpointVersion, checkpoint);
+  visit_version_2_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
   writer.write_number(compute_crc32(bytes));
   return bytes;
 }
@@ -62,8 +109,13 @@ std::optional<StepCheckpoint> decode_step_checkpoint(ByteView bytes) {
     return checkpoint;
   }
   ByteReader reader(bytes);
-  reader.require_valid(reader.read_number<std::uint32_t>() == kCheckpointVersion);
+  const auto version = reader.read_number<std::uint32_t>();
+  reader.require_valid(version >= 1 && version <= kCheckpointVersion);
   FieldDecoder<CheckpointFormat>{reader}(checkpoint);
+  if (version >= 2) {
+    visit_version_2_fields(checkpoint, FieldDecoder<CheckpointFormat>{reader});
+    reader.require_valid(has_valid_times(checkpoint));
+  }
   const ByteView checked_bytes = bytes.first(bytes.size() - reader.get_remaining_size());
   reader.require_valid(reader.read_number<std::uint32_t>() == compute_crc32(checked_bytes));
   return reader.has_failed() ? std::nullopt : std::optional{std::move(checkpoint)};

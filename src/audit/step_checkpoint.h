@@ -1,36 +1,40 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <optional>
+#include <string>
 #include <vector>
 
+#include "audit/counter_change_tracker.h"
 #include "audit/history_block.h"
+#include "audit/timeline.h"
 
 namespace curlew {
 
 /// A change of time between two estimates that no oscillator explains.
 struct TimeStep {
+  /// 0 for a step back of unknown size.
   double size_ns = 0;
   double uncertainty_ns = 0;
-  /// The first time after the step.
+  /// The first time after the step, or the last before it if its size is unknown.
   UnixTime next_time;
   /// The end of the answers that this step or an earlier open one puts in doubt. It is not stored.
   UnixTime doubt_end;
+
+  [[nodiscard]] bool is_forward() const { return size_ns > 0; }
 };
 
-/// Replaces the steps of an unreadable checkpoint. Its negative uncertainty matches no later step.
+/// Replaces the steps of lost files. Its negative uncertainty matches no later step.
 inline constexpr TimeStep kUnknownSteps{.uncertainty_ns = std::numeric_limits<double>::lowest()};
 
-[[nodiscard]] inline bool has_unknown_steps(const std::vector<TimeStep>& steps) {
-  return !steps.empty() && steps.front().uncertainty_ns == kUnknownSteps.uncertainty_ns;
+[[nodiscard]] inline bool is_unknown_step(const TimeStep& step) {
+  return step.uncertainty_ns == kUnknownSteps.uncertainty_ns;
 }
 
-/// The steps of a checkpoint that follows restored files, and the block before which they apply.
-struct DeferredSteps {
-  CounterRunKey run_key;
-  CounterTicks end_counter = 0;
-  std::vector<TimeStep> steps;
-};
+[[nodiscard]] inline bool has_unknown_steps(const std::vector<TimeStep>& steps) {
+  return std::ranges::any_of(steps, is_unknown_step);
+}
 
 /// The state with which ContradictionFinder continues to find and pair steps after the blocks
 /// before it are deleted. docs/reference/history.md specifies the encoding.
@@ -40,14 +44,35 @@ struct StepCheckpoint {
   CounterTicks end_counter = 0;
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps;
-  /// The remaining members apply only to the run `run_key`.
+  /// The next six members apply only to the run `run_key`.
   Segment last_answering_segment;
   /// The last fresh segment before a contradiction from which the host has not yet recovered.
   std::optional<Segment> contradicted_segment;
   Segment last_fresh_segment;
   bool has_contradiction_alarm = false;
-  /// From the checkpoints of later files. They are not stored.
-  std::vector<DeferredSteps> deferred_steps;
+  /// The run's first counter value, until it has answered. Version 1 ends before this member.
+  std::optional<CounterTicks> boot_counter;
+  CounterChangeState counter_change_state;
+  /// The start of the last answering segment in any run, and the end of its span.
+  std::optional<Period> last_answer_period;
+  std::string machine_id;
+  /// What earlier steps that are not in `steps` have contradicted, in ascending order.
+  std::vector<Period> contradicted_periods;
+};
+
+/// A block before which files were deleted or lost.
+struct HistoryDiscontinuity {
+  CounterRunKey run_key;
+  CounterTicks end_counter = 0;
+  /// Of all files before the block. Unset if the steps of the missing ones are unknown.
+  std::optional<StepCheckpoint> checkpoint;
+};
+
+/// What a history directory has in place of its missing files.
+struct HistoryCheckpoints {
+  /// Of the files before the oldest one.
+  StepCheckpoint initial_checkpoint;
+  std::vector<HistoryDiscontinuity> discontinuities;
 };
 
 /// Returns no bytes if `checkpoint` has neither a step nor an answer.

@@ -1,11 +1,15 @@
 #include "audit/step_checkpoint.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "audit/history_files.h"
 #include "audit/history_order.h"
 #include "audit/host_records.h"
 #include "audit/late_evidence_fixture.h"
+#include "common/checksum.h"
 #include "support/known_failure.h"
 #include "support/temporary_directory.h"
 
@@ -28,6 +32,24 @@ class StepCheckpointTest : public LateEvidenceTest {
           state_directory.write_file("history/" + format_file_name(index + 1), view_as_text(bytes));
     }
     std::ignore = state_directory.write_file("history/" + format_file_name(blocks.size() + 1), "");
+    std::filesystem::copy(history_directory, archive_directory);
+  }
+
+  void restore_files(std::size_t first_number, std::size_t last_number) const {
+    for (std::size_t number = first_number; number <= last_number; ++number) {
+      std::filesystem::copy(archive_directory / format_file_name(number), history_directory);
+    }
+  }
+
+  void remove_files(std::size_t first_number, std::size_t last_number) const {
+    for (std::size_t number = first_number; number <= last_number; ++number) {
+      ASSERT_TRUE(std::filesystem::remove(history_directory / format_file_name(number)));
+    }
+  }
+
+  [[nodiscard]] bool has_checkpoint_defect() const {
+    return testing::Value(audit_host(state_directory.get_path(), {}).value().host.defects,
+                          testing::Contains(testing::HasSubstr("corrupt checkpoint")));
   }
 
   /// Lowers the size limit until it has deleted one more file.
@@ -71,13 +93,13 @@ class StepCheckpointTest : public LateEvidenceTest {
 
   /// Records a step back, optionally at a reboot, and its reversal. Sets `wrong_period` and the
   /// counts.
-  void record_undone_step(bool has_reboot = false) {
+  void record_undone_step(std::optional<Duration> downtime = {}) {
     expected_error.reset();
     run_for(30s);
-    const Duration server_error = has_reboot ? -20s : -200ms;
+    const Duration server_error = downtime ? -20s : -200ms;
     set_server_errors(6, server_error);
-    if (has_reboot) {
-      reboot_host(1s);
+    if (downtime) {
+      reboot_host(*downtime);
     }
     block_count_before_step = blocks.size();
     run_for(2min);
@@ -105,12 +127,20 @@ class StepCheckpointTest : public LateEvidenceTest {
     return duration == 10s;
   }
 
+  void expect_contradiction_across_deletions() {
+    for (int deletion_count = 0; deletion_count < 5; ++deletion_count) {
+      EXPECT_TRUE(is_wrong_period_contradicted()) << deletion_count;
+      expire_file();
+    }
+  }
+
   Period wrong_period;
   std::size_t block_count_before_step = 0;
   std::size_t block_count_before_period = 0;
   static constexpr std::size_t kFileSize = 16'000;
   TemporaryDirectory state_directory;
   std::filesystem::path history_directory = state_directory.get_path() / kHistoryDirectoryName;
+  std::filesystem::path archive_directory = state_directory.get_path() / "archive";
 };
 
 TEST_F(StepCheckpointTest, FirstAnswersThatAreDatedAfterTheLastFailTheDefaultPeriod) {
@@ -135,7 +165,7 @@ TEST_F(StepCheckpointTest, FirstAnswersThatAreDatedAfterTheLastFailTheDefaultPer
 
 TEST_F(StepCheckpointTest, DeletedStepBackIsStillUndone) {
   expect_grade_between_steps(-200ms, 0s, Grade::kContradicted);
-  EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));
+  EXPECT_THAT(read_checkpoints(history_directory).initial_checkpoint.steps, testing::SizeIs(1));
 }
 
 TEST_F(StepCheckpointTest, DeletedStepForwardIsStillUndone) {
@@ -169,15 +199,14 @@ TEST_F(StepCheckpointTest, StepForwardAfterACorruptCheckpointContradictsEarlierA
   expire_file();
   EXPECT_TRUE(is_wrong_period_contradicted());
   EXPECT_EQ(audit_period({true_time - 11s, true_time - 1s}, Grade::kProved), 10s);
-  EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
-              testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+  EXPECT_TRUE(has_checkpoint_defect());
 }
 
 TEST_F(StepCheckpointTest, DeletionAfterReadingTheCheckpointRepeatsTheRead) {
   record_undone_step();
   store_blocks();
   const auto read_checkpoint = [this]() -> Result<StepCheckpoint> {
-    StepCheckpoint checkpoint = read_step_checkpoint(history_directory);
+    StepCheckpoint checkpoint = read_checkpoints(history_directory).initial_checkpoint;
     expire_files(std::exchange(block_count_before_period, 0));
     return checkpoint;
   };
@@ -192,44 +221,33 @@ TEST_F(StepCheckpointTest, DeletionAfterReadingTheCheckpointRepeatsTheRead) {
 TEST_F(StepCheckpointTest, RestoredFilesKeepTheCheckpoint) {
   record_undone_step();
   store_blocks();
-  const std::filesystem::path archive_directory = state_directory.get_path() / "archive";
-  std::filesystem::copy(history_directory, archive_directory);
-  const auto restore_files = [&](std::size_t file_count) {
-    for (std::size_t index = 0; index < file_count; ++index) {
-      std::filesystem::copy(archive_directory / format_file_name(block_count_before_period - index),
-                            history_directory);
-    }
-  };
   expire_files(block_count_before_period);
   for (const std::size_t file_count : {std::size_t{1}, std::size_t{3}, block_count_before_period}) {
-    restore_files(file_count);
+    restore_files(block_count_before_period + 1 - file_count, block_count_before_period);
     for (std::size_t index = 0; index < file_count; ++index) {
       EXPECT_TRUE(is_wrong_period_contradicted()) << file_count << " " << index;
       expire_file();
     }
   }
   // One rotation deletes the restored file and the file of the checkpoint.
-  restore_files(1);
+  restore_files(block_count_before_period, block_count_before_period);
   const std::size_t file_count = list_history_files(history_directory).value().size();
   HistoryWriter writer(history_directory, (file_count - 3) * kFileSize * 16 / 15 + 16);
   ASSERT_TRUE(writer.append_blocks({}));
   EXPECT_EQ(find_first_retained_number(history_directory), block_count_before_period + 2);
   EXPECT_TRUE(is_wrong_period_contradicted());
-  EXPECT_THAT(read_step_checkpoint(history_directory).steps, testing::SizeIs(1));
+  EXPECT_THAT(read_checkpoints(history_directory).initial_checkpoint.steps, testing::SizeIs(1));
 }
 
 TEST_F(StepCheckpointTest, RestoredFileKeepsTheUnknownStepsOfACorruptCheckpoint) {
   record_undone_step();
   store_blocks();
-  const std::string file_name = format_file_name(block_count_before_period);
-  std::filesystem::copy(history_directory / file_name, state_directory.get_path());
   expire_files(block_count_before_period);
   std::filesystem::resize_file(get_marker_path(), 10);
-  std::filesystem::copy(state_directory.get_path() / file_name, history_directory);
+  restore_files(block_count_before_period, block_count_before_period);
   for (int deletion_count = 0; deletion_count < 2; ++deletion_count) {
     EXPECT_TRUE(is_wrong_period_contradicted()) << deletion_count;
-    EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
-                testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+    EXPECT_TRUE(has_checkpoint_defect());
     expire_file();
   }
 }
@@ -253,11 +271,24 @@ TEST_F(StepCheckpointTest, DeletionRewritesATornCheckpoint) {
   store_blocks();
   std::ignore = state_directory.write_file("history/0000000002.oldest", std::string(10, '\0'));
   expire_file();
-  const std::vector<std::string> defects =
-      audit_host(state_directory.get_path(), {}).value().host.defects;
-  EXPECT_KNOWN_FAILURE(
-      !testing::Value(defects, testing::Contains(testing::HasSubstr("corrupt checkpoint"))),
-      "journal/bug-restored-file-hides-corrupt-checkpoint.md");
+  EXPECT_FALSE(has_checkpoint_defect());
+}
+
+TEST_F(StepCheckpointTest, CrashDuringTheWriteOfACheckpointLeavesNoDefect) {
+  record_undone_step();
+  store_blocks();
+  expire_files(block_count_before_period - 1);
+  const auto crash_during_write = [this] {
+    const rlimit limit{10, 10};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    std::signal(SIGXFSZ, [](int) { std::_Exit(7); });
+    expire_file();
+  };
+  EXPECT_EXIT(crash_during_write(), testing::ExitedWithCode(7), "");
+  EXPECT_FALSE(has_checkpoint_defect());
+  expire_file();
+  EXPECT_FALSE(has_checkpoint_defect());
+  EXPECT_TRUE(is_wrong_period_contradicted());
 }
 
 TEST_F(StepCheckpointTest, RestoredStepForwardDoesNotPairWithALaterStepBack) {
@@ -265,25 +296,124 @@ TEST_F(StepCheckpointTest, RestoredStepForwardDoesNotPairWithALaterStepBack) {
   const std::size_t first_restored_number = block_count_before_period;
   record_undone_step();
   store_blocks();
-  const std::filesystem::path archive_directory = state_directory.get_path() / "archive";
-  std::filesystem::copy(history_directory, archive_directory);
   expire_files(block_count_before_step);
   ASSERT_TRUE(is_wrong_period_contradicted());
-  for (std::size_t number = first_restored_number; number <= block_count_before_step; ++number) {
-    std::filesystem::copy(archive_directory / format_file_name(number), history_directory);
+  for (const std::size_t last_number : {first_restored_number, block_count_before_step}) {
+    restore_files(first_restored_number, last_number);
+    EXPECT_TRUE(is_wrong_period_contradicted()) << last_number;
+    remove_files(first_restored_number, last_number);
   }
-  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(), "journal/bug-restored-step-pairs-twice.md");
+}
+
+TEST_F(StepCheckpointTest, NoRangeOfRestoredFilesPassesAWrongAnswer) {
+  record_undone_step();
+  const Period first_wrong_period = wrong_period;
+  record_undone_step();
+  store_blocks();
+  expire_files(block_count_before_step);
+  for (std::size_t first_number = 1; first_number <= block_count_before_step; first_number += 6) {
+    for (std::size_t last_number = first_number; last_number <= block_count_before_step;
+         last_number += 7) {
+      SCOPED_TRACE(fmt::format("files {} to {}", first_number, last_number));
+      restore_files(first_number, last_number);
+      EXPECT_EQ(audit_period(first_wrong_period, Grade::kProved), 0s);
+      EXPECT_EQ(audit_period(wrong_period, Grade::kProved), 0s);
+      EXPECT_EQ(audit_period({true_time - 11s, true_time - 1s}, Grade::kProved), 10s);
+      remove_files(first_number, last_number);
+    }
+  }
+}
+
+TEST_F(StepCheckpointTest, RestoredFilesBetweenDeletedStepsOfAnEarlierBootAreContradicted) {
+  record_undone_step();
+  reboot_host();
+  run_for(1min);
+  store_blocks();
+  expire_files(blocks.size() - 2);
+  restore_files(block_count_before_period, block_count_before_period + 6);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+}
+
+TEST_F(StepCheckpointTest, DeletedStepBackContradictsEarlierRestoredFiles) {
+  run_for(2min);
+  const Period period{true_time - 90s, true_time - 80s};
+  const std::size_t restored_count = blocks.size();
+  record_undone_step(1s);
+  blocks.resize(block_count_before_period + 2);
+  store_blocks();
+  remove_files(blocks.size(), blocks.size());
+  expire_files(block_count_before_period);
+  restore_files(1, restored_count);
+  EXPECT_EQ(audit_period(period, Grade::kContradicted), 10s);
+}
+
+TEST_F(StepCheckpointTest, FreezeAfterARestoredFileOrASkippedNumberKeepsEarlierAnswers) {
+  expect_grade_between_steps(0s, 200ms, Grade::kProved);
+  const std::size_t number = find_first_retained_number(history_directory).value();
+  restore_files(number - 1, number - 1);
+  for (std::size_t old_number = blocks.size() + 1; old_number > number; --old_number) {
+    std::filesystem::rename(history_directory / format_file_name(old_number),
+                            history_directory / format_file_name(old_number + 1));
+  }
+  EXPECT_EQ(audit_period({true_time - 170s, true_time - 160s}, Grade::kProved), 10s);
+}
+
+TEST_F(StepCheckpointTest, StepBackThatIsUndoneInTwoStepsIsContradicted) {
+  expected_error.reset();
+  run_for(30s);
+  wrong_period = {true_time + 50s, true_time + 60s};
+  for (const Duration server_error : {-200ms, -100ms, 0ms}) {
+    set_server_errors(6, server_error);
+    run_for(2min);
+  }
+  store_blocks();
+  EXPECT_TRUE(is_wrong_period_contradicted());
+}
+
+TEST_F(StepCheckpointTest, DeletedStepForwardOfAnotherMachineIsNotUndone) {
+  expected_error.reset();
+  set_server_errors(6, -200ms);
+  reboot_host();
+  blocks.clear();
+  run_for(1min);
+  set_server_errors(6, 0s);
+  run_for(1min);
+  reboot_host();
+  for (HistoryBlock& block : blocks) {
+    block.counter_identity.machine_id = "image";
+  }
+  const std::size_t image_block_count = blocks.size();
+  record_undone_step();
+  store_blocks();
+  expire_files(image_block_count - 2);
+  expect_contradiction_across_deletions();
+}
+
+TEST_F(StepCheckpointTest, StepBackInUnreadableFilesIsStillUndone) {
+  expected_error.reset();
+  run_for(1min);
+  const std::size_t intact_count = blocks.size();
+  set_server_errors(6, -200ms);
+  run_for(1min);
+  reboot_host();
+  const std::size_t last_unreadable_number = blocks.size();
+  record_undone_step();
+  store_blocks();
+  for (std::size_t number = intact_count + 1; number <= last_unreadable_number; ++number) {
+    std::ignore = state_directory.write_file("history/" + format_file_name(number),
+                                             std::string(kFileSize, '\0'));
+  }
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  expire_files(block_count_before_period);
+  EXPECT_TRUE(is_wrong_period_contradicted());
 }
 
 TEST_F(StepCheckpointTest, StepBackInArchivedFilesIsStillUndone) {
   record_undone_step();
   store_blocks();
   ASSERT_TRUE(is_wrong_period_contradicted());
-  for (std::size_t number = 1; number <= block_count_before_period; ++number) {
-    ASSERT_TRUE(std::filesystem::remove(history_directory / format_file_name(number)));
-  }
-  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
-                       "journal/bug-retention-forgets-step-back.md");
+  remove_files(1, block_count_before_period);
+  EXPECT_TRUE(is_wrong_period_contradicted());
 }
 
 // An earlier release and a failed write both leave no checkpoint.
@@ -293,22 +423,26 @@ TEST_F(StepCheckpointTest, StepBackThatWasDeletedWithoutACheckpointIsStillUndone
   expire_files(block_count_before_period);
   ASSERT_TRUE(is_wrong_period_contradicted());
   ASSERT_TRUE(std::filesystem::remove(get_marker_path()));
-  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
-                       "journal/bug-retention-forgets-step-back.md");
+  EXPECT_TRUE(is_wrong_period_contradicted());
 }
 
 TEST_F(StepCheckpointTest, StepBackAcrossARebootIsUndone) {
-  record_undone_step(true);
+  record_undone_step(1s);
   store_blocks();
-  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
-                       "journal/bug-retention-forgets-step-back.md");
+  EXPECT_TRUE(is_wrong_period_contradicted());
   expire_files(block_count_before_step);
+  expect_contradiction_across_deletions();
+}
+
+TEST_F(StepCheckpointTest, StepBackByLessThanTheDowntimeIsUndone) {
+  record_undone_step(1min);
+  store_blocks();
   EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
                        "journal/bug-retention-forgets-step-back.md");
 }
 
 TEST_F(StepCheckpointTest, StepBackAcrossADeletedCounterChangeIsStillUndone) {
-  record_undone_step(true);
+  record_undone_step(1s);
   // Converts the reboot to a change of the counter source within one boot.
   const std::string boot_id = blocks.front().counter_identity.boot_id;
   for (HistoryBlock& block : blocks) {
@@ -322,8 +456,25 @@ TEST_F(StepCheckpointTest, StepBackAcrossADeletedCounterChangeIsStillUndone) {
   store_blocks();
   ASSERT_TRUE(is_wrong_period_contradicted());
   expire_files(block_count_before_step);
-  EXPECT_KNOWN_FAILURE(is_wrong_period_contradicted(),
-                       "journal/bug-retention-forgets-step-back.md");
+  expect_contradiction_across_deletions();
+}
+
+TEST(StepCheckpointFormatTest, Version1IsReadable) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_number(std::uint32_t{1});
+  // An empty boot ID and counter source, and run ID 0.
+  writer.write_bytes(Bytes(16));
+  writer.write_number(std::uint64_t{77});
+  writer.write_number(std::uint32_t{1});
+  writer.write_number(-5.0);
+  writer.write_number(1.0);
+  writer.write_number(std::int64_t{9});
+  writer.write_bytes(Bytes(2 * sizeof(Segment) + 2));
+  writer.write_number(compute_crc32(bytes));
+  const StepCheckpoint checkpoint = decode_step_checkpoint(bytes).value();
+  EXPECT_EQ(checkpoint.end_counter, 77);
+  EXPECT_EQ(checkpoint.steps.at(0).size_ns, -5);
 }
 
 TEST_F(StepCheckpointTest, CorruptCheckpointIsADefect) {
@@ -339,8 +490,7 @@ TEST_F(StepCheckpointTest, CorruptCheckpointIsADefect) {
   }
   store_blocks();
   std::ignore = state_directory.write_file("history/0000000001.oldest", "text");
-  EXPECT_THAT(audit_host(state_directory.get_path(), {}).value().host.defects,
-              testing::Contains(testing::HasSubstr("corrupt checkpoint")));
+  EXPECT_TRUE(has_checkpoint_defect());
 }
 
 }  // namespace
