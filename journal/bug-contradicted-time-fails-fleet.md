@@ -6,8 +6,17 @@
 
 **Cause:** The period included every record that an estimate dated.
 
-**Fix:** Only uncontradicted answers are reliable dates. Other records count only at the ends of a history, under [the rule for outages](bug-stopped-host-passes-fleet-audit.md).
+**Fix:** Only uncontradicted answers and the first and last record of each history [set the period](bug-stopped-host-passes-fleet-audit.md).
 
-**Open** for wrong answers that nothing contradicts, such as those after a step forward that is not yet undone, and for a misdated outage within 12 s of the fleet's first or last answer. A freeze or a downtime of that host, beside hosts that stopped recording, leaves the same histories, so the other hosts fail. `--from` and `--to` avoid it.
+**Open** if one of those is misdated by over 12 s. These two fleets write the same histories:
 
-**Test:** `test_contradicted_answers_fail_only_their_host`, `test_step_back_fails_only_its_host`, and the expected failure `test_uncontradicted_wrong_end_fails_only_its_host`.
+| | Host A records 0 to 300 s, and then | Host B's last boot has no servers, and is dated 350 to 450 s |
+| --- | --- | --- |
+| 1 | Is copied | By a system clock that is 150 s ahead |
+| 2 | Stops | Correctly |
+
+Wrong answers after a step forward likewise match a freeze. A rule that passed A in the first fleet passed it in the second, so A now fails in both.
+B fails anyway, so the exit code is the same. The auditing machine's clock could exclude dates in the future, but one that is behind would pass a stopped host.
+`--from` and `--to` avoid it.
+
+**Test:** `test_contradicted_answers_fail_only_their_host`, `test_step_back_fails_only_its_host`, and the expected failures marked `MISDATED_END` in `test_fleet_period.py`.

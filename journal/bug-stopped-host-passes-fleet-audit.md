@@ -6,11 +6,13 @@
 
 **Cause:** After [an earlier fix](bug-unsynchronized-host-fails-fleet.md), the last estimate of the stopped host ended the period. Only the rebooted host was audited beyond it, but the report named the longer period.
 
-**Fix:** All hosts have the report's end. The dates of an outage are ignored only if the fleet's answers go on for its duration, so that its host fails anyway. The start has the same rule.
+**First fix:** The dates of an outage were ignored only if the fleet's answers went on for its duration. A host still passed if the hosts had stopped
+further apart than that, beside a host that never synchronized, or beside one whose servers later stepped back.
 
-**Cost:** An outage that is dated outside the period appears as a gap.
+**Fix:** One rule replaces the special cases. The period runs from the first record of any host to the last, whatever their grades, and lasts as long as
+the longest history. A host must pass in it, and have no gap or contradicted time in its own records.
 
-**Open** if the hosts stopped further apart than the later outage lasts, as the model tester of this fix showed. The period then ends with the last answer,
-so that host passes. The same histories come from a healthy host beside a misdated outage, and no other rule was tried. The expected failure is `test_host_that_stopped_last_fails_beside_a_later_outage`.
+**Cost:** A healthy host beside a misdated outage leaves the same histories as a stopped host beside a correctly dated one, so [it now fails](bug-contradicted-time-fails-fleet.md).
+In 1,500 random fleets with stops, outages, steps and wrong system clocks, 0 of 1,668 faulty hosts pass instead of 11, and 85 of 1,141 healthy hosts fail instead of 55.
 
-**Test:** `test_stopped_host_fails_beside_an_unsynchronized_one` and `test_outage_beyond_all_answers_also_fails_a_host_without_records`.
+**Test:** `test_host_that_stopped_last_fails_beside_a_later_outage`, the `test_stopped_host_fails_*` tests and `test_gap_outside_the_shared_period_fails_only_its_host`.

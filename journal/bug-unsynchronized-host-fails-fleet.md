@@ -6,6 +6,7 @@
 
 **Cause:** The shared period included records that only the system clock dates.
 
-**Fix:** Such records set an end of the period only if [the other hosts' answers do not cover them](bug-stopped-host-passes-fleet-audit.md).
+**Fix:** Such records no longer count in the middle of a history. Ignoring them at its ends [passed stopped hosts](bug-stopped-host-passes-fleet-audit.md), so that part
+was undone and [is open](bug-contradicted-time-fails-fleet.md).
 
 **Test:** `test_host_that_never_synchronized_fails_alone` and `test_outage_fails_only_its_host`.

@@ -192,11 +192,11 @@ struct AuditReport {
   SpillVector<ServerRejection> rejections;
   SpillVector<AlarmEvent> alarms;
   SpillVector<char> alarm_messages;
-  /// From the earliest to the latest answer that is not contradicted.
-  std::optional<Period> answered_period;
-  /// From the first record that was written to the last. Misdated ones may be outside it.
-  /// Valid only with `answered_period`.
+  /// From the first record that was written to the last, and over all uncontradicted answers. After
+  /// a step back it may end before it begins.
   Period written_period;
+  /// The sum over all records, even if their dates overlap.
+  Duration recorded_duration{};
   /// The file with the first intact block, unless damaged bytes precede that block in it.
   std::optional<std::uint64_t> first_file_number;
 

@@ -135,6 +135,7 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
   CURLEW_ASSIGN_OR_RETURN(const Period period,
                           select_period(settings_, span_grader_.get_recorded_period()));
   report_.written_period = span_grader_.get_written_period();
+  report_.recorded_duration = span_grader_.get_recorded_duration();
   contradiction_finder_.add_periods(alias_finder);
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
@@ -261,8 +262,7 @@ void Auditor::add_graded_period(GradedPeriod part) {
   }
   report_.host.add_period(part);
   if (!part.period.is_empty() && part.grade < Grade::kContradicted) {
-    report_.answered_period =
-        report_.answered_period.value_or(part.period).extend_over(part.period);
+    report_.written_period = report_.written_period.extend_over(part.period);
   }
   if (!part.period.is_empty() && part.grade >= Grade::kAboveTolerance) {
     (part.grade == Grade::kGap ? report_.gaps : report_.violations).push_back(part);

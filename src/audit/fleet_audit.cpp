@@ -13,6 +13,8 @@ namespace {
 
 /// Each thread reads one history file of up to 16 MiB.
 constexpr int kMaxThreadCount = 16;
+/// Daemons write every 10 s, so the histories of healthy hosts end up to this far apart.
+constexpr Duration kMaxEdgeDifference = std::chrono::seconds{12};
 
 Result<> check_distinct(std::span<const std::filesystem::path> state_directories) {
   std::set<std::filesystem::path> canonical_paths;
@@ -80,53 +82,29 @@ std::vector<HostRecords> read_recorded_periods(
   return hosts;
 }
 
-/// Returns whether the fleet's answers, which reach `excess_duration` beyond a host's own, have
-/// room for its `outage_duration`. That host then fails whatever the dates of its outage are.
-bool covers_outage(Duration excess_duration, Duration outage_duration) {
-  return excess_duration > std::max(kMaxEdgeDifference, outage_duration - kMaxEdgeDifference);
-}
-
-/// Returns the periods that determine the common one. A system clock or a contradicted estimate may
-/// be wrong by any amount, so it dates an end only if the fleet's answers do not cover that outage.
-std::vector<Period> select_reliable_periods(std::span<const HostRecords> hosts,
-                                            const AuditSettings& settings) {
-  std::optional<Period> fleet_answers;
-  for (const HostRecords& host : hosts) {
-    if (const std::optional<Period>& answers = host.answered_period) {
-      fleet_answers = fleet_answers.value_or(*answers).extend_over(*answers);
-    }
-  }
-  if (!select_period(settings, fleet_answers)) {
-    fleet_answers.reset();
-  }
-  std::vector<Period> periods;
-  for (const HostRecords& host : hosts) {
-    if (!host.period) {
-      continue;
-    }
-    if (!fleet_answers) {
-      periods.push_back(*host.period);
-    } else if (const std::optional<Period>& answers = host.answered_period) {
-      const bool covers_begin =
-          covers_outage(answers->begin - fleet_answers->begin, host.leading_duration);
-      const bool covers_end =
-          covers_outage(fleet_answers->end - answers->end, host.trailing_duration);
-      periods.push_back({covers_begin ? answers->begin : host.period->begin,
-                         covers_end ? answers->end : host.period->end});
-    }
-  }
-  return periods;
-}
-
 /// Returns the period from the first to the last record of any host, less the seconds in which only
-/// some hosts had started, or had written their last block.
-std::optional<Period> find_common_period(std::span<const Period> periods) {
+/// some hosts had started, or had written their last block. A record that may be misdated counts
+/// too, because it may be the only evidence that the other hosts have stopped.
+std::optional<Period> find_common_period(std::span<const HostRecords> hosts) {
+  std::vector<Period> periods;
+  Duration max_recorded_duration{};
+  for (const HostRecords& host : hosts) {
+    if (host.period) {
+      periods.push_back(*host.period);
+      max_recorded_duration = std::max(max_recorded_duration, host.recorded_duration);
+    }
+  }
   if (periods.empty()) {
     return std::nullopt;
   }
   Period hull = periods.front();
   for (const Period& period : periods) {
     hull = hull.extend_over(period);
+  }
+  // After a step back, only the counter shows for how long a host has recorded.
+  if (hull.is_empty() || hull.get_duration() < max_recorded_duration - kMaxEdgeDifference) {
+    hull.end =
+        add_to_time(hull.begin.time_since_epoch().count(), to_nanoseconds(max_recorded_duration));
   }
   Period common = hull;
   for (const Period& period : periods) {
@@ -178,13 +156,15 @@ void compare_identities(std::vector<AuditedHost>& hosts) {
 }
 
 std::vector<FleetTotals> list_days(const FleetReport& report) {
-  const Period& period = report.totals.period;
-  std::set<UnixTime> ends = {period.end};
+  Period period = report.totals.period;
+  std::set<UnixTime> ends;
   for (const AuditedHost& host : report.hosts) {
+    period = period.extend_over(host.period);
     for (const auto& [day, durations] : host.recorded_days) {
       ends.insert({day, day + std::chrono::days{1}});
     }
   }
+  ends.insert(period.end);
   std::vector<FleetTotals> days;
   UnixTime begin = period.begin;
   for (const UnixTime end : ends) {
@@ -210,8 +190,7 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
   const std::vector<HostRecords> recorded = read_recorded_periods(state_directories, settings);
-  const Result<Period> period =
-      select_period(settings, find_common_period(select_reliable_periods(recorded, settings)));
+  const Result<Period> period = select_period(settings, find_common_period(recorded));
   std::vector<Result<AuditedHost>> results(state_directories.size());
   visit_in_parallel(results.size(), [&](std::size_t index) {
     const std::filesystem::path& directory = state_directories[index];

@@ -23,24 +23,9 @@ Period get_period_after_start(const AuditedHost& host) {
   return period;
 }
 
-Duration sum_violations(const AuditReport& report, const Period& period) {
-  Duration sum{};
-  report.violations.visit_elements([&](const GradedPeriod& violation) {
-    if (const Period part = period.intersect_with(violation.period); !part.is_empty()) {
-      sum += part.get_duration();
-    }
-  });
-  return sum;
-}
-
-/// Returns the contradicted time, unless `period` has as many violations, or more than its edges
-/// can hide.
-Duration find_omitted_contradiction(const AuditReport& report, const Period& period) {
-  const Duration contradicted_duration = report.host.durations.get_duration(Grade::kContradicted);
-  const Duration violation_duration = sum_violations(report, period);
-  return violation_duration >= std::min(contradicted_duration, kMaxEdgeDifference)
-             ? Duration{}
-             : contradicted_duration;
+bool has_gap_or_contradiction(const AuditedHost& host) {
+  return host.durations.get_duration(Grade::kGap).count() != 0 ||
+         host.durations.get_duration(Grade::kContradicted).count() != 0;
 }
 
 }  // namespace
@@ -66,20 +51,15 @@ HostRecords read_host_records(const std::filesystem::path& state_directory,
   if (!report) {
     return records;
   }
-  Period period = get_period_after_start(report->host);
-  if (const Period answered = period.intersect_with(report->answered_period.value_or(Period{}));
-      !answered.is_empty()) {
-    period = period.intersect_with(answered.extend_over(report->written_period));
-    records.answered_period = answered;
-    records.leading_duration = sum_violations(*report, {period.begin, answered.begin});
-    records.trailing_duration = sum_violations(*report, {answered.end, period.end});
-    // Misdated records at the start of a history leave no gap, so the period gets one for them.
-    const Duration omitted_duration = find_omitted_contradiction(*report, period);
-    period.begin -= omitted_duration;
-    records.leading_duration += omitted_duration;
-  }
+  const AuditedHost& host = report->host;
+  Period period = report->written_period;
+  period.begin = std::max(period.begin, get_period_after_start(host).begin);
   records.period = period;
-  records.machine_id = report->host.machine_id;
+  records.recorded_duration = report->recorded_duration;
+  if (has_gap_or_contradiction(host)) {
+    records.failed_period = host.period;
+  }
+  records.machine_id = host.machine_id;
   // The size limit does not explain the time that damage has removed after it.
   if (records.retained_number && records.retained_number == report->first_file_number) {
     records.retained_begin = period.begin;
@@ -96,6 +76,20 @@ Result<AuditedHost> summarize_period(const std::filesystem::path& state_director
   host_settings.begin = starts_late ? records.retained_begin : period.begin;
   host_settings.end = period.end;
   Result<AuditedHost> host = summarize_host(state_directory, host_settings);
+  if (host && host->durations.is_compliant() && records.failed_period) {
+    const Period own_period = host->period.extend_over(*records.failed_period);
+    host_settings.begin = settings.begin.value_or(own_period.begin);
+    host_settings.end = settings.end.value_or(own_period.end);
+    CURLEW_ASSIGN_OR_RETURN(AuditedHost extended_host,
+                            summarize_host(state_directory, host_settings));
+    if (has_gap_or_contradiction(extended_host)) {
+      extended_host.first_block_id = host->first_block_id;
+      extended_host.defects.push_back(fmt::format(
+          "audited from {} to {}: it has missing or contradicted time outside the fleet's period",
+          format_time(extended_host.period.begin), format_time(extended_host.period.end)));
+      return extended_host;
+    }
+  }
   if (host && starts_late) {
     host->defects.push_back(
         fmt::format("not audited before {}: the older history files were deleted",

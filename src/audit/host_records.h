@@ -9,18 +9,15 @@
 // The two passes of a fleet audit over one host's history.
 namespace curlew {
 
-/// Daemons write every 10 s, so the histories of healthy hosts end up to this far apart.
-inline constexpr Duration kMaxEdgeDifference = std::chrono::seconds{12};
-
 /// What the default period needs to know about one history.
 struct HostRecords {
-  /// Unset if the history is unreadable. Omits misdated records from the middle of the history.
+  /// AuditReport::written_period without the daemon's start. Unset if the history is unreadable.
   std::optional<Period> period;
-  /// The part of `period` from the earliest to the latest answer that is not contradicted.
-  std::optional<Period> answered_period;
-  /// The recorded time in `period` before and after `answered_period`.
-  Duration leading_duration{};
-  Duration trailing_duration{};
+  /// Excludes the gaps.
+  Duration recorded_duration{};
+  /// From the earliest to the latest date of any record. Set only if it has a gap or contradicted
+  /// time.
+  std::optional<Period> failed_period;
   std::string machine_id;
   /// From find_first_retained_number().
   std::optional<std::uint64_t> retained_number;
@@ -36,7 +33,8 @@ struct HostRecords {
 [[nodiscard]] HostRecords read_host_records(const std::filesystem::path& state_directory,
                                             const AuditSettings& settings);
 
-/// Audits one host for the fleet's `period`, as far as its `records` allow.
+/// Audits one host for the fleet's `period`, as far as its `records` allow. Extends the default
+/// ends of `period` if they would hide the host's only gaps or contradicted time.
 [[nodiscard]] Result<AuditedHost> summarize_period(const std::filesystem::path& state_directory,
                                                    const AuditSettings& settings,
                                                    const Period& period,

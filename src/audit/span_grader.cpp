@@ -131,16 +131,18 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
-  if (!has_estimated_entry_ && entry.is_dated_by_system_clock) {
-    initial_outage_duration_ +=
-        std::min(entry.period.get_duration(), Duration{kMaxTimeNs} - initial_outage_duration_);
-  } else if (!std::exchange(has_estimated_entry_, true)) {
-    // A system clock that was ahead must not hide the earlier entries inside later ones.
-    recorded_period_->begin =
-        std::min(recorded_period_->begin, add_to_time(entry.period.begin.time_since_epoch().count(),
-                                                      -to_nanoseconds(initial_outage_duration_)));
+  if (!has_estimated_entry_) {
+    has_estimated_entry_ = !entry.is_dated_by_system_clock;
+    if (has_estimated_entry_) {
+      // A system clock that was ahead must not hide the earlier entries inside later ones.
+      recorded_period_->begin = std::min(recorded_period_->begin,
+                                         add_to_time(entry.period.begin.time_since_epoch().count(),
+                                                     -to_nanoseconds(recorded_duration_)));
+    }
     first_period_begin_ = recorded_period_->begin;
   }
+  recorded_duration_ +=
+      std::min(entry.period.get_duration(), Duration{kMaxTimeNs} - recorded_duration_);
   timeline_.add_period(entry);
 }
 

@@ -28,10 +28,13 @@ class SpanGrader {
     return recorded_period_;
   }
 
-  /// From the first added time to the last, which may be earlier. Requires a span with an estimate.
+  /// From the first added time to the last, which may be earlier.
   [[nodiscard]] Period get_written_period() const {
     return {first_period_begin_, last_period_end_.value_or(first_period_begin_)};
   }
+
+  /// The sum of the graded times.
+  [[nodiscard]] Duration get_recorded_duration() const { return recorded_duration_; }
 
  private:
   void add_convex_span(const Segment& segment, CounterTicks begin_counter,
@@ -47,8 +50,7 @@ class SpanGrader {
   std::optional<Period> recorded_period_;
   bool has_estimated_entry_ = false;
   UnixTime first_period_begin_;
-  /// The sum of the entries before the first that an estimate dates.
-  Duration initial_outage_duration_{};
+  Duration recorded_duration_{};
   std::optional<UnixTime> last_period_end_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "audit/fleet_audit.h"
 #include "audit/history_files.h"
 #include "audit/history_order.h"
 #include "audit/host_records.h"
@@ -159,8 +160,9 @@ TEST_F(StepCheckpointTest, FirstAnswersThatAreDatedAfterTheLastFailTheDefaultPer
   for (std::size_t index = 0; index < earlier_block_count; ++index) {
     expire_file();
   }
-  const HostRecords records = read_host_records(state_directory.get_path(), {.tolerance = 1ms});
-  EXPECT_GT(audit_period({records.retained_begin, records.period.value().end}, Grade::kGap), 30s);
+  const FleetReport report =
+      audit_fleet(std::array{state_directory.get_path()}, {.tolerance = 1ms}).value();
+  EXPECT_GT(Duration{report.totals.durations.get_duration(Grade::kGap)}, 30s);
 }
 
 TEST_F(StepCheckpointTest, DeletedStepBackIsStillUndone) {
