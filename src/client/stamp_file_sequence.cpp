@@ -66,19 +66,6 @@ void check_error_number(int error_number) {
   check_call(error_number == 0);
 }
 
-/// Returns 0, or the first error number.
-int sync_and_close(int file_descriptor, int directory_descriptor) {
-  int error_number = 0;
-  for (const int descriptor : {file_descriptor, directory_descriptor}) {
-    for (const auto call : {::fsync, ::close}) {
-      if (descriptor >= 0 && call(descriptor) != 0 && error_number == 0) {
-        error_number = errno;
-      }
-    }
-  }
-  return error_number;
-}
-
 /// Keeps the writers of one path from choosing their next numbers at the same time. It locks a byte
 /// of the directory, which does not conflict with flock(2). A directory takes only shared locks, so
 /// each writer sets its lock, and backs off if it then finds another.
@@ -138,30 +125,6 @@ StampFileMetadata mark_series_end(StampFileMetadata metadata) {
 }
 
 }  // namespace
-
-void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
-  const auto sync = [=, this] {
-    const auto sync_files = [=] { return sync_and_close(file_descriptor, directory_descriptor); };
-    error_number_ = arbiter_ != nullptr ? arbiter_->run_sync(sync_files) : sync_files();
-    ++transition_count_;
-    transition_count_.notify_all();
-  };
-  ++transition_count_;
-  if (thread_.start_thread(sync) != 0) {
-    sync();
-  }
-}
-
-void SyncTask::await_running_task() const {
-  if (const std::uint32_t count = transition_count_; count % 2 != 0) {
-    transition_count_.wait(count);
-  }
-}
-
-int SyncTask::wait_for_result() {
-  thread_.join_thread();
-  return std::exchange(error_number_, 0);
-}
 
 StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_options& options)
     : path_(path), options_(options), writer_id_(draw_writer_id()) {
