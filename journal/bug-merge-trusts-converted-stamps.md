@@ -14,8 +14,10 @@ events are uncertain. This also covers the files of earlier releases.
 **Cost:** The file does not tell packets from converted counters or from reads that were appended late. Those are now uncertain too
 if they overlap an event of their own file.
 
-**Open:** An application's CSV has no such certificate, and its order is still taken as true. Distrusting it would make every dense
-CSV of reads uncertain. `test_converted_stamps_of_one_file_are_uncertain_if_they_overlap` in `test_merge_open_files.py` has
-the expected failure.
+A CSV file never has that certificate, so its overlapping rows are always uncertain, also in a dense CSV of reads and in an
+earlier output of `merge`. The order of the output and `certain_separation_ns` do not change.
 
-**Test:** That test's stamp file, and `MergeDefinitionTest`.
+**Rejected:** Trusting a CSV with the column `uncertain`. Earlier releases wrote wrong zeros there, and two outputs that were joined
+and sorted have the same header as one.
+
+**Test:** `test_converted_stamps_of_one_file_are_uncertain_if_they_overlap` in `test_merge_open_files.py`, and `MergeDefinitionTest`.

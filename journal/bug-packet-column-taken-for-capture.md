@@ -11,6 +11,7 @@ them.
 it. `restamp` refuses a row with a `packet` and an empty `restamped_from`, which a merge with a capture's rows produces.
 
 **Cost:** That output has one more column. Such output of earlier releases still counts as a capture's.
+`merge` has since stopped [trusting the order of any CSV](bug-merge-trusts-converted-stamps.md), so only `restamp` uses the column.
 
 **Tests:** `test_packet_column_of_an_application_is_no_capture` and
 `test_rows_of_a_capture_are_refused_among_those_of_an_application` in `test_restamp.py`.

@@ -4,7 +4,6 @@
 #include "common/csv.h"
 #include "common/text.h"
 #include "stream/decimal_digits.h"
-#include "stream/restamp_columns.h"
 #include "stream/stamp_reader.h"
 
 namespace curlew {
@@ -72,9 +71,8 @@ class CsvStampReader final : public StampReader {
     return has_more;
   }
 
-  [[nodiscard]] bool has_ordered_overlaps() const override {
-    return !has_restamped_packets(reader_);
-  }
+  /// No column proves that the rows are in the order of their events.
+  [[nodiscard]] bool has_ordered_overlaps() const override { return false; }
 
   [[nodiscard]] bool has_line_terminator() const { return reader_.has_line_terminator(); }
 

@@ -60,8 +60,7 @@ bool have_uncertain_order(const TestEvent& left, const TestEvent& right) {
   }
   const bool is_tie = left.sort_key_ns == right.sort_key_ns;
   if (left.source_index == right.source_index &&
-      (left.input_index == right.input_index || left.input_kind == InputKind::kCsv ||
-       left.input_kind == InputKind::kThisHost)) {
+      (left.input_index == right.input_index || left.input_kind == InputKind::kThisHost)) {
     return !is_tie &&
            (left.sort_key_ns < right.sort_key_ns) != (left.input_index < right.input_index);
   }

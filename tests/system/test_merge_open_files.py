@@ -215,20 +215,7 @@ def test_series_archived_at_a_restart_has_one_source(tmp_path: Path, has_reboote
     assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "feed",
-        pytest.param(
-            "feed.csv",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-merge-trusts-converted-stamps.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("name", ["feed", "feed.csv"])
 def test_converted_stamps_of_one_file_are_uncertain_if_they_overlap(
     tmp_path: Path, name: str
 ) -> None:

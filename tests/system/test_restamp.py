@@ -207,7 +207,7 @@ def test_packet_column_of_an_application_is_no_capture(state_directory: Path) ->
     output = run_restamp(state_directory, "-", text=text).stdout
     assert read_column(output, "packet") == ["1", "2"]
     merged = run_program("curlewctl", "merge", "-", input=output).stdout
-    assert read_column(merged, "uncertain") == ["0", "0"]
+    assert read_column(merged, "uncertain") == ["1", "1"]
     result = run_restamp(state_directory, "-", text=remove_first_column(output))
     assert read_column(result.stdout, "latest_ns") == read_column(output, "latest_ns")
 
