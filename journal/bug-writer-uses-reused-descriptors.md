@@ -6,13 +6,23 @@
 
 **Cause:** Only an idle child's close checked for reused numbers, and only those of the file and the directory. The pipe and the inotify instance were closed unchecked, and an append checked nothing.
 
-**Fix:** After a fork, each write, end of a file and close first compares the inode and an `F_SETSIG` tag of the descriptors. On a mismatch, the writer discards them without closing them, and gives `EBADF` if a file was open. The next fork replaces a stale inotify instance.
+**Fix:** In a child, each write, end of a file and close first compares the inode and an `F_SETSIG` tag of the descriptors. On a mismatch, the writer discards them without closing them, and gives `EBADF` if a file was open. The next fork replaces a stale inotify instance.
 
-**Cost:** After a fork, 8 more system calls for each batch of events. If a child closes only some of the descriptors, the others may stay open until it exits.
+The check and the use are separate system calls. So a child's first append also copies the file's descriptor into a thread with a private
+descriptor table, which makes every write to that file. A sync checks its descriptor again before it closes it.
 
-**Open:** The check and the use are separate system calls. A child that has appended has background threads, and can reuse a number between a thread's check and its write or sync.
+**Cost:** In a child that appends, one more thread, 4 more system calls for each batch of events, and two context switches for each write.
+If a child closes only some of the descriptors, the others may stay open until it exits. The process that created the writer makes no check
+for each batch, whether or not it has forked.
 
-**Test:** `test_stamp_writer_descriptors.py`. `test_descriptor_reused_during_a_background_write_gets_no_event` is the expected failure.
+**Open:** The later files of a rotating writer have only the checks, as has every file without `close_range`. The close of a rotated file also
+follows its check by a system call.
+
+**Rejected:** A private table for each later file. Unsharing briefly holds the application's lower descriptors open, so a rotation could delay the
+release of a port or a lock in a correct program. A private table for the writer's own thread: the
+[`exit` that it can start](bug-writer-outlives-application-threads.md) would have no standard output.
+
+**Test:** `test_stamp_writer_descriptors.py`. The later file in `test_descriptor_reused_during_a_background_write_gets_no_event` is the expected failure.
 
 The first fix also discarded an intact file if only the pipe was stale, as after `daemon(1, 0)` with a closed standard input. The model tester of that fix
 lost 999 events so. `test_redirecting_a_closed_standard_input_after_a_fork_keeps_the_file` covers it.

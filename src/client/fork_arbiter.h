@@ -51,6 +51,7 @@ class ForkArbiter {
   ForkArbiter& operator=(const ForkArbiter&) = delete;
   ~ForkArbiter() {
     ::munmap(shared_, sizeof *shared_);
+    discard_stale_pipe();
     for (const int descriptor : pipe_) {
       if (descriptor >= 0) {
         ::close(descriptor);
@@ -67,16 +68,9 @@ class ForkArbiter {
     }
   }
 
-  /// If an end of the pipe is stale, neither end is used or closed afterwards.
-  void discard_stale_pipe() {
-    if (is_descriptor_stale(pipe_[0], pipe_ids_[0]) ||
-        is_descriptor_stale(pipe_[1], pipe_ids_[1])) {
-      pipe_ = {-1, -1};
-    }
-  }
-
   /// Returns whether this was the last process with the writer.
   [[nodiscard]] bool leave_processes() {
+    discard_stale_pipe();
     pollfd entry{pipe_[0], POLLIN};
     return (pipe_[1] < 0 || ::close(std::exchange(pipe_[1], -1)) == 0) &&
            ::poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0;
@@ -123,6 +117,14 @@ class ForkArbiter {
     pthread_mutex_t sync_mutex{};
     int sync_error_number = 0;
   };
+
+  /// If an end of the pipe is stale, neither end is used or closed afterwards.
+  void discard_stale_pipe() {
+    if (is_descriptor_stale(pipe_[0], pipe_ids_[0]) ||
+        is_descriptor_stale(pipe_[1], pipe_ids_[1])) {
+      pipe_ = {-1, -1};
+    }
+  }
 
   static MutexLock lock_mutex(pthread_mutex_t& mutex) {
     if (::pthread_mutex_lock(&mutex) == EOWNERDEAD) {

@@ -113,12 +113,6 @@ int create_file(const std::filesystem::path& path) {
   return ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
 }
 
-void write_metadata(int descriptor, const StampFileMetadata& metadata) {
-  errno = EIO;  // For a short write.
-  check_call(TEMP_FAILURE_RETRY(::pwrite(descriptor, &metadata, sizeof metadata,
-                                         sizeof(StampFileHeader))) == sizeof metadata);
-}
-
 StampFileMetadata mark_series_end(StampFileMetadata metadata) {
   metadata.host_name.back() = '\0';
   return metadata;
@@ -146,11 +140,10 @@ StampFileSequence::~StampFileSequence() {
 }
 
 bool StampFileSequence::discard_stale_descriptors() {
-  arbiter_.discard_stale_pipe();
   // One stale descriptor discards both: another writer's directory may have an equal identifier.
-  if (arbiter_.has_forked() &&
-      (is_descriptor_stale(descriptor_, file_descriptor_id_) ||
-       is_descriptor_stale(directory_descriptor_, directory_descriptor_id_))) {
+  if (is_inherited_ && (is_descriptor_stale(descriptor_, file_descriptor_id_) ||
+                        is_descriptor_stale(directory_descriptor_, directory_descriptor_id_))) {
+    private_descriptor_.close_copy();
     directory_descriptor_ = -1;
     return std::exchange(descriptor_, -1) >= 0;
   }
@@ -162,6 +155,7 @@ void StampFileSequence::check_descriptors() {
 }
 
 void StampFileSequence::close_descriptors() {
+  private_descriptor_.close_copy();
   for (int* const descriptor : {&descriptor_, &directory_descriptor_}) {
     if (*descriptor >= 0) {
       ::close(std::exchange(*descriptor, -1));
@@ -290,7 +284,7 @@ void StampFileSequence::resume_finished_file() {
   check_call(arbiter_.claim_write() == ForkArbiter::Claim::kGranted);
   if (is_rotating()) {
     if (descriptor_ >= 0) {
-      write_metadata(descriptor_, metadata_);
+      write_metadata(metadata_);
     }
     start_file_sync();
     return;
@@ -299,8 +293,10 @@ void StampFileSequence::resume_finished_file() {
   check_resumed_file();
   // An archiver that has read the end record takes its copy for complete, and deletes the file.
   check_error_number(is_end_unread() ? 0 : EBUSY);
-  check_call(TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
-             ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0);
+  check_call(private_descriptor_.run_operation([this] {
+    return TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
+           ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0;
+  }));
   if (!is_end_unread()) {
     write_end_record();
     check_error_number(EBUSY);
@@ -429,7 +425,7 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
   }
   if (claim == ForkArbiter::Claim::kGranted) {
     if (ends_series && is_rotating()) {
-      write_metadata(descriptor_, mark_series_end(metadata_));
+      write_metadata(mark_series_end(metadata_));
     }
     renew_watch();
     write_end_record();
@@ -442,6 +438,8 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
 void StampFileSequence::start_file_sync() {
   if (descriptor_ >= 0) {
     check_error_number(pending_sync_.wait_for_result());
+    check_error_number(private_descriptor_.close_copy());
+    check_descriptors();
     // fsync(2) can take seconds, during which new events must still reach the next file.
     pending_sync_.start_sync(descriptor_, directory_descriptor_);
     descriptor_ = directory_descriptor_ = -1;
@@ -470,7 +468,7 @@ void StampFileSequence::rewrite_finished_metadata(const StampFileMetadata& metad
       ::pread(descriptor, &stored, sizeof stored, sizeof(StampFileHeader)) == sizeof stored &&
       stored != metadata) {
     std::ignore = ::pwrite(descriptor, &metadata, sizeof metadata, sizeof(StampFileHeader));
-    check_error_number(sync_and_close(descriptor, -1));
+    check_error_number(sync_and_close(descriptor, read_descriptor_id(descriptor)));
   } else {
     ::close(descriptor);
   }
@@ -485,16 +483,26 @@ void StampFileSequence::wait_for_sync() {
 
 void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
-    const ssize_t byte_count = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
-    check_call(byte_count >= 0);
-    bytes = bytes.subspan(byte_count);
+    check_call(private_descriptor_.run_operation([&] {
+      const ssize_t size = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
+      bytes = bytes.subspan(std::max<ssize_t>(size, 0));
+      return size >= 0;
+    }));
   }
   check_resumed_file();
 }
 
+void StampFileSequence::write_metadata(const StampFileMetadata& metadata) {
+  check_call(private_descriptor_.run_operation([&] {
+    errno = EIO;  // For a short write.
+    return TEMP_FAILURE_RETRY(::pwrite(descriptor_, &metadata, sizeof metadata,
+                                       sizeof(StampFileHeader))) == sizeof metadata;
+  }));
+}
+
 void StampFileSequence::update_metadata(const StampFileMetadata& metadata) {
   if (metadata != metadata_) {
-    write_metadata(descriptor_, metadata);
+    write_metadata(metadata);
     metadata_ = metadata;
   }
 }

@@ -10,6 +10,7 @@
 #include "client/access_monitor.h"
 #include "client/descriptor_id.h"
 #include "client/fork_arbiter.h"
+#include "client/private_descriptor.h"
 #include "client/stamp_file_format.h"
 #include "client/sync_task.h"
 #include "curlew/curlew.h"
@@ -43,6 +44,16 @@ class StampFileSequence {
 
   /// Follows the last write before fork().
   void share_files() { is_first_write_after_fork_ = true; }
+
+  /// Follows fork() in the child.
+  void resume_in_child() {
+    is_inherited_ = true;
+    private_descriptor_.discard_copy();
+  }
+
+  /// Keeps writes to the open file from reaching another one that reuses its descriptor's number.
+  /// Must run in an application's thread.
+  void protect_open_file() { private_descriptor_.open_copy(descriptor_, file_descriptor_id_); }
 
   /// Tells the other processes that this one buffers events. Thread-safe, and does not block.
   void announce_append() { arbiter_.announce_append(); }
@@ -87,6 +98,7 @@ class StampFileSequence {
   /// Opens a file under a number that no writer has used, and returns its path.
   std::filesystem::path create_rotated_file();
   void write_bytes(std::span<const std::byte> bytes);
+  void write_metadata(const StampFileMetadata& metadata);
   void update_metadata(const StampFileMetadata& metadata);
   /// Undoes what another process wrote to end the file or the series.
   void resume_finished_file();
@@ -121,6 +133,7 @@ class StampFileSequence {
   SyncTask pending_sync_{&arbiter_};
   SyncTask pending_number_sync_;
   std::uint64_t total_event_count_ = 0;
+  bool is_inherited_ = false;
   bool has_lock_timed_out_ = false;
   bool is_first_write_after_fork_ = false;
   bool has_resumed_file_ = false;
@@ -129,6 +142,7 @@ class StampFileSequence {
   // These describe the open file, or else the last one.
   int descriptor_ = -1;
   int directory_descriptor_ = -1;
+  PrivateDescriptor private_descriptor_;  ///< Runs every write to `descriptor_`.
   DescriptorId file_descriptor_id_;
   DescriptorId directory_descriptor_id_;
   std::uint64_t event_count_ = 0;

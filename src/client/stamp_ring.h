@@ -184,6 +184,7 @@ struct curlew_stamp_file {
 
   void resume_in_child() {
     thread_.discard_thread();
+    files_.resume_in_child();
     appended_count_ = written_count_.load();
     append_limit_ = 0;
     write_index_ = appended_count_ % ring_.size();
@@ -241,6 +242,7 @@ struct curlew_stamp_file {
     return run_unless_failed([this] {
       files_.rotate_by_age();
       files_.prepare_write();
+      files_.protect_open_file();
     });
   }
 

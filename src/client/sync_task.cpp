@@ -7,21 +7,27 @@
 
 namespace curlew {
 
-int sync_and_close(int file_descriptor, int directory_descriptor) {
+int sync_and_close(int descriptor, const DescriptorId& expected_id) {
   int error_number = 0;
-  for (const int descriptor : {file_descriptor, directory_descriptor}) {
-    for (const auto call : {::fsync, ::close}) {
-      if (descriptor >= 0 && call(descriptor) != 0 && error_number == 0) {
-        error_number = errno;
-      }
+  for (const auto call : {::fsync, ::close}) {
+    if (is_descriptor_stale(descriptor, expected_id)) {
+      return error_number != 0 ? error_number : EBADF;
+    }
+    if (descriptor >= 0 && call(descriptor) != 0 && error_number == 0) {
+      error_number = errno;
     }
   }
   return error_number;
 }
 
 void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
+  const auto sync_files = [=, file_id = read_descriptor_id(file_descriptor),
+                           directory_id = read_descriptor_id(directory_descriptor)] {
+    const int file_error_number = sync_and_close(file_descriptor, file_id);
+    const int directory_error_number = sync_and_close(directory_descriptor, directory_id);
+    return file_error_number != 0 ? file_error_number : directory_error_number;
+  };
   const auto sync = [=, this] {
-    const auto sync_files = [=] { return sync_and_close(file_descriptor, directory_descriptor); };
     error_number_ = arbiter_ != nullptr ? arbiter_->run_sync(sync_files) : sync_files();
     ++transition_count_;
     transition_count_.notify_all();

@@ -4,12 +4,14 @@
 #include <cstdint>
 
 #include "client/background_thread.h"
+#include "client/descriptor_id.h"
 #include "client/fork_arbiter.h"
 
 namespace curlew {
 
-/// Returns 0, or the first error number. Either descriptor may be -1.
-[[nodiscard]] int sync_and_close(int file_descriptor, int directory_descriptor);
+/// Returns 0, or the first error number. `descriptor` may be -1. If it becomes stale, as it can
+/// during a slow fsync(2), it stays open and the result is EBADF.
+[[nodiscard]] int sync_and_close(int descriptor, const DescriptorId& expected_id);
 
 /// Syncs and closes descriptors in another thread, or in the caller's if none can be created.
 class SyncTask {

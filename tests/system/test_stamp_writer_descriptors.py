@@ -98,28 +98,110 @@ writer.close()
     assert merge_event_ids(tmp_path / "stamps") == ([2], True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-writer-uses-reused-descriptors.md"
-)
-def test_descriptor_reused_during_a_background_write_gets_no_event(tmp_path: Path) -> None:
-    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=write:delay_enter=10s"]
-    tracer += [f"--trace-path={tmp_path / 'renamed'}"]
-    script = """
+def run_with_delayed_call(directory: Path, system_call: str, name: str, script: str) -> None:
+    """Runs `script` in a forked child. `system_call` is delayed for the file `name`."""
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", f"--trace={system_call}"]
+    tracer += [f"--inject={system_call}:delay_enter=10s", f"--trace-path={directory / 'renamed'}"]
+    prefix = f"""
+import re
 from pathlib import Path
-writer.flush()
-os.rename("stamps", "renamed")
-descriptor = next(number for number in range(3, 1024)
-                  if Path(f"/proc/self/fd/{number}").resolve().name == "renamed")
-def is_writing_event(task):
-    return (task / "syscall").read_text().split()[1:4:2] == [hex(descriptor), hex(24)]
-if os.fork() == 0:
-    log_descriptor = os.open("log", os.O_WRONLY | os.O_CREAT)
-    append_event(2)
-    while not any(map(is_writing_event, Path("/proc/self/task").iterdir())):
-        time.sleep(0.01)
-    os.dup2(log_descriptor, descriptor)
+def reuse_descriptor_during(action):
     writer.flush()
+    os.rename({name!r}, "renamed")
+    log_descriptor = os.open("log", os.O_WRONLY | os.O_CREAT)
+    action()
+    while not (match := re.search("{system_call}.([0-9]+)", Path("trace").read_text())):
+        time.sleep(0.01)
+    return os.dup2(log_descriptor, int(match[1]))
+if {name != "stamps"}:
+    writer = curlew.StampWriter("feed", max_file_size=216)
+    append_event(1)
+if os.fork() != 0:
+    os._exit(0)
+"""
+    run_program(
+        *tracer, sys.executable, "-Bc", PREAMBLE + prefix + script, cwd=directory, timeout=60
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "event_ids"),
+    [
+        ("stamps", [1, 2]),
+        ("feed.00000000", [1, 2]),
+        pytest.param(
+            "feed.00000001",
+            [4, 5],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-writer-uses-reused-descriptors.md",
+            ),
+        ),
+    ],
+)
+def test_descriptor_reused_during_a_background_write_gets_no_event(
+    tmp_path: Path, name: str, event_ids: list[int]
+) -> None:
+    script = f"""
+for event_id in range(2, {event_ids[-1]}):
+    append_event(event_id)
+reuse_descriptor_during(lambda: append_event({event_ids[-1]}))
+writer.flush()
 os._exit(0)
 """
-    run_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path, timeout=60)
+    run_with_delayed_call(tmp_path, "write", name, script)
     assert (tmp_path / "log").read_bytes() == b""
+    assert merge_event_ids(tmp_path / "renamed") == (event_ids, False)
+
+
+def test_descriptor_reused_during_a_background_sync_stays_open(tmp_path: Path) -> None:
+    script = """
+append_event(2)
+descriptor = reuse_descriptor_during(lambda: append_event(3))
+try:
+    writer.close()
+except OSError as error:
+    os.write(descriptor, errno.errorcode[error.errno].encode())
+"""
+    run_with_delayed_call(tmp_path, "fsync", "feed.00000000", script)
+    assert (tmp_path / "log").read_text() == "EBADF"
+
+
+def test_writer_of_a_child_holds_no_descriptor_of_the_application(tmp_path: Path) -> None:
+    script = """
+lower_pipe = os.pipe2(os.O_NONBLOCK)
+writer = curlew.StampWriter("feed")
+higher_pipe = os.pipe2(os.O_NONBLOCK)
+def close_write_ends():
+    os.close(lower_pipe[1])
+    os.close(higher_pipe[1])
+start_pipe = os.pipe()
+if os.fork() != 0:
+    close_write_ends()
+    os.write(start_pipe[1], b"x")
+    os._exit(0)
+os.read(start_pipe[0], 1)
+append_event(2)
+close_write_ends()
+assert os.read(lower_pipe[0], 1) == os.read(higher_pipe[0], 1) == b""
+if os.fork() != 0:
+    os._exit(0)
+append_event(3)
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "feed") == ([2, 3], True)
+
+
+def test_parent_does_not_check_its_descriptors_for_each_batch(tmp_path: Path) -> None:
+    script = """
+if os.fork() == 0:
+    os._exit(0)
+for event_id in range(2, 101):
+    append_event(event_id)
+    writer.flush()
+"""
+    command = ["/usr/bin/strace", "--trace=fcntl", sys.executable, "-Bc", PREAMBLE + script]
+    result = run_program(*command, cwd=tmp_path, timeout=60)
+    result.check_returncode()
+    assert 0 < result.stderr.count("F_GETSIG") < 50
