@@ -10,7 +10,6 @@ from pathlib import Path
 from socket import SOCK_STREAM
 from typing import Any
 
-import pytest
 from curlew_daemon import Host
 from programs import find_free_port, start_program, wait_until
 from prometheus import ALERT_RULES, PROMETHEUS, run_promtool
