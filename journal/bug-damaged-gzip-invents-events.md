@@ -1,4 +1,4 @@
-# A damaged gzip input gave events that were never written
+# A damaged gzip input gave events that were never written (partly open)
 
 **Found by:** the model tester of the clients.
 
@@ -7,14 +7,16 @@ certain. CSV files and captures were affected too, also in `restamp`. No other c
 
 **Cause:** Zeros and most other damage are valid deflate symbols, and the decoder released bytes before their checksum.
 
-**Fix:** Only bytes with a valid checksum are decoded to events. A first pass decodes the whole input, and the second ends after the
-last of the leading valid members, even if the file has grown. The error gives the first omitted byte.
+**Fix:** A first pass decodes the whole input. The second stops at the first 512 zeros or the trailing zeros of a defective member, at
+its truncation, or else at its start.
 
 **Cost:** CSV files and captures are decompressed twice, as stamp files were. A piped gzip input is stored whole in `TMPDIR` before the
-output starts. A flipped bit or a truncation omits its whole member, which is usually the whole file. `gzip -dc` salvages it.
+output starts. A flipped bit costs its whole member, which is usually the whole file.
 
-**Rejected:** The first fix kept a member's events up to its truncation or its first 512 zeros. A changed byte before that point still
-gave changed events, one in the last deflate block looked like a truncation, and [valid data has such zeros](bug-gzip-run-taken-for-hole.md).
-Marking unverified events as uncertain would still output them, and `uncertain` describes only the order.
+**Open:** A member whose checksum is never reached can have a changed byte before its truncation or its zeros. A changed byte in the
+last deflate block can also look like a truncation. Only dropping all events of every truncated member would exclude that.
 
-**Test:** `test_damaged_gzip.py`.
+**Undone:** Decoding only members with a valid checksum fixed this bug and `bug-gzip-run-taken-for-hole.md`. But a file that was only
+truncated, which is the ordinary fault, then gave no events, although the merge promises the earlier ones.
+
+**Test:** `test_damaged_gzip.py`, in which `test_changed_byte_of_a_truncated_member_gives_no_event` is the expected failure.

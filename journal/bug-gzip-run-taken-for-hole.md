@@ -1,4 +1,4 @@
-# A truncated gzip input lost the events after a long run
+# A truncated gzip input lost the events after a long run (partly open)
 
 **Found by:** the model tester of the writer's and the merge's fixes.
 
@@ -6,12 +6,11 @@
 
 **Cause:** Valid deflate data had 64 zero bytes, which counted as a hole.
 
-**Fix:** The search for holes is deleted. A member without a valid checksum is [omitted whole and reported](bug-damaged-gzip-invents-events.md),
-whatever its contents. The error names `gzip -dc`, which also recovers the events after a run.
+**Fix:** A hole needs 512 zeros, the size of a sector.
 
-**Cost:** The events of a truncated member need that manual step.
+**Cost:** A shorter hole in a truncated member is undetected, like any changed byte there.
 
-**Rejected:** Requiring 512 zeros, the size of a sector: a run of about 512 KiB compresses to as many. Valid later blocks prove
-nothing, because decoding can resynchronize after a real hole.
+**Open:** A run of about 512 KiB compresses to 512 zeros, which still end a truncated member. Valid later blocks prove
+nothing, because decoding can resynchronize after a real hole. The test's longer run is the expected failure.
 
-**Test:** `test_truncated_member_is_reported_and_recoverable` in `test_damaged_gzip.py`.
+**Test:** `test_truncated_member_keeps_the_events_after_a_long_run`.

@@ -23,11 +23,14 @@ Result<std::size_t> GzipDecoder::read_bytes(std::span<char> buffer,
     if (!has_input && !is_inside_member_ && verification_.defect.empty()) {
       break;
     }
+    const Bytef* const first_byte = stream_.next_in;
     const int status = ::inflate(&stream_, Z_NO_FLUSH);
+    scan_for_hole({first_byte, stream_.next_in});
     is_inside_member_ = status != Z_STREAM_END;
     if (status == Z_STREAM_END) {
       ::inflateReset(&stream_);
-      member_offset_ = read_size_ - stream_.avail_in;
+      member_offset_ = data_size_ = read_size_ - stream_.avail_in;
+      zero_count_ = 0;
     } else if (status != Z_OK && !verification_.defect.empty()) {
       defect_ = verification_.defect.c_str();
     } else if (status != Z_OK) {
@@ -52,6 +55,31 @@ Result<bool> GzipDecoder::fill_input(const ReadFunction& read_compressed) {
   return stream_.avail_in > 0;
 }
 
+void GzipDecoder::scan_for_hole(std::span<const Bytef> bytes) {
+  std::uint64_t zero_count = zero_count_;
+  std::size_t index = 0;
+  for (; index < bytes.size() && zero_count < kMinHoleSize; ++index) {
+    zero_count = bytes[index] == 0 ? zero_count + 1 : 0;
+  }
+  data_size_ += zero_count_ + index - zero_count;
+  zero_count_ = zero_count;
+}
+
+Result<std::uint64_t> GzipDecoder::find_intact_size(const ReadFunction& read_compressed) {
+  const bool is_truncated = stream_.msg == nullptr;
+  // inflate() may have rejected the first bytes of a hole.
+  while (!is_truncated && zero_count_ > 0 && zero_count_ < kMinHoleSize) {
+    CURLEW_ASSIGN_OR_RETURN(const bool has_input, fill_input(read_compressed));
+    if (!has_input) {
+      break;
+    }
+    scan_for_hole({stream_.next_in++, 1});
+    --stream_.avail_in;
+  }
+  // Any other damage can be anywhere in the member.
+  return is_truncated || zero_count_ > 0 ? data_size_ : member_offset_;
+}
+
 Result<GzipVerification> GzipDecoder::verify_stream(const ReadFunction& read_compressed) {
   constexpr std::size_t kChunkSize = std::size_t{64} << 10;
   GzipDecoder decoder("");
@@ -62,15 +90,14 @@ Result<GzipVerification> GzipDecoder::verify_stream(const ReadFunction& read_com
     suffix.append(chunk, 0, *size);
     suffix.erase(0, suffix.size() - std::min(suffix.size(), GzipVerification::kMaxSuffixSize));
   }
-  const std::uint64_t intact_size = decoder.member_offset_;
   if (!decoder.has_defect()) {
     CURLEW_RETURN_IF_ERROR(size);
-    return GzipVerification{.intact_size = intact_size, .suffix = suffix};
+    return GzipVerification{.suffix = suffix};
   }
-  return GzipVerification{
-      intact_size, fmt::format("{}; the output omits the compressed data from byte {} on, which "
-                               "has no valid checksum; gzip -dc decodes it unverified",
-                               decoder.defect_, intact_size)};
+  CURLEW_ASSIGN_OR_RETURN(const auto intact_size, decoder.find_intact_size(read_compressed));
+  return GzipVerification{intact_size,
+                          fmt::format("{}; the compressed data from byte {} on is unusable",
+                                      decoder.defect_, intact_size)};
 }
 
 }  // namespace curlew

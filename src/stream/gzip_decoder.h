@@ -18,7 +18,7 @@ namespace curlew {
 struct GzipVerification {
   static constexpr std::size_t kMaxSuffixSize = 64;
 
-  /// The compressed size of the leading members whose checksums are valid.
+  /// The number of compressed bytes that precede any damage.
   std::uint64_t intact_size = std::numeric_limits<std::uint64_t>::max();
   std::string defect;  ///< Empty if the stream is intact.
   std::string suffix;  ///< The last decoded bytes of an intact stream.
@@ -52,8 +52,16 @@ class GzipDecoder {
   [[nodiscard]] bool has_defect() const { return defect_ != nullptr; }
 
  private:
+  /// In a defective member, this many consecutive zeros count as data that was never written.
+  /// It is the size of a disk sector. Valid deflate data has one zero for each KiB of a long run.
+  static constexpr std::uint64_t kMinHoleSize = 512;
+
   /// Returns false at the end of the input.
   Result<bool> fill_input(const ReadFunction& read_compressed);
+  /// Advances `data_size_` over `bytes`, up to the member's first hole.
+  void scan_for_hole(std::span<const Bytef> bytes);
+  /// Returns GzipVerification::intact_size after a defect.
+  Result<std::uint64_t> find_intact_size(const ReadFunction& read_compressed);
 
   std::string path_;
   z_stream stream_{};
@@ -64,6 +72,8 @@ class GzipDecoder {
   // These count compressed bytes from the start of the stream.
   std::uint64_t read_size_ = kMagic.size();
   std::uint64_t member_offset_ = 0;
+  std::uint64_t data_size_ = 0;
+  std::uint64_t zero_count_ = 0;  ///< The length of the run of zeros at `data_size_`.
 };
 
 }  // namespace curlew

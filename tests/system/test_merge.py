@@ -192,7 +192,7 @@ def test_reads_gzip_files_up_to_a_defect(tmp_path: Path) -> None:
     members = gzip.compress(f"{HEADER}1,1,1\n".encode()) + gzip.compress(b"3,3,3\n")
     (tmp_path / "b.gz").write_bytes(members[:-1])
     result = run_program("curlewctl", "merge", "a.00000000.gz", "b.gz", cwd=tmp_path)
-    assert result.stdout.splitlines()[1:] == ["1,1,1,,b.gz,0", "2,2,2,2,a,0"]
+    assert result.stdout.splitlines()[1:] == ["1,1,1,,b.gz,0", "2,2,2,2,a,0", "3,3,3,,b.gz,0"]
     assert (result.returncode, "b.gz: gzip: the file is truncated" in result.stderr) == (2, True)
 
 
