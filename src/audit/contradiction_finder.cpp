@@ -136,7 +136,7 @@ void ContradictionFinder::close_forward_steps() {
   std::erase_if(steps_, std::mem_fn(&TimeStep::is_forward));
 }
 
-void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
+void ContradictionFinder::apply_discontinuities(const HistoryBlock& block) {
   for (auto entry = discontinuities_.begin(); entry != discontinuities_.end();) {
     if (block.end_counter >= entry->end_counter && block.get_run_key() == entry->run_key) {
       skip_missing_blocks(entry->checkpoint);
@@ -145,14 +145,9 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
       ++entry;
     }
   }
-  // A restarted daemon's first block may be empty, which must not discard a checkpoint.
-  if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
-    return;
-  }
-  const BlockTransition transition = dater_.start_block(block, later_estimate);
-  if (transition == BlockTransition::kRepetition) {
-    return;
-  }
+}
+
+void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition transition) {
   if (const CounterIdentity& identity = block.counter_identity;
       identity.machine_id != machine_id_) {
     if (!machine_id_.empty() && identity.boot_id != run_key_.boot_id) {
@@ -183,6 +178,19 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
     last_fresh_time_.reset();
     max_fresh_ticks_ = 0;
   }
+}
+
+void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
+  apply_discontinuities(block);
+  // A restarted daemon's first block may be empty, which must not discard a checkpoint.
+  if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
+    return;
+  }
+  const BlockTransition transition = dater_.start_block(block, later_estimate);
+  if (transition == BlockTransition::kRepetition) {
+    return;
+  }
+  update_run(block, transition);
   holdover_tracker_.start_block(block, transition);
   const Period block_period = dater_.visit_records(
       block,

@@ -52,6 +52,10 @@ class ContradictionFinder {
   void push_step(TimeStep step, UnixTime previous_end);
   /// Keeps later steps from undoing the open steps forward, or from ending any current doubt.
   void close_forward_steps();
+  /// Skips the missing blocks that directly precede `block`.
+  void apply_discontinuities(const HistoryBlock& block);
+  /// Resets the state of the machine or of the run if `block` does not continue it.
+  void update_run(const HistoryBlock& block, BlockTransition transition);
   void add_span(const ServedSpan& span);
   void check_declarations(const HistoryBlock& block, BlockTransition transition,
                           const Period& period);
