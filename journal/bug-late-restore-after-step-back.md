@@ -9,8 +9,10 @@ are later than those of the new files. The audit grades the backup's time `gap` 
 
 **Fix:** A file of the same run is also older if its counter, its `CLOCK_MONOTONIC` and its system clock all are.
 
-**Still open** if the system clock stepped back with the servers, by more than the time since the backup. A machine that resumes from an old memory snapshot also has
+The system clock may have stepped back with the servers. A machine that resumes from an old memory snapshot also has
 the same run ID, lower counter values and later times, and taking such files for a backup [deletes the newest ones](bug-audit-mixes-counter-sources.md).
-Restore before the daemon's first start.
+The run's newest file tells them apart: only after a backup does it continue the estimate of the first files.
+
+**Still open** if the daemon writes nothing in that boot after the restore. The files are then those of a resumed snapshot.
 
 **Test:** `test_backup_from_before_a_step_back_is_contradicted` in `test_audit_late_restore.py`, whose last case is the expected failure.

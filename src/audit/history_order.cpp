@@ -63,17 +63,42 @@ bool is_sampled_earlier(const HistoryBlock& left, const HistoryBlock& right) {
          left_sample.system_time_ns < right_sample.system_time_ns;
 }
 
+UnixTime estimate_time(const HistoryBlock& block, CounterTicks counter) {
+  SpanDater dater;
+  std::ignore = dater.start_block(block, {});
+  return dater.estimate_time(counter);
+}
+
+bool has_lower_counter(const std::optional<HistoryBlock>& left,
+                       const std::optional<HistoryBlock>& right) {
+  return left && right && is_same_counter_run(*left, *right) &&
+         left->end_counter < right->end_counter;
+}
+
 /// Returns false if either block is missing.
 bool is_older(const std::optional<HistoryBlock>& left, const std::optional<HistoryBlock>& right) {
-  const auto estimate_end = [](const HistoryBlock& block) {
-    SpanDater dater;
-    std::ignore = dater.start_block(block, {});
-    return dater.estimate_time(block.end_counter);
-  };
   // A new page file reuses the run ID after a restart of the counter, so the times must agree.
   return left && right &&
-         (estimate_end(*left) < estimate_end(*right) || is_sampled_earlier(*left, *right)) &&
+         (estimate_time(*left, left->end_counter) < estimate_time(*right, right->end_counter) ||
+          is_sampled_earlier(*left, *right)) &&
          (!is_same_counter_run(*left, *right) || left->end_counter < right->end_counter);
+}
+
+/// A `block` with a lower counter and a later time than `first_block` is from a backup before a
+/// step back, or from a resumed memory snapshot. Only after a backup does `newest_block` continue
+/// the estimate of `first_block`.
+bool precedes_step_back(const std::optional<HistoryBlock>& block,
+                        const std::optional<HistoryBlock>& first_block,
+                        const std::optional<HistoryBlock>& newest_block) {
+  if (!has_estimate(block) || !has_lower_counter(block, first_block) ||
+      !has_lower_counter(first_block, newest_block)) {
+    return false;
+  }
+  constexpr int kMinStepToDriftRatio = 16;
+  const CounterTicks counter = newest_block->end_counter;
+  const UnixTime newest_time = estimate_time(*newest_block, counter);
+  return std::chrono::abs(newest_time - estimate_time(*first_block, counter)) <
+         (estimate_time(*block, counter) - newest_time) / kMinStepToDriftRatio;
 }
 
 /// Returns an early block of each file. One without an estimate gets the spans of another in its
@@ -102,6 +127,10 @@ bool move_backup_to_front(std::span<HistoryFile> files,
                           const std::optional<HistoryBlock>& next_block) {
   const std::vector<std::optional<HistoryBlock>> early_blocks = read_early_blocks(files);
   std::optional<HistoryBlock> first_block;
+  std::optional<HistoryBlock> newest_block;
+  const auto precedes_first_block = [&](const std::optional<HistoryBlock>& block) {
+    return is_older(block, first_block) || precedes_step_back(block, first_block, newest_block);
+  };
   auto backup_begin = files.end();
   auto backup_end = files.end();
   std::optional<HistoryBlock> following_block;
@@ -116,7 +145,14 @@ bool move_backup_to_front(std::span<HistoryFile> files,
     }
     if (!first_block) {
       first_block = block;
-    } else if (is_older(block, first_block)) {
+      const auto is_in_first_run = [&first_block](const std::optional<HistoryBlock>& other) {
+        return has_estimate(other) && is_same_counter_run(*other, *first_block);
+      };
+      newest_block =
+          is_in_first_run(next_block)
+              ? next_block
+              : *std::find_if(early_blocks.rbegin(), early_blocks.rend(), is_in_first_run);
+    } else if (precedes_first_block(block)) {
       backup_begin = std::min(backup_begin, file);
       backup_end = file + 1;
       backup_numbers.insert(file->number);
@@ -136,7 +172,7 @@ bool move_backup_to_front(std::span<HistoryFile> files,
     preceding_block = read_last_block(*--file);
   }
   const std::optional<HistoryBlock> last_block = read_last_block(backup_end[-1]);
-  if (!is_older(last_block, first_block) ||
+  if (!precedes_first_block(last_block) ||
       !(is_same_counter_run(*last_block, *first_block) ||
         is_older(preceding_block, following_block ? following_block : next_block))) {
     return false;
@@ -202,7 +238,9 @@ Result<std::vector<HistoryFile>> list_files_by_age(const std::filesystem::path& 
 }
 
 bool may_precede_file(const HistoryFile& file, const HistoryFile& first_file) {
-  return is_older(read_last_block(file), read_early_block(first_file));
+  const std::optional<HistoryBlock> last_block = read_last_block(file);
+  const std::optional<HistoryBlock> first_block = read_early_block(first_file);
+  return is_older(last_block, first_block) || has_lower_counter(last_block, first_block);
 }
 
 }  // namespace curlew

@@ -13,16 +13,22 @@ KNOWN_FAILURE = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("backup_number", "system_error_s"),
-    [(1, 0), (3, 0), pytest.param(3, 3600, marks=KNOWN_FAILURE)],
+    ("backup_number", "system_error_s", "later_blocks"),
+    [
+        (1, 0, []),
+        (3, 0, []),
+        (3, 3600, [Block(300, 310)]),
+        (3, 3600, [Block(5000, 5010), Block(5100, 5110, boot_id="next")]),
+        pytest.param(3, 3600, [], marks=KNOWN_FAILURE),
+    ],
 )
 def test_backup_from_before_a_step_back_is_contradicted(
-    tmp_path: Path, backup_number: int, system_error_s: int
+    tmp_path: Path, backup_number: int, system_error_s: int, later_blocks: list[Block]
 ) -> None:
     backup = Block(
         10, 200, served_error_ns=3600 * SECOND_NS, system_error_ns=system_error_s * SECOND_NS
     )
-    blocks = {backup_number: backup, 2: Block(210, 300)}
+    blocks = {backup_number: backup, 2: Block(210, 300), **dict(enumerate(later_blocks, 4))}
     (tmp_path / "history").mkdir()
     for number, block in blocks.items():
         (tmp_path / f"history/{number:010}.history").write_bytes(block.encode_block())
