@@ -6,6 +6,8 @@
 
 **Cause:** Since [an earlier fix](bug-misdated-outage-passes-audit.md), `SpanDater` dates a boot without an estimate after the last estimate, even a wrong one.
 
-**Open.** No fix was attempted. The earlier bug was worse, because it passed a host.
+**Fix:** No record shows which clock was wrong, so the outage fills the gaps at both dates. Only the later one extends the default period.
 
-**Test:** the expected failure in `test_correct_system_clock_dates_an_outage`.
+**Cost:** One outage can be counted twice as `unsynchronized`, in place of a gap. The earlier copy has no reasons.
+
+**Test:** `test_correct_system_clock_dates_an_outage`.

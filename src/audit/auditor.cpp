@@ -102,6 +102,7 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   }
   add_pauses(block);
   add_stalled_commits(block);
+  add_system_clock_date(block, block_period);
   last_block_end_ = block_period.end;
 
   AuditedHost& host = report_.host;
@@ -136,6 +137,10 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
                           select_period(settings_, span_grader_.get_recorded_period()));
   report_.written_period = span_grader_.get_written_period();
   report_.recorded_duration = span_grader_.get_recorded_duration();
+  for (const Period& outage : moved_outages_) {
+    timeline_.add_period(
+        {.period = outage, .grade = Grade::kUnsynchronized, .is_dated_by_system_clock = true});
+  }
   contradiction_finder_.add_periods(alias_finder);
   contradiction_finder_.visit_periods([&](const Period& contradicted_period, FailureCause cause) {
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
@@ -228,6 +233,23 @@ void Auditor::add_stalled_commits(const HistoryBlock& block) {
                             .grade = Grade::kUnsynchronized,
                             .causes = to_causes(FailureCause::kDaemonPause)});
     }
+  }
+}
+
+/// If the system clock is behind the last estimate of an earlier run, either may be wrong, so the
+/// outage fills the gaps at both dates.
+void Auditor::add_system_clock_date(const HistoryBlock& block, const Period& period) {
+  constexpr Duration kMaxDateDifference = std::chrono::seconds{1};
+  if (dater_.has_estimate() || period.is_empty() ||
+      block.system_time >= period.end - kMaxDateDifference) {
+    return;
+  }
+  const Period outage{block.system_time - period.get_duration(), block.system_time};
+  if (!moved_outages_.empty() &&
+      std::chrono::abs(outage.begin - moved_outages_.back().end) <= kMaxDateDifference) {
+    moved_outages_.back() = moved_outages_.back().extend_over(outage);
+  } else {
+    moved_outages_.push_back(outage);
   }
 }
 

@@ -46,6 +46,7 @@ class Auditor {
  private:
   void grade_block(const HistoryBlock& block, const Segment& later_estimate);
   void add_stalled_commits(const HistoryBlock& block);
+  void add_system_clock_date(const HistoryBlock& block, const Period& period);
   void add_alarm(const AlarmRecord& record);
   void add_transition(const HistoryBlock& block, BlockTransition transition, const Period& period);
   void add_pauses(const HistoryBlock& block);
@@ -67,6 +68,8 @@ class Auditor {
   TraceabilityTracker traceability_tracker_;
   ContradictionFinder contradiction_finder_;
   UnixTime last_block_end_;
+  /// By the system clock, the runs without an estimate that the dater has moved later.
+  std::vector<Period> moved_outages_;
   /// Of the daemon that wrote the last block.
   std::optional<CounterTicks> last_sample_counter_;
 };

@@ -82,7 +82,10 @@ def test_size_limit_does_not_excuse_a_damaged_oldest_file(
     assert run_audit(complete, short)["failed_host_count"] == expected_count
 
 
-@pytest.mark.parametrize("system_error_s", [0, *(pytest.param(error_s, marks=MISDATED_END) for error_s in (-DAY_S, 60, DAY_S))])
+@pytest.mark.parametrize(
+    "system_error_s",
+    [0, *(pytest.param(error_s, marks=MISDATED_END) for error_s in (-DAY_S, 60, DAY_S))],
+)
 def test_host_that_never_synchronized_fails_alone(tmp_path: Path, system_error_s: int) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 200, system_error_s))

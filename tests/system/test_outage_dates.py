@@ -6,12 +6,8 @@ import pytest
 from history_files import SECOND_NS
 from test_fleet_period import make_blocks, make_outage, run_audit, write_files
 
-KNOWN_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-wrong-estimate-misdates-next-boot.md"
-)
 
-
-@pytest.mark.parametrize("served_error_s", [0, pytest.param(900, marks=KNOWN_FAILURE)])
+@pytest.mark.parametrize("served_error_s", [0, 900])
 def test_correct_system_clock_dates_an_outage(tmp_path: Path, served_error_s: int) -> None:
     blocks = make_blocks(0, 100) + make_blocks(100, 200, served_error_ns=served_error_s * SECOND_NS)
     host = write_files(tmp_path / "host", blocks, make_outage(200, 300, 0))
