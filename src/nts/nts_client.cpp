@@ -114,12 +114,30 @@ ByteView NtsClient::unwrap_reply(ByteView reply) {
   static constexpr std::array<std::uint8_t, kNtpHeaderSize + sizeof(std::uint32_t)> kCryptoNak{
       kNtpVersion << 3 | static_cast<int>(NtpMode::kServer)};
   unwrapped_reply_ = verify_reply(reply).value_or(Bytes{});
-  return unwrapped_reply_.empty() ? ByteView(kCryptoNak) : unwrapped_reply_;
+  if (!unwrapped_reply_.empty()) {
+    return unwrapped_reply_;
+  }
+  const std::optional<NtpHeader> header = decode_header(reply);
+  if (!header || !is_duplicate(reply)) {
+    return kCryptoNak;
+  }
+  // A duplicate skips the checks of the certificate, so it must never become a measurement.
+  encode_header({.leap = LeapIndicator::kUnsynchronized,
+                 .mode = NtpMode::kServer,
+                 .origin = header->origin,
+                 .receive = header->receive},
+                duplicate_header_);
+  return duplicate_header_.get_bytes();
+}
+
+bool NtsClient::is_duplicate(ByteView reply) {
+  return (protector_ && protector_->is_duplicate(reply)) ||
+         (previous_protector_ && previous_protector_->is_duplicate(reply));
 }
 
 void NtsClient::discard_session() {
   if (protector_) {
-    protector_.reset();
+    previous_protector_ = std::exchange(protector_, std::nullopt);
     ++session_count_;
   }
 }
@@ -155,7 +173,7 @@ void NtsClient::finish_key_establishment() {
   });
   key_error_ = result ? "" : result.error().message;
   if (result) {
-    protector_.emplace(std::move(*new_session_));
+    previous_protector_ = std::exchange(protector_, PacketProtector(std::move(*new_session_)));
     needs_new_keys_ = false;
   }
 }

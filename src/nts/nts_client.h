@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "ntp/packet.h"
 #include "nts/key_establishment.h"
 #include "nts/packet_protector.h"
 #include "platform/worker.h"
@@ -39,8 +40,9 @@ class NtsClient {
   /// server's certificate is valid at the time that it states and has not expired since.
   [[nodiscard]] std::optional<Bytes> verify_reply(ByteView reply);
 
-  /// Returns the packet to pass to a ClientAssociation: the result of verify_reply(), or a
-  /// crypto-NAK, which it counts as an authentication failure. Valid until the next call.
+  /// Returns the packet to pass to a ClientAssociation, which is valid until the next call: the
+  /// result of verify_reply(); for an authentic duplicate, an unsynchronized header with its origin
+  /// and receive timestamps; or a crypto-NAK, which counts as an authentication failure.
   [[nodiscard]] ByteView unwrap_reply(ByteView reply);
 
   /// Returns whether the last unwrap_reply() returned the server's packet.
@@ -61,12 +63,15 @@ class NtsClient {
   /// A lost or forged packet is no reason to report an error.
   static constexpr std::uint64_t kMinUnansweredCount = 3;
 
+  [[nodiscard]] bool is_duplicate(ByteView reply);
   void start_key_establishment(SteadyTime now);
   void finish_key_establishment();
 
   KeyEstablisher establish_session_;
   const UnixTime& known_past_time_;
   std::optional<PacketProtector> protector_;
+  /// Only recognizes the duplicates that arrive after a change of keys.
+  std::optional<PacketProtector> previous_protector_;
   bool needs_new_keys_ = false;
   std::uint64_t session_count_ = 0;
   std::uint64_t unanswered_count_ = 0;
@@ -74,6 +79,7 @@ class NtsClient {
   SteadyTime next_attempt_time_;
   Duration retry_interval_ = kMinRetryInterval;
   Bytes unwrapped_reply_;
+  NtpPacket duplicate_header_{};
   std::string key_error_;
   std::string reply_error_;
   bool is_establishing_ = false;

@@ -20,7 +20,7 @@ Bytes PacketProtector::protect_request(ByteView request) {
   } random_values{};
   arc4random_buf(&random_values, sizeof random_values);
   ++request_count_;
-  get_request(0) = random_values.unique_id;
+  get_request(0) = {random_values.unique_id};
 
   std::vector<Bytes>& cookies = session_.cookies;
   Bytes packet(request.begin(), request.end());
@@ -41,7 +41,7 @@ Bytes PacketProtector::protect_request(ByteView request) {
 PacketProtector::Reply PacketProtector::verify_reply(ByteView reply) {
   NtsFields fields = reply_cipher_.open_packet(reply);
   const std::optional<NtpHeader> header = decode_header(reply);
-  const std::optional<std::size_t> age = find_request_age(fields.unique_id);
+  const std::optional<std::size_t> age = find_request_age(fields.unique_id, /*is_answered=*/false);
   if (!header || !age) {
     return {};
   }
@@ -51,7 +51,7 @@ PacketProtector::Reply PacketProtector::verify_reply(ByteView reply) {
   if (!fields.is_authentic) {
     return {};
   }
-  get_request(*age).reset();
+  get_request(*age).is_answered = true;
 
   std::vector<Bytes>& cookies = session_.cookies;
   for (Bytes& cookie : fields.cookies) {
@@ -65,17 +65,23 @@ PacketProtector::Reply PacketProtector::verify_reply(ByteView reply) {
   return {Verdict::kAuthentic, std::move(fields.plain_packet)};
 }
 
-std::optional<std::size_t> PacketProtector::find_request_age(ByteView unique_id) {
+bool PacketProtector::is_duplicate(ByteView reply) {
+  const NtsFields fields = reply_cipher_.open_packet(reply);
+  return fields.is_authentic && find_request_age(fields.unique_id, /*is_answered=*/true);
+}
+
+std::optional<std::size_t> PacketProtector::find_request_age(ByteView unique_id, bool is_answered) {
   for (std::size_t age = 0; age < kRequestWindowSize; ++age) {
-    if (const auto& request = get_request(age);
-        request && std::ranges::equal(*request, unique_id)) {
+    if (const Request& request = get_request(age);
+        request.unique_id && request.is_answered == is_answered &&
+        std::ranges::equal(*request.unique_id, unique_id)) {
       return age;
     }
   }
   return std::nullopt;
 }
 
-std::optional<NtsUniqueId>& PacketProtector::get_request(std::size_t age) {
+PacketProtector::Request& PacketProtector::get_request(std::size_t age) {
   return requests_[(request_count_ - age) % kRequestWindowSize];
 }
 

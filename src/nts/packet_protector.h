@@ -35,21 +35,28 @@ class PacketProtector {
   /// Accepts any bytes, and one authentic reply to each of the latest requests.
   [[nodiscard]] Reply verify_reply(ByteView reply);
 
+  /// Accepts any bytes. Returns whether they are an authentic reply to an answered request.
+  [[nodiscard]] bool is_duplicate(ByteView reply);
+
   [[nodiscard]] const NtsSession& get_session() const { return session_; }
   void set_renewal_time(UnixTime time) { session_.renewal_time = time; }
 
  private:
   static constexpr std::size_t kRequestWindowSize = 32;
 
-  /// Returns how many requests were sent after the unanswered one that has `unique_id`.
-  [[nodiscard]] std::optional<std::size_t> find_request_age(ByteView unique_id);
-  [[nodiscard]] std::optional<NtsUniqueId>& get_request(std::size_t age);
+  struct Request {
+    std::optional<NtsUniqueId> unique_id;
+    bool is_answered = false;
+  };
+
+  /// Returns how many requests were sent after the one that has `unique_id` and `is_answered`.
+  [[nodiscard]] std::optional<std::size_t> find_request_age(ByteView unique_id, bool is_answered);
+  [[nodiscard]] Request& get_request(std::size_t age);
 
   NtsSession session_;
   NtsCipher request_cipher_;
   NtsCipher reply_cipher_;
-  /// Unset once the request is answered.
-  std::array<std::optional<NtsUniqueId>, kRequestWindowSize> requests_;
+  std::array<Request, kRequestWindowSize> requests_;
   std::size_t request_count_ = 0;
   bool is_last_cookie_used_ = false;
   bool needs_extra_cookie_ = false;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "ntp/exchange_fixture.h"
 #include "nts_fixture.h"
 
 namespace curlew {
@@ -114,6 +115,102 @@ TEST_F(NtsClientTest, RenewsTheKeysBeforeTheCertificateExpires) {
   EXPECT_EQ(handshake_count_, 2);
   EXPECT_EQ(run_exchanges(5, kTestTime + days{9} + NtsClient::kMaxSessionAge), 5);
   EXPECT_EQ(handshake_count_, 3);
+}
+
+TEST_F(NtsClientTest, ReplayedReplyDoesNotEndASilenceOrAddCookies) {
+  run_exchanges(2);
+  const Bytes reply = server_.answer_request(make_request());
+  ASSERT_TRUE(client_.verify_reply(reply));
+  for (int index = 0; index < 11; ++index) {
+    make_request();
+    EXPECT_EQ(decode_header(client_.unwrap_reply(reply)).value().leap,
+              LeapIndicator::kUnsynchronized);
+    EXPECT_FALSE(client_.is_last_reply_valid());
+  }
+  EXPECT_EQ(handshake_count_, 2);
+  EXPECT_EQ(client_.get_session()->cookies.size(), 1U);
+}
+
+/// An interleaved association whose packets pass through an NtsClient.
+class NtsDuplicateTest : public ExchangeFixture {
+ protected:
+  NtsDuplicateTest() {
+    client = ClientAssociation({.use_interleaved_mode = true});
+    for (int index = 0; index < 3; ++index) {
+      deliver_nts_reply(make_replies(1).front());
+    }
+  }
+
+  /// Returns the replies to `count` copies of the next request.
+  std::vector<Bytes> make_replies(std::size_t count) {
+    const NtpPacket request = make_request();
+    last_request_ = nts_client_.protect_request(request.get_bytes());
+    std::vector<Bytes> replies(count);
+    for (Bytes& reply : replies) {
+      const NtpPacket plain_reply = answer_request(request);
+      const ByteView bytes = plain_reply.get_bytes();
+      reply = nts_server_.answer_request(last_request_, {bytes.begin(), bytes.end()});
+    }
+    return replies;
+  }
+
+  ReplyStatus deliver_nts_reply(ByteView reply, std::optional<std::uint64_t> counter_send = {}) {
+    return client
+        .process_reply(nts_client_.unwrap_reply(reply), counter += kStepTicks, counter_send)
+        .status;
+  }
+
+  bool is_next_request_interleaved() { return get_header(make_request()).origin != 0; }
+
+  UnixTime known_past_time_;
+  TestNtsServer nts_server_;
+  NtsClient nts_client_{[] {
+                          NtsSession session = make_test_session();
+                          session.reply_key = {3};
+                          return session;
+                        },
+                        make_test_session(), known_past_time_};
+  Bytes last_request_;
+};
+
+TEST_F(NtsDuplicateTest, DuplicatedReplyRestartsTheInterleavedSequence) {
+  const Bytes reply = make_replies(1).front();
+  ASSERT_EQ(deliver_nts_reply(reply), ReplyStatus::kMeasured);
+  EXPECT_EQ(deliver_nts_reply(reply), ReplyStatus::kDuplicate);
+  EXPECT_FALSE(is_next_request_interleaved());
+  EXPECT_FALSE(client.has_duplicated_requests());
+}
+
+TEST_F(NtsDuplicateTest, DuplicatedRequestMakesItsTransmitTimestampSuspect) {
+  const std::uint64_t counter_send = counter + kStepTicks;
+  const std::vector<Bytes> replies = make_replies(2);
+  ASSERT_EQ(deliver_nts_reply(replies[0], counter_send + 1), ReplyStatus::kMeasured);
+  EXPECT_EQ(deliver_nts_reply(replies[1]), ReplyStatus::kDuplicate);
+  EXPECT_EQ(client.take_suspect_counter(), counter_send);
+}
+
+TEST_F(NtsDuplicateTest, DuplicateCountsAfterAKeyRenewal) {
+  const Bytes reply = make_replies(1).front();
+  ASSERT_EQ(deliver_nts_reply(reply), ReplyStatus::kMeasured);
+  make_replies(0);
+  deliver_nts_reply(TestNtsServer::make_nak(last_request_));
+  ASSERT_NE(nts_client_.prepare_request({}), nullptr);
+  ASSERT_TRUE(nts_client_.get_worker().wait_until_idle(std::chrono::steady_clock::now() + 60s));
+  ASSERT_NE(nts_client_.prepare_request({})->reply_key, make_test_session().reply_key);
+  EXPECT_EQ(deliver_nts_reply(reply), ReplyStatus::kDuplicate);
+}
+
+TEST_F(NtsDuplicateTest, UnauthenticatedDuplicateHasNoEffect) {
+  const Bytes reply = make_replies(1).front();
+  ASSERT_EQ(deliver_nts_reply(reply), ReplyStatus::kMeasured);
+  for (std::size_t index = 0; index < reply.size(); ++index) {
+    Bytes altered = reply;
+    altered[index] ^= 1;
+    EXPECT_EQ(deliver_nts_reply(altered), ReplyStatus::kAuthenticationFailed);
+    EXPECT_EQ(deliver_nts_reply(ByteView(reply).first(index)), ReplyStatus::kAuthenticationFailed);
+  }
+  EXPECT_TRUE(is_next_request_interleaved());
+  EXPECT_FALSE(client.has_duplicated_requests());
 }
 
 }  // namespace
