@@ -48,6 +48,11 @@ void read_root_distance(const NtpHeader& header, ByteView fine_root_field,
 
 /// Returns std::nullopt if the reference timestamp is zero or in the future, and so cannot age.
 std::optional<std::int32_t> get_reference_age_s(const NtpHeader& header) {
+  // Such a server reads its reference for each request. In interleaved mode, both fields are a poll
+  // old.
+  if (header.reference == header.transmit) {
+    return 0;
+  }
   // The difference wraps, so it is right across the end of an NTP era. A server may read its
   // reference timestamp just after the receive timestamp.
   const auto age_s = static_cast<std::int32_t>((header.receive - header.reference) >> 32);
@@ -239,6 +244,8 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   measurement.server_receive = completed->measurement.server_receive;
   measurement.counter_receive = completed->measurement.counter_receive;
   measurement.request_index = completed->measurement.request_index;
+  measurement.reference_age_s = completed->measurement.reference_age_s;
+  measurement.has_reference_timestamp &= completed->measurement.has_reference_timestamp;
   measurement.leap = completed->measurement.leap;
   measurement.root_distance =
       std::max(measurement.root_distance, completed->measurement.root_distance);

@@ -176,6 +176,37 @@ TEST_F(InterleavedModeTest, DuplicatedReplyIsNotCompletedWithTheServersTimestamp
   EXPECT_EQ(measurement.server_transmit, reading.transmit);
 }
 
+TEST_F(InterleavedModeTest, DuplicateCountsOnlyWithAValidMac) {
+  client = ClientAssociation({.key = keys[0], .use_interleaved_mode = true});
+  enter_interleaved_mode();
+  const NtpPacket request = make_request();
+  const NtpPacket reply = answer_and_timestamp(request);
+  ASSERT_EQ(deliver_reply(reply).status, kMeasured);
+  EXPECT_EQ(deliver_reply(edit_packet(reply, [](NtpHeader& header) { ++header.receive; })).status,
+            kAuthenticationFailed);
+  EXPECT_EQ(deliver_reply(reply).status, kDuplicate);
+  EXPECT_EQ(get_header(make_request()).origin, 0U);
+  EXPECT_FALSE(client.has_duplicated_requests());
+  EXPECT_EQ(deliver_reply(answer_request(request)).status, kDuplicate);
+  EXPECT_TRUE(client.has_duplicated_requests());
+}
+
+TEST_F(InterleavedModeTest, ReferenceAgeIsThatOfTheCompletedExchange) {
+  constexpr std::uint64_t kPollIntervalTicks = 8'000'000'000;
+  enter_interleaved_mode();
+  for (int index = 0; index < 2; ++index) {
+    counter += kPollIntervalTicks;
+    EXPECT_EQ(poll_server().measurement.reference_age_s, 0);
+  }
+  for (const int expected_age_s : {0, 24, 32}) {
+    counter += kPollIntervalTicks;
+    const NtpPacket reply =
+        edit_packet(answer_and_timestamp(make_request()),
+                    [](NtpHeader& header) { header.reference = to_ntp_timestamp(kStartTime); });
+    EXPECT_EQ(deliver_reply(reply).measurement.reference_age_s, expected_age_s);
+  }
+}
+
 TEST(InterleavedTableTest, FirstKernelTimestampOfAReplyCounts) {
   InterleavedTable table(16);
   const NtpTimestamp receive = table.insert_reply(100, 200);
