@@ -132,6 +132,18 @@ Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t reco
   return low;
 }
 
+Result<std::int64_t> StampFileIndex::find_later_time_ns(std::int64_t time_ns) {
+  CURLEW_ASSIGN_OR_RETURN(std::uint64_t index, find_first_after(time_ns));
+  // Leading unsynchronized records have the previous file's last key, so late records can follow.
+  for (;; ++index) {
+    CURLEW_ASSIGN_OR_RETURN(index, skip_unsynchronized_run(index));
+    CURLEW_ASSIGN_OR_RETURN(const std::int64_t key_ns, read_sort_key(index));
+    if (key_ns > time_ns || key_ns == TimeSlice::kMaxNs) {
+      return key_ns;
+    }
+  }
+}
+
 Result<std::int64_t> StampFileIndex::find_first_time_ns() {
   CURLEW_ASSIGN_OR_RETURN(const std::uint64_t index, skip_unsynchronized_run(0));
   return read_sort_key(index);
@@ -159,12 +171,10 @@ Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, L
 
 Result<std::optional<std::uint64_t>> StampFileIndex::find_end_index(const TimeSlice& slice,
                                                                     Limits limits) {
-  CURLEW_ASSIGN_OR_RETURN(std::uint64_t index, find_first_after(slice.last_ns));
-  CURLEW_ASSIGN_OR_RETURN(index, skip_unsynchronized_run(index));
-  CURLEW_ASSIGN_OR_RETURN(const std::int64_t next_ns, read_sort_key(index));
+  CURLEW_ASSIGN_OR_RETURN(const std::int64_t next_ns, find_later_time_ns(slice.last_ns));
   const std::int64_t end_ns =
       add_saturating(add_saturating(next_ns, limits.max_distance_ns), limits.max_disorder_ns);
-  CURLEW_ASSIGN_OR_RETURN(index, find_first_after(end_ns));
+  CURLEW_ASSIGN_OR_RETURN(const std::uint64_t index, find_first_after(end_ns));
   return index + 1 < record_count_ ? std::optional{index + 1} : std::nullopt;
 }
 

@@ -59,6 +59,8 @@ class StampFileIndex {
   /// TimeSlice::kMinNs if the time is that of a record before `min_index`.
   Result<std::int64_t> read_sort_key(std::uint64_t record_index, std::uint64_t min_index = 0);
   Result<std::uint64_t> find_first_after(std::int64_t time_ns);
+  /// Returns the time of a synchronized event soon after `time_ns`, or TimeSlice::kMaxNs.
+  Result<std::int64_t> find_later_time_ns(std::int64_t time_ns);
 
   InputFile& file_;
   std::uint32_t version_;

@@ -104,7 +104,7 @@ class MergeDefinitionTest : public MergeFixture {
     if (kind >= InputKind::kExternal) {
       std::filesystem::remove(paths.back());
       StampWriter writer;
-      ASSERT_FALSE(writer.create_file(paths.back()));
+      ASSERT_FALSE(writer.create_file(paths.back(), writer_options));
       for (const TestEvent& event : source_events) {
         thread_last_read = {event.stamp.value_or(Stamp{}), kind == InputKind::kThisHost};
         writer.append_stamp(event.stamp, event.event_id);
@@ -116,10 +116,20 @@ class MergeDefinitionTest : public MergeFixture {
   /// Replaces the inputs, and returns their expected merge.
   std::string start_trial(int trial) {
     paths.clear();
+    std::filesystem::remove_all(directory.get_path());
+    std::filesystem::create_directory(directory.get_path());
     events.clear();
     for (int index = 0; index <= trial % 9; ++index) {
       add_random_source(trial % 2 == 0 ? -50'000 : 1'799'999'999'999'950'000, trial % 4 >= 2);
     }
+    // Rotation replaces a path with a series of files.
+    paths.clear();
+    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+      if (!entry.path().filename().native().starts_with('.')) {
+        paths.push_back(entry.path());
+      }
+    }
+    std::ranges::sort(paths);
     std::ranges::stable_sort(events, {}, &TestEvent::sort_key_ns);
     std::string expected(kMergedHeader);
     for (const TestEvent& event : events) {
@@ -131,27 +141,7 @@ class MergeDefinitionTest : public MergeFixture {
     return expected;
   }
 
-  std::mt19937_64 random{1};
-  std::vector<TestEvent> events;
-};
-
-TEST_F(MergeDefinitionTest, HoldsAtEveryBufferSize) {
-  for (int trial = 0; trial < 60; ++trial) {
-    const std::string expected = start_trial(trial);
-    ASSERT_EQ(merge_files(), expected) << "trial " << trial;
-    const Duration max_disorder = trial % 4 >= 2 ? kMaxDisorder : Duration{};
-    for (const std::size_t buffer_byte_count : {1, 3000, 40'000}) {
-      ASSERT_EQ(merge_files({Duration{4096}, buffer_byte_count, max_disorder}), expected)
-          << "trial " << trial;
-      ASSERT_EQ(summary.event_count, events.size());
-      ASSERT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("error")));
-    }
-  }
-}
-
-TEST_F(MergeDefinitionTest, HoldsForConcatenatedSlices) {
-  for (int trial = 0; trial < 100; ++trial) {
-    const std::string expected = start_trial(trial);
+  void check_random_slices(int trial, const std::string& expected) {
     std::vector<std::int64_t> last_times_ns{TimeSlice::kMaxNs};
     for (int count = 0; count < 12 && !events.empty(); ++count) {
       last_times_ns.push_back(
@@ -174,6 +164,53 @@ TEST_F(MergeDefinitionTest, HoldsForConcatenatedSlices) {
     ASSERT_EQ(output, expected) << "trial " << trial;
     ASSERT_EQ(event_count, events.size());
   }
+
+  StampWriterOptions writer_options{};
+  std::mt19937_64 random{1};
+  std::vector<TestEvent> events;
+};
+
+TEST_F(MergeDefinitionTest, HoldsAtEveryBufferSize) {
+  for (int trial = 0; trial < 60; ++trial) {
+    const std::string expected = start_trial(trial);
+    ASSERT_EQ(merge_files(), expected) << "trial " << trial;
+    const Duration max_disorder = trial % 4 >= 2 ? kMaxDisorder : Duration{};
+    for (const std::size_t buffer_byte_count : {1, 3000, 40'000}) {
+      ASSERT_EQ(merge_files({Duration{4096}, buffer_byte_count, max_disorder}), expected)
+          << "trial " << trial;
+      ASSERT_EQ(summary.event_count, events.size());
+      ASSERT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("error")));
+    }
+  }
+}
+
+TEST_F(MergeDefinitionTest, HoldsForConcatenatedSlices) {
+  for (int trial = 0; trial < 100; ++trial) {
+    ASSERT_NO_FATAL_FAILURE(check_random_slices(trial, start_trial(trial)));
+  }
+}
+
+TEST_F(MergeDefinitionTest, HoldsForSlicesOfRotatedFiles) {
+  for (int trial = 0; trial < 100; ++trial) {
+    writer_options.max_file_size = 500 + random() % 2000;
+    start_trial(trial);
+    // Unlike the definition, the merge calls equal times in two files of a series uncertain.
+    ASSERT_NO_FATAL_FAILURE(check_random_slices(trial, merge_files()));
+  }
+}
+
+TEST_F(MergeDefinitionTest, SliceHasTheLateEventsOfAFileThatStartsUnsynchronized) {
+  events.assign(8, {.stamp = Stamp{1000, 1000, 1000}});
+  events.emplace_back();
+  for (const std::int64_t time_ns : {10, 1500, 1501, 1502, 1503, 600, 1504}) {
+    events.push_back({.stamp = Stamp{time_ns, time_ns, time_ns}});
+  }
+  writer_options.max_file_size =
+      sizeof(StampFileHeader) + sizeof(StampFileMetadata) + 9 * sizeof(StampRecord);
+  write_source(InputKind::kExternal, events);
+  paths = {paths[0] + ".00000000", paths[0] + ".00000001"};
+  EXPECT_EQ(merge_files({.slice = {.last_ns = 700}}),
+            std::string(kMergedHeader) + "10,10,10,0,0,0\n600,600,600,0,0,0\n");
 }
 
 TEST_F(MergeDefinitionTest, SliceReportsAVersion1FileThatBreaksItsAssumptions) {
