@@ -188,6 +188,8 @@ def test_unit_from_package_is_valid_and_hardened(
     text = (package_root / "usr/lib/systemd/system" / unit.name).read_text()
     # Any other program, such as kill, would need a package dependency.
     assert not re.findall(r"^Exec\w+=(?![+-]*(?:curlew|sh )).*", text, flags=re.M)
+    # These settings create directories on the disk at each start, so a failed disk prevents it.
+    assert not re.findall(r"^(?:PrivateTmp|DynamicUser)=.*", text, flags=re.M)
     unit.write_text(
         re.sub(r"^(Exec\w+=[+-]*)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
     )
