@@ -12,6 +12,11 @@ constexpr Duration kAnnouncementPeriod = std::chrono::days{1};
 /// An earlier denial decides nothing: a server with an IRIG-B reference learns of a leap second 59
 /// s before it, and an outage may hide that announcement.
 constexpr Duration kDenialPeriod = std::chrono::seconds{40};
+/// Against an announcement, only *final* denials count: those from this period, or from a slowly
+/// polled server's last poll. A server that fell silent earlier may have learned of the leap since.
+constexpr Duration kFinalDenialPeriod = std::chrono::seconds{5};
+/// Answers end 1 s before midnight, and the page must be updated before that.
+constexpr Duration kDecisionLead = std::chrono::seconds{3};
 /// Longer than the age of any exchange that can still arrive from before the leap second.
 constexpr Duration kCompletionDelay = std::chrono::minutes{10};
 /// From the start of a deleted second until every server has repeated an inserted one.
@@ -57,6 +62,7 @@ std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int 
   vote.counter = exchange.counter_receive;
   vote.leap_time = is_announcing ? month_end : UnixTime{};
   vote.direction = is_announcing ? leap_direction : 0;
+  vote.poll_interval = exchange.poll_interval;
   // A server may be about to repeat this second, with or without a flag, unless a quorum denied it.
   const std::optional<UnixTime> month_start = find_recent_month_start(exchange.server_receive);
   if (exchange.counter_send < min_counter_send_ ||
@@ -97,6 +103,8 @@ void LeapTracker::forget_month_end() {
   if (state_.direction == 0) {
     state_.leap_time = {};
   }
+  finally_denied_month_end_ = {};
+  restored_denial_counter_.reset();
 }
 
 void LeapTracker::handle_counter_discontinuity() {
@@ -136,10 +144,32 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
   } else if (state_.direction != 0 && count_votes({}, now) >= quorum) {
     state_ = {.offset = state_.offset, .leap_time = month_end};
   } else if (state_.direction == 0 && (state_.leap_time == UnixTime{} || !is_denial_period)) {
-    // A denial stands through a restart or a reload, which lose the votes: an honest server made
-    // it.
+    // A denial stands through a restart or a reload, which lose the votes.
     state_.leap_time = month_end;
   }
+  if (state_.direction == 0 && state_.leap_time > month_end) {
+    const CounterTime month_end_counter = now + (month_end - utc_before_leap);
+    if (count_final_denials(month_end_counter) >= quorum ||
+        restored_denial_counter_ >= month_end_counter - kFinalDenialPeriod) {
+      finally_denied_month_end_ = month_end;
+    } else if (find_disputed_time(estimate.time, now)) {
+      state_.leap_time = month_end;
+    }
+  }
+}
+
+std::optional<UnixTime> LeapTracker::find_disputed_time(UnixTime time, CounterTime now) const {
+  if (state_.direction != 0 || announcing_servers_.none()) {
+    return std::nullopt;
+  }
+  const UnixTime month_end = find_month_end(time - state_.offset);
+  const auto is_announced = [&](int direction) {
+    return count_votes({.leap_time = month_end, .direction = direction}, now) > 0;
+  };
+  if (month_end == finally_denied_month_end_ || !(is_announced(1) || is_announced(-1))) {
+    return std::nullopt;
+  }
+  return LeapState{.offset = state_.offset, .leap_time = month_end}.get_expiry_time();
 }
 
 UnixTime LeapTracker::to_utc(UnixTime time) const {
@@ -165,6 +195,18 @@ std::size_t LeapTracker::count_votes(const Vote& candidate, CounterTime now,
                         vote.direction == candidate.direction;
   }
   return vote_table_.count_votes(supporters);
+}
+
+std::size_t LeapTracker::count_final_denials(CounterTime month_end_counter) const {
+  ServerMask deniers = voting_servers_ & ~announcing_servers_;
+  for (std::size_t index = 0; index < votes_.size(); ++index) {
+    const Vote& vote = votes_[index];
+    if (month_end_counter - vote.counter >
+        std::clamp(kDecisionLead + vote.poll_interval * 3 / 2, kFinalDenialPeriod, kDenialPeriod)) {
+      deniers.reset(index);
+    }
+  }
+  return vote_table_.count_votes(deniers);
 }
 
 const LeapTracker::Vote* LeapTracker::find_announcement(std::size_t min_vote_count,

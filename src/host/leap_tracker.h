@@ -34,6 +34,10 @@ class LeapTracker {
   /// that no quorum has decided; the caller must then discard its time and acquire it again.
   [[nodiscard]] bool update_state(const Estimate& estimate, CounterTime now);
 
+  /// Call when the state was saved at `saved_counter` of this counter run. A denial from a month's
+  /// last seconds then stands against an announcement.
+  void restore_denial(CounterTime saved_counter) { restored_denial_counter_ = saved_counter; }
+
   /// Call when the estimator has discarded its time, which can then cross no month end.
   void forget_month_end();
   void handle_counter_discontinuity();
@@ -44,6 +48,14 @@ class LeapTracker {
   /// Returns the continuous time at which the pending leap second starts.
   [[nodiscard]] std::optional<UnixTime> get_leap_start() const;
 
+  /// Returns the continuous time from which UTC is unknown, if a server announces a leap second for
+  /// the month of `time` that is neither adopted nor finally denied.
+  [[nodiscard]] std::optional<UnixTime> find_disputed_time(UnixTime time, CounterTime now) const;
+
+  [[nodiscard]] bool has_announcement(std::size_t server_index) const {
+    return announcing_servers_[server_index];
+  }
+
   [[nodiscard]] const LeapState& get_state() const { return state_; }
 
  private:
@@ -52,6 +64,7 @@ class LeapTracker {
     CounterTime counter;
     UnixTime leap_time;
     int direction = 0;
+    Duration poll_interval{};
   };
 
   void apply_votes(const Estimate& estimate, CounterTime now);
@@ -59,6 +72,8 @@ class LeapTracker {
   /// Returns the number of recent votes that agree with `candidate`.
   [[nodiscard]] std::size_t count_votes(const Vote& candidate, CounterTime now,
                                         Duration max_age = kLiarWindow) const;
+  /// Counts the denials that are from their servers' last polls before `month_end_counter`.
+  [[nodiscard]] std::size_t count_final_denials(CounterTime month_end_counter) const;
   /// Returns a recent announcement that has at least `min_vote_count` votes, or nullptr.
   [[nodiscard]] const Vote* find_announcement(std::size_t min_vote_count, CounterTime now) const;
 
@@ -68,6 +83,9 @@ class LeapTracker {
   CounterTime min_counter_send_;
   /// Of the first exchange that was accepted since `state_.leap_time` became zero.
   std::optional<CounterTime> first_undated_counter_;
+  /// No announcement without a quorum overrides the denial of this month end.
+  UnixTime finally_denied_month_end_;
+  std::optional<CounterTime> restored_denial_counter_;
   /// The servers that have replied, and those whose latest reply announces a leap second.
   ServerMask voting_servers_;
   ServerMask announcing_servers_;

@@ -41,6 +41,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
     discard_bound();
   } else {
     has_restored_bound_ = has_bound();
+    leap_tracker_.restore_denial(plan.calibration->saved_counter);
   }
 
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;

@@ -174,6 +174,7 @@ class Timekeeper {
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] static bool can_answer_after(const Estimate& estimate, Duration delay);
   [[nodiscard]] bool is_inherited_segment_better(const Estimate& estimate) const;
+  [[nodiscard]] CounterTime find_inherited_segment_deadline() const;
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
   [[nodiscard]] bool agrees_with_page(const Bound& bound) const;
   [[nodiscard]] bool defer_withdrawal(const Estimate& estimate);

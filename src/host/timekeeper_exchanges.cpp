@@ -19,7 +19,13 @@ std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int l
   if (!exchange.is_in_range() || exchange.counter_receive > now_) {
     return std::nullopt;
   }
+  const bool had_announcement = leap_tracker_.has_announcement(exchange.server_index);
   const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
+  if (!had_announcement && leap_tracker_.has_announcement(exchange.server_index) &&
+      published_estimate_) [[unlikely]] {
+    // The leap second may precede the next regular update.
+    schedule_update({});
+  }
   if (!offset) {
     return std::nullopt;
   }

@@ -61,7 +61,7 @@ void Timekeeper::handle_missing_estimate() {
   if (alarms_.is_active(AlarmKind::kContradiction)) {
     leap_tracker_.forget_month_end();
     withhold_time(ServiceLimit::kContradiction);
-  } else if (const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
+  } else if (const CounterTime deadline = find_inherited_segment_deadline();
              has_inherited_segment_ && now_ < deadline) {
     withholding_limit_ = ServiceLimit::kNoQuorum;
     timer_deadline_ = deadline;
@@ -71,6 +71,20 @@ void Timekeeper::handle_missing_estimate() {
     }
     withhold_time(ServiceLimit::kNoQuorum);
   }
+}
+
+/// Returns the counter value at which a host without an estimate must withdraw that segment.
+CounterTime Timekeeper::find_inherited_segment_deadline() const {
+  // Covers the counter's frequency error since the start of a segment that crosses a month end.
+  constexpr Duration kRateMargin = std::chrono::milliseconds{100};
+  const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
+  const Segment& segment = publisher_.get_segment();
+  const UnixTime start_time = get_start_time(segment);
+  const std::optional<UnixTime> disputed_time =
+      has_inherited_segment_ ? leap_tracker_.find_disputed_time(start_time, now_) : std::nullopt;
+  return disputed_time ? std::min(deadline, scale_.to_counter_time(segment.start_counter) +
+                                                (*disputed_time - start_time) - kRateMargin)
+                       : deadline;
 }
 
 void Timekeeper::publish_estimate(const Estimate& estimate) {
@@ -154,10 +168,12 @@ void Timekeeper::schedule_update_before_expiry(Duration max_interval) {
   }
 }
 
-/// Returns whether `segment` runs through the pending leap second, which was announced after it.
+/// Returns whether `segment` runs through a leap second that was announced after it.
 bool Timekeeper::ignores_leap_second(const Segment& segment) const {
-  const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
   const UnixTime start_time = get_start_time(segment);
+  const std::optional<UnixTime> disputed_time = leap_tracker_.find_disputed_time(start_time, now_);
+  const std::optional<UnixTime> leap_start =
+      disputed_time ? disputed_time : leap_tracker_.get_leap_start();
   const SegmentStart end =
       find_successor_start(segment, segment.start_counter + segment.span_ticks);
   return leap_start && start_time < *leap_start &&

@@ -231,6 +231,86 @@ TEST_F(LeapSecondTest, InheritedSegmentEndsAtALeapSecondThatIsAnnouncedAfterIt) 
   EXPECT_TRUE(read_clock().has_time());
 }
 
+/// All servers deny the leap second until 19 s before it. The parameter is its direction.
+class LateAnnouncementTest : public LeapSecondTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_before_midnight(0);
+    run_for(3min - 19s);
+  }
+
+  void expect_no_answer_across_midnight() {
+    run_for(25s);
+    EXPECT_FALSE(read_clock().has_time());
+  }
+};
+
+TEST_P(LateAnnouncementTest, TwoAnnouncersEndHoldoverAtMidnight) {
+  stop_servers(4);
+  leap_second.direction = GetParam();
+  run_for(17s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  expect_no_answer_across_midnight();
+  servers.assign(6, {});
+  EXPECT_LT(run_until_answer(), 10s);
+}
+
+TEST_P(LateAnnouncementTest, AnnouncementInTheLastPollEndsHoldover) {
+  stop_servers(5);
+  run_for(GetParam() > 0 ? 17900ms : 16900ms);
+  leap_second.direction = GetParam();
+  expect_no_answer_across_midnight();
+}
+
+TEST_P(LateAnnouncementTest, DeadDaemonsPageEndsAtADisputedMidnight) {
+  for (TestServer& server : std::span(servers).first(4)) {
+    server.modify_reading = [](ReferenceReading& reading) { reading.leap = LeapIndicator::kNone; };
+  }
+  leap_second.direction = GetParam();
+  run_for(5s);
+  kill_host();
+  expect_no_answer_across_midnight();
+}
+
+TEST_P(LateAnnouncementTest, TwoAnnouncersOverrideASavedDenial) {
+  ASSERT_TRUE(host->request_save(read_counter()));
+  run_for(1ms);
+  kill_host();
+  stop_servers(4);
+  leap_second.direction = GetParam();
+  start_host();
+  expect_no_answer_across_midnight();
+}
+
+TEST_P(LateAnnouncementTest, TwoAnnouncersEndAnInheritedSegment) {
+  kill_host();
+  disk.restore_image({});
+  stop_servers(4);
+  leap_second.direction = GetParam();
+  start_host();
+  run_for(17s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  expect_no_answer_across_midnight();
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, LateAnnouncementTest, testing::Values(1, -1));
+
+/// The parameters are the poll interval, and how long before midnight the false flags start.
+class FalseAnnouncementTest : public LeapSecondTest,
+                              public testing::WithParamInterface<std::tuple<Duration, Duration>> {};
+
+TEST_P(FalseAnnouncementTest, CostsNoAnswerWhileFourServersDenyIt) {
+  settings.poll_interval = std::get<0>(GetParam());
+  start_before_midnight(0);
+  run_for(3min - std::get<1>(GetParam()));
+  servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
+  expect_undisturbed_service(0, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IntervalsAndStarts, FalseAnnouncementTest,
+                         testing::Combine(testing::Values(1s, 4s, 16s),
+                                          testing::Values(19s, 4s, 1500ms, 500ms)));
+
 /// The parameters are the direction of the leap second, and the end of the wait after midnight.
 class LeapSecondDuringWaitTest : public LeapSecondTest,
                                  public testing::WithParamInterface<std::tuple<int, Duration>> {
