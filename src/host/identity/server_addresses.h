@@ -31,6 +31,12 @@ using Addresses = std::vector<std::string>;
   return addresses;
 }
 
+/// A result without the family of `address` may come from a failed A or AAAA query.
+[[nodiscard]] inline bool has_address_family(const LookupResult& lookup,
+                                             const std::string& address) {
+  return std::ranges::count(lookup.addresses, is_ipv6_address(address), is_ipv6_address) != 0;
+}
+
 /// The addresses that are known to be the server's machine.
 [[nodiscard]] inline Addresses get_machine_addresses(const ServerIdentity& server) {
   return join_addresses(

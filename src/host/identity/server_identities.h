@@ -12,9 +12,6 @@
 
 namespace curlew {
 
-/// A lookup's further addresses are ignored.
-inline constexpr std::size_t kMaxAddressCount = 64;
-
 /// Returns the votes that the configuration alone implies: servers with one group, or with one
 /// configured address, share a vote. Lookups can only merge them.
 [[nodiscard]] std::vector<std::size_t> find_configured_votes(

@@ -16,6 +16,9 @@ inline constexpr std::string_view kSharedVotePrefix = "shares a vote with ";
 inline constexpr std::string_view kPoolAdvice =
     "; set pool = true if the name has several machines";
 
+/// A lookup's further addresses are ignored.
+inline constexpr std::size_t kMaxAddressCount = 64;
+
 /// A reverse name with more IPv4 addresses may be a round-robin name of several machines.
 inline constexpr std::size_t kMaxReverseAliasCount = 2;
 
