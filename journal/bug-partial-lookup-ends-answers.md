@@ -1,11 +1,9 @@
-# Failed A queries end the answers in a detour
-
-**Open.**
+# Failed A queries ended the answers in a detour
 
 - **Found by** the model tester of the lookup fixes, on the real daemon.
-- **Shows as** an unsynchronized host after the resolver recovers, with `route_floors = true`, a 3 ms detour, and three dual-stack machines listed by name and by IPv4 address.
-  List each machine once.
-- **Cause** (by reading). A forward lookup without IPv4 addresses ends the `duplicate` verdicts. Entries that become duplicates again count as withdrawn votes.
-- **Attempts.** [An earlier fix](bug-failed-a-query-separates-votes.md) covers reverse lookups. No fix was tried for forward lookups, for lack of time.
-  Keeping the missing family's addresses as machine addresses may fix it.
-- **Expected failure.** `AliasClaimsTest.DuplicateRemainsWhileLookupsLackItsFamily` shows the lost verdict; it does not simulate the detour.
+- **Showed as** an unsynchronized host after the resolver recovered, with `route_floors = true`, a 3 ms detour, and three dual-stack machines listed by name and by IPv4 address.
+- **Cause.** While a name lacked its IPv4 address, the IPv4 entry was no duplicate, and took over the learned path. When it became a duplicate again, it counted as a
+  withdrawn vote, and its path was dropped for one that the name had learned inside the detour.
+- **Fix.** The entry that polls a duplicate's machine continues its vote. A name that regains the address of its path returns there, if another entry has kept that path.
+- **Rejected.** Keeping the `duplicate` verdict, which the expected failure asked for: a host without an IPv6 route would then poll that machine at neither address.
+- **Tests.** `FailedAQueryTest` simulates the detour, and fails with only the first half of the fix. `DuplicateKeepsTheNamesPathWhileLookupsLackItsFamily` replaces the expected failure.

@@ -37,11 +37,14 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
     const ServerIdentity& server = candidate.identity;
     const bool is_same_machine = server.has_machine_address(previous.path_address);
     const bool is_same_name = server.configured_address == previous.configured_address;
+    // The machine of any other duplicate keeps its vote through the entry that polls it.
+    const bool is_representative = !server.is_duplicate || server.has_conflicting_aliases;
     // Another pool name that only lists the address polls a different machine.
     return std::array{server.source_address == previous.source_address &&
                           server.lookup.has_address(previous.path_address) &&
                           (is_same_machine || is_same_name),
-                      server.path_address == previous.path_address, is_same_machine, is_same_name};
+                      server.path_address == previous.path_address, is_same_machine,
+                      is_representative, is_same_name};
   };
   const auto best = std::ranges::max_element(servers, {}, get_rank);
   if (!get_rank(*best).front()) {

@@ -52,6 +52,7 @@ constexpr std::uint8_t kContradictedFlag = 4;
 constexpr std::uint8_t kAccurateSystemClockFlag = 8;
 constexpr std::uint8_t kHasReverseAliasesFlag = 16;
 constexpr std::uint8_t kUntraceableBoundFlag = 32;
+constexpr std::uint8_t kHasOmittedAddressesFlag = 64;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -144,6 +145,11 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
       FieldDecoder{reader}(server.identity.lookup.reverse_aliases);
     }
   }
+  if ((flags & kHasOmittedAddressesFlag) != 0) {
+    for (SavedServer& server : calibration.servers) {
+      FieldDecoder{reader}(server.identity.omitted_addresses);
+    }
+  }
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -158,6 +164,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   const bool has_reverse_aliases = std::ranges::any_of(
       calibration.servers,
       [](const SavedServer& server) { return !server.identity.lookup.reverse_aliases.empty(); });
+  const bool has_omitted_addresses = std::ranges::any_of(
+      calibration.servers,
+      [](const SavedServer& server) { return !server.identity.omitted_addresses.empty(); });
   writer.write_number(kMagic);
   writer.write_number(kCalibrationVersion);
   writer.write_number(calibration.sequence);
@@ -176,13 +185,19 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
       (calibration.is_contradicted ? kContradictedFlag : 0) |
       (calibration.is_untraceable ? kUntraceableBoundFlag : 0) |
       (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0) |
-      (has_reverse_aliases ? kHasReverseAliasesFlag : 0)));
+      (has_reverse_aliases ? kHasReverseAliasesFlag : 0) |
+      (has_omitted_addresses ? kHasOmittedAddressesFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
   writer.write_number(calibration.disputed_jump.count());
   if (has_reverse_aliases) {
     for (const SavedServer& server : calibration.servers) {
       FieldEncoder{writer}(server.identity.lookup.reverse_aliases);
+    }
+  }
+  if (has_omitted_addresses) {
+    for (const SavedServer& server : calibration.servers) {
+      FieldEncoder{writer}(server.identity.omitted_addresses);
     }
   }
   if (estimator != nullptr) {

@@ -124,13 +124,16 @@ TEST_F(AliasClaimsTest, WithdrawnRecordOfTheOtherFamilyDoesNotJoinVotes) {
   EXPECT_KNOWN_FAILURE(has_separate_vote(1), "journal/bug-partial-lookup-separates-two-names.md");
 }
 
-TEST_F(AliasClaimsTest, DuplicateRemainsWhileLookupsLackItsFamily) {
-  configuration[0] = {.configured_address = "name", .lookup = {.addresses = {"[1]", "1"}}};
+TEST_F(AliasClaimsTest, DuplicateKeepsTheNamesPathWhileLookupsLackItsFamily) {
+  configuration[0] = {.configured_address = "name", .lookup = {.addresses = {"1", "[1]"}}};
   std::ignore = identities.assign_servers(configuration, std::nullopt);
+  std::ignore = identities.confirm_path(0);
   ASSERT_TRUE(identities.get_servers()[1].is_duplicate);
-  std::ignore = identities.set_lookup(0, {.addresses = {"[1]"}});
-  EXPECT_KNOWN_FAILURE(identities.get_servers()[1].is_duplicate,
-                       "journal/bug-partial-lookup-ends-answers.md");
+  EXPECT_EQ(identities.set_lookup(0, {.addresses = {"[1]"}}).at(1), 0U);
+  EXPECT_FALSE(has_separate_vote(1));
+  std::ignore = identities.confirm_path(0);
+  EXPECT_EQ(identities.set_lookup(0, configuration[0].lookup).at(0), 1U);
+  EXPECT_TRUE(identities.get_servers()[1].is_duplicate);
 }
 
 TEST_F(AliasClaimsTest, RestartWithAnIpv6OnlyReverseNameEndsTheExclusion) {

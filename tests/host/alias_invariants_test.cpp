@@ -210,6 +210,12 @@ TEST_F(AliasInvariantsTest, SiteNameWithTwoIpv4MachinesLeavesThemTheirVotes) {
                        "journal/bug-shared-reverse-name-removes-votes.md");
 }
 
+TEST_F(AliasInvariantsTest, MachineWithEntriesForTwoOfThreeIpv4AddressesHasOneVote) {
+  const LookupResult ipv6_lookup{
+      .addresses = {"[0]"}, .other_family_aliases = {"0", "1", "2"}, .has_reverse_name = true};
+  EXPECT_EQ(count_polled_votes(assign_entries({{{"0"}}, {{"1"}}, ipv6_lookup, {{"3"}}})), 2U);
+}
+
 TEST_F(AliasInvariantsTest, MachineWithThreeIpv4EntriesHasOneVote) {
   const Lookups lookups{{{"0"}}, {{"1"}}, {{"2"}}, {{"[0]"}, "", {}, {"0", "1", "2"}}};
   EXPECT_KNOWN_FAILURE(count_polled_votes(assign_entries(lookups)) == 1U,

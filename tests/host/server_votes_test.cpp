@@ -70,6 +70,69 @@ TEST_F(ServerVotesTest, LiarWithThreeNamesHasOneVote) {
   EXPECT_EQ(status.vote_count, 4U);
 }
 
+TEST_F(ServerVotesTest, NamesThatOmitTheirCommonAddressShareAVoteUntilTheLookupsAreStable) {
+  list_machines("001234");
+  settings.servers[0].lookup = {{"0.0", "0.2"}};
+  settings.servers[1].lookup = {{"0.1", "0.2"}};
+  synchronize_host();
+  const auto omit_common_address = [this](bool is_stable) {
+    for (const std::size_t index : {0U, 1U}) {
+      settings.servers[index].lookup = {.addresses = {fmt::format("0.{}", index)},
+                                        .is_stable = is_stable};
+      host->set_server_lookup(index, settings.servers[index].lookup, read_counter());
+    }
+    run_for(1min);
+  };
+  omit_common_address(false);
+  EXPECT_EQ(get_status().vote_count, 5U);
+  kill_host();
+  synchronize_host();
+  EXPECT_EQ(get_status().vote_count, 5U);
+  omit_common_address(true);
+  EXPECT_EQ(get_status().vote_count, 6U);
+}
+
+TEST_F(ServerVotesTest, NamesThatAllResolvedToOneWrongAddressSeparateAtOnce) {
+  list_machines("777777");
+  start_host();
+  run_for(10s);
+  for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
+  }
+  EXPECT_LT(run_until_answer(), 3s);
+  EXPECT_EQ(get_status().vote_count, 6U);
+}
+
+/// The parameter is the number of machines that are listed by name and by IPv4 address.
+class FailedAQueryTest : public ServerVotesTest, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(FailedAQueryTest, KeepsTheAnswersInADetour) {
+  const std::size_t name_count = GetParam();
+  list_machines(std::string("012345", name_count) + "012345");
+  settings.tolerated_liars = 2;
+  settings.use_route_floors = true;
+  std::vector<LookupResult> full_lookups(settings.servers.size());
+  std::vector<LookupResult> partial_lookups(settings.servers.size());
+  for (std::size_t index = 0; index < name_count; ++index) {
+    partial_lookups[index] = {{fmt::format("[{}]", index)}};
+    settings.servers[index].lookup.addresses.push_back(partial_lookups[index].addresses[0]);
+    full_lookups[index] = settings.servers[index].lookup;
+  }
+  synchronize_host();
+  for (TestServer& machine : machines) {
+    machine.forward_delay += 3ms;
+  }
+  run_for(3min);
+  host->set_server_lookups(partial_lookups, read_counter());
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  host->set_server_lookups(full_lookups, read_counter());
+  run_for(2min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(NameCounts, FailedAQueryTest, testing::Values(3, 6));
+
 TEST_F(ServerVotesTest, DuplicatesDoNotLowerTheLiarCount) {
   list_machines("0120120");
   start_host();

@@ -127,6 +127,33 @@ bool claims_several_machines(const ServerIdentity& server) {
   return ipv6_count > 1 || std::ssize(aliases) - ipv6_count > 1;
 }
 
+/// Relates the servers at the addresses of an excluded server's reverse name, if they are no more
+/// than `reverse_aliases` may join. A name of several excluded servers may be a round-robin name.
+void relate_reverse_name_users(std::span<const ServerIdentity> servers, ServerMask excluded,
+                               std::span<ServerMask> related) {
+  std::vector<ServerMask> users_by_server(servers.size());
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const LookupResult& lookup = servers[index].lookup;
+    for (std::size_t user = 0; excluded[index] && user < servers.size(); ++user) {
+      users_by_server[index][user] =
+          !find_common_address(lookup.other_family_aliases, get_current_addresses(servers[user]))
+               .empty();
+    }
+  }
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const LookupResult& lookup = servers[index].lookup;
+    const ServerMask users = users_by_server[index];
+    if (!lookup.has_reverse_name || !lookup.possible_aliases.empty() ||
+        lookup.other_family_aliases.size() <= kMaxReverseAliasCount ||
+        users.count() > kMaxReverseAliasCount || std::ranges::count(users_by_server, users) > 1) {
+      continue;
+    }
+    for (std::size_t user = 0; user < servers.size(); ++user) {
+      related[user] |= users[user] ? users : ServerMask{};
+    }
+  }
+}
+
 }  // namespace
 
 AliasClaims::AliasClaims(std::span<const ServerIdentity> servers,
@@ -154,6 +181,7 @@ AliasClaims::AliasClaims(std::span<const ServerIdentity> servers,
     }
     excluded_.set(highest - priorities.begin());
   }
+  relate_reverse_name_users(servers, excluded_, related_);
 }
 
 std::string describe_exclusion(const ServerIdentity& server) {

@@ -22,7 +22,8 @@ namespace curlew {
 /// 3. A reverse name that all servers share costs at most the votes of the less used family,
 ///    unless 4 applies.
 /// 4. Servers that claim only one machine in the other family, and the same one, share a vote.
-/// 5. Polled servers at the addresses in one server's `reverse_aliases` share a vote.
+/// 5. Polled servers at the addresses in one server's `reverse_aliases` share a vote. So do the
+///    only two at the addresses of one server's larger reverse name, as an exception to 2.
 /// 6. The order of the servers changes neither the exclusions nor the number of polled votes.
 class AliasClaims {
  public:

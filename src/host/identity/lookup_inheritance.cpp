@@ -1,6 +1,7 @@
 #include "host/identity/lookup_inheritance.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "host/identity/server_addresses.h"
@@ -89,6 +90,14 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
     lookup.other_family_aliases =
         join_addresses(std::move(lookup.other_family_aliases), earlier.other_family_aliases);
   }
+  if (!server.is_pool_name &&
+      std::ranges::all_of(lookup.addresses,
+                          std::bind_front(&LookupResult::has_address, &earlier))) {
+    server.omitted_addresses =
+        join_addresses(std::move(server.omitted_addresses), earlier.addresses);
+  }
+  server.omitted_addresses =
+      join_addresses(std::move(server.omitted_addresses), predecessor.omitted_addresses);
   Addresses former = earlier.addresses;
   std::erase_if(
       former, [&](const std::string& address) { return history.is_reassignment(server, address); });
@@ -102,6 +111,24 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
   }
   former = join_addresses(std::move(former), predecessor.former_addresses);
   server.former_addresses = join_addresses(std::move(former), server.former_addresses);
+}
+
+/// Returns a name to its learned path, if a former duplicate has kept that while lookups omitted
+/// it.
+void resume_omitted_path(ServerIdentity& server, const ServerIdentity& predecessor,
+                         Servers previous) {
+  const std::string& address = predecessor.omitted_path_address.empty()
+                                   ? predecessor.path_address
+                                   : predecessor.omitted_path_address;
+  const bool is_resolved = server.lookup.has_address(address);
+  server.omitted_path_address = is_resolved ? "" : address;
+  const auto has_path = [&](const ServerIdentity& other) {
+    return other.path_address == address && other.source_address == server.source_address;
+  };
+  if (is_resolved && !predecessor.omitted_path_address.empty() &&
+      std::ranges::any_of(previous, has_path)) {
+    server.address = address;
+  }
 }
 
 }  // namespace
@@ -121,6 +148,9 @@ void inherit_identity(ServerIdentity& server, Servers candidates, Servers previo
       has_predecessor = is_same_name;
       server.address = is_same_name ? candidate.address : candidate.path_address;
       server.path_address = candidate.path_address;
+      if (is_same_name) {
+        resume_omitted_path(server, candidate, previous);
+      }
     }
   }
 }
@@ -153,6 +183,12 @@ void update_former_addresses(std::span<ServerIdentity> servers) {
              (has_address_family(lookup, address) && is_address_expired(address, lookup, servers));
     });
     server.former_addresses.resize(std::min(server.former_addresses.size(), kMaxAddressCount));
+    std::erase_if(server.omitted_addresses, [&server](const std::string& address) {
+      return !contains_address(server.former_addresses, address);
+    });
+    if (!contains_address(server.omitted_addresses, server.omitted_path_address)) {
+      server.omitted_path_address.clear();
+    }
   }
 }
 

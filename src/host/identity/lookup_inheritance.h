@@ -20,7 +20,7 @@ void inherit_identity(ServerIdentity& server, std::span<const ServerIdentity> ca
 void refresh_conflicting_aliases(std::span<ServerIdentity> servers,
                                  std::span<const ServerIdentity> configured, ServerMask excluded);
 
-/// Removes the `former_addresses` that are current again or have expired.
+/// Removes the `former_addresses` and `omitted_addresses` that are current again or have expired.
 void update_former_addresses(std::span<ServerIdentity> servers);
 
 }  // namespace curlew

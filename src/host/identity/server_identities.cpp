@@ -125,13 +125,15 @@ bool has_many_addresses(const ServerIdentity& server) {
 }
 
 /// Returns a former address of both names whose family one of them lacks, as after a failed A or
-/// AAAA query, or an empty string.
+/// AAAA query, or that both have omitted. Returns an empty string if there is none.
 std::string find_common_unresolved_address(const ServerIdentity& left,
                                            const ServerIdentity& right) {
   Addresses addresses =
       left.is_pool_name || right.is_pool_name ? Addresses{} : left.former_addresses;
   std::erase_if(addresses, [&](const std::string& address) {
-    return has_address_family(left.lookup, address) && has_address_family(right.lookup, address);
+    return has_address_family(left.lookup, address) && has_address_family(right.lookup, address) &&
+           !(contains_address(left.omitted_addresses, address) &&
+             contains_address(right.omitted_addresses, address));
   });
   return find_common_address(addresses, right.former_addresses);
 }

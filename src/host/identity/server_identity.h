@@ -90,6 +90,11 @@ struct ServerIdentity {
   /// What earlier lookups had and `lookup.addresses` lacks, the latest first. A renumbered machine
   /// may still answer there.
   std::vector<std::string> former_addresses;
+  /// The `former_addresses` that a lookup lost without gaining another, as an incomplete answer
+  /// does.
+  std::vector<std::string> omitted_addresses;
+  /// The element of `omitted_addresses` that was `path_address`. Calibrations do not store it.
+  std::string omitted_path_address;
   /// Why the server has no vote of its own. Calibrations do not store it.
   std::string shared_vote_reason;
   /// The one address family that a pool name polls, because nothing relates a member's IPv4 address
