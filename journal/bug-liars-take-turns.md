@@ -20,9 +20,31 @@
 The scorer's honest bound is that of a host whose liars are silent, so it now also adds a server's shifts for 3 minutes. A first version
 omitted such a server, and the tester showed that this hid the outage above.
 
+## Under CPU load
+
+The same script still gave wrong answers on a loaded machine, for up to 1 s. A model developer recorded such a run, and found three causes.
+
+| Cause | Fix |
+| --- | --- |
+| A margin needed 12 of 16 exchanges within 20 us of the lowest round trip. Scheduling latency left about 10, although the lowest round trip was exact. | A shift also counts if it exceeds the median wait, or four times the lower quartile. That needs only four exchanges. |
+| A shift was measured on one exchange, so half of that exchange's queue went into the margin. | Later exchanges correct it, until the limits are as narrow as the route. |
+| One long wait raised the mean, and a lie in a delayed exchange then tightened a limit unnoticed. | That limit gets a margin, which the next shift includes or reverts. Replacing the limits instead ended the answers in a detour with a shorter return route. |
+
+In 300 replayed traces with lies of 250 to 900 us in turns, mean queues of 1 to 200 us and up to 40% of delayed packets, the wrong seconds fell from 12,127 to 2,496.
+The traces that were wrong before their first contradiction fell from 63 to 15, which all have mean queues of at least 80 us.
+
+- **Cost.** A standing queue or a multipath route that changes its direction on a noisy path now gets a margin too. In 400 swarm scenarios, availability
+  fell from 80.09% to 79.94%. With one-way detours that alternate on such paths, the unanswered share rose from 10% to 14%. `storm` is unchanged, and
+  on `storm-realistic` the share of bounds within 50 us fell from 4.63% to 4.55%.
+- **Scorer.** A host whose liars are silent has those margins too, so the honest bound now adds such shifts. Without that, 8 of those 400 scenarios failed.
+- **Tests.** `LiesThatStartUnderLoadNeverOutvoteTrueTime` and `LiesThatStartOnQueuedPathsNeverOutvoteTrueTime`; 21 and 28 of their 60 seeds fail without the fix.
+
 ## Open
 
-A lie whose start the host cannot see still counts beside older ones: one that builds slowly, that hides in a noisy path or in the first 16 exchanges of a new route, or that
+A lie whose start the host cannot see still counts beside older ones: one that builds slowly, that is no larger than the median wait of its path, that hides in a new route before it is steady, or that
 precedes a contradiction, or a start [without a saved shift](bug-restart-forgets-shifts.md). No rule removes all of them. In one world, each of six servers is 360 us ahead only
 for the microseconds in which it answers this host, so one lies at a time. In the other, all are honest and true time is 360 us later.
 Every packet is the same. `LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime` is the expected failure.
+
+A noisy path has two such worlds as well. In one, a server steps 200 us ahead. In the other, it is honest, and 200 us of its queues move from the replies to the requests.
+A margin for each of those is the failed third attempt above. After a contradiction, the counter may have jumped, so the host has no earlier offsets, as at a first start.

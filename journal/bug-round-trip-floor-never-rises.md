@@ -22,3 +22,6 @@ rehashes every two minutes. The host records shifts of 40 us that add up to a ma
 It also fails with `--route-floors`. No answer is wrong. Letting the scorer count a shift whose first exchange is queued left 26 of the 47 answers too wide, and was not kept.
 
 The expected failure is `HonestWidthAllowsForEveryShiftOfAMultipathRoute`.
+
+The scorer also misses a few [shifts behind queues](bug-liars-take-turns.md#under-cpu-load), because its floor and its fastest exchanges are not exactly the host's.
+Numbers 173, 625 and 972 of `--seed 1` are examples.

@@ -33,6 +33,8 @@ constexpr Duration kMaxShift = 20us;
 /// A longer route has replaced the shortest once so many of the latest exchanges agree on it.
 constexpr std::ptrdiff_t kMinSteadyCount = 12;
 constexpr std::size_t kRouteExchangeCount = 16;
+/// Behind queues, the lowest round trip is that of one to two periods of so many exchanges.
+constexpr std::size_t kFloorExchangeCount = 32;
 
 /// Returns how much longer the forward and the reverse delay of `later` are than those of
 /// `earlier`.
@@ -108,6 +110,56 @@ void HonestBound::handle_shift(Server& server, const Exchange& exchange,
   }
 }
 
+// Behind queues, a shift shows as two one-way delays whose sum is far below every round trip.
+void HonestBound::handle_queued_shift(Server& server, const Exchange& exchange,
+                                      sim::ScenarioTime time) const {
+  const Duration width = server.widths.back();
+  if (server.exchange_count++ % kFloorExchangeCount == 0) {
+    server.period_floors = {width, server.period_floors[0]};
+  }
+  server.period_floors[0] = std::min(server.period_floors[0], width);
+  Duration floor = std::max(server.min_width, std::ranges::min(server.period_floors));
+  std::array<Duration, 2> rises{};
+  for (std::size_t direction = 0; direction < rises.size(); ++direction) {
+    std::optional<Exchange>& fastest = server.fastest_exchanges.at(direction);
+    fastest = fastest.value_or(exchange);
+    // The start of a detour is no shift.
+    Duration& min_width = server.min_widths_since_fastest.at(direction);
+    min_width = std::min(min_width, width);
+    floor = std::min(floor, min_width);
+    rises.at(direction) = measure_delay_rises(*fastest, exchange, rate_).at(direction);
+    const double age_s = to_seconds(exchange.counter_send - fastest->counter_send);
+    const double max_rate_error_ppb =
+        rate_bound_ppb_.value_or(0) + OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s / 2;
+    if (!has_rate_ || to_nanoseconds(rises.at(direction)) <= max_rate_error_ppb * age_s) {
+      fastest = exchange;
+      min_width = width;
+    }
+  }
+  const auto* const rise = std::ranges::max_element(rises);
+  const Duration declared_delay = exchange.min_delays.forward + exchange.min_delays.reverse;
+  const Duration excess = floor - (floor - declared_delay) / 8 - kMaxShift - (width - *rise);
+  const auto count_waits_below = [&](Duration limit) -> std::size_t {
+    return std::ranges::count_if(server.widths,
+                                 [&](Duration other) { return other - floor < limit; });
+  };
+  if (excess > 0ns && (count_waits_below(excess) >= kRouteExchangeCount / 2 ||
+                       count_waits_below(excess / 4) >= kRouteExchangeCount / 4)) {
+    Shifts& shifts = server.queued_shifts;
+    shifts.totals = shifts.get_totals(time);
+    const std::size_t direction = rise - rises.begin();
+    const Duration min_shift = floor - (width - *rise);
+    Duration& opposite_total = shifts.totals.at(1 - direction);
+    shifts.totals.at(direction) += *rise;
+    opposite_total = std::max(opposite_total - min_shift, 0ns);
+    shifts.expiry = time + kShiftDuration;
+    server.fastest_exchanges.fill(exchange);
+    server.min_widths_since_fastest.fill(width);
+    server.published.reset();
+    server.pending.reset();
+  }
+}
+
 void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime time) {
   const std::optional<std::size_t> vote_index = vote_indexes_[exchange.server_index];
   if (!vote_index) {
@@ -115,6 +167,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
   }
   Server& server = servers_[*vote_index];
   handle_shift(server, exchange, time);
+  handle_queued_shift(server, exchange, time);
   if (!rate_bound_ppb_ ||
       (server.pending && time - server.pending->delivery_time < kPublicationDelay)) {
     return;
@@ -136,7 +189,7 @@ void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime tim
 
 void HonestBound::discard_exchanges() {
   for (Server& server : servers_) {
-    server = {.shifts = server.shifts};
+    server = {.shifts = server.shifts, .queued_shifts = server.queued_shifts};
   }
   rate_bound_ppb_.reset();
 }
@@ -145,6 +198,7 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
   const ProbeAnswer& answer = *probe.answer;
   rate_bound_ppb_ = answer.rate_bound_ppb;
   rate_ = answer.rate;
+  has_rate_ = true;
   is_route_compensated_ = answer.route_compensated;
   if (probe.liar_count == 0 || !rate_bound_ppb_) {
     return std::nullopt;
@@ -172,8 +226,10 @@ std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTi
     const auto measure_elapsed = [&](CounterTime start) {
       return round_to_duration(to_nanoseconds(counter - start) / (1 + answer.rate.ppb * 1e-9));
     };
-    const auto [forward_shift, reverse_shift] =
-        servers_[index].shifts.get_totals(probe.scenario_time);
+    const auto totals = servers_[index].shifts.get_totals(probe.scenario_time);
+    const auto queued_totals = servers_[index].queued_shifts.get_totals(probe.scenario_time);
+    const Duration forward_shift = std::max(totals[0], queued_totals[0]);
+    const Duration reverse_shift = std::max(totals[1], queued_totals[1]);
     earliest_times[count] = exchange.server_transmit + exchange.min_delays.reverse +
                             measure_elapsed(exchange.counter_receive) - margin - forward_shift;
     latest_times[count++] = exchange.server_receive - exchange.min_delays.forward +

@@ -62,10 +62,19 @@ class HonestBound {
     /// Of the current route, and of the latest exchanges.
     Duration min_width = Duration::max();
     std::deque<Duration> widths;
+    /// The exchanges with the lowest forward and the lowest reverse delay since the last shift.
+    std::array<std::optional<Exchange>, 2> fastest_exchanges;
+    std::array<Duration, 2> min_widths_since_fastest{Duration::max(), Duration::max()};
+    /// The lowest widths of the current and of the previous kFloorExchangeCount exchanges.
+    std::array<Duration, 2> period_floors{Duration::max(), Duration::max()};
+    std::size_t exchange_count = 0;
     Shifts shifts;
+    /// Of a path with queues. Opposite ones cancel, because such a path can have many.
+    Shifts queued_shifts;
   };
 
   void handle_shift(Server& server, const Exchange& exchange, sim::ScenarioTime time) const;
+  void handle_queued_shift(Server& server, const Exchange& exchange, sim::ScenarioTime time) const;
   void store_exchange(const Exchange& exchange, sim::ScenarioTime time);
 
   /// Earlier exchanges are not needed.
@@ -73,6 +82,7 @@ class HonestBound {
   sim::LiarCounter liars_;
   std::size_t liar_limit_;
   Rate rate_;
+  bool has_rate_ = false;
   std::optional<double> rate_bound_ppb_;
   bool is_route_compensated_ = false;
   /// By the host's server index. Only the first server of a group has a value.

@@ -48,6 +48,44 @@ class AlternatingLiarTest : public testing::TestWithParam<int>, public BoundDriv
     state_indexes.resize(settings.server_count);
     EXPECT_TRUE(estimator->reconfigure(settings, state_indexes));
   }
+
+  /// Polls with a scheduling latency in `delayed_packet_share` of the packets, as under CPU load.
+  void poll_loaded_server(std::size_t server_index) {
+    ScriptedPath& path = paths[server_index];
+    const ScriptedPath unloaded_path = path;
+    for (Duration* delay : {&path.forward_delay, &path.reverse_delay}) {
+      if (delayed_packet_share > 0 && std::bernoulli_distribution(delayed_packet_share)(random)) {
+        *delay += draw_duration(20us, random() % 8 == 0 ? 3ms : 200us);
+      }
+    }
+    poll_server(server_index);
+    path = unloaded_path;
+  }
+
+  void start_load(double share) {
+    random.seed(GetParam());
+    delayed_packet_share = share;
+    for (std::size_t poll_count = 0; poll_count < 720; ++poll_count) {
+      poll_loaded_server(poll_count % paths.size());
+      update_bound();
+      advance_time(160ms);
+    }
+  }
+
+  /// Steps the error of server 2, and delays only the first exchange after that.
+  void step_with_queues(Duration server_error, Duration forward_queue, Duration reverse_queue) {
+    paths[2].server_error = server_error;
+    add_delay_to_all_paths(forward_queue, reverse_queue);
+    poll_server(2);
+    add_delay_to_all_paths(-forward_queue, -reverse_queue);
+    run_for(5s);
+  }
+
+  [[nodiscard]] double get_margin_us(std::size_t server_index) const {
+    return to_microseconds(decode_saved_sources(save_state()).at(server_index).shifts.margin);
+  }
+
+  double delayed_packet_share = 0;
 };
 
 void AlternatingLiarTest::run_alternating_lies(const std::function<void(int)>& prepare_turn) {
@@ -61,7 +99,7 @@ void AlternatingLiarTest::run_alternating_lies(const std::function<void(int)>& p
       paths[indexes.at(rank)].server_error = rank < 2 ? error : 0s;
     }
     for (Duration remaining = draw_duration(100ms, max_turn); remaining > 0s; remaining -= 160ms) {
-      poll_server(random() % paths.size());
+      poll_loaded_server(random() % paths.size());
       update_bound();
       // A contradiction may be a counter jump, so the host then forgets every earlier limit.
       checks_coverage = get_diagnostics().contradiction_count == 0;
@@ -91,6 +129,49 @@ TEST_P(AlternatingLiarTest, LiesThatStartWithAStepOnALongerRouteNeverOutvoteTrue
   add_delay_to_all_paths(GetParam() % 2 == 0 ? detour : 0us, GetParam() % 2 == 0 ? 0us : detour);
   run_for(20s);
   run_alternating_lies();
+}
+
+TEST_P(AlternatingLiarTest, LiesThatStartUnderLoadNeverOutvoteTrueTime) {
+  start_load(0.1 * (1 + GetParam() / 6 % 4));
+  run_alternating_lies();
+}
+
+TEST_P(AlternatingLiarTest, LiesThatStartOnQueuedPathsNeverOutvoteTrueTime) {
+  set_on_all_paths(&ScriptedPath::queue_mean, 15us * (1 + GetParam() / 6 % 4));
+  start_load(0);
+  run_alternating_lies();
+}
+
+TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfALieDoesNotReduceItsMargin) {
+  run_for(2min);
+  step_with_queues(600us, 0us, 400us);
+  EXPECT_NEAR(get_margin_us(2), 600, 30);
+}
+
+TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfASmallerLieDoesNotMoveItsMargin) {
+  run_for(2min);
+  step_with_queues(600us, 0us, 0us);
+  step_with_queues(400us, 0us, 1500us);
+  EXPECT_NEAR(get_margin_us(2), 600, 30);
+}
+
+TEST_F(AlternatingLiarTest, LieInOneVeryWideExchangeGetsAMargin) {
+  run_for(2min);
+  paths[2].server_error = 250us;
+  paths[2].forward_delay += 5ms;
+  run_for(1s);
+  EXPECT_NEAR(get_margin_us(2), 250, 30);
+}
+
+TEST_F(AlternatingLiarTest, DetourWithAShorterReverseRouteKeepsTheAnswers) {
+  set_on_all_paths(&ScriptedPath::reverse_delay, 170us);
+  run_for(2min);
+  for (int period = 0; period < 6; ++period) {
+    add_delay_to_all_paths(3ms, -120us);
+    EXPECT_EQ(run_for(10s), 0);
+    add_delay_to_all_paths(-3ms, 120us);
+    EXPECT_EQ(run_for(20s), 0);
+  }
 }
 
 TEST_P(AlternatingLiarTest, LiesThatContinueAfterARestartNeverOutvoteTrueTime) {
@@ -127,7 +208,7 @@ TEST_F(AlternatingLiarTest, CorrectedServerKeepsItsShiftMargin) {
   std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
   min_delays[2].reset();
   ASSERT_TRUE(estimator->widen_bound(min_delays, counter));
-  EXPECT_NEAR(to_microseconds(decode_saved_sources(save_state()).at(2).shifts.margin), 300, 30);
+  EXPECT_NEAR(get_margin_us(2), 300, 30);
 }
 
 TEST_F(AlternatingLiarTest, ShortFreezeOnALongerRouteIsDetectedAtOnce) {

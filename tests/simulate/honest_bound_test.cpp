@@ -87,7 +87,10 @@ TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAndAddsItsSizeForThreeMinute
 }
 
 /// Every forward delay is 100 us, and 1,100 us from `detour_start` on. The first two servers lie.
-Duration compute_width_in_detour(sim::ScenarioTime detour_start, Duration poll_interval) {
+/// From 80 s on, each request waits once or twice `queue_delay`. From 100 s on, all servers are
+/// `shift` ahead.
+Duration compute_width_in_detour(sim::ScenarioTime detour_start, Duration poll_interval,
+                                 Duration queue_delay = 0s, Duration shift = 0s) {
   const sim::Scenario scenario =
       make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
   HonestBound bound(scenario, 0);
@@ -96,12 +99,14 @@ Duration compute_width_in_detour(sim::ScenarioTime detour_start, Duration poll_i
     width = bound.compute_width(
         {.scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}},
         CounterTime{time});
-    const Duration forward_delay = time >= detour_start ? 1100us : 100us;
+    const Duration forward_delay = (time >= detour_start ? 1100us : 100us) +
+                                   (time >= 80s ? (1 + time / 1s % 2) * queue_delay : 0s);
+    const UnixTime server_time{time + forward_delay + (time >= 100s ? shift : 0s)};
     for (std::size_t index = 0; index < 6; ++index) {
       bound.add_exchange({.server_index = index,
                           .counter_send = CounterTime{time},
-                          .server_receive = UnixTime{time + forward_delay},
-                          .server_transmit = UnixTime{time + forward_delay},
+                          .server_receive = server_time,
+                          .server_transmit = server_time,
                           .counter_receive = CounterTime{time + forward_delay + 100us}},
                          time);
     }
@@ -115,6 +120,15 @@ TEST(HonestBoundTest, StartOfADetourIsNoShift) {
                 to_microseconds(compute_width_in_detour(0s, poll_interval)), 5)
         << poll_interval.count();
   }
+}
+
+TEST(HonestBoundTest, AddsAShiftBehindQueuesOnlyIfItExceedsThem) {
+  const auto compute_addition_us = [](Duration shift) {
+    return to_microseconds(compute_width_in_detour(0s, 1s, 50us, shift) -
+                           compute_width_in_detour(0s, 1s, 50us));
+  };
+  EXPECT_NEAR(compute_addition_us(200us), 0, 1);
+  EXPECT_NEAR(compute_addition_us(500us), 575, 35);
 }
 
 TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }

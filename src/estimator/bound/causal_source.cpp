@@ -5,16 +5,34 @@
 #include "estimator/bound/fault_model.h"
 
 namespace curlew {
+namespace {
+
+Duration measure_shift(const TimeInterval& earlier, const TimeInterval& later) {
+  return (later.low - earlier.low) / 2 + (later.high - earlier.high) / 2;
+}
+
+}  // namespace
 
 // Limits that are closer together than any round trip cannot both be current. If the exchange is
 // unqueued, the older one is no better evidence, and may be a lie that has ended or precede a
 // freeze of the counter.
-bool CausalSource::is_retraction(const TimeInterval& measured, const TimeInterval& earlier,
-                                 Duration floor) const {
+CausalSource::Retraction CausalSource::find_retraction(const TimeInterval& measured,
+                                                       const TimeInterval& earlier,
+                                                       Duration floor) const {
   const Duration excess_shift =
       floor - kMinRetractedShift - floor / 8 - earlier.intersect_with(measured).get_width();
-  return excess_shift > Duration::zero() &&
-         (widths_.is_last_unqueued(floor) || widths_.exceeds_queueing(excess_shift, floor));
+  if (excess_shift <= Duration::zero()) {
+    return Retraction::kNone;
+  }
+  const bool exceeds_hidden_queue = widths_.exceeds_hidden_queue(excess_shift, floor);
+  if (exceeds_hidden_queue && measured.get_width() - floor < excess_shift) {
+    return Retraction::kShift;
+  }
+  if (!widths_.is_last_unqueued(floor) && !widths_.exceeds_mean_wait(excess_shift, floor)) {
+    return exceeds_hidden_queue ? Retraction::kUnconfirmed : Retraction::kNone;
+  }
+  return exceeds_hidden_queue || widths_.is_steady(widths_.get_floor()) ? Retraction::kShift
+                                                                        : Retraction::kQueue;
 }
 
 bool CausalSource::is_current(const LimitRecord& record, Duration direct_width,
@@ -56,9 +74,10 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
     return false;
   }
   const TimeInterval measured = normalized.advance_by(integral);
+  const TimeInterval confirmed = stored->advance_by(shifts_.get_unconfirmed_offsets(counter));
   const Duration route_floor = widths_.get_floor();
   const auto add_shift = [&](const TimeInterval& earlier) {
-    const Duration shift = (measured.low - earlier.low) / 2 + (measured.high - earlier.high) / 2;
+    const Duration shift = measure_shift(earlier, measured);
     const Duration direct_width =
         shift > Duration::zero() ? direct_widths_.low : direct_widths_.high;
     shifts_.add_shift(shift, std::min(route_floor, direct_width), counter);
@@ -68,24 +87,46 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
     mark_expiry_ =
         std::max(mark_expiry_, (measured.high < stored->low ? limits_.low : limits_.high).expiry);
     is_mark_explained_ = false;
-    add_shift(*stored);
+    add_shift(confirmed);
     return false;
   }
   // A stored limit can be from a shorter route, beside which a shift of the current one is small.
   const Duration floor = std::min({route_floor, limits_.low.min_width, limits_.high.min_width});
-  if (is_retraction(measured, *stored, floor)) {
-    if (widths_.is_steady(route_floor)) {
-      add_shift(*stored);
-    }
-  } else if (const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
-             widths_.is_steady(route_floor) &&
-             is_retraction(measured, last_fast, std::min(route_floor, limits_.last_fast_width))) {
-    add_shift(last_fast);
+  const Retraction retraction = find_retraction(measured, *stored, floor);
+  if (retraction == Retraction::kShift) {
+    add_shift(confirmed);
+  } else if (retraction == Retraction::kQueue) {
+    // Otherwise the shifts of a route that alternates add up.
+    shifts_.correct_last_shift(measure_shift(*stored, measured));
   } else {
-    return true;
+    const TimeInterval last_fast = limits_.last_fast.advance_by(integral);
+    if (!widths_.is_steady(route_floor) ||
+        find_retraction(measured, last_fast, std::min(route_floor, limits_.last_fast_width)) !=
+            Retraction::kShift) {
+      if (retraction == Retraction::kUnconfirmed) {
+        // The rest of a limit's movement is delay that its direction has lost.
+        const Duration max_shift = 2 * (floor - stored->intersect_with(measured).get_width());
+        shifts_.add_unconfirmed_offsets({std::clamp(confirmed.low - measured.low, -max_shift, {}),
+                                         std::clamp(confirmed.high - measured.high, {}, max_shift)},
+                                        counter);
+      }
+      return true;
+    }
+    add_shift(last_fast);
   }
   retraction_expiry_ = counter + kRetractionWindow;
   return false;
+}
+
+void CausalSource::refine_shift(const std::optional<TimeInterval>& previous,
+                                const Interval<Duration>& integral) {
+  if (previous) {
+    shifts_.correct_last_shift(measure_shift(*previous, limits_.normalized));
+  }
+  if (limits_.normalized.advance_by(integral).get_width() - widths_.get_floor() <
+      kMinRetractedShift) {
+    shifts_.finalize_last_shift();
+  }
 }
 
 void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator& integrator) {
@@ -117,7 +158,9 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
 
   widths_.add_width(received.get_width());
   std::optional<Duration> swap_width;
+  std::optional<TimeInterval> previous;
   if (get_interval(counter, integral)) {
+    previous = limits_.normalized;
     swap_width = find_detour_swap(normalized, integral);
     shifts_.add_width(received.get_width(), {normalized.low - limits_.last_fast.low,
                                              limits_.last_fast.high - normalized.high});
@@ -148,6 +191,9 @@ void CausalSource::add_exchange(const Exchange& exchange, const DriftIntegrator&
   if (!is_consistent || swap_width || widths_.is_last_fast(widths_.get_floor())) {
     limits_.last_fast = normalized;
     limits_.last_fast_width = width;
+  }
+  if (shifts_.is_provisional()) [[unlikely]] {
+    refine_shift(is_consistent ? previous : std::nullopt, integral);
   }
 }
 

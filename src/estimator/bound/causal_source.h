@@ -122,10 +122,17 @@ class CausalSource {
     Duration last_fast_width{};
   };
 
+  enum class Retraction {
+    kNone,
+    kUnconfirmed,  ///< A shift in an exchange that is too wide to replace the stored limits.
+    kQueue,        ///< A queue that has moved can explain it.
+    kShift,        ///< The server may have started or ended a lie.
+  };
+
   /// Returns whether the last exchange, whose limits are `measured`, takes back `earlier` limits
   /// that overlap them. No exchange since those has been narrower than `floor`.
-  [[nodiscard]] bool is_retraction(const TimeInterval& measured, const TimeInterval& earlier,
-                                   Duration floor) const;
+  [[nodiscard]] Retraction find_retraction(const TimeInterval& measured,
+                                           const TimeInterval& earlier, Duration floor) const;
 
   /// Returns whether the limit of `record` is so recent that its drift cannot hide a detour.
   [[nodiscard]] static bool is_current(const LimitRecord& record, Duration direct_width,
@@ -139,6 +146,11 @@ class CausalSource {
   /// Notes a mark, a retraction and a shift. Returns whether the stored limits are still valid.
   bool compare_limits(const TimeInterval& normalized, CounterTime counter,
                       const DriftIntegrator& integrator);
+
+  /// Corrects the last shift while exchanges remove its first exchange's queues from the limits.
+  /// `previous` are the normalized limits before the last exchange, if that exchange kept them.
+  void refine_shift(const std::optional<TimeInterval>& previous,
+                    const Interval<Duration>& integral);
 
   Limits limits_;
   ShiftHistory shifts_;

@@ -56,13 +56,19 @@ class RecentWidths {
     return is_last_fast(floor) && count_fast_exchanges(floor) >= kMinFastExchangeCount;
   }
 
-  /// On any other path, a shift is more often a queue that has moved than a lie.
+  /// On any other path, a small shift is more often a queue that has moved than a lie.
   [[nodiscard]] bool is_steady(Duration floor) const {
     return 4 * count_fast_exchanges(floor) >= 3 * kCapacity;
   }
 
-  /// Returns whether `shift` is too large for a queue that is hidden in `floor`.
-  [[nodiscard]] bool exceeds_queueing(Duration shift, Duration floor) const {
+  /// Returns whether `shift` is too large for a queue that is hidden in `floor`. It uses quantiles,
+  /// because a few long waits say nothing about the floor.
+  [[nodiscard]] bool exceeds_hidden_queue(Duration shift, Duration floor) const {
+    return count_waits_below(shift, floor) >= kCapacity / 2 ||
+           count_waits_below(shift / 4, floor) >= kCapacity / 4;
+  }
+
+  [[nodiscard]] bool exceeds_mean_wait(Duration shift, Duration floor) const {
     const auto add_share = [](Duration sum, Duration width) {
       return sum + width / static_cast<int>(kCapacity);
     };
@@ -84,8 +90,12 @@ class RecentWidths {
   }
 
   [[nodiscard]] std::size_t count_fast_exchanges(Duration floor) const {
+    return count_waits_below(kMinRetractedShift, floor);
+  }
+
+  [[nodiscard]] std::size_t count_waits_below(Duration limit, Duration floor) const {
     return std::ranges::count_if(get_widths(),
-                                 [floor](Duration width) { return is_fast(width, floor); });
+                                 [=](Duration width) { return width - floor < limit; });
   }
 
   /// A ring buffer.

@@ -27,22 +27,48 @@ class ShiftHistory {
 
   [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const {
     return {std::max(get_observed_offsets(counter).get_width(), get_restored_margin(counter)),
-            min_width_, std::max(expiry_, restored_expiry_)};
+            min_width_, get_expiry()};
   }
 
   /// `min_width` is the lowest width since the direction that the shift shortens last gained delay.
   void add_shift(Duration shift, Duration min_width, CounterTime counter) {
-    min_width_ = has_shifts(counter) ? std::min(min_width_, min_width) : min_width;
+    min_width_ =
+        counter < std::max(expiry_, restored_expiry_) ? std::min(min_width_, min_width) : min_width;
     if (counter >= period_end_) {
       previous_offsets_ = counter < expiry_ ? offsets_ : Interval<Duration>{};
       offsets_ = {};
       period_end_ = counter + kLiarWindow;
     }
     for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
-      *offsets = offsets->advance_by(Interval<Duration>{-shift, -shift}).extend_to(Duration{});
+      *offsets = offsets->extend_to(Duration{});
     }
     expiry_ = counter + kLiarWindow;
+    is_provisional_ = true;
+    unconfirmed_expiry_ = {};
+    correct_last_shift(shift);
   }
+
+  /// Records where the limits were before a wide exchange tightened them. The next add_shift()
+  /// includes or reverts that movement.
+  void add_unconfirmed_offsets(const Interval<Duration>& offsets, CounterTime counter) {
+    unconfirmed_offsets_ = get_unconfirmed_offsets(counter).extend_to(offsets);
+    unconfirmed_expiry_ = counter + kLiarWindow;
+  }
+
+  [[nodiscard]] Interval<Duration> get_unconfirmed_offsets(CounterTime counter) const {
+    return counter < unconfirmed_expiry_ ? unconfirmed_offsets_ : Interval<Duration>{};
+  }
+
+  /// Whether the size of the last shift may still include a queue.
+  [[nodiscard]] bool is_provisional() const { return is_provisional_; }
+
+  void correct_last_shift(Duration correction) {
+    for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
+      *offsets = offsets->advance_by(Interval<Duration>{-correction, -correction});
+    }
+  }
+
+  void finalize_last_shift() { is_provisional_ = false; }
 
   /// Removes a margin that was a one-way detour's change of direction, once that detour ends: the
   /// width and the opposite limit then move by the whole margin. A partial match may be a lie.
@@ -54,10 +80,12 @@ class ShiftHistory {
       };
       for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
         if (is_detour(tightening.high) && is_detour(-offsets->low)) {
-          offsets->low = {};
+          *offsets = {{}, std::max(offsets->high, Duration{})};
+          finalize_last_shift();
         }
         if (is_detour(tightening.low) && is_detour(offsets->high)) {
-          offsets->high = {};
+          *offsets = {std::min(offsets->low, Duration{}), {}};
+          finalize_last_shift();
         }
       }
       if (is_detour(restored_margin_) &&
@@ -68,9 +96,7 @@ class ShiftHistory {
     min_width_ = std::min(min_width_, width);
   }
 
-  [[nodiscard]] bool has_shifts(CounterTime counter) const {
-    return counter < std::max(expiry_, restored_expiry_);
-  }
+  [[nodiscard]] bool has_shifts(CounterTime counter) const { return counter < get_expiry(); }
 
   [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const {
     return get_observed_offsets(counter).extend_to(
@@ -79,15 +105,25 @@ class ShiftHistory {
 
  private:
   [[nodiscard]] Interval<Duration> get_observed_offsets(CounterTime counter) const {
-    return counter < expiry_ ? offsets_.extend_to(previous_offsets_) : Interval<Duration>{};
+    const Interval<Duration> offsets =
+        counter < expiry_ ? offsets_.extend_to(previous_offsets_) : Interval<Duration>{};
+    return offsets.extend_to(Duration{}).advance_by(get_unconfirmed_offsets(counter));
+  }
+
+  [[nodiscard]] CounterTime get_expiry() const {
+    return std::max({expiry_, restored_expiry_, unconfirmed_expiry_});
   }
 
   [[nodiscard]] Duration get_restored_margin(CounterTime counter) const {
     return counter < restored_expiry_ ? restored_margin_ : Duration{};
   }
 
+  /// Both omit the current offset of zero, so that a correction moves only the earlier ones.
   Interval<Duration> offsets_;
   Interval<Duration> previous_offsets_;
+  bool is_provisional_ = false;
+  Interval<Duration> unconfirmed_offsets_;
+  CounterTime unconfirmed_expiry_;
   Duration min_width_{};
   CounterTime period_end_;
   CounterTime expiry_;
