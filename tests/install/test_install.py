@@ -190,6 +190,10 @@ def test_unit_from_package_is_valid_and_hardened(
     assert not re.findall(r"^Exec\w+=(?![+-]*(?:curlew|sh )).*", text, flags=re.M)
     # These settings create directories on the disk at each start, so a failed disk prevents it.
     assert not re.findall(r"^(?:PrivateTmp|DynamicUser)=.*", text, flags=re.M)
+    # A stop deletes the files of a writable tmpfs, although the daemon has reported their save.
+    assert re.findall(r"^TemporaryFileSystem=(.*)", text, flags=re.M) == ["/tmp:ro /var/tmp:ro"]
+    # A configuration that is briefly unreadable has the exit code of an invalid one.
+    assert "RestartPreventExitStatus" not in text
     unit.write_text(
         re.sub(r"^(Exec\w+=[+-]*)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
     )
