@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <optional>
 
 #include "common/text.h"
 
@@ -26,11 +27,24 @@ constexpr Oid kByteaType = 17;
 constexpr const char* kSessionSettings =
     "SELECT set_config('synchronous_commit', 'on', false),"
     " set_config('client_min_messages', 'warning', false),"
+    " set_config('default_transaction_isolation', 'read committed', false),"
     " set_config('lock_timeout', '5s', false)";
 
 // A deposed primary serves stale rows until it is demoted, but no standby confirms its commits.
 // This statement changes no table, and writes the log record without which a commit does not wait.
 constexpr const char* kReadBarrier = "SELECT pg_logical_emit_message(true, 'curlew', '')";
+
+// Only the replicated store has them. See deploy/postgres_cluster/read_confirmation.py.
+constexpr const char* kFindReaderFunctions =
+    "SELECT 1 FROM pg_proc WHERE proname IN ('curlew_get_repair_token', 'curlew_confirm_read')";
+
+/// curlew_confirm_read sends INFO messages while it waits, which only reset kInactivityTimeout.
+void save_warning(void* warning, const PGresult* notice) {
+  const char* severity = PQresultErrorField(notice, PG_DIAG_SEVERITY_NONLOCALIZED);
+  if (severity == nullptr || std::string_view(severity) != "INFO") {
+    *static_cast<std::string*>(warning) = PQresultErrorMessage(notice);
+  }
+}
 
 std::string join_lines(std::string_view message) {
   std::vector<std::string_view> lines = split_lines(trim_whitespace(message));
@@ -74,10 +88,25 @@ class PostgresqlConnection final : public SqlConnection {
   PostgresqlConnection(ConnectionHandle connection, StoreAccess access, std::stop_token stop_token)
       : connection_(std::move(connection)), access_(access), stop_token_(std::move(stop_token)) {
     PQsetnonblocking(connection_.get(), 1);
-    PQsetNoticeProcessor(
-        connection_.get(),
-        [](void* warning, const char* message) { *static_cast<std::string*>(warning) = message; },
-        &warning_);
+    PQsetErrorContextVisibility(connection_.get(), PQSHOW_CONTEXT_NEVER);
+    PQsetNoticeReceiver(connection_.get(), save_warning, &warning_);
+  }
+
+  Result<> begin_reads() {
+    CURLEW_RETURN_IF_ERROR(run_statement(kReadBarrier, {}));
+    CURLEW_ASSIGN_OR_RETURN(std::vector<SqlRow> rows, run_statement(kFindReaderFunctions, {}));
+    if (!rows.empty()) {
+      CURLEW_ASSIGN_OR_RETURN(rows, run_statement("SELECT curlew_get_repair_token()", {}));
+      repair_token_ = rows.at(0).at(0);
+    }
+    return {};
+  }
+
+  Result<> confirm_reads() override {
+    if (repair_token_) {
+      CURLEW_RETURN_IF_ERROR(run_statement("SELECT curlew_confirm_read($1)", {*repair_token_}));
+    }
+    return {};
   }
 
   Result<std::vector<SqlRow>> execute_statement(
@@ -177,6 +206,7 @@ class PostgresqlConnection final : public SqlConnection {
   }
 
   std::string warning_;
+  std::optional<std::string> repair_token_;
   ConnectionHandle connection_;
   StoreAccess access_;
   std::stop_token stop_token_;
@@ -200,7 +230,7 @@ Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(const std::string& 
   auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), access, stop_token);
   CURLEW_RETURN_IF_ERROR(connection->execute_statement(kSessionSettings, {}));
   if (access == StoreAccess::kRead) {
-    CURLEW_RETURN_IF_ERROR(connection->execute_statement(kReadBarrier, {}));
+    CURLEW_RETURN_IF_ERROR(connection->begin_reads());
   }
   return connection;
 }

@@ -58,7 +58,17 @@ Error ResultStore::add_name_to_error(const Error& error) const {
 Result<std::vector<SqlRow>> ResultStore::execute_statement(
     const char* statement, std::initializer_list<SqlParameter> parameters) {
   return connection_->execute_statement(statement, parameters)
-      .map_error([this](const Error& error) { return add_name_to_error(error); });
+      .map_error([this](const Error& error) {
+        return statement_error_.emplace(add_name_to_error(error));
+      });
+}
+
+Result<> ResultStore::confirm_reads() {
+  if (statement_error_) {
+    return tl::unexpected(*statement_error_);
+  }
+  return connection_->confirm_reads().map_error(
+      [this](const Error& error) { return add_name_to_error(error); });
 }
 
 Result<> ResultStore::prepare_schema(StoreAccess access) {

@@ -50,6 +50,11 @@ class ResultStore {
   /// Fails if the file's structure is damaged, so that the lists may omit batches. SQLite only.
   [[nodiscard]] Result<> check_integrity();
 
+  /// Call it after the reads and before reporting that a run or a batch is absent, because the
+  /// primary of a replicated store may have lost rows. Waits for a standby to rule that out. After
+  /// a failed statement, returns its error.
+  [[nodiscard]] Result<> confirm_reads();
+
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
@@ -62,6 +67,7 @@ class ResultStore {
 
   std::string name_;
   std::unique_ptr<SqlConnection> connection_;
+  std::optional<Error> statement_error_;
   bool has_tables_ = true;
 };
 

@@ -146,6 +146,10 @@ Result<ScoredRun> read_run(ResultStore& store, const std::string& run_id,
   return ScoredRun{.score = std::move(score), .tally = std::move(tally)};
 }
 
+bool has_every_batch(const ScoredRun& run) {
+  return run.score.storage.lost_batches.empty() && run.score.storage.missing.empty();
+}
+
 Result<std::vector<std::string>> find_latest_runs(ResultStore& store, std::size_t run_count) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<std::string> run_ids, store.list_run_ids());
   std::vector<std::pair<UnixTime, std::string>> starts;

@@ -20,6 +20,9 @@ struct ShardDelivery {
 [[nodiscard]] Result<ScoredRun> read_run(ResultStore& store, const std::string& run_id,
                                          const ShardDelivery& delivery = {});
 
+/// Such a run needs no ResultStore::confirm_reads.
+[[nodiscard]] bool has_every_batch(const ScoredRun& run);
+
 /// Returns the ids of the `run_count` runs that started last, oldest first. A run with no intact
 /// header is logged and omitted.
 [[nodiscard]] Result<std::vector<std::string>> find_latest_runs(ResultStore& store,

@@ -205,7 +205,11 @@ class ShardRecorder final : public RunRecorder {
   Result<ScoredRun> read_back_run(const ShardDelivery& delivery) const {
     CURLEW_ASSIGN_OR_RETURN(ResultStore store,
                             ResultStore::open_store(location_, StoreAccess::kRead));
-    return read_run(store, get_run_id(), delivery);
+    Result<ScoredRun> run = read_run(store, get_run_id(), delivery);
+    if (!run || !has_every_batch(*run)) {
+      CURLEW_RETURN_IF_ERROR(store.confirm_reads());
+    }
+    return run;
   }
 
   StoreLocation location_;

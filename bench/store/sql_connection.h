@@ -31,6 +31,9 @@ class SqlConnection {
 
   /// Returns a statement that yields a row if the table named $1 exists.
   [[nodiscard]] virtual const char* get_table_lookup_statement() const = 0;
+
+  /// Fails unless a replicated store confirms that this reader's statements have missed no row.
+  [[nodiscard]] virtual Result<> confirm_reads() { return {}; }
 };
 
 }  // namespace curlew

@@ -15,14 +15,15 @@ from typing import Any, TypeVar
 
 from patroni import psycopg
 
-from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, has_data
+from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, format_term, has_data
 from .index_check import list_damaged_catalogs
 from .log_reader import LogReader
 from .node import ClusterError, synchronize_directory
 from .private_server import connect_database, open_directory, run_query
+from .read_confirmation import list_read_requests, reply_to_readers
 from .row_archive import ArchiveError, open_archive
 from .row_logging import has_lost_functions
-from .standby_check import repair_standby_tables, wait_for_replay
+from .standby_check import StandbyCheck, wait_for_replay
 from .table_repair import LOCK_TIMEOUT_CODE, archive_table, list_tables, repair_tables
 
 # It doubles each time that it expires.
@@ -79,6 +80,7 @@ class BatchRescue:
         self.timeout_seconds = REPLAY_TIMEOUT_SECONDS
         self.has_failed_comparison = False
         self.log_reader = LogReader(postgresql)
+        self.standby_check = StandbyCheck(postgresql)
         self.check_threads: dict[str, threading.Thread] = {}
         self.next_check_time = 0.0
         self.last_check_seconds = 0.0
@@ -167,7 +169,7 @@ class BatchRescue:
             self.next_check_time = 0
             return
         thread = self.check_threads.get(leader.name)
-        if time.monotonic() >= self.next_check_time and not (thread and thread.is_alive()):
+        if not (thread and thread.is_alive()):
             login = leader.conn_kwargs(self.postgresql.config.superuser) | CONNECTION_TIMEOUTS
             term = leader.member.tags.get("term")
             thread = threading.Thread(target=self.check_primary, args=(login, term), daemon=True)
@@ -177,14 +179,28 @@ class BatchRescue:
     def is_running_standby(self) -> bool:
         return bool(self.postgresql.role == "replica" and self.postgresql.state == "running")
 
-    def compare_tables(self, primary: Any, term: str | None) -> bool:
+    def accept_read_requests(self, login: dict[str, Any], term: str | None) -> list[int]:
+        """Returns the waiting requests, if this standby's log has every commit before them.
+
+        The primary's own archive is on the disk that may have lost the rows.
+        """
+        try:
+            if self.is_running_standby() and term == format_term(self.data_directory):
+                with connect_database(login) as primary:
+                    if request_ids := list_read_requests(primary):
+                        with self.standby_check.connect_standby() as standby:
+                            return request_ids if wait_for_replay(standby, primary) else []
+        except READ_ERRORS as error:
+            logger.error("Cannot accept the requests of the primary's readers yet: %s", error)
+        return []
+
+    def compare_tables(self, primary: Any, term: str | None, request_ids: list[int]) -> bool:
         """Returns False if the comparison must be repeated in the next cycle."""
-        local_login = self.postgresql.config.local_connect_kwargs
         if has_lost_functions(primary):
             # Their page also had built-in functions, and a write to it would spread that loss.
             if not self.is_running_standby():
                 return False
-            with connect_database(local_login) as standby:
+            with self.standby_check.connect_standby() as standby:
                 if not wait_for_replay(standby, primary):
                     return False
                 if not has_lost_functions(standby) and has_lost_functions(primary):
@@ -195,23 +211,30 @@ class BatchRescue:
         identifier, directory = read_identifier(primary), self.data_directory.parent
         with open_archive(directory, identifier, CHECK_LOCK_TIMEOUT_SECONDS) as archive:
             expected_rows = archive.list_rows()
+            tables = list_tables(primary)
             if not repair_tables(primary, archive, expected_rows):
                 return False
+        # No repair restores the rows of a table that does not exist.
+        if request_ids and {row.table for row in expected_rows}.issubset(tables):
+            reply_to_readers(primary, request_ids)
         if self.is_running_standby():
-            with connect_database(local_login) as standby:
-                repair_standby_tables(standby, primary, set(expected_rows))
+            self.standby_check.repair_tables(primary, set(expected_rows))
         return True
 
     def check_primary(self, login: dict[str, Any], term: str | None) -> None:
+        request_ids = self.accept_read_requests(login, term)
+        if not request_ids and time.monotonic() < self.next_check_time:
+            return
         try:
             if has_data(self.data_directory):
                 self.log_reader.archive_new_rows()
         except READ_ERRORS as error:
             logger.error("Keeping the log, because its batches cannot be archived: %s", error)
+            request_ids = []
         start_time = time.monotonic()
         try:
             with connect_database(login) as connection:
-                if not self.compare_tables(connection, term):
+                if not self.compare_tables(connection, term, request_ids):
                     return
         except READ_ERRORS as error:
             logger.error("Cannot compare or repair the primary's tables yet: %s", error)

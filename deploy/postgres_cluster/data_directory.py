@@ -76,6 +76,10 @@ def read_term(data_directory: Path) -> list[int]:
     return [read_generation(data_directory), max(timelines, default=1)]
 
 
+def format_term(data_directory: Path) -> str:
+    return ".".join(map(str, read_term(data_directory)))
+
+
 def parse_lsn(text: str) -> int:
     high_digits, low_digits = text.split("/")
     return int(high_digits, 16) << 32 | int(low_digits, 16)

@@ -28,6 +28,7 @@ from patroni.version import __version__ as patroni_version
 from .data_directory import (
     DAMAGE_FILE_NAME,
     UNREADABLE_FILE_NAME,
+    format_term,
     is_unreadable,
     parse_lsn,
     read_generation,
@@ -47,6 +48,11 @@ NO_STANDBY = "no_standby"
 # After one second, a change of standby is left to the next cycle, so that the lease is renewed.
 POLL_COUNT = 20
 POLL_INTERVAL_SECONDS = 0.05
+
+SELECT_CHECKSUM_FAILURES = """
+    SELECT concat_ws(' ', datid, checksum_failures, extract(epoch FROM checksum_last_failure))
+    FROM pg_stat_database WHERE checksum_failures > 0
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -205,6 +211,8 @@ class FencedHa(patroni.ha.Ha):
         self.commit_gate = self.state_handler.sync_handler = CommitGate(self.state_handler)
         self.data_directory = Path(self.state_handler.data_dir)
         self.offline_demotion_lock = threading.Lock()
+        # The result of SELECT_CHECKSUM_FAILURES at the start of each term that this node has led.
+        self.initial_failures: dict[str, set[str]] = {}
         self.standby_repair = StandbyRepair(self.state_handler, self.dcs)
         self.dcs.read_own_position = lambda: self.build_position(
             self.state_handler.last_operation()
@@ -235,7 +243,7 @@ class FencedHa(patroni.ha.Ha):
         return [*read_term(self.data_directory), lsn]
 
     def format_term(self) -> str:
-        return ".".join(map(str, read_term(self.data_directory)))
+        return format_term(self.data_directory)
 
     def has_same_term(self, member: Any) -> bool:
         return bool(member.tags.get("term") == self.format_term()) and not self.has_foreign_data()
@@ -309,11 +317,15 @@ class FencedHa(patroni.ha.Ha):
 
     def find_cause_to_copy(self, leader: Any) -> str | None:
         is_stalled = self.standby_repair.update_stall_timer(leader)
-        if self.has_same_term(leader.member) and not is_stalled:
+        if is_stalled:
+            cause = "this node cannot stream from it"
+        elif not self.has_same_term(leader.member):
+            cause = "it has another term"
+        elif self.standby_repair.batch_rescue.standby_check.needs_copy:
+            cause = "this node's data is damaged"
+        else:
             return None
-        if not self.standby_repair.is_usable_source(leader):
-            return None
-        return "this node cannot stream from it" if is_stalled else "it has another term"
+        return cause if self.standby_repair.is_usable_source(leader) else None
 
     def handle_long_action_in_progress(self) -> Any:
         self.standby_repair.cancel_obsolete_copy(self.cluster.leader)
@@ -338,13 +350,17 @@ class FencedHa(patroni.ha.Ha):
         }
         return bool(self.dcs.set_sync_state_value(json.dumps(sync_state), self.cluster.sync.index))
 
+    def has_new_checksum_failure(self) -> bool:
+        """A page that failed before this term may be repaired. If not, a copy finds it again."""
+        failures = set(self.commit_gate.query_column(SELECT_CHECKSUM_FAILURES))
+        return not failures <= self.initial_failures.setdefault(self.format_term(), failures)
+
     def exit_if_damaged(self) -> None:
         """No node can copy a damaged primary. Its disk is the faulty one, so another takes over."""
-        statement = "SELECT datid FROM pg_stat_database WHERE checksum_failures > 0"
         # One damaged copy may be the fault of the disk that received it.
         damaged_terms = [member.tags.get("damaged_term") for member in self.cluster.members]
         if (
-            self.commit_gate.query_column(statement)
+            self.has_new_checksum_failure()
             or not read_generation(self.data_directory)
             or damaged_terms.count(self.format_term()) > 1
         ):

@@ -7,11 +7,14 @@ their own checksum. It keeps every payload that a key has had.
 import contextlib
 import hashlib
 import json
+import logging
 import os
 import secrets
 import sqlite3
+import threading
+import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,12 +26,20 @@ SCHEMA_TABLE = "public.curlew_schema"
 KEY_COLUMNS = {TABLE: ["run_id", "shard", "sequence"], SCHEMA_TABLE: ["version"]}
 # Another thread holds the lock for as long as it reads a backlog of the log, or the whole archive.
 LOCK_TIMEOUT_SECONDS = 24 * 3600
+LOCK_POLL_SECONDS = 0.1
+LOCK_WARNING_INTERVAL_SECONDS = 10
+# The database comes first. SQLite discards a log or a journal that it finds beside an empty one.
+FILE_SUFFIXES = ("", "-wal", "-shm", "-journal")
 # The transaction_id of a committed row. PostgreSQL assigns it to no transaction.
 COMMITTED_ID = 0
 # Existing files must have exactly this text, including its whitespace.
 TABLE_DEFINITION = """rows (
         transaction_id INTEGER, identity BLOB, checksum INTEGER, compressed_row BLOB,
         UNIQUE (transaction_id, identity) ON CONFLICT REPLACE)"""
+
+# SQLite opens the files of a database by name, so no thread may rename them meanwhile.
+rename_lock = threading.Lock()
+logger = logging.getLogger(__name__)
 
 
 class RowIdentity(NamedTuple):
@@ -72,15 +83,64 @@ def identify_row(row: bytes) -> RowIdentity | None:
     return RowIdentity(TABLE, key, hashlib.md5(payload, usedforsecurity=False).hexdigest())
 
 
+def read_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
+
+
+def get_error_code(error: sqlite3.Error) -> int:
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
+
+
 class RowArchive:
-    def __init__(self, database: sqlite3.Connection) -> None:
-        self.database = database
+    database: sqlite3.Connection
+
+    def __init__(self, path: Path, lock_timeout_seconds: float) -> None:
+        self.path = path
+        self.lock_timeout_seconds = lock_timeout_seconds
+        self.inode: int | None = None
+
+    def open_database(self) -> None:
+        with rename_lock, contextlib.ExitStack() as stack:
+            check_permissions(self.path)
+            try:
+                self.database = sqlite3.connect(self.path, timeout=LOCK_POLL_SECONDS)
+            finally:
+                self.inode = read_inode(self.path)
+            stack.callback(self.database.close)
+            prepare_table(self.database)
+            stack.pop_all()
+
+    def retry_while_locked(self, operation: Callable[[], object]) -> None:
+        start_time = warning_time = time.monotonic()
+        while True:
+            try:
+                operation()
+                return
+            except sqlite3.Error as error:
+                is_expired = time.monotonic() - start_time >= self.lock_timeout_seconds
+                if is_expired or get_error_code(error) & 0xFF != sqlite3.SQLITE_BUSY:
+                    raise
+            if time.monotonic() - warning_time >= LOCK_WARNING_INTERVAL_SECONDS:
+                logger.warning("Waiting for another connection to unlock %s", self.path)
+                warning_time = time.monotonic()
+            time.sleep(LOCK_POLL_SECONDS)
+
+    def execute_write(self, statement: str, parameters: tuple[object, ...]) -> None:
+        if not self.database.in_transaction:
+            self.retry_while_locked(lambda: self.database.execute("BEGIN IMMEDIATE"))
+        self.database.execute(statement, parameters)
+
+    def is_replaced(self) -> bool:
+        return read_inode(self.path) != self.inode
 
     def add_row(self, row: bytes, transaction_id: int = COMMITTED_ID) -> RowIdentity | None:
         """Returns None for a refused row. One with a `transaction_id` awaits its commit."""
         if identity := identify_row(row):
             values = (json.dumps(identity).encode(), zlib.compress(row, 1))
-            self.database.execute(
+            self.execute_write(
                 "INSERT INTO rows (transaction_id, checksum, identity, compressed_row)"
                 " VALUES (?, ?, ?, ?)",
                 (transaction_id, zlib.crc32(b"".join(values)), *values),
@@ -89,13 +149,15 @@ class RowArchive:
 
     def commit_transaction(self, transaction_id: int) -> None:
         statement = "UPDATE rows SET transaction_id = ? WHERE transaction_id = ?"
-        self.database.execute(statement, (COMMITTED_ID, transaction_id))
+        self.execute_write(statement, (COMMITTED_ID, transaction_id))
 
     def abort_transaction(self, transaction_id: int) -> None:
-        self.database.execute("DELETE FROM rows WHERE transaction_id = ?", (transaction_id,))
+        self.execute_write("DELETE FROM rows WHERE transaction_id = ?", (transaction_id,))
 
     def save_changes(self) -> None:
         self.database.commit()
+        if self.is_replaced():
+            raise ArchiveError(f"{self.path} was replaced while it was open")
 
     def list_rows(self) -> list[RowIdentity]:
         """Verifies every entry, and returns the committed ones from the oldest to the newest."""
@@ -127,7 +189,11 @@ def prepare_table(database: sqlite3.Connection) -> None:
     database.text_factory = bytes
     try:
         database.execute("PRAGMA synchronous = EXTRA")
+        # With a rollback journal, any reader of the file would block each commit.
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("BEGIN IMMEDIATE")
         database.execute(f"CREATE TABLE IF NOT EXISTS {TABLE_DEFINITION}")
+        database.commit()
     except UnicodeDecodeError as error:  # SQLite's error message quotes the damaged text.
         raise DamagedArchiveError("the schema is malformed") from error
     definitions = database.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL").fetchall()
@@ -135,14 +201,37 @@ def prepare_table(database: sqlite3.Connection) -> None:
         raise DamagedArchiveError("the table definition has changed")
 
 
-def is_file_damaged(path: Path, error: sqlite3.Error) -> bool:
+def is_file_damaged(error: sqlite3.Error) -> bool:
     """Returns False for a lock or a lack of resources, which a new file would not remedy."""
-    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK)
-    if code & 0xFF == sqlite3.SQLITE_CANTOPEN:
-        return path.exists() and not os.access(path, os.R_OK)
+    code = get_error_code(error)
     if code & 0xFF == sqlite3.SQLITE_IOERR:
         return code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
-    return code & 0xFF not in (sqlite3.SQLITE_OK, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_FULL)
+    return code & 0xFF not in (
+        sqlite3.SQLITE_OK,
+        sqlite3.SQLITE_BUSY,
+        sqlite3.SQLITE_PROTOCOL,
+        sqlite3.SQLITE_FULL,
+        sqlite3.SQLITE_CANTOPEN,
+    )
+
+
+def list_database_files(path: Path) -> dict[str, Path]:
+    """Returns the existing files of the database `path`, by suffix."""
+    paths = {suffix: Path(f"{path}{suffix}") for suffix in FILE_SUFFIXES}
+    return {suffix: file_path for suffix, file_path in paths.items() if file_path.exists()}
+
+
+def check_permissions(path: Path) -> None:
+    """SQLite reports a file without write permission as it does a damaged header."""
+    for file_path in (path.parent, *list_database_files(path).values()):
+        if not os.access(file_path, os.R_OK | os.W_OK, effective_ids=True) and file_path.exists():
+            raise ArchiveError(f"user {os.geteuid()} has no permission to write {file_path}")
+
+
+def rename_damaged_files(path: Path) -> None:
+    kept_path = path.with_suffix(f".kept-{secrets.token_hex(8)}")
+    for suffix, file_path in list_database_files(path).items():
+        rename_durably(file_path, Path(f"{kept_path}{suffix}"))
 
 
 @contextlib.contextmanager
@@ -151,11 +240,13 @@ def open_archive(
 ) -> Iterator[RowArchive]:
     """Renames a damaged file, so that the next call creates an empty one."""
     path = node_directory / f"archive-{system_identifier}.db"
+    archive = RowArchive(path, lock_timeout_seconds)
     try:
-        with contextlib.closing(sqlite3.connect(path, timeout=lock_timeout_seconds)) as database:
-            prepare_table(database)
-            yield RowArchive(database)
+        archive.retry_while_locked(archive.open_database)
+        with contextlib.closing(archive.database):
+            yield archive
     except sqlite3.Error as error:
-        if is_file_damaged(path, error):
-            rename_durably(path, path.with_suffix(f".kept-{secrets.token_hex(8)}"))
+        with rename_lock:
+            if is_file_damaged(error) and not archive.is_replaced():
+                rename_damaged_files(path)
         raise ArchiveError(f"{path}: {error}") from error

@@ -6,6 +6,7 @@ The message depends on no page, and the synchronous standby flushes it before th
 from typing import Any
 
 from .private_server import run_query
+from .read_confirmation import CREATE_READER_FUNCTIONS
 from .row_archive import SCHEMA_TABLE, TABLE
 
 MESSAGE_PREFIX = "curlew-row"
@@ -16,6 +17,8 @@ SELECT_TABLES_WITHOUT_TRIGGER = f"""
 # A bench or pg_restore creates the tables, and the event trigger adds the row triggers at once.
 # pg_dump omits pg_catalog, internal triggers and members of extensions, so dumps are unchanged.
 CREATE_FUNCTIONS = f"""
+    {CREATE_READER_FUNCTIONS};
+
     CREATE OR REPLACE FUNCTION pg_catalog.curlew_compute_digest(payload bytea) RETURNS text
     LANGUAGE plpgsql AS $$ BEGIN
         RETURN md5(payload);
@@ -59,6 +62,8 @@ SELECT_OBJECTS = """
         to_regproc('pg_catalog.curlew_log_row'),
         to_regproc('pg_catalog.curlew_add_triggers'),
         to_regproc('pg_catalog.curlew_handle_new_table'),
+        to_regproc('pg_catalog.curlew_get_repair_token'),
+        to_regproc('pg_catalog.curlew_confirm_read'),
         (SELECT oid FROM pg_event_trigger WHERE evtname = 'curlew_handle_new_table')
 """
 # Index entries and triggers may still refer to a lost function.

@@ -3,14 +3,16 @@
 The primary's log assumes that both have the same pages, which is false if either has a stale one.
 """
 
+import contextlib
 import logging
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from patroni import psycopg
 
 from .index_check import is_internal_error
-from .private_server import POLL_INTERVAL_SECONDS, run_query
+from .private_server import POLL_INTERVAL_SECONDS, connect_database, run_query
 from .row_archive import RowIdentity
 from .table_repair import (
     LOCK_TIMEOUT_SECONDS,
@@ -47,16 +49,51 @@ def wait_for_replay(standby: Any, primary: Any) -> bool:
     return True
 
 
-def repair_standby_tables(standby: Any, primary: Any, expected_rows: set[RowIdentity]) -> None:
-    """A rewrite on the primary logs every page of a table and of its indexes."""
-    run_query(standby, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
-    for table in list_tables(standby):
-        if (
-            is_table_damaged(standby, table, expected_rows)
-            and not is_table_damaged(primary, table, expected_rows)
-            and wait_for_replay(standby, primary)
-            and is_table_damaged(standby, table, expected_rows)
-        ):
+class StandbyCheck:
+    """The state of the repair of one data directory."""
+
+    def __init__(self, postgresql: Any) -> None:
+        self.postgresql = postgresql
+        # The tables that no check has found intact since their last rewrite.
+        self.rewritten_tables: set[str] = set()
+        # The damage is outside the result tables, as in a catalog.
+        self.needs_copy = False
+
+    @contextlib.contextmanager
+    def connect_standby(self) -> Iterator[Any]:
+        standby = None
+        try:
+            with connect_database(self.postgresql.config.local_connect_kwargs) as standby:
+                yield standby
+        except psycopg.Error as error:
+            if standby is None:  # A failed connection has no SQLSTATE.
+                self.needs_copy |= "invalid page in block" in str(error)
+            elif error.cursor is not None and error.cursor.connection is standby:
+                self.needs_copy |= is_internal_error(error)
+            raise
+
+    def repair_tables(self, primary: Any, expected_rows: set[RowIdentity]) -> None:
+        with self.connect_standby() as standby:
+            run_query(standby, f"SET lock_timeout = '{LOCK_TIMEOUT_SECONDS}s'")
+            for table in list_tables(standby):
+                self.repair_table(standby, primary, table, expected_rows)
+
+    def repair_table(
+        self, standby: Any, primary: Any, table: str, expected_rows: set[RowIdentity]
+    ) -> None:
+        """A rewrite on the primary logs every page of `table` and of its indexes."""
+        while not self.needs_copy and is_table_damaged(standby, table, expected_rows):
+            if is_table_damaged(primary, table, expected_rows):
+                return
+            if not wait_for_replay(standby, primary):
+                return
+            if not is_table_damaged(standby, table, expected_rows):
+                break
+            if table in self.rewritten_tables:
+                self.needs_copy = True
+                return
             logger.warning("Rewriting the primary's %s, because this standby's is damaged", table)
             run_query(primary, TERMINATE_LONG_READERS, table)
             run_query(primary, f"VACUUM FULL {table}")
+            self.rewritten_tables.add(table)
+        self.rewritten_tables.discard(table)

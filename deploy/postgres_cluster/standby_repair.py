@@ -10,6 +10,7 @@ from patroni.postgresql.rewind import Rewind
 
 from .batch_rescue import BatchRescue, DamagedCopyError
 from .data_directory import READ_ERROR_PATTERN, prepare_replacement, read_generation
+from .standby_check import StandbyCheck
 
 STREAMING_TIMEOUT_SECONDS = 20
 
@@ -27,7 +28,7 @@ class StandbyRepair:
         self.leader_revision: str | None = None
         self.stall_start_time = time.monotonic()
         self.is_copying = False
-        # The term of the primary whose last copy was damaged.
+        # The term of the primary whose last copy was damaged, while this node needs a copy of it.
         self.damaged_term: str | None = None
         # The file that the primary could not read during the last copy.
         self.unreadable_name: str | None = None
@@ -44,6 +45,7 @@ class StandbyRepair:
         if leader.index != self.leader_revision or self.is_streaming():
             self.timeout_seconds = STREAMING_TIMEOUT_SECONDS
             self.leader_revision, self.stall_start_time = leader.index, now
+            self.damaged_term = None
         return now - self.stall_start_time >= self.timeout_seconds
 
     def is_usable_source(self, leader: Any) -> bool:
@@ -112,6 +114,7 @@ class StandbyRepair:
             return None
         self.batch_rescue.log_reader.replace_data_directory(copy_directory)
         self.batch_rescue.next_check_time = 0
+        self.batch_rescue.standby_check = StandbyCheck(self.postgresql)
         self.postgresql._sysid = None  # Patroni caches the identifier of the old data.
         self.postgresql.configure_server_parameters()
         # The copy may need longer than the timeout to replay its log.

@@ -56,6 +56,16 @@ CREATE_KILL_FUNCTION = """
     CREATE OR REPLACE FUNCTION pg_temp.heap_force_kill(regclass, tid[]) RETURNS void
         AS 'pg_surgery' LANGUAGE C STRICT;
 """
+# The setting disables the event trigger, which may depend on a damaged catalog.
+CREATE_STAGING_TABLE = """
+    SET LOCAL session_replication_role = replica;
+    DROP TABLE IF EXISTS pg_temp.staged_rows; CREATE TEMPORARY TABLE staged_rows (fields json)
+"""
+INSERT_STAGED_ROWS = """
+    INSERT INTO {table}
+    SELECT parsed.* FROM staged_rows, json_populate_record(NULL::{table}, fields) parsed
+    ON CONFLICT DO NOTHING
+"""
 # A truncated file cannot grow while its lost pages are in the cache, although they stay readable.
 # The lock excludes a truncation by VACUUM.
 SELECT_PAGES_BEYOND_END = """
@@ -124,26 +134,29 @@ def wait_for_writers(connection: Any, tables: list[str]) -> bool:
     return not writers
 
 
-def rebuild_indexes(connection: Any, table: str) -> None:
+def rebuild_indexes(connection: Any, table: str, next_statement: str) -> None:
+    """Runs `next_statement` in the same transaction."""
     try:
-        run_query(connection, f"REINDEX TABLE {table}")
+        run_query(connection, f"REINDEX TABLE {table}; {next_statement}")
     except psycopg.Error as error:
         if error.pgcode != UNIQUE_VIOLATION_CODE:
             raise
         # A repeated commit inserts a second row if the index lacks the first.
-        key = ", ".join(KEY_COLUMNS[table])
-        run_query(connection, MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=key))
+        merge = MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=", ".join(KEY_COLUMNS[table]))
+        run_query(connection, f"{merge}; {next_statement}")
 
 
-def insert_rows(connection: Any, archive: RowArchive, identities: list[RowIdentity]) -> None:
+def stage_rows(connection: Any, archive: RowArchive, identities: list[RowIdentity]) -> str:
+    """Returns a statement that inserts the rows, which are of one table.
+
+    The server runs it without this node, whose pause would otherwise prolong the locks.
+    """
+    if not identities:
+        return ""
+    run_query(connection, CREATE_STAGING_TABLE)
     for identity in identities:
-        run_query(
-            connection,
-            f"INSERT INTO {identity.table}"
-            f" SELECT * FROM json_populate_record(NULL::{identity.table}, %s)"
-            " ON CONFLICT DO NOTHING",
-            archive.read_row(identity),
-        )
+        run_query(connection, "INSERT INTO staged_rows VALUES (%s)", archive.read_row(identity))
+    return INSERT_STAGED_ROWS.format(table=identities[0].table)
 
 
 def needs_reindex(connection: Any, table: str, stored_rows: list[StoredRow]) -> bool:
@@ -167,13 +180,14 @@ def repair_table(
     for (_, key, digest), tuple_id in stored_rows:
         if table == TABLE and key in newest_rows and (digest is None or key not in intact_keys):
             run_query(connection, REMOVE_DAMAGED_ROW, tuple_id, digest)
+    insert_statement = stage_rows(connection, archive, missing_rows)
     try:
-        rebuild_indexes(connection, table)  # The index may still point to a lost row.
+        # The index may still point to a lost row. Its new file also tells readers of the repair.
+        rebuild_indexes(connection, table, insert_statement)
     except psycopg.Error as error:
-        if error.pgcode != LOCK_TIMEOUT_CODE:
-            insert_rows(connection, archive, missing_rows)
+        if missing_rows and (error.pgcode == UNIQUE_VIOLATION_CODE or is_internal_error(error)):
+            run_query(connection, insert_statement)
         raise
-    insert_rows(connection, archive, missing_rows)
 
 
 def repair_tables(connection: Any, archive: RowArchive, expected_rows: list[RowIdentity]) -> bool:

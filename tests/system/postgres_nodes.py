@@ -292,6 +292,16 @@ def evict_pages(cluster: Cluster, primary: int, path: Path) -> None:
     wait_until(lambda: ("0",) in cluster.query_node(primary, evict_table), "the eviction", 300)
 
 
+def checkpoint_standby(cluster: Cluster, index: int) -> None:
+    """Afterwards the files of node `index` have every page, and no replay rewrites one."""
+    primary = cluster.find_primary()
+    assert cluster.query_node(primary, "CHECKPOINT")
+    ((lsn,),) = cluster.query_node(primary, "SELECT pg_logical_emit_message(true, '', '')")
+    statement = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{lsn}'"
+    wait_until(lambda: cluster.query_node(index, statement), "the replay")
+    assert cluster.query_node(index, "CHECKPOINT")
+
+
 def flip_bit(path: Path, offset: int, mask: int = 1) -> None:
     with path.open("r+b") as file:
         (byte,) = os.pread(file.fileno(), 1, offset)

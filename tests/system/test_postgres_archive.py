@@ -6,12 +6,11 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import postgres_nodes
 import pytest
-from postgres_cluster.row_archive import TABLE, RowArchive
+from postgres_cluster.row_archive import TABLE, RowArchive, list_database_files
 from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
@@ -32,20 +31,25 @@ from test_postgres_recovery import read_backup_script
 from test_upgrade import RELEASE_DIRECTORY, requires_releases
 
 
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
-
-
 def wait_for_archived_batches(cluster: Cluster, index: int, batches: set[BatchRow]) -> None:
     def read_keys() -> set[tuple[str, ...]]:
         path = find_archive(cluster, index)
-        with contextlib.closing(sqlite3.connect(path, timeout=60)) as database:
-            rows = RowArchive(database).list_rows() if path.stat().st_size else []
+        archive = RowArchive(path, 0)
+        # Unlike open_archive, this neither creates nor renames a file of the node's user.
+        archive.database = sqlite3.connect(f"file:{path}?mode=rw", timeout=60, uri=True)
+        with contextlib.closing(archive.database):
+            has_table = archive.database.execute("SELECT 1 FROM sqlite_master").fetchall()
+            rows = archive.list_rows() if has_table else []
         return {tuple(map(str, row.key)) for row in rows if row.table == TABLE}
 
     wait_until(lambda: read_keys() == {batch[:3] for batch in batches}, "the archived rows", 300)
+
+
+def move_archive(source: Path, target: Path) -> None:
+    for path in list_database_files(target).values():
+        path.unlink()
+    for suffix, path in list_database_files(source).items():
+        path.rename(f"{target}{suffix}")
 
 
 def zero_table(cluster: Cluster, primary: int) -> None:
@@ -166,23 +170,19 @@ def test_archive_restores_its_batches_into_a_new_cluster(cluster: Cluster, tmp_p
     wait_for_archived_batches(cluster, 0, batches)
     for index in NODE_INDEXES:
         cluster.kill_node(index)
-    saved_path = find_archive(cluster, 0).rename(cluster.directory / "saved.db")
+    saved_path = cluster.directory / "saved.db"
+    move_archive(find_archive(cluster, 0), saved_path)
     for index in NODE_INDEXES:
         cluster.replace_disk(index)
         cluster.start_node(index, "--bootstrap")
     batches |= record_batches(tmp_path, "second", cluster.wait_for_url())
     index = cluster.find_standby("async")
     cluster.kill_node(index)
-    path = find_archive(cluster, index)
-    path.with_suffix(".db-journal").unlink(missing_ok=True)
-    saved_path.rename(path)
+    move_archive(saved_path, find_archive(cluster, index))
     cluster.start_node(index)
     wait_for_batches_on_every_node(cluster, batches)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-store-read-before-repair.md"
-)
 def test_backup_before_the_repair_fails_or_has_every_batch(
     cluster: Cluster, tmp_path: Path
 ) -> None:

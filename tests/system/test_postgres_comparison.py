@@ -2,10 +2,8 @@
 
 import os
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
@@ -16,16 +14,9 @@ from postgres_nodes import (
     read_command_line,
     record_batches,
     remove_shared_memory,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import send_signal, start_program, wait_until
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
 
 
 def test_batches_are_rescued_from_a_log_that_ends_in_an_exclusive_lock(

@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -14,7 +14,6 @@ from postgres_nodes import (
     flip_bit,
     list_other_indexes,
     record_batches,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import wait_until
@@ -23,12 +22,6 @@ from recorded_runs import BatchRow
 PAGE_SIZE = 8192
 # Each node compares a small store about three times in this period.
 IDLE_PERIOD_SECONDS = 20
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
 
 
 def clear_commit_status(data_directory: Path, _table_path: Path, transaction_id: int) -> None:

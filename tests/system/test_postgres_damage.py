@@ -2,10 +2,8 @@
 
 import shutil
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from postgres_nodes import (
     NODE_INDEXES,
     Cluster,
@@ -14,16 +12,9 @@ from postgres_nodes import (
     list_other_indexes,
     record_batches,
     record_batches_and_damage_log,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import send_signal
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
 
 
 def test_damaged_log_does_not_win_a_founding(cluster: Cluster, tmp_path: Path) -> None:

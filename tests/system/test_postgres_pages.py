@@ -1,7 +1,6 @@
 """One disk has a zeroed page, which passes its checksum."""
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -15,26 +14,12 @@ from postgres_nodes import (
     get_table_path,
     list_other_indexes,
     record_batches,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import start_program, wait_until
 from recorded_runs import BatchRow
 
 PAGE_SIZE = 8192
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
-
-
-@pytest.fixture
-def batches(cluster: Cluster, tmp_path: Path) -> set[BatchRow]:
-    acknowledged_batches = record_batches(tmp_path, "first", cluster.wait_for_url())
-    wait_for_batches_on_every_node(cluster, acknowledged_batches)
-    return acknowledged_batches
 
 
 def zero_page(path: Path, page_index: int) -> None:

@@ -4,10 +4,8 @@ import re
 import signal
 import socket
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from postgres_nodes import (
     NODE_INDEXES,
     PSQL,
@@ -15,19 +13,12 @@ from postgres_nodes import (
     check_batches_survive,
     list_other_indexes,
     record_batches,
-    start_cluster,
 )
 from programs import SOURCE_DIRECTORY, run_program, send_signal, wait_until
 from recorded_runs import run_bench
 
 # The leader's lease, and several rounds of Patroni's election.
 ELECTION_SECONDS = 40
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
 
 
 def test_old_disk_and_paused_standby_elect_no_primary(cluster: Cluster, tmp_path: Path) -> None:

@@ -2,10 +2,8 @@
 
 import contextlib
 import signal
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
 from postgres_nodes import (
     NODE_INDEXES,
     Cluster,
@@ -14,18 +12,11 @@ from postgres_nodes import (
     list_other_indexes,
     record_batches,
     record_batches_and_damage_log,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import pause_processes, send_signal, wait_until
 
 IMMEDIATE_DEMOTION_MESSAGE = "Demoting self (immediate-nolock)"
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
 
 
 def check_leader_key_is_refused(cluster: Cluster, index: int, log_offset: int) -> None:

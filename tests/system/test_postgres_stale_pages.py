@@ -1,7 +1,6 @@
 """A running node has damage although the primary's table has every row."""
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -10,28 +9,15 @@ from postgres_nodes import (
     Cluster,
     block_archives,
     check_batches_survive,
+    checkpoint_standby,
     evict_pages,
     get_table_path,
     record_batches,
-    start_cluster,
     wait_for_batches_on_every_node,
 )
 from programs import wait_until
 from recorded_runs import SELECT_BATCHES, BatchRow
 from test_postgres_pages import zero_page
-
-
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
-
-
-@pytest.fixture
-def batches(cluster: Cluster, tmp_path: Path) -> set[BatchRow]:
-    acknowledged_batches = record_batches(tmp_path, "first", cluster.wait_for_url())
-    wait_for_batches_on_every_node(cluster, acknowledged_batches)
-    return acknowledged_batches
 
 
 def wait_for_row_on_every_node(cluster: Cluster, statement: str, row: tuple[str, ...]) -> None:
@@ -72,13 +58,9 @@ def test_surplus_index_entries_are_removed(
 def test_standby_that_lacks_rows_of_the_primary_is_repaired(
     cluster: Cluster, batches: set[BatchRow]
 ) -> None:
-    primary, standby = cluster.find_primary(), cluster.find_standby("sync")
+    standby = cluster.find_standby("sync")
     with block_archives(cluster):
-        assert cluster.query_node(primary, "CHECKPOINT")
-        ((lsn,),) = cluster.query_node(primary, "SELECT pg_logical_emit_message(true, '', '')")
-        statement = f"SELECT 1 WHERE pg_last_wal_replay_lsn() >= '{lsn}'"
-        wait_until(lambda: cluster.query_node(standby, statement), "the replay")
-        assert cluster.query_node(standby, "CHECKPOINT")
+        checkpoint_standby(cluster, standby)
         os.truncate(get_table_path(cluster, standby), 0)
         assert not cluster.query_node(standby, SELECT_BATCHES)
     wait_for_batches_on_every_node(cluster, batches)

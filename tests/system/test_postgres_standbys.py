@@ -1,0 +1,90 @@
+"""A standby of the replicated store has a damaged page, or a reader of its archive."""
+
+import contextlib
+import sqlite3
+from pathlib import Path
+
+import pytest
+from postgres_nodes import (
+    Cluster,
+    check_batches_survive,
+    checkpoint_standby,
+    find_archive,
+    flip_bit,
+    get_table_path,
+    record_batches,
+    wait_for_batches_on_every_node,
+)
+from programs import wait_until
+from recorded_runs import BatchRow
+from test_postgres_pages import PAGE_SIZE
+
+
+def restart_with_damaged_page(cluster: Cluster, index: int, table: str, condition: str) -> None:
+    """Flips a bit in the page of a row of `table` that satisfies `condition`."""
+    primary = cluster.find_primary()
+    assert cluster.query_node(primary, f"VACUUM FREEZE {table}")  # No hint bit logs the page later.
+    checkpoint_standby(cluster, index)
+    statement = f"SELECT (ctid::text::point)[0] FROM {table} WHERE {condition} LIMIT 1"
+    ((page_index,),) = cluster.query_node(primary, statement)
+    path = get_table_path(cluster, index, table)
+    cluster.kill_node(index)
+    flip_bit(path, (int(page_index) + 1) * PAGE_SIZE - 1)
+    cluster.start_node(index)
+
+
+def test_repaired_standby_stays_the_primary_after_a_failover(
+    cluster: Cluster, batches: set[BatchRow], tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    standby, third = cluster.find_standby("sync"), cluster.find_standby("async")
+    restart_with_damaged_page(cluster, third, "curlew_batches", "true")
+    wait_for_batches_on_every_node(cluster, batches)
+    assert cluster.query_node(third, "SELECT 1 FROM pg_stat_database WHERE checksum_failures > 0")
+    cluster.kill_node(standby)
+    batches |= record_batches(tmp_path, "second", url)
+    cluster.start_node(standby)
+    wait_for_batches_on_every_node(cluster, batches)
+    assert cluster.find_standby("sync") == third
+    cluster.kill_node(primary)
+    cluster.expire_leader_lease(primary, third)
+    record_batches(tmp_path, "third", url)
+    assert cluster.find_primary() == third
+
+
+@pytest.mark.usefixtures("batches")
+def test_reader_of_an_archive_does_not_block_a_failover(cluster: Cluster, tmp_path: Path) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    third = cluster.find_standby("async")
+    with contextlib.closing(sqlite3.connect(find_archive(cluster, third), timeout=60)) as reader:
+        wait_until(lambda: reader.execute("SELECT 1 FROM sqlite_master").fetchall(), "the table")
+        reader.executescript("BEGIN; SELECT count(*) FROM rows")
+        record_batches(tmp_path, "second", url)
+        cluster.kill_node(primary)
+        cluster.expire_leader_lease(primary, third)
+        record_batches(tmp_path, "third", url)
+        assert reader.in_transaction
+
+
+# The pages fail the read of a table, an earlier query of the check, and the connection.
+@pytest.mark.parametrize(
+    ("table", "condition"),
+    [
+        ("pg_proc", "oid = 'md5(bytea)'::regprocedure"),
+        ("pg_proc", "proname = 'to_regclass'"),
+        ("pg_class", "relname = 'pg_class_oid_index'"),
+    ],
+)
+def test_standby_with_a_damaged_catalog_copies_the_primary(
+    cluster: Cluster, batches: set[BatchRow], table: str, condition: str
+) -> None:
+    index = cluster.find_standby("async")
+    restart_with_damaged_page(cluster, index, table, condition)
+
+    def is_repaired() -> bool:
+        assert cluster.read_patroni_log(index).count("standby's is damaged") <= 1
+        return bool(cluster.query_node(index, f"SELECT count(ctid) FROM {table}"))
+
+    wait_until(is_repaired, "the copy", 180)
+    assert "because this node's data is damaged" in cluster.read_patroni_log(index)
+    check_batches_survive(cluster, batches)
