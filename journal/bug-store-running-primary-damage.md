@@ -61,7 +61,7 @@ Measured with random payloads of 10 kB, and three nodes on one saturated machine
 Each node reads the primary's whole table for up to a tenth of the time. A node with an empty disk writes its whole archive before it can confirm
 commits. Deleted rows always come back. After a change of standby, a bench may have to repeat a waiting commit, and a `pg_restore` can fail.
 
-[Readers miss the rows until the repair](bug-store-read-before-repair.md).
+[Readers wait or fail until the repair](bug-store-read-before-repair.md).
 
 ## Tests
 

@@ -51,7 +51,7 @@ class ResultStore {
   [[nodiscard]] Result<> check_integrity();
 
   /// Call it after the reads and before reporting that a run or a batch is absent, because the
-  /// primary of a replicated store may have lost rows. Waits for a standby to rule that out. After
+  /// primary of a replicated store may have lost rows. Waits for the nodes to rule that out. After
   /// a failed statement, returns its error.
   [[nodiscard]] Result<> confirm_reads();
 

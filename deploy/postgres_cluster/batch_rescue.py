@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from patroni import psycopg
 
@@ -43,6 +43,14 @@ logger = logging.getLogger(__name__)
 
 class DamagedCopyError(Exception):
     """The primary's disk or this node's has damaged the copy."""
+
+
+class CheckTarget(NamedTuple):
+    """The primary that a check compares with this node's archive."""
+
+    login: dict[str, Any]
+    term: str | None
+    is_local: bool
 
 
 def read_directory(
@@ -84,7 +92,7 @@ class BatchRescue:
         self.check_threads: dict[str, threading.Thread] = {}
         self.next_check_time = 0.0
         self.last_check_seconds = 0.0
-        # The term of a primary that has lost functions that this standby has.
+        # The term of a primary that has lost functions or a table that this standby has.
         self.damaged_term: str | None = None
 
     def archive_tables(self, connection: Any) -> int:
@@ -172,29 +180,35 @@ class BatchRescue:
         if not (thread and thread.is_alive()):
             login = leader.conn_kwargs(self.postgresql.config.superuser) | CONNECTION_TIMEOUTS
             term = leader.member.tags.get("term")
-            thread = threading.Thread(target=self.check_primary, args=(login, term), daemon=True)
+            target = CheckTarget(login, term, leader.name == self.postgresql.name)
+            thread = threading.Thread(target=self.check_primary, args=(target,), daemon=True)
             self.check_threads[leader.name] = thread
             thread.start()
 
     def is_running_standby(self) -> bool:
         return bool(self.postgresql.role == "replica" and self.postgresql.state == "running")
 
-    def accept_read_requests(self, login: dict[str, Any], term: str | None) -> list[int]:
-        """Returns the waiting requests, if this standby's log has every commit before them.
-
-        The primary's own archive is on the disk that may have lost the rows.
-        """
+    def accept_read_requests(self, target: CheckTarget) -> list[int]:
+        """Returns the waiting requests, if this node's log has every commit before them."""
         try:
-            if self.is_running_standby() and term == format_term(self.data_directory):
-                with connect_database(login) as primary:
-                    if request_ids := list_read_requests(primary):
-                        with self.standby_check.connect_standby() as standby:
-                            return request_ids if wait_for_replay(standby, primary) else []
+            is_running = target.is_local or self.is_running_standby()
+            if not is_running or target.term != format_term(self.data_directory):
+                return []
+            with connect_database(target.login) as primary:
+                request_ids = list_read_requests(primary)
+                if target.is_local or not request_ids:
+                    return request_ids
+                with self.standby_check.connect_standby() as standby:
+                    return request_ids if wait_for_replay(standby, primary) else []
         except READ_ERRORS as error:
             logger.error("Cannot accept the requests of the primary's readers yet: %s", error)
         return []
 
-    def compare_tables(self, primary: Any, term: str | None, request_ids: list[int]) -> bool:
+    def report_damaged_primary(self, target: CheckTarget) -> None:
+        logger.error("The primary of term %s has lost a file or rows of its catalog", target.term)
+        self.damaged_term = target.term
+
+    def compare_tables(self, primary: Any, target: CheckTarget, request_ids: list[int]) -> bool:
         """Returns False if the comparison must be repeated in the next cycle."""
         if has_lost_functions(primary):
             # Their page also had built-in functions, and a write to it would spread that loss.
@@ -204,9 +218,12 @@ class BatchRescue:
                 if not wait_for_replay(standby, primary):
                     return False
                 if not has_lost_functions(standby) and has_lost_functions(primary):
-                    logger.error("The primary of term %s has lost rows of its catalog", term)
-                    self.damaged_term = term
+                    self.report_damaged_primary(target)
                     return False
+        is_following = self.is_running_standby() and target.term == format_term(self.data_directory)
+        if is_following and self.standby_check.has_table_that_primary_lost(primary):
+            self.report_damaged_primary(target)
+            return False
         self.damaged_term = None
         identifier, directory = read_identifier(primary), self.data_directory.parent
         with open_archive(directory, identifier, CHECK_LOCK_TIMEOUT_SECONDS) as archive:
@@ -216,13 +233,13 @@ class BatchRescue:
                 return False
         # No repair restores the rows of a table that does not exist.
         if request_ids and {row.table for row in expected_rows}.issubset(tables):
-            reply_to_readers(primary, request_ids)
+            reply_to_readers(primary, request_ids, target.is_local)
         if self.is_running_standby():
             self.standby_check.repair_tables(primary, set(expected_rows))
         return True
 
-    def check_primary(self, login: dict[str, Any], term: str | None) -> None:
-        request_ids = self.accept_read_requests(login, term)
+    def check_primary(self, target: CheckTarget) -> None:
+        request_ids = self.accept_read_requests(target)
         if not request_ids and time.monotonic() < self.next_check_time:
             return
         try:
@@ -233,8 +250,8 @@ class BatchRescue:
             request_ids = []
         start_time = time.monotonic()
         try:
-            with connect_database(login) as connection:
-                if not self.compare_tables(connection, term, request_ids):
+            with connect_database(target.login) as connection:
+                if not self.compare_tables(connection, target, request_ids):
                     return
         except READ_ERRORS as error:
             logger.error("Cannot compare or repair the primary's tables yet: %s", error)

@@ -1,8 +1,11 @@
 """Lets a reader learn whether it has missed rows that the primary lost. It runs inside Patroni.
 
 A reader calls curlew_get_repair_token, reads, and passes the token to curlew_confirm_read. That
-function waits for a standby's comparison that begins after the call. A row that was missing during
-the read is then restored, by a transaction that also rebuilds an index and so changes the token.
+function waits for comparisons that begin after the call. A row that was missing during the read is
+then restored, by a transaction that also rebuilds an index and so changes the token.
+
+Both the primary's node and a standby must reply. The primary's archive is on the disk that may have
+lost the rows, and a standby may have copied the primary after the loss.
 
 Requests and replies are advisory locks, which depend on no page.
 """
@@ -14,7 +17,10 @@ from .row_archive import SCHEMA_TABLE, TABLE
 
 # The first keys of the advisory locks. The second key is the ID of the request.
 REQUEST_LOCK_CLASS = 0x63726C01
-REPLY_LOCK_CLASS = 0x63726C02
+PRIMARY_REPLY_LOCK_CLASS = 0x63726C02
+STANDBY_REPLY_LOCK_CLASS = 0x63726C03
+# A reader that misses a reply gets the next.
+REPLY_SECONDS = 5 * POLL_INTERVAL_SECONDS
 # A reader's timeout grows with the table, as the duration of a comparison does.
 MIN_TIMEOUT_SECONDS = 30
 MIN_COMPARED_BYTES_PER_SECOND = 1_000_000
@@ -32,6 +38,8 @@ CREATE_READER_FUNCTIONS = f"""
     CREATE OR REPLACE FUNCTION pg_catalog.curlew_confirm_read(token text) RETURNS void
     LANGUAGE plpgsql AS $$ DECLARE
         request_id int = floor(random() * 2 ^ 31);
+        pending_classes int[] = ARRAY[{PRIMARY_REPLY_LOCK_CLASS}, {STANDBY_REPLY_LOCK_CLASS}];
+        lock_class int;
         timeout_seconds int = {MIN_TIMEOUT_SECONDS}
             + pg_database_size(current_database()) / {MIN_COMPARED_BYTES_PER_SECOND};
     BEGIN
@@ -40,20 +48,26 @@ CREATE_READER_FUNCTIONS = f"""
         END IF;
         PERFORM pg_advisory_xact_lock({REQUEST_LOCK_CLASS}, request_id);
         FOR poll_count IN 1 .. timeout_seconds / {POLL_INTERVAL_SECONDS} LOOP
-            IF NOT pg_try_advisory_lock_shared({REPLY_LOCK_CLASS}, request_id) THEN
+            FOREACH lock_class IN ARRAY pending_classes LOOP
+                IF pg_try_advisory_lock_shared(lock_class, request_id) THEN
+                    PERFORM pg_advisory_unlock_shared(lock_class, request_id);
+                ELSE
+                    pending_classes = array_remove(pending_classes, lock_class);
+                END IF;
+            END LOOP;
+            IF cardinality(pending_classes) = 0 THEN
                 IF token = curlew_get_repair_token() THEN
                     RETURN;
                 END IF;
                 RAISE 'the read may lack batches, because the tables were repaired; repeat it';
             END IF;
-            PERFORM pg_advisory_unlock_shared({REPLY_LOCK_CLASS}, request_id);
             PERFORM pg_sleep({POLL_INTERVAL_SECONDS});
             IF mod(poll_count, {POLLS_PER_MESSAGE}) = 0 THEN
-                RAISE INFO 'waiting for a standby to compare the tables with its archive';
+                RAISE INFO 'waiting for the nodes to compare the tables with their archives';
             END IF;
         END LOOP;
-        RAISE 'the read may lack batches, because no standby has compared the tables with its'
-            ' archive in % s; see patroni.log on the standbys', timeout_seconds;
+        RAISE 'the read may lack batches, because the nodes have not compared the tables with'
+            ' their archives in % s; see their patroni.log', timeout_seconds;
     END $$
 """
 
@@ -64,10 +78,7 @@ def list_read_requests(primary: Any) -> list[int]:
     return [request_id for (request_id,) in run_query(primary, statement, REQUEST_LOCK_CLASS)]
 
 
-def reply_to_readers(primary: Any, request_ids: list[int]) -> None:
-    """Holds each reply until its reader has released the request."""
-    statement = (
-        f"SELECT pg_advisory_xact_lock({REPLY_LOCK_CLASS}, unnest(%s::int[]));"
-        f" SELECT pg_advisory_xact_lock_shared({REQUEST_LOCK_CLASS}, unnest(%s::int[]))"
-    )
-    run_query(primary, statement, request_ids, request_ids)
+def reply_to_readers(primary: Any, request_ids: list[int], is_leader: bool) -> None:
+    lock_class = PRIMARY_REPLY_LOCK_CLASS if is_leader else STANDBY_REPLY_LOCK_CLASS
+    statement = "SELECT pg_advisory_xact_lock(%s, unnest(%s::int[])); SELECT pg_sleep(%s)"
+    run_query(primary, statement, lock_class, request_ids, REPLY_SECONDS)

@@ -1,4 +1,4 @@
-"""Finds damage that a standby's tables have and the primary's lack. It runs inside Patroni.
+"""Finds damage that only a standby or only its primary has. It runs inside Patroni.
 
 The primary's log assumes that both have the same pages, which is false if either has a stale one.
 """
@@ -11,9 +11,9 @@ from typing import Any
 
 from patroni import psycopg
 
-from .index_check import is_internal_error
+from .index_check import is_internal_error, run_damage_query
 from .private_server import POLL_INTERVAL_SECONDS, connect_database, run_query
-from .row_archive import RowIdentity
+from .row_archive import KEY_COLUMNS, RowIdentity
 from .table_repair import (
     LOCK_TIMEOUT_SECONDS,
     TERMINATE_LONG_READERS,
@@ -23,6 +23,14 @@ from .table_repair import (
 )
 
 REPLAY_TIMEOUT_SECONDS = 2
+SELECT_MISSING_FILES = """
+    WITH tables AS (
+        SELECT to_regclass('{table}')::oid UNION
+        SELECT reltoastrelid FROM pg_class WHERE oid = to_regclass('{table}') AND reltoastrelid > 0)
+    SELECT 1 FROM (
+        TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables)
+    ) relations (id) WHERE (pg_stat_file(pg_relation_filepath(id), true)).size IS NULL
+"""
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +45,15 @@ def is_table_damaged(connection: Any, table: str, expected_rows: set[RowIdentity
     intact_keys = {identity.key for identity, _ in stored_rows if identity in expected_rows}
     expected_keys = {identity.key for identity in expected_rows if identity.table == table}
     return intact_keys != expected_keys or needs_reindex(connection, table, stored_rows)
+
+
+def list_lost_tables(connection: Any) -> set[str]:
+    """A stale catalog page can hide a table, or name a file that a rewrite has removed."""
+    return {
+        table
+        for table in KEY_COLUMNS
+        if run_damage_query(connection, SELECT_MISSING_FILES.format(table=table))
+    }
 
 
 def wait_for_replay(standby: Any, primary: Any) -> bool:
@@ -71,6 +88,15 @@ class StandbyCheck:
             elif error.cursor is not None and error.cursor.connection is standby:
                 self.needs_copy |= is_internal_error(error)
             raise
+
+    def has_table_that_primary_lost(self, primary: Any) -> bool:
+        if not (tables := list_lost_tables(primary)):
+            return False
+        with self.connect_standby() as standby:
+            if not wait_for_replay(standby, primary):
+                return False
+            # A bench may have created the table meanwhile.
+            return bool((tables - list_lost_tables(standby)) & list_lost_tables(primary))
 
     def repair_tables(self, primary: Any, expected_rows: set[RowIdentity]) -> None:
         with self.connect_standby() as standby:

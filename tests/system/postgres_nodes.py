@@ -12,7 +12,7 @@ import sqlite3
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
@@ -260,12 +260,12 @@ def find_archive(cluster: Cluster, index: int) -> Path:
 
 
 @contextlib.contextmanager
-def block_archives(cluster: Cluster) -> Iterator[None]:
-    """No node archives or repairs a row meanwhile, as between two of its checks."""
+def block_archives(cluster: Cluster, indexes: Iterable[int] = NODE_INDEXES) -> Iterator[None]:
+    """No node of `indexes` archives or repairs a row meanwhile, as between two of its checks."""
     primary = cluster.find_primary()
     statement = "SELECT pid FROM pg_stat_activity WHERE (datname, usename) = ('curlew', 'postgres')"
     with contextlib.ExitStack() as stack:
-        for index in NODE_INDEXES:
+        for index in indexes:
             database = sqlite3.connect(find_archive(cluster, index), timeout=60)
             stack.enter_context(contextlib.closing(database)).execute("BEGIN EXCLUSIVE")
         sessions = set(cluster.query_node(primary, statement))

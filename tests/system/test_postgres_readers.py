@@ -1,12 +1,20 @@
 """A reader of the replicated store waits or fails if the primary may have lost rows."""
 
 import contextlib
+import signal
+import sqlite3
 import subprocess
 from pathlib import Path
 
 import pytest
-from postgres_nodes import Cluster, block_archives, wait_for_batches_on_every_node
-from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
+from postgres_nodes import (
+    Cluster,
+    block_archives,
+    find_archive,
+    record_batches,
+    wait_for_batches_on_every_node,
+)
+from programs import SOURCE_DIRECTORY, run_program, send_signal, start_program, wait_until
 from recorded_runs import BatchRow, record_run, run_bench, start_recording
 from test_postgres_archive import zero_table
 from test_postgres_recovery import read_backup_script
@@ -57,3 +65,47 @@ def test_bench_reads_its_run_back_after_the_repair(cluster: Cluster, tmp_path: P
         recording.wait_for_acknowledgements()
         assert cluster.query_node(primary, "DELETE FROM curlew_batches WHERE sequence = 1")
         assert recording.finish_run()["promises"]["results"] == "held"
+
+
+@pytest.mark.usefixtures("batches")
+@pytest.mark.parametrize(
+    "is_archive_lost",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-store-read-without-last-copy.md",
+            ),
+        ),
+    ],
+)
+def test_standby_that_copied_the_loss_does_not_confirm_a_read(
+    cluster: Cluster, tmp_path: Path, is_archive_lost: bool
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    standby, third = cluster.find_standby("sync"), cluster.find_standby("async")
+    third_ids = cluster.find_patroni_ids([third])
+    send_signal(third_ids, signal.SIGSTOP)  # It would archive the rows of the primary's table.
+    statement = "SELECT pid FROM pg_stat_replication WHERE sync_state = 'async'"
+    send_signal({int(row[0]) for row in cluster.query_node(primary, statement)}, signal.SIGSTOP)
+    record_run(tmp_path, "hidden", "--results", url)
+    ((name,),) = cluster.query_node(primary, "SELECT pg_walfile_name(pg_switch_wal())")
+    record_run(tmp_path, "later", "--results", url)
+    path = cluster.get_node_directory(standby) / f"postgresql/pg_wal/archive_status/{name}.done"
+    wait_until(path.exists, "the archiving of the segment", 300)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(block_archives(cluster, [primary, standby]))
+        assert cluster.query_node(primary, "DELETE FROM curlew_batches WHERE run_id = 'hidden'")
+        cluster.kill_node(primary)
+        send_signal(third_ids, signal.SIGCONT)
+        if is_archive_lost:
+            stack.close()
+            database = sqlite3.connect(find_archive(cluster, standby), timeout=60)
+            stack.enter_context(contextlib.closing(database)).executescript("DELETE FROM rows")
+        cluster.expire_leader_lease(primary, standby)
+        record_batches(tmp_path, "last", url)
+        result = run_program("curlew-bench", "results", "show", "hidden", "--results", url)
+    assert "the nodes have not compared the tables" in result.stderr

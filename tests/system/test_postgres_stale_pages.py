@@ -103,3 +103,41 @@ def test_functions_that_every_node_has_lost_are_replaced(
         batches |= record_batches(tmp_path, "logged", url)
         assert cluster.query_node(primary, "TRUNCATE curlew_batches")
     wait_for_batches_on_every_node(cluster, batches)
+
+
+@pytest.mark.parametrize("command", ["REINDEX TABLE", "VACUUM FULL"])
+def test_primary_with_a_stale_catalog_steps_down(
+    cluster: Cluster, batches: set[BatchRow], tmp_path: Path, command: str
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    path = get_table_path(cluster, primary, "pg_class")
+    # A write to the stale page, even of a hint bit, would spread it.
+    assert cluster.query_node(primary, "ALTER SYSTEM SET autovacuum = off")
+    assert cluster.query_node(primary, "SELECT pg_reload_conf()")
+
+    def try_revert_catalog() -> bool:
+        with path.open("r+b") as file:
+            file.write(stale_contents)
+        cluster.query_node(primary, "SELECT pg_prewarm('filler') FROM generate_series(1, 8)")
+        return not cluster.query_node(primary, SELECT_BATCHES)
+
+    with block_archives(cluster):
+        evict_pages(cluster, primary, get_table_path(cluster, primary))  # It creates the filler.
+        assert cluster.query_node(primary, "VACUUM FREEZE pg_class")
+        assert cluster.query_node(primary, "CHECKPOINT")
+        stale_contents = path.read_bytes()
+        assert cluster.query_node(primary, f"{command} curlew_batches")
+        assert cluster.query_node(primary, "SELECT count(ctid) FROM pg_class; CHECKPOINT")
+        wait_until(try_revert_catalog, "the eviction", 300)
+    check_batches_survive(cluster, batches | record_batches(tmp_path, "second", url))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bug-store-spread-catalog-page.md"
+)
+def test_table_that_every_catalog_has_lost_returns(
+    cluster: Cluster, batches: set[BatchRow]
+) -> None:
+    primary = cluster.find_primary()
+    assert cluster.query_node(primary, "DELETE FROM pg_class WHERE relname = 'curlew_batches'")
+    wait_until(lambda: batches == set(cluster.query_node(primary, SELECT_BATCHES)), "the table", 30)

@@ -1,11 +1,15 @@
 """A standby of the replicated store has a damaged page, or a reader of its archive."""
 
 import contextlib
+import importlib
 import sqlite3
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
+from postgres_cluster.node import TOOLS_DIRECTORY
 from postgres_nodes import (
+    SCRIPT,
     Cluster,
     check_batches_survive,
     checkpoint_standby,
@@ -15,7 +19,7 @@ from postgres_nodes import (
     record_batches,
     wait_for_batches_on_every_node,
 )
-from programs import wait_until
+from programs import run_program, wait_until
 from recorded_runs import BatchRow
 from test_postgres_pages import PAGE_SIZE
 
@@ -88,3 +92,21 @@ def test_standby_with_a_damaged_catalog_copies_the_primary(
     wait_until(is_repaired, "the copy", 180)
     assert "because this node's data is damaged" in cluster.read_patroni_log(index)
     check_batches_survive(cluster, batches)
+
+
+def test_streaming_standby_withdraws_its_report_of_a_damaged_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run_program(SCRIPT, "--help").check_returncode()  # Unpacks Patroni.
+    monkeypatch.syspath_prepend(TOOLS_DIRECTORY / "usr/lib/python3/dist-packages")
+    module = importlib.import_module("postgres_cluster.standby_repair")
+    postgresql, leader = Mock(data_dir=tmp_path), Mock(member=Mock(tags={"term": "1.2"}))
+    repair = module.StandbyRepair(postgresql, Mock())
+    repair.batch_rescue.save_missing_batches = Mock(side_effect=module.DamagedCopyError)
+    repair.update_stall_timer(leader)
+    assert not repair.check_copy(leader, tmp_path)
+    repair.update_stall_timer(leader)
+    assert repair.damaged_term == "1.2"
+    postgresql.configure_mock(state="running", query=lambda _: [(1,)])
+    repair.update_stall_timer(leader)
+    assert repair.damaged_term is None
