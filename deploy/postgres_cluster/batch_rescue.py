@@ -221,7 +221,7 @@ class BatchRescue:
                     self.report_damaged_primary(target)
                     return False
         is_following = self.is_running_standby() and target.term == format_term(self.data_directory)
-        if is_following and self.standby_check.has_table_that_primary_lost(primary):
+        if is_following and not self.standby_check.check_primary_catalog(primary):
             self.report_damaged_primary(target)
             return False
         self.damaged_term = None

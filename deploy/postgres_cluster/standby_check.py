@@ -11,7 +11,7 @@ from typing import Any
 
 from patroni import psycopg
 
-from .index_check import is_internal_error, run_damage_query
+from .index_check import has_unindexed_row, is_internal_error, run_damage_query
 from .private_server import POLL_INTERVAL_SECONDS, connect_database, run_query
 from .row_archive import KEY_COLUMNS, RowIdentity
 from .table_repair import (
@@ -31,6 +31,13 @@ SELECT_MISSING_FILES = """
         TABLE tables UNION SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE tables)
     ) relations (id) WHERE (pg_stat_file(pg_relation_filepath(id), true)).size IS NULL
 """
+# This reads no index, because only a primary obeys the marks of dead index entries.
+SELECT_CATALOG_ROWS = """
+    SELECT ctid, oid, relfilenode, relfilenode::text IN (
+        SELECT pg_ls_dir('base/' || oid) FROM pg_database WHERE datname = current_database())
+    FROM pg_class WHERE relpersistence = 'p'
+"""
+CATALOG_KEYS = (["oid"], ["relname", "relnamespace"])
 
 logger = logging.getLogger(__name__)
 
@@ -89,14 +96,28 @@ class StandbyCheck:
                 self.needs_copy |= is_internal_error(error)
             raise
 
-    def has_table_that_primary_lost(self, primary: Any) -> bool:
+    def check_primary_catalog(self, primary: Any) -> bool:
+        """Returns False if the primary's disk has lost a table that this standby has."""
         if not (tables := list_lost_tables(primary)):
-            return False
+            return True
         with self.connect_standby() as standby:
             if not wait_for_replay(standby, primary):
-                return False
+                return True
             # A bench may have created the table meanwhile.
-            return bool((tables - list_lost_tables(standby)) & list_lost_tables(primary))
+            if not (tables - list_lost_tables(standby)) & list_lost_tables(primary):
+                return True
+            standby_rows = set(run_query(standby, SELECT_CATALOG_ROWS))
+        if standby_rows != set(run_query(primary, SELECT_CATALOG_ROWS)):
+            return False
+        # A former primary with a stale page has marked the entries of its lost rows as dead.
+        if any(has_unindexed_row(primary, "pg_class", key) for key in CATALOG_KEYS):
+            logger.warning("Rebuilding the indexes of the primary's pg_class")
+            run_query(
+                primary,
+                f"SET LOCAL lock_timeout = '{LOCK_TIMEOUT_SECONDS}s';"
+                " SET LOCAL synchronous_commit = local; REINDEX TABLE pg_class",
+            )
+        return True
 
     def repair_tables(self, primary: Any, expected_rows: set[RowIdentity]) -> None:
         with self.connect_standby() as standby:
