@@ -15,3 +15,19 @@ A proof of 25 us leaves 20 us for noise, the step and the margin. In replays of 
 **That case stays open,** with the expected failure `DetourInTheFirstMinuteKeepsTheTarget`. On the real daemon and a busy machine, a detour 180 s after the start now
 keeps 50 us throughout, but one at 50 s does so for 21 to 90% of its first minute in four runs. The step itself costs about 8 us there, because a queue that follows the oscillator could hide
 that much. The host then serves a wider bound, and no wrong one. The remaining terms are margins, and were left alone.
+
+A second attempt removed one term at a time. Cells are the share of bounds within 50 us (%) in that test's minute, over 40 seeds.
+
+| Removed | 3 us of jitter | 5 us | 8 us |
+| --- | --- | --- | --- |
+| Nothing | 85 | 21 | 13 |
+| [What a jump or an opposite queue hides](bug-carried-answer-misses-on-fabric.md) | 88 | 22 | 13 |
+| The slope of a ramp toward the other end, or toward both | 86 | 21 | 13 |
+| The uncounted decrease at the proof | 86 | 23 | 13 |
+| The steadier direction's noise | 93 | 30 | 13 |
+| The whole error of the first slope | 99 | 69 | 15 |
+| The margin of one third | 100 | 82 | 16 |
+
+Even a first slope that is known exactly would not pass the test. The row has [no slack to give up](bug-step-offsets-fast-drift.md), so none of these was kept.
+On a busy machine, the real daemon kept 50 us for 14 to 16%, 20 to 38% and 67 to 79% of a detour's first minute, at 50, 120 and 180 s after the start.
+One of those three runs preceded the fix of the jumps.

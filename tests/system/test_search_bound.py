@@ -36,6 +36,14 @@ def run_search(*arguments: object) -> subprocess.CompletedProcess[str]:
     return run_program(SOURCE_DIRECTORY / "scripts/search-bound.sh", *arguments, env=environment)
 
 
+def check_open_bug_scenario(scenario_name: str) -> None:
+    path = SOURCE_DIRECTORY / f"scenarios/open-bugs/{scenario_name}.json"
+    result = run_search("--route-floors", "check", path)
+    if result.returncode not in (0, 1):
+        raise RuntimeError(result.stderr)
+    assert result.returncode == 0, result.stdout
+
+
 def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
     scenario = {
         "seed": 1,
@@ -78,11 +86,15 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     "scenario_name", ["excess-lie-moves-carried-end", "excess-lie-ends-behind-queue"]
 )
 def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str) -> None:
-    path = SOURCE_DIRECTORY / f"scenarios/open-bugs/{scenario_name}.json"
-    result = run_search("--route-floors", "check", path)
-    if result.returncode not in (0, 1):
-        raise RuntimeError(result.stderr)
-    assert result.returncode == 0, result.stdout
+    check_open_bug_scenario(scenario_name)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-step-offsets-fast-drift.md"
+)
+@pytest.mark.parametrize("scenario_name", ["drain-offsets-fast-drift", "flaps-hide-fast-drift"])
+def test_step_during_hidden_drift_leaves_no_wrong_carried_end(scenario_name: str) -> None:
+    check_open_bug_scenario(scenario_name)
 
 
 @pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario, draw_metro_scenario])

@@ -66,6 +66,15 @@ double get_ramp_slope_ppm(std::size_t end, const std::array<DelayMovement, 2>& m
                    std::sqrt(2 * step.max_curvature_ppm_per_s * recent_us)});
 }
 
+/// Returns the rise of a delay that counts in this block, or its fall if `sign` is -1.
+double get_counted_movement_us(const DelayMovement& movement, double sign) {
+  return select_max(0.0, sign * movement.change_us) + select_max(0.0, sign * movement.undone_us);
+}
+
+double get_jump_us(const std::array<DelayMovement, 2>& movements) {
+  return select_max(movements[kForward].jump_us, movements[kReverse].jump_us);
+}
+
 /// Returns the movement toward `end` that the delays cannot check.
 double get_unchecked_drift_us(std::size_t end, double slope_error_ppm, const ClockStep& step) {
   // The share of a correction that falls into a gap may have followed steps of any size.
@@ -157,6 +166,7 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
   double confirmed_share = unresolved_ppm == kInfinity || may_have_stepped ? 0 : 1;
   double max_error_ppm = 0;
   double max_ramp_ppm = 0;
+  const bool has_jump = get_jump_us(movements) > 0;
   for (const std::size_t end : kDirections) {
     const double error_ppm = slope_changes_ppm[end] +
                              kOppositeSlopeShare * slope_changes_ppm[1 - end] + slope_error_ppm_ +
@@ -164,10 +174,14 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
     max_error_ppm = select_max(max_error_ppm, error_ppm);
     const Drift drift{error_ppm + first_error_ppm_, age_s, server_correction_us,
                       get_unchecked_drift_us(end, error_ppm, step)};
+    Side& side = sides_[end];
+    // A jump hides a ramp, but does not end it.
+    const double earlier_ramp_ppm = has_jump ? side.ramp_slope_ppm : 0;
     confirmed_share = select_min(confirmed_share, move_end(end, movements, drift, step));
+    const double ramp_ppm = get_ramp_slope_ppm(end, movements, side.hidden_us, step);
+    side.ramp_slope_ppm = has_jump ? side.ramp_slope_ppm : ramp_ppm;
     max_ramp_ppm =
-        select_max(max_ramp_ppm, get_ramp_slope_ppm(end, movements, sides_[end].hidden_us, step) -
-                                     drift.slope_error_ppm);
+        select_max(max_ramp_ppm, select_max(ramp_ppm, earlier_ramp_ppm) - drift.slope_error_ppm);
   }
   // One direction that stays steady for minutes resolves the error too, however noisy the other is.
   const double resolved_share =
@@ -179,6 +193,7 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
                             (1 - confirmed_share) * slope_changes_ppm[end];
   }
   first_error_ppm_ *= 1 - confirmed_share;
+  has_jumped_ = block.is_empty() ? has_jumped_ : has_jump;
   return {max_error_ppm, first_error_ppm_ + server_slope_ppm + max_ramp_ppm};
 }
 
@@ -188,7 +203,9 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   const DelayMovement& own = movements[end];
   const DelayMovement& opposite = movements[1 - end];
   const double change_us =
-      is_drifting_toward(end) ? kInfinity : std::max({own.change_us, -opposite.change_us, 0.0});
+      is_drifting_toward(end)
+          ? kInfinity
+          : select_max(get_counted_movement_us(own, 1), get_counted_movement_us(opposite, -1));
   Side& side = sides_[end];
   const double max_queue_us = get_max_queue_us(select_max(own.noise_us, opposite.noise_us));
   const double max_hidden_us = select_max(
@@ -203,16 +220,34 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
       select_max(0.0, select_max(own.slope_ppm, -opposite.slope_ppm) - drift.slope_error_ppm);
   const double possible_us = side.hidden_us + (drift.slope_error_ppm + ramp_ppm) * step.elapsed_s;
   const double curvature_ppm_per_s = step.max_curvature_ppm_per_s;
-  const double growth_us = step.elapsed_s * (std::sqrt(2 * curvature_ppm_per_s * side.hidden_us) +
-                                             curvature_ppm_per_s * step.elapsed_s / 2);
-  const double shown_us = change_us < kMinRouteStepUs
-                              ? change_us
-                              : select_min(change_us, possible_us + drift.server_correction_us);
+  // A step turns hidden movement into shown movement, but true time keeps its slope.
+  const double jump_us = get_jump_us(movements);
+  const bool has_recent_jump = jump_us > 0 || has_jumped_;
+  const double growth_ppm = select_max(std::sqrt(2 * curvature_ppm_per_s * side.hidden_us),
+                                       has_recent_jump ? side.ramp_slope_ppm : 0);
+  const double growth_us = step.elapsed_s * (growth_ppm + curvature_ppm_per_s * step.elapsed_s / 2);
+  side.ramp_slope_ppm =
+      select_min(growth_ppm + curvature_ppm_per_s * step.elapsed_s, step.max_slope_error_ppm);
+
+  double shown_us = change_us < kMinRouteStepUs
+                        ? change_us
+                        : select_min(change_us, possible_us + drift.server_correction_us);
+  if (has_recent_jump) {
+    // A jump away from this end offsets as much movement. Once it counts, the new level includes
+    // that movement, and no later delay shows it.
+    const double offset_us =
+        select_max(-own.change_us - own.max_noise_us, opposite.change_us - opposite.max_noise_us);
+    shown_us = select_max(shown_us, select_min(offset_us, possible_us - max_hidden_us));
+  }
+  // A jump or a queue in the opposite direction hides as much as its size. The noise is a mean that
+  // lags behind a new queue, so the block after a jump may be near the level by chance.
+  const double unresolved_us = std::max(
+      {max_hidden_us, jump_us, opposite.residual_us, has_jumped_ ? side.hidden_us - shown_us : 0});
   side.shown_us += drift.unchecked_us + shown_us;
   side.hidden_us = max_hidden_us == kInfinity
                        ? possible_us
                        : clamp_number(possible_us + growth_us - shown_us, 0,
-                                      max_hidden_us + ramp_ppm * drift.age_s);
+                                      unresolved_us + ramp_ppm * drift.age_s);
   side.server_error_us = select_max(side.server_error_us, server_error_us_);
 
   const double unexplained_us = side.unconfirmed_us + drift.slope_error_ppm * step.elapsed_s;

@@ -115,6 +115,9 @@ class CarriedPath {
     double server_limit_us = kInfinity;
     /// How far the latest delay is below the level that `minima` has counted. It is not saved.
     double uncounted_decrease_us = 0;
+    /// How fast true time may be moving toward this end, for a next block whose delays jump. It is
+    /// not saved, and `hidden_us` then gives the slope.
+    double ramp_slope_ppm = 0;
   };
 
   /// How far true time can have moved toward one end in a block.
@@ -137,6 +140,8 @@ class CarriedPath {
                   const Drift& drift, const ClockStep& step);
 
   bool has_started_ = false;
+  /// Whether a delay jumped in the latest block with replies. It is not saved.
+  bool has_jumped_ = true;
   std::array<Side, 2> sides_;
   /// How far the oscillator may be from the clock's slope because neither direction was steady.
   double slope_error_ppm_ = 0;

@@ -23,8 +23,25 @@ constexpr double kQuietValueCount = 3;
 constexpr double kMinStepPerNoise = 10;
 /// The slope is a mean over this time.
 constexpr double kSlopeTimeS = 35;
+/// Noise rarely moves this many values in a row toward the counted level from one side.
+constexpr int kMinReturnValueCount = 6;
 
 }  // namespace
+
+double ChangeFilter::measure_return(double value_us) {
+  const double distance_us = counted_us_ - previous_us_;
+  const double movement_us = clamp_number(value_us - previous_us_, select_min(0.0, distance_us),
+                                          select_max(0.0, distance_us));
+  return_us_ += movement_us;
+  return_value_count_ += movement_us == 0 ? 0 : 1;
+  const double undone_us =
+      return_value_count_ >= kMinReturnValueCount ? std::exchange(return_us_, 0) : 0;
+  if (movement_us == 0 || movement_us == distance_us) {
+    return_value_count_ = 0;
+    return_us_ = 0;
+  }
+  return undone_us;
+}
 
 DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool has_stepped,
                                       double max_slope_change_ppm) {
@@ -32,7 +49,9 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     counted_us_ = previous_us_ = value_us;
     return {};
   }
+  const double undone_us = measure_return(value_us);
   const double noise_us = noise_us_ + kMinDelayNoiseUs;
+  const double max_noise_us = kMaxNoiseRatio * noise_us;
   const bool is_step =
       has_stepped && std::abs(value_us - counted_us_) > kMinStepPerNoise * noise_us;
   const double excess_us =
@@ -42,8 +61,7 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
   double change_us = 0;
   // A change that is far beyond the noise needs less time to count.
-  if (is_step ||
-      run_duration_s_ * (1 + std::abs(run_us_) / (kMaxNoiseRatio * noise_us)) >= kLastingTimeS) {
+  if (is_step || run_duration_s_ * (1 + std::abs(run_us_) / max_noise_us) >= kLastingTimeS) {
     change_us = is_step ? value_us - counted_us_ : run_us_;
     counted_us_ += change_us;
     run_us_ = 0;
@@ -59,7 +77,13 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   slope_ppm_ +=
       clamp_number(clamp_number(deviation_us, -max_us, max_us) / select_max(kSlopeTimeS, elapsed_s),
                    -max_slope_change_ppm, max_slope_change_ppm);
-  return {change_us, value_us - counted_us_, noise_us_ + kMinDelayNoiseUs, slope_ppm_};
+  return {.change_us = change_us,
+          .residual_us = value_us - counted_us_,
+          .noise_us = noise_us_ + kMinDelayNoiseUs,
+          .slope_ppm = slope_ppm_,
+          .max_noise_us = max_noise_us,
+          .jump_us = select_max(0.0, std::abs(deviation_us) - max_noise_us),
+          .undone_us = undone_us};
 }
 
 }  // namespace curlew::point

@@ -14,6 +14,12 @@ struct DelayMovement {
   double noise_us = kInfinity;
   /// Slope over the latest few values.
   double slope_ppm = 0;
+  /// The largest deviation that the noise of the earlier values explains.
+  double max_noise_us = kInfinity;
+  /// The deviation from the previous value and the slope, as far as it exceeds `max_noise_us`.
+  double jump_us = 0;
+  /// A gradual return toward the counted level, which undoes a change that has not counted.
+  double undone_us = 0;
 };
 
 /// Separates the lasting changes of a direction's lowest delay in each block from its noise.
@@ -31,6 +37,9 @@ class ChangeFilter {
   }
 
  private:
+  /// Returns DelayMovement::undone_us. It must precede the other updates for `value_us`.
+  double measure_return(double value_us);
+
   double value_count_ = 0;
   /// The first value plus the changes that have counted.
   double counted_us_ = 0;
@@ -40,6 +49,10 @@ class ChangeFilter {
   /// Of the latest values on one side of `counted_us_`: their smallest excess, and their duration.
   double run_us_ = 0;
   double run_duration_s_ = 0;
+  /// Of the latest values that each moved toward `counted_us_`: their number, and the movement that
+  /// has not been reported. They are not saved.
+  int return_value_count_ = 0;
+  double return_us_ = 0;
 };
 
 }  // namespace curlew::point
