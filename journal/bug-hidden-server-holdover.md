@@ -9,7 +9,8 @@ grows.
 
 **Fix:** That now needs a reference timestamp, and not one in the future, which never ages. A second attempt removed two more
 observable parts. A reference timestamp is overdue at twice its usual age, and not only after 128 s, in which 1 ppm is 128 us. Another stratum
-or reference ID counts like another root distance. A new process needs one update to learn the usual age.
+or reference ID counts like another root distance. A new host needs one update to learn the usual age. Later fixes extended these checks to
+[restarts](bug-restart-hides-server-holdover.md) and to [servers that have shown an update](bug-one-update-hides-server-holdover.md).
 
 The rest is open, and no host can fix it: a healthy appliance and one in
 holdover whose reference timestamp advances send the same headers. Take a world in which more than f such servers drift

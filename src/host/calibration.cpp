@@ -36,6 +36,14 @@ void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
   visitor(reply.time, reply.root_distance, reply.stratum, reply.excess_distance);
 }
 
+void visit_fields(MaybeConst<HeaderBaseline> auto& baseline, auto& visitor) {
+  visitor(baseline.time, baseline.source, baseline.first_distances[0], baseline.first_distances[1],
+          baseline.lowest_distance);
+  for (auto& age_s : baseline.max_reference_ages_s) {
+    visitor(age_s);
+  }
+}
+
 void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
   visit_identity_fields(server, visitor);
   visitor(server.holdover_evidence.referenced_reply, server.holdover_evidence.has_varied,
@@ -53,6 +61,7 @@ constexpr std::uint8_t kAccurateSystemClockFlag = 8;
 constexpr std::uint8_t kHasReverseAliasesFlag = 16;
 constexpr std::uint8_t kUntraceableBoundFlag = 32;
 constexpr std::uint8_t kHasOmittedAddressesFlag = 64;
+constexpr std::uint8_t kHasHeaderBaselinesFlag = 128;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -150,6 +159,13 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
       FieldDecoder{reader}(server.identity.omitted_addresses);
     }
   }
+  if ((flags & kHasHeaderBaselinesFlag) != 0) {
+    for (SavedServer& server : calibration.servers) {
+      std::optional<HeaderBaseline>& baseline = server.holdover_evidence.baseline;
+      FieldDecoder{reader}(baseline);
+      reader.require_valid(!baseline || baseline->lowest_distance >= Duration{});
+    }
+  }
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -167,6 +183,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   const bool has_omitted_addresses = std::ranges::any_of(
       calibration.servers,
       [](const SavedServer& server) { return !server.identity.omitted_addresses.empty(); });
+  const bool has_header_baselines = std::ranges::any_of(
+      calibration.servers,
+      [](const SavedServer& server) { return server.holdover_evidence.baseline.has_value(); });
   writer.write_number(kMagic);
   writer.write_number(kCalibrationVersion);
   writer.write_number(calibration.sequence);
@@ -186,7 +205,8 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
       (calibration.is_untraceable ? kUntraceableBoundFlag : 0) |
       (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0) |
       (has_reverse_aliases ? kHasReverseAliasesFlag : 0) |
-      (has_omitted_addresses ? kHasOmittedAddressesFlag : 0)));
+      (has_omitted_addresses ? kHasOmittedAddressesFlag : 0) |
+      (has_header_baselines ? kHasHeaderBaselinesFlag : 0)));
   FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
                        calibration.counter_identity);
   writer.write_number(calibration.disputed_jump.count());
@@ -198,6 +218,11 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   if (has_omitted_addresses) {
     for (const SavedServer& server : calibration.servers) {
       FieldEncoder{writer}(server.identity.omitted_addresses);
+    }
+  }
+  if (has_header_baselines) {
+    for (const SavedServer& server : calibration.servers) {
+      FieldEncoder{writer}(server.holdover_evidence.baseline);
     }
   }
   if (estimator != nullptr) {

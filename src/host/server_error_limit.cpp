@@ -18,8 +18,6 @@ constexpr Rate kDispersionRate{15'000};
 constexpr Duration kMinConstantDuration = std::chrono::milliseconds{2100};
 /// That growth in the 64 s for which ntpd polls a reference clock by default.
 constexpr Duration kMaxHealthyGrowth = std::chrono::milliseconds{1};
-/// Twice the default interval of that reference clock, and of chronyd's `local` reference.
-constexpr std::int32_t kMaxHealthyReferenceAgeS = 128;
 /// No server is this close to a reference through another server.
 constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
 
@@ -27,6 +25,14 @@ constexpr Duration kMaxOrphanDistance = std::chrono::microseconds{4};
 Duration extrapolate_error(const ReferencedReply& reply, Duration max_error, UnixTime time) {
   return reply.get_error(max_error) +
          round_to_duration(to_seconds(abs(time - reply.time)) * kDispersionRate.ppb);
+}
+
+std::uint64_t get_source(const Measurement& measurement) {
+  return std::uint64_t{measurement.stratum} << 32 | measurement.reference_id;
+}
+
+std::size_t get_resolution_index(const Measurement& measurement) {
+  return measurement.has_fine_root_distance ? 1 : 0;
 }
 
 }  // namespace
@@ -37,6 +43,11 @@ ServerErrorLimit::ServerErrorLimit(std::optional<Duration> healthy_distance,
   // A calibration before version 4 shows that the server had a reference, but not when.
   if (healthy_distance && !evidence.referenced_reply) {
     evidence_.referenced_reply = kUnknownReferencedReply;
+  }
+  // Without the usual age, a reference timestamp that may have been overdue is so until its update.
+  if (!healthy_distance && !evidence.baseline && evidence.referenced_reply &&
+      evidence.referenced_reply->excess_distance > Duration{}) {
+    evidence_.baseline.emplace().max_reference_ages_s.front() = 0;
   }
 }
 
@@ -53,35 +64,29 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
                                                          measurement.server_receive)),
                     kRootDistanceLimit - Duration{1});
   }
-  Series& series = series_[measurement.has_fine_root_distance ? 1 : 0];
-  // An appliance with a constant root distance may show a holdover only by naming another source.
-  const std::uint64_t source = std::uint64_t{measurement.stratum} << 32 | measurement.reference_id;
-  const std::uint64_t last_source = has_reference ? std::exchange(source_, source) : 0;
-  if (distance != series.last_distance.value_or(distance) ||
-      (last_source != 0 && last_source != source)) {
-    has_new_evidence_ |= !std::exchange(evidence_.has_varied, true);
-  }
+  HeaderBaseline& baseline =
+      evidence_.baseline ? *evidence_.baseline : evidence_.baseline.emplace();
+  baseline.time = measurement.server_receive;
+  record_variation(measurement, distance, has_reference, baseline);
   // An overtaken reply is no decrease. The counter orders the replies after a step of the server.
   if (measurement.server_receive >= recorded_reply_.server_receive ||
       measurement.counter_send > recorded_reply_.counter_receive) {
     recorded_reply_ = {measurement.server_receive, measurement.counter_receive};
-    record_distance(distance, series, has_reference);
+    record_distance(measurement, distance, has_reference, baseline);
   }
   first_counter_ = first_counter_.value_or(now);
 
-  // A root distance can stay constant in holdover, but the reference timestamp then ages.
-  record_reference(measurement);
-  const auto get_overdue_growth = [&measurement](std::int32_t max_age_s) {
-    return round_to_duration(std::max(measurement.reference_age_s - max_age_s, 0) *
-                             kDispersionRate.ppb);
-  };
-  Duration excess = distance;
-  if (healthy_distance_ && has_reference) {
-    excess = std::max(distance - get_healthy_peak(), get_overdue_growth(kMaxHealthyReferenceAgeS));
-  } else if (!healthy_distance_ && !evidence_.has_varied && measurement.has_reference_timestamp &&
+  // `max_error` replaces the root distance at which the server has shown that it is healthy.
+  Duration replaced_distance{};
+  if (healthy_distance_ && has_reference && get_source(measurement) == baseline.source) {
+    replaced_distance = get_healthy_peak();
+  } else if (!healthy_distance_ && !evidence_.has_varied &&
              now - *first_counter_ >= kMinConstantDuration) {
-    excess = get_overdue_growth(get_max_reference_age_s());
+    replaced_distance = distance;
   }
+  // A root distance can stay constant in holdover, so the reference timestamp counts in every case.
+  const Duration excess =
+      std::max(distance - replaced_distance, record_reference(measurement, baseline));
   const ReferencedReply reply{measurement.server_receive, distance, measurement.stratum,
                               std::min(excess, distance)};
   const Duration error = reply.get_error(max_error);
@@ -94,7 +99,31 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
   return error;
 }
 
-void ServerErrorLimit::record_reference(const Measurement& measurement) {
+void ServerErrorLimit::record_variation(const Measurement& measurement, Duration distance,
+                                        bool has_reference, HeaderBaseline& baseline) {
+  std::optional<Duration>& first_distance =
+      baseline.first_distances[get_resolution_index(measurement)];
+  has_new_evidence_ |= !first_distance;
+  first_distance = first_distance.value_or(distance);
+  bool has_varied = distance != first_distance;
+  // An appliance with a constant root distance may show a holdover only by naming another source.
+  if (has_reference) {
+    baseline.source = baseline.source != 0 ? baseline.source : get_source(measurement);
+    has_varied |= baseline.source != get_source(measurement);
+  }
+  // The last reply may have had the other resolution, or be older than `baseline`.
+  if (const std::optional<ReferencedReply>& last_reply = evidence_.referenced_reply) {
+    has_varied |= measurement.stratum != last_reply->stratum ||
+                  abs(distance - last_reply->root_distance) > 2 * kRootDistanceResolution;
+  }
+  has_new_evidence_ |= has_varied && !std::exchange(evidence_.has_varied, true);
+}
+
+Duration ServerErrorLimit::record_reference(const Measurement& measurement,
+                                            HeaderBaseline& baseline) {
+  if (!measurement.has_reference_timestamp) {
+    return kRootDistanceLimit;
+  }
   // Ages are whole seconds, so one reference timestamp gives times that differ by less than this.
   constexpr Duration kMinUpdateInterval = std::chrono::milliseconds{1500};
   const UnixTime time =
@@ -102,24 +131,34 @@ void ServerErrorLimit::record_reference(const Measurement& measurement) {
   if (!reference_time_ || time < *reference_time_ - kMinUpdateInterval) {
     reference_time_ = time;
   } else if (time >= *reference_time_ + kMinUpdateInterval) {
-    reference_ages_[reference_update_count_++ % kPeakCount] =
-        measurement.server_receive - *std::exchange(reference_time_, time);
+    const Duration age = measurement.server_receive - *std::exchange(reference_time_, time);
+    const auto max_age_s = static_cast<std::uint8_t>(
+        std::min<double>(std::ceil(2 * to_seconds(age)), kMaxHealthyReferenceAgeS));
+    // A smaller decrease is jitter, which the next save records.
+    has_new_evidence_ |= 2 * max_age_s <= baseline.get_max_reference_age_s();
+    auto& ages_s = baseline.max_reference_ages_s;
+    *std::shift_left(ages_s.begin(), ages_s.end(), 1) = max_age_s;
+    accounted_age_s_ = 0;
   }
+  const std::int32_t overdue_s =
+      measurement.reference_age_s -
+      std::min<std::int32_t>(accounted_age_s_ + baseline.get_max_reference_age_s(),
+                             kMaxHealthyReferenceAgeS);
+  has_new_evidence_ |= overdue_s > 0 && !is_reference_overdue_;
+  is_reference_overdue_ = overdue_s > 0;
+  return round_to_duration(std::max(overdue_s, 0) * kDispersionRate.ppb);
 }
 
-std::int32_t ServerErrorLimit::get_max_reference_age_s() const {
-  if (reference_update_count_ == 0) {
-    return kMaxHealthyReferenceAgeS;
-  }
-  // One age may be the end of a holdover, so the lowest of several counts.
-  const Duration age = std::ranges::min(
-      std::span(reference_ages_).first(std::min(reference_update_count_, kPeakCount)));
-  return static_cast<std::int32_t>(
-      std::min<double>(std::ceil(2 * to_seconds(age)), kMaxHealthyReferenceAgeS));
-}
-
-void ServerErrorLimit::record_distance(Duration distance, Series& series, bool has_reference) {
+void ServerErrorLimit::record_distance(const Measurement& measurement, Duration distance,
+                                       bool has_reference, HeaderBaseline& baseline) {
+  Series& series = series_[get_resolution_index(measurement)];
   const Duration last_distance = std::exchange(series.last_distance, distance).value_or(distance);
+  if (distance < last_distance) {
+    accounted_age_s_ = 0;
+  } else if (distance > last_distance && !is_reference_overdue_) {
+    accounted_age_s_ =
+        std::min<std::int32_t>(measurement.reference_age_s, kMaxHealthyReferenceAgeS);
+  }
   if (!has_reference) {
     return;
   }
@@ -132,9 +171,15 @@ void ServerErrorLimit::record_distance(Duration distance, Series& series, bool h
     falls_[index] = peaks_[index] - distance;
   }
   series.last_increase = std::max(distance - last_distance, Duration{});
-  lowest_distance_ = std::min(lowest_distance_, distance);
-  if (healthy_distance_ || is_update || distance < 2 * kRootDistanceResolution) {
-    healthy_distance_ = std::min(healthy_distance_.value_or(distance), lowest_distance_);
+  has_new_evidence_ |= distance < baseline.lowest_distance - kRootDistanceResolution;
+  baseline.lowest_distance = std::min(baseline.lowest_distance, distance);
+  const bool is_healthy = is_update || distance < 2 * kRootDistanceResolution;
+  if (is_healthy) {
+    has_new_evidence_ |=
+        std::exchange(baseline.source, get_source(measurement)) != get_source(measurement);
+  }
+  if (is_healthy || healthy_distance_) {
+    healthy_distance_ = std::min(healthy_distance_.value_or(distance), baseline.lowest_distance);
   }
 }
 

@@ -65,30 +65,34 @@ class ServerErrorLimit {
 
   [[nodiscard]] Duration apply_max_error(const Measurement& measurement, Duration distance,
                                          Duration max_error, CounterTime now);
-  void record_reference(const Measurement& measurement);
-  /// Returns the age beyond which a server with a constant root distance has missed an update.
-  [[nodiscard]] std::int32_t get_max_reference_age_s() const;
-  void record_distance(Duration distance, Series& series, bool has_reference);
+  /// Sets `has_varied` if the reply differs from `baseline`, and fills the unset values of that.
+  void record_variation(const Measurement& measurement, Duration distance, bool has_reference,
+                        HeaderBaseline& baseline);
+  void record_distance(const Measurement& measurement, Duration distance, bool has_reference,
+                       HeaderBaseline& baseline);
+  /// Returns the error that a missing or overdue reference timestamp adds to `max_error`.
+  [[nodiscard]] Duration record_reference(const Measurement& measurement, HeaderBaseline& baseline);
   /// Returns the highest root distance of the healthy server. Requires `healthy_distance_`.
   [[nodiscard]] Duration get_healthy_peak() const;
 
   std::optional<Duration> healthy_distance_;
-  Duration lowest_distance_ = Duration::max();
+  HoldoverEvidence evidence_;
+
+  // The remaining members are not saved, so their initial values must give the largest error.
+
   /// Coarse, then fine.
   std::array<Series, 2> series_;
   /// Rings of the root distances just before the latest updates, and of their falls.
   std::array<Duration, kPeakCount> peaks_{};
   std::array<Duration, kPeakCount> falls_{};
   std::size_t update_count_ = 0;
-  /// The reference timestamp at its last update, and a ring of the ages that updates have ended.
+  /// The reference timestamp at its last update.
   std::optional<UnixTime> reference_time_;
-  std::array<Duration, kPeakCount> reference_ages_{};
-  std::size_t reference_update_count_ = 0;
-  /// The stratum and the reference ID of the last reply with a reference; zero before the first.
-  std::uint64_t source_ = 0;
+  /// The part of that timestamp's age for which growth of the root distance accounts.
+  std::int32_t accounted_age_s_ = 0;
+  bool is_reference_overdue_ = false;
   std::optional<CounterTime> first_counter_;
   RecordedReply recorded_reply_;
-  HoldoverEvidence evidence_;
   bool has_new_evidence_ = false;
 };
 

@@ -60,6 +60,8 @@ TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
   calibration.disputed_jump = 900s;
   calibration.servers[0].holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2},
                                               true};
+  calibration.servers[0].holdover_evidence.baseline =
+      HeaderBaseline{UnixTime{1'814'399'001s}, 0x2'c000'0201, {31us, 25us}, 19us, {4, 5, 32, 128}};
   Bytes bytes;
   encode_calibration(calibration, bytes);
   EXPECT_EQ(decode_calibration(bytes).value(), calibration);

@@ -176,6 +176,34 @@ TEST_F(RestoredStateTest, GrownRootDistanceIsNotTakenForAConstantOne) {
   EXPECT_GE(get_first_error(), 430us);
 }
 
+TEST_F(RestoredStateTest, ReferenceIdOutlastsAKillBeforeTheFirstSave) {
+  set_first_source(1, make_reference_id("GPS"));
+  servers[0].root_distance = 400us;
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  start_host();
+  run_for(5s);
+  ASSERT_EQ(get_first_error(), 5us);
+  set_first_source(1, make_reference_id("OCXO"));
+  restart_host();
+  run_for(5s);
+  EXPECT_GE(get_first_error(), 400us);
+}
+
+TEST_F(RestoredStateTest, ReferenceIdOutlastsAReboot) {
+  set_first_source(1, make_reference_id("GPS"));
+  servers[0].root_distance = 400us;
+  synchronize_host();
+  reboot_machine(1min);
+  start_host();
+  run_for(5s);
+  EXPECT_EQ(get_first_error(), 5us);
+  reboot_machine(1min);
+  set_first_source(1, make_reference_id("OCXO"));
+  start_host();
+  run_for(5s);
+  EXPECT_GE(get_first_error(), 400us);
+}
+
 TEST_F(RestoredStateTest, ErrorThatGrewAfterTheLastSaveOutlastsAKill) {
   set_first_source(1, make_reference_id("GPS"));
   servers[0].root_distance = 1015us;

@@ -36,6 +36,15 @@ class ServerErrorLimitTest : public testing::Test {
     return errors;
   }
 
+  /// Returns the last error of `count` replies.
+  Duration repeat_distance(Duration distance, std::size_t count) {
+    return limit_errors(std::vector(count, distance)).back();
+  }
+
+  void restart_limit() {
+    limit = ServerErrorLimit(limit.get_healthy_distance(), limit.get_evidence());
+  }
+
   ServerErrorLimit limit;
   Measurement reply{.reference_id = make_reference_id("GPS"), .stratum = 1};
   CounterTime now;
@@ -190,6 +199,112 @@ TEST_F(ServerErrorLimitTest, OrphanIsInHoldoverAndLeavesTheHealthyDistance) {
     reply.reference_id = healthy_reply.reference_id;
     EXPECT_EQ(limit_error(1000us), 5us);
   }
+}
+
+/// The parameter is the first root distance of a server that then advertises 400 us.
+class ConstantDistanceTest : public ServerErrorLimitTest, public testing::WithParamInterface<int> {
+ protected:
+  ConstantDistanceTest() {
+    limit_error(GetParam() * 1us);
+    EXPECT_EQ(repeat_distance(400us, 20), 5us);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(FirstDistanceUs, ConstantDistanceTest, testing::Values(400, 450));
+
+TEST_P(ConstantDistanceTest, HealthyServerKeepsItsMaxErrorAcrossARestart) {
+  reply.server_receive += 1h;
+  restart_limit();
+  EXPECT_EQ(repeat_distance(400us, 4), 5us);
+  restart_limit();
+  reply.has_fine_root_distance = true;
+  EXPECT_EQ(repeat_distance(390us, 4), 5us);
+}
+
+TEST_P(ConstantDistanceTest, MissingReferenceTimestampShowsAHoldover) {
+  reply.has_reference_timestamp = false;
+  EXPECT_EQ(limit_error(400us), 400us);
+  reply.has_reference_timestamp = true;
+  EXPECT_EQ(limit_error(400us), 5us);
+}
+
+TEST_P(ConstantDistanceTest, StoppedReferenceTimestampShowsAHoldoverAcrossRestarts) {
+  for (reply.reference_age_s = 1; reply.reference_age_s <= 25; ++reply.reference_age_s) {
+    const Duration error = limit_error(400us);
+    if (reply.reference_age_s % 5 == 0) {
+      EXPECT_EQ(error, 5us + (reply.reference_age_s - 4) * 15us);
+      restart_limit();
+    }
+  }
+  reply.reference_age_s = 0;
+  EXPECT_EQ(repeat_distance(400us, 4), 5us);
+}
+
+TEST_P(ConstantDistanceTest, JitterDoesNotHideAStoppedReferenceTimestamp) {
+  for (reply.reference_age_s = 1; reply.reference_age_s <= 25; ++reply.reference_age_s) {
+    EXPECT_GE(limit_error(400us + reply.reference_age_s % 2 * 1us),
+              (reply.reference_age_s - 5) * 15us);
+  }
+}
+
+TEST_P(ConstantDistanceTest, SourceThatChangesDuringARestartShowsAHoldover) {
+  const ServerErrorLimit healthy_limit = limit;
+  for (const std::uint8_t stratum : {std::uint8_t{1}, std::uint8_t{2}}) {
+    limit = healthy_limit;
+    restart_limit();
+    reply.stratum = stratum;
+    reply.reference_id = stratum == 1 ? make_reference_id("OCXO") : make_reference_id("GPS");
+    EXPECT_EQ(repeat_distance(400us, 10), 400us);
+    EXPECT_EQ(limit_error(390us), 5us);
+  }
+}
+
+TEST_P(ConstantDistanceTest, DistanceThatGrowsDuringARestartShowsAHoldover) {
+  restart_limit();
+  EXPECT_GE(repeat_distance(415us, 10), 20us);
+}
+
+TEST_P(ConstantDistanceTest, RestartKeepsTheLowestDistance) {
+  limit_error(900us);
+  restart_limit();
+  EXPECT_EQ(limit_errors({900us, 800us}).back(), 405us);
+}
+
+TEST_P(ConstantDistanceTest, HealthyRepliesAreNoNewEvidence) {
+  EXPECT_TRUE(limit.take_evidence_change());
+  repeat_distance(400us, 100);
+  EXPECT_FALSE(limit.take_evidence_change());
+}
+
+TEST_F(ServerErrorLimitTest, GrowingDistanceAccountsForIrregularUpdates) {
+  // chronyd adds about 1 us for each second, and skips the updates that its filters reject.
+  reply.has_fine_root_distance = true;
+  limit_error(210us);
+  for (const int interval_s : {2, 2, 2, 64, 1, 1, 30, 2, 100}) {
+    for (reply.reference_age_s = 0; reply.reference_age_s < interval_s; ++reply.reference_age_s) {
+      const Duration growth = reply.reference_age_s * 1us;
+      EXPECT_LE(limit_error(200us + growth), 5us + growth);
+    }
+  }
+}
+
+TEST_F(ServerErrorLimitTest, EvidenceWithoutABaselineStillShowsAHoldover) {
+  const auto restore_limit = [this](Duration distance, std::uint8_t stratum, Duration excess) {
+    limit = ServerErrorLimit(std::nullopt, {ReferencedReply{{}, distance, stratum, excess}});
+  };
+  reply.reference_age_s = 60;
+  restore_limit(400us, 1, 0us);
+  EXPECT_EQ(repeat_distance(400us, 4), 5us);
+  restore_limit(300us, 1, 0us);
+  EXPECT_EQ(repeat_distance(400us, 4), 400us);
+  restore_limit(400us, 2, 0us);
+  EXPECT_EQ(repeat_distance(400us, 4), 400us);
+  restore_limit(400us, 1, 100us);
+  for (; reply.reference_age_s < 70; ++reply.reference_age_s) {
+    EXPECT_EQ(limit_error(400us), 400us);
+  }
+  reply.reference_age_s = 0;
+  EXPECT_EQ(limit_error(400us), 5us);
 }
 
 }  // namespace
