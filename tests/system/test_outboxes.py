@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shlex
 import shutil
 import signal
 import sqlite3
@@ -372,6 +373,22 @@ def test_backup_and_retained_outboxes_restore_a_lost_store(tmp_path: Path) -> No
     (tmp_path / "curlew-results.db").unlink()
     run_bench(tmp_path, "results", "deliver", "backup.db", *tmp_path.glob("curlew-outbox-*.db"))
     assert read_sqlite_batches(tmp_path / "curlew-results.db") == batches
+
+
+def test_documented_deletion_of_an_outbox_keeps_batches_that_the_store_lost(tmp_path: Path) -> None:
+    result = run_program("curlew-bench", *SIMULATE, "--outbox-dir", tmp_path, cwd=tmp_path)
+    (outbox,) = tmp_path.glob("curlew-outbox-*.db")
+    (tmp_path / "curlew-results.db").unlink()
+    batches = parse_acknowledgements(result.stderr)
+    batches |= record_store(tmp_path, "later", "curlew-results.db")
+
+    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+    commands = manual[manual.index("# SQLite. ") : manual.index("# Restore:")]
+    commands = commands.replace("build/bin/curlew-bench", shlex.join(build_command("curlew-bench")))
+    script = f"outbox={outbox.name}\n" + commands.replace("/backup/", "")
+    run_program("/bin/bash", "-ec", script, cwd=tmp_path).check_returncode()
+    assert not outbox.exists()
+    assert read_sqlite_batches(tmp_path / "results.db") == batches
 
 
 def test_store_gets_no_batch_before_a_retained_outbox(tmp_path: Path) -> None:
