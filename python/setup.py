@@ -11,6 +11,10 @@ CLIENT_DIRECTORY = SOURCE_DIRECTORY / "src/client"
 
 
 class BuildSharedLibrary(build_ext):
+    def finalize_options(self) -> None:
+        super().finalize_options()
+        self.force = True  # setuptools would reuse the library after a change of a header.
+
     def get_ext_filename(self, fullname: str) -> str:
         return fullname.replace(".", os.sep) + ".so.1"
 

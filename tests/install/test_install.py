@@ -168,6 +168,21 @@ def test_python_package_from_git_url(tmp_path: Path) -> None:
     )
 
 
+def test_python_package_is_recompiled_after_a_header_changes(tmp_path: Path) -> None:
+    python = create_virtual_environment(tmp_path / "environment")
+    client_directory = tmp_path / "src/client"
+    client_directory.mkdir(parents=True)
+    (client_directory / "library.cpp").write_text('#include "library.h"\n')
+    (client_directory / "exported_symbols.map").write_text("{ local: *; };")
+    (tmp_path / "python").mkdir()
+    shutil.copy(SOURCE_DIRECTORY / "python/setup.py", tmp_path / "python")
+    for text in ("first header", "second header"):
+        (client_directory / "library.h").write_text(f'char text[] = "{text}";\n')
+        run_tool(python, "setup.py", "build_ext", cwd=tmp_path / "python")
+        (library,) = tmp_path.glob("python/build/**/libcurlew.so.1")
+        assert text.encode() in library.read_bytes()
+
+
 @pytest.mark.parametrize("program", ["curlewd", "curlewctl", "curlew-server", "curlew-bench"])
 def test_manual_from_package_covers_the_help_text(package_root: Path, program: str) -> None:
     (page,) = package_root.glob(f"usr/share/man/man?/{program}.[18].gz")
