@@ -2,6 +2,8 @@
 
 import csv
 import gzip
+import os
+import signal
 import struct
 import subprocess
 from pathlib import Path
@@ -16,7 +18,7 @@ from capture_files import (
     read_fields,
 )
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
-from programs import build_command, run_program
+from programs import build_command, run_program, start_program, wait_until
 
 BOUND_NS = 100
 # Just after a clock sample, where the declared slew adds almost nothing to the bound.
@@ -126,3 +128,20 @@ def test_defect_is_named_after_the_earlier_packets(
     rows, errors = restamp_bytes(tmp_path, capture.contents + block)
     assert [row["status"] for row in rows] == ["synchronized"]
     assert f"input: packet 2: {expected_message}" in errors
+
+
+def test_output_rejects_a_capture_that_changes_between_the_passes(tmp_path: Path) -> None:
+    write_history(tmp_path, Block(0, 10, bound_ns=BOUND_NS))
+    path, trace_path = tmp_path / "input", tmp_path / "trace"
+    path.write_bytes(encode_pcap([(TIME_NS, FRAME)]))
+    trace_path.touch()
+    tracer = ["/usr/bin/strace", "-f", "-o", trace_path, "-P", path]
+    tracer += ["--trace=openat", "--inject=openat:signal=STOP:when=2"]
+    command = build_command("curlewctl", "restamp", "--state-dir=.", path, "--output=output")
+    with start_program(*tracer, *command, cwd=tmp_path, stderr=subprocess.PIPE) as process:
+        wait_until(lambda: "stopped by" in trace_path.read_text(), "the second pass")
+        path.write_bytes(encode_pcap([(TIME_NS + SECOND_NS, FRAME)]))
+        os.kill(int(trace_path.read_text().split()[0]), signal.SIGCONT)
+        assert "packet 1 has changed" in process.communicate()[1]
+    assert process.returncode == 1
+    assert not (tmp_path / "output").exists()

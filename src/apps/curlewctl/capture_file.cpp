@@ -85,15 +85,22 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
   std::string bytes =
       is_pcapng ? encode_pcapng_header(interfaces_) : encode_pcap_header(interfaces_);
   std::size_t unconverted_count = 0;
+  std::vector<RestampValue> values;
   std::span<const Reading> readings;
   for (std::size_t index = 0; index < packet_count_; ++index) {
     constexpr std::size_t kBatchLength = BatchRestamper::kBatchLength;
     if (index % kBatchLength == 0) {
-      CURLEW_ASSIGN_OR_RETURN(readings, restamper.convert_values(table.read_batch(index)));
+      values = table.read_batch(index);
+      CURLEW_ASSIGN_OR_RETURN(readings, restamper.convert_values(values));
     }
     CURLEW_ASSIGN_OR_RETURN(std::optional<CapturedPacket> packet, reader.read_packet());
     if (!packet) {
       return make_failure("{} was truncated while it was read", file_.get_path());
+    }
+    if (const RestampValue& expected = values[index % kBatchLength];
+        packet->time_ns != expected.value || packet->interface_index != expected.interface_index) {
+      return make_failure("{} was replaced or overwritten while it was read: packet {} has changed",
+                          file_.get_path(), index + 1);
     }
     if (const Reading& reading = readings[index % kBatchLength]; reading.has_time()) {
       packet->time_ns = reading.time_ns;
