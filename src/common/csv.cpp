@@ -1,9 +1,11 @@
 #include "common/csv.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "common/text.h"
 
@@ -20,6 +22,14 @@ bool is_field_terminator(char character) {
 
 bool is_blank(std::string_view field) {
   return (field.empty() || field.front() <= ' ') && trim_whitespace(field).empty();
+}
+
+/// Returns whether `row` continues after a run of NUL bytes that could have replaced a line break
+/// and a timestamp, as a lost write does. Zeros at the end of the input are a truncation instead.
+bool has_zeroed_range(std::string_view row) {
+  static constexpr std::array<char, 16> kZeros{};
+  const std::size_t index = row.find(std::string_view(kZeros.data(), kZeros.size()));
+  return row.find_first_not_of('\0', index) != std::string_view::npos;
 }
 
 /// Returns the position after the quote that closes the field at `position`, or nullptr.
@@ -247,8 +257,14 @@ Result<bool> CsvReader::split_buffered_row() {
   if (position > end && !is_input_exhausted_) {
     return false;
   }
-  begin_index_ = std::min(position, end) - buffer_.data();
+  const std::string_view row(&std::as_const(buffer_)[begin_index_], std::min(position, end));
+  begin_index_ += row.size();
   line_number_ = next_line_number_++;
+  if (!column_names_.empty() && has_zeroed_range(row)) {
+    return make_input_error(
+        "{}:{}: the row has a run of NUL bytes, so the file is damaged and rows may be missing",
+        name_, line_number_);
+  }
   if (has_quotes) {
     unquote_fields();
   }
