@@ -153,10 +153,12 @@ Result<> MergeSource::spill_unsettled_events() {
 }
 
 std::int64_t MergeSource::get_complete_time_ns() const {
+  const std::optional<std::uint64_t> declared_ns = reader_->get_declared_disorder_ns();
   const std::uint64_t requested_ns =
-      options_.max_disorder.value_or(reader_->get_expected_disorder()).count();
-  const std::uint64_t disorder_ns = std::max(
-      reader_->get_declared_disorder_ns().value_or(requested_ns), get_summary().max_disorder_ns);
+      options_.max_disorder.value_or(declared_ns ? Duration{} : reader_->get_expected_disorder())
+          .count();
+  const std::uint64_t disorder_ns =
+      std::max({declared_ns.value_or(0), requested_ns, get_summary().max_disorder_ns});
   return has_reader_ended_ ? TimeSlice::kMaxNs
                            : subtract_saturating(reader_->get_max_time_ns(), disorder_ns);
 }
