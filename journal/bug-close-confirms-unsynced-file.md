@@ -10,10 +10,10 @@ Three other paths also left the sync to another process: the close of a child th
 that another process had finished, and the continuation of a series after such a file.
 
 **Fix:** The first case gives `EBUSY`, as it does before the maximum age. The others sync the file. The kernel reports a
-write error to only one `fsync` of an inherited descriptor, so the processes of a writer sync one at a time and share
-the first error.
+write error to only one `fsync` of an inherited descriptor, so the processes of a writer share the first error,
+and `close` waits for the others' running syncs.
 
 **Cost:** A child that closes an inherited writer, as Python does at exit, waits for `fsync`. A process that is stopped
-during a sync delays the syncs of the others that have the same writer.
+during a sync delays the `close` of the others that have the same writer.
 
 **Test:** `test_stamp_writer_sync.py`.

@@ -6,17 +6,15 @@
 
 **Cause:** Only an idle child's close checked for reused numbers, and only those of the file and the directory. The pipe and the inotify instance were closed unchecked, and an append checked nothing.
 
-**Fix:** In a child, each write, end of a file and close first compares the inode and an `F_SETSIG` tag of the descriptors. On a mismatch, the writer discards them without closing them, and gives `EBADF` if a file was open. The next fork replaces a stale inotify instance.
+**Fix:** Each write, end of a file and close first compares the inode and an `F_SETSIG` tag of the descriptors. On a mismatch, the writer does not use or close that number, and gives `EBADF` if a file was open. The next fork replaces a stale inotify instance.
 
 The check and the use are separate system calls. So a child's first append also copies the file's descriptor into a thread with a private
 descriptor table, which makes every write to that file. A sync checks its descriptor again before it closes it.
 
-**Cost:** In a child that appends, one more thread, 4 more system calls for each batch of events, and two context switches for each write.
-If a child closes only some of the descriptors, the others may stay open until it exits. The process that created the writer makes no check
-for each batch, whether or not it has forked.
+**Cost:** At least 4 more system calls for each batch of events. In a child that appends, one more thread, and two context switches for each write.
 
-**Open:** The later files of a rotating writer have only the checks, as has every file without `close_range`. The close of a rotated file also
-follows its check by a system call.
+**Open:** The later files of a rotating writer have only the checks, as has every file in the process that created the writer, or without `close_range`. The close of a rotated file also
+follows its check by a system call, and a tag follows its `open`.
 
 **Rejected:** A private table for each later file. Unsharing briefly holds the application's lower descriptors open, so a rotation could delay the
 release of a port or a lock in a correct program. A private table for the writer's own thread: the

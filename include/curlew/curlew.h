@@ -86,7 +86,7 @@ CURLEW_EXPORT void curlew_declare_max_slew(curlew_converter* converter, uint32_t
 CURLEW_EXPORT int curlew_convert_system_time(curlew_converter* converter, int64_t system_time_ns,
                                              uint32_t resolution_ns, curlew_stamp* stamp);
 
-/* As curlew_convert_system_time() for `count` times, with one system call in all. It is fastest for
+/* As curlew_convert_system_time() for `count` times, with 3 system calls in all. It is fastest for
  * ascending times. statuses[i] is an enum curlew_status; stamps[i] is zeroed if there is no answer.
  * Returns the number of times without an answer. */
 CURLEW_EXPORT size_t curlew_convert_system_times(curlew_converter* converter,
@@ -96,7 +96,7 @@ CURLEW_EXPORT size_t curlew_convert_system_times(curlew_converter* converter,
 
 /* A binary file of stamps for `curlewctl merge`, used by one thread at a time. A background thread
  * writes the buffered events every 20 ms; exit() and fork() write them too. After fork(), one of
- * the two processes may continue the file; if both do, the second to write fails with EBUSY.
+ * the two processes may continue the file; if both do, the second to append fails with EBUSY.
  *
  * The functions return 0 or an errno value (EBADF for NULL). After a failure other than ENOBUFS,
  * every later call fails too. */

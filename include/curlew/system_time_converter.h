@@ -34,7 +34,7 @@ class CURLEW_EXPORT SystemTimeConverter {
   [[nodiscard]] Reading convert_system_time(std::int64_t system_time_ns,
                                             std::uint32_t resolution_ns = 1) noexcept;
 
-  /// As convert_system_time() for each element, with one system call in all. It is fastest for
+  /// As convert_system_time() for each element, with 3 system calls in all. It is fastest for
   /// ascending `system_times_ns`. `stamps` and `statuses` must be at least as long. Returns the
   /// number of elements without a time, whose stamps are zeroed.
   std::size_t convert_system_times(std::span<const std::int64_t> system_times_ns,

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "client/owned_descriptor.h"
+
 namespace curlew {
 
 /// Detects whether any process of this host opens or reads a file. The processes of a fork() share
@@ -21,9 +23,7 @@ class AccessMonitor {
   [[nodiscard]] bool is_unread(int descriptor, int watch_id) const;
 
  private:
-  struct Instance;
-
-  std::shared_ptr<const Instance> instance_;
+  std::shared_ptr<const OwnedDescriptor> instance_;
 };
 
 }  // namespace curlew

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "client/batch_conversion.h"
+#include "client/cancellation_deferral.h"
 #include "client/counter_source.h"
 #include "client/page_reader.h"
 #include "client/read_only_mapping.h"
@@ -237,6 +238,7 @@ Clock::Attachments& Clock::get_attachments() const noexcept {
 }
 
 PageState Clock::attach_page() const {
+  const CancellationDeferral deferral;
   const PageState state = get_attachments().attach_page();
   // Repeats if another thread attached meanwhile, so that the last store is the current page.
   for (const Attachment* stored = nullptr; stored != get_attachments().get_current();) {

@@ -9,13 +9,14 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <new>
-#include <tuple>
+#include <thread>
 #include <utility>
 
-#include "client/descriptor_id.h"
+#include "client/owned_descriptor.h"
 
 namespace curlew {
 
@@ -44,36 +45,30 @@ class ForkArbiter {
     ::pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
     ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
     ::pthread_mutex_init(&shared_->mutex, &attributes);
-    ::pthread_mutex_init(&shared_->sync_mutex, &attributes);
+    for (pthread_mutex_t& mutex : shared_->sync_mutexes) {
+      ::pthread_mutex_init(&mutex, &attributes);
+    }
     ::pthread_mutexattr_destroy(&attributes);
   }
   ForkArbiter(const ForkArbiter&) = delete;
   ForkArbiter& operator=(const ForkArbiter&) = delete;
-  ~ForkArbiter() {
-    ::munmap(shared_, sizeof *shared_);
-    discard_stale_pipe();
-    for (const int descriptor : pipe_) {
-      if (descriptor >= 0) {
-        ::close(descriptor);
-      }
-    }
-  }
+  ~ForkArbiter() { ::munmap(shared_, sizeof *shared_); }
 
   /// Precedes fork(). Each process then holds a pipe's write end until it exits or calls exec().
   void track_processes() {
     announcement_count_ = shared_->announcement_count;
-    if (!std::exchange(has_forked_, true)) {
-      std::ignore = ::pipe2(pipe_.data(), O_CLOEXEC);
-      pipe_ids_ = {tag_descriptor(pipe_[0]), tag_descriptor(pipe_[1])};
+    if (std::array<int, 2> ends{};
+        !std::exchange(has_forked_, true) && ::pipe2(ends.data(), O_CLOEXEC) == 0) {
+      pipe_read_end_ = OwnedDescriptor(ends[0]);
+      pipe_write_end_ = OwnedDescriptor(ends[1]);
     }
   }
 
   /// Returns whether this was the last process with the writer.
   [[nodiscard]] bool leave_processes() {
-    discard_stale_pipe();
-    pollfd entry{pipe_[0], POLLIN};
-    return (pipe_[1] < 0 || ::close(std::exchange(pipe_[1], -1)) == 0) &&
-           ::poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0;
+    pipe_write_end_.close_descriptor();
+    pollfd entry{pipe_read_end_.get_number(), POLLIN};
+    return ::poll(&entry, 1, 0) > 0 && (entry.revents & POLLHUP) != 0;
   }
 
   [[nodiscard]] bool has_forked() const { return has_forked_; }
@@ -82,8 +77,17 @@ class ForkArbiter {
 
   /// Returns whether any process has buffered or written an event since the last fork().
   [[nodiscard]] bool has_missed_event() const {
-    return shared_->announcement_count != announcement_count_ ||
-           shared_->generation > (generation_ | 1);
+    return shared_->announcement_count != announcement_count_ || has_missed_write();
+  }
+
+  /// Lets a process that has buffered an event since the last fork() claim the files first. It may
+  /// have ended, so the wait has a timeout.
+  void await_announced_write() const {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+    while (has_missed_event() && !has_missed_write() &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
   }
 
   // After kFileFinished, the caller must claim again before it makes a change.
@@ -94,12 +98,21 @@ class ForkArbiter {
   /// that follows kFileFinished until it has reopened the file.
   [[nodiscard]] MutexLock lock_file_end() { return lock_mutex(shared_->mutex); }
 
-  /// Calls `sync`, and returns the first nonzero result of such a call in any of the processes: the
-  /// kernel reports a write error to only one fsync(2) of an inherited descriptor. Thread-safe.
+  /// Calls `sync`, and returns the first nonzero result so far of such a call in any of the
+  /// processes: the kernel reports a write error to only one fsync(2) of an inherited descriptor.
+  /// Thread-safe.
   [[nodiscard]] int run_sync(const auto& sync) {
-    const MutexLock lock = lock_mutex(shared_->sync_mutex);
-    if (const int error_number = sync(); shared_->sync_error_number == 0) {
-      shared_->sync_error_number = error_number;
+    const MutexLock lock = lock_unused_sync_mutex();
+    int expected_error_number = 0;
+    shared_->sync_error_number.compare_exchange_strong(expected_error_number, sync());
+    return shared_->sync_error_number;
+  }
+
+  /// Waits for the calls of run_sync() that are running in any of the processes, because one may
+  /// have received this process's write error. Returns their first error number, or 0.
+  [[nodiscard]] int await_shared_syncs() {
+    for (pthread_mutex_t& mutex : shared_->sync_mutexes) {
+      lock_mutex(mutex).reset();
     }
     return shared_->sync_error_number;
   }
@@ -109,29 +122,41 @@ class ForkArbiter {
   void set_watch_id(int watch_id) { shared_->watch_id = watch_id; }
 
  private:
+  static constexpr std::chrono::milliseconds kPollInterval{1};
+  static constexpr std::size_t kMaxConcurrentSyncCount = 64;
+
   struct SharedState {
     std::atomic<std::uint64_t> generation = 0;
     std::atomic<std::uint64_t> announcement_count = 0;
     pthread_mutex_t mutex{};
     int watch_id = -1;
-    pthread_mutex_t sync_mutex{};
-    int sync_error_number = 0;
+    /// Each running sync holds one, so a stopped process does not delay another's rotation.
+    std::array<pthread_mutex_t, kMaxConcurrentSyncCount> sync_mutexes{};
+    std::atomic<int> sync_error_number = 0;
   };
 
-  /// If an end of the pipe is stale, neither end is used or closed afterwards.
-  void discard_stale_pipe() {
-    if (is_descriptor_stale(pipe_[0], pipe_ids_[0]) ||
-        is_descriptor_stale(pipe_[1], pipe_ids_[1])) {
-      pipe_ = {-1, -1};
+  /// Returns nullptr if `lock_function` gives EBUSY.
+  static MutexLock lock_mutex(pthread_mutex_t& mutex,
+                              int (*lock_function)(pthread_mutex_t*) = ::pthread_mutex_lock) {
+    const int error_number = lock_function(&mutex);
+    if (error_number == EOWNERDEAD) {
+      ::pthread_mutex_consistent(&mutex);
+    }
+    return {error_number == EBUSY ? nullptr : &mutex, ::pthread_mutex_unlock};
+  }
+
+  MutexLock lock_unused_sync_mutex() {
+    while (true) {
+      for (pthread_mutex_t& mutex : shared_->sync_mutexes) {
+        if (MutexLock lock = lock_mutex(mutex, ::pthread_mutex_trylock)) {
+          return lock;
+        }
+      }
+      std::this_thread::sleep_for(kPollInterval);
     }
   }
 
-  static MutexLock lock_mutex(pthread_mutex_t& mutex) {
-    if (::pthread_mutex_lock(&mutex) == EOWNERDEAD) {
-      ::pthread_mutex_consistent(&mutex);
-    }
-    return {&mutex, ::pthread_mutex_unlock};
-  }
+  [[nodiscard]] bool has_missed_write() const { return shared_->generation > (generation_ | 1); }
 
   Claim advance_generation(std::uint64_t next_generation) {
     std::uint64_t actual_generation = generation_;
@@ -150,8 +175,8 @@ class ForkArbiter {
   std::uint64_t announcement_count_ = 0;  ///< At the last fork().
   SharedState* shared_;
   bool has_forked_ = false;
-  std::array<int, 2> pipe_{-1, -1};
-  std::array<DescriptorId, 2> pipe_ids_;
+  OwnedDescriptor pipe_read_end_;
+  OwnedDescriptor pipe_write_end_;
 };
 
 }  // namespace curlew

@@ -8,15 +8,15 @@
 
 namespace curlew {
 
-void PrivateDescriptor::open_copy(int descriptor, const DescriptorId& expected_id) {
+void PrivateDescriptor::open_copy(const OwnedDescriptor& descriptor) {
+  const int number = descriptor.get_number();
   const Operation unshare_table = [&] {
-    const bool is_held = ::close_range(descriptor + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0 &&
-                         (descriptor == 0 || ::close_range(0, descriptor - 1, 0) == 0) &&
-                         !is_descriptor_stale(descriptor, expected_id);
-    descriptor_ = is_held ? descriptor : -1;
+    const bool is_held = ::close_range(number + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0 &&
+                         ::close_range(0, number - 1, 0) == 0 && !descriptor.is_stale();
+    descriptor_ = is_held ? number : -1;
     return is_held;
   };
-  if (descriptor >= 0 && !thread_.is_joinable() &&
+  if (number >= 0 && !thread_.is_joinable() &&
       thread_.start_thread([this] { run_thread(); }) == 0 && !run_operation(unshare_table)) {
     thread_.join_thread();
   }

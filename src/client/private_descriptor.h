@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "client/background_thread.h"
-#include "client/descriptor_id.h"
+#include "client/owned_descriptor.h"
 
 namespace curlew {
 
@@ -23,7 +23,7 @@ class PrivateDescriptor {
   /// Copies `descriptor` to the thread, under the same number. Holds nothing if it is stale, if no
   /// thread can be created, or without close_range(2). Like fork(), the call briefly holds the
   /// application's descriptors open, so a background thread must not make it.
-  void open_copy(int descriptor, const DescriptorId& expected_id);
+  void open_copy(const OwnedDescriptor& descriptor);
 
   /// Runs `operation` in the thread, or without a copy in the caller. Returns its result and errno.
   [[nodiscard]] bool run_operation(const Operation& operation);

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <initializer_list>
 
+#include "client/cancellation_deferral.h"
+
 namespace curlew {
 
 /// Blocks the asynchronous signals that have a handler in the calling thread, and returns the
@@ -28,7 +30,7 @@ namespace curlew {
 }
 
 /// Defers the thread's signal handlers until the end of a scope that holds a lock, because a
-/// handler may call exit() or fork(), which need that lock.
+/// handler may call exit() or fork(), which need that lock. Also defers cancellation.
 class SignalDeferral {
  public:
   SignalDeferral() = default;
@@ -37,6 +39,7 @@ class SignalDeferral {
   ~SignalDeferral() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
  private:
+  CancellationDeferral cancellation_deferral_;
   sigset_t previous_mask_ = block_handled_signals();
 };
 

@@ -60,6 +60,7 @@ class WriterRegistry {
     // only the first, which would keep the locks. A null `dso_handle` makes them permanent.
     register_fork_handlers(
         [] {
+          const curlew::CancellationDeferral deferral;
           const sigset_t signal_mask = curlew::block_handled_signals();
           get_instance().mutex_.lock();
           get_instance().fork_signal_mask_ = signal_mask;
@@ -143,6 +144,7 @@ int curlew_create_stamp_writer(const char* path, const curlew_stamp_file_options
        settings.max_file_size < curlew::StampFileSequence::kMinFileSize)) {
     return EINVAL;
   }
+  const curlew::CancellationDeferral deferral;
   return curlew::catch_error_number([&] {
     auto writer = std::make_unique<curlew_stamp_file>(path, settings);
     if (const int error_number = writer->open_file(); error_number != 0) {

@@ -95,16 +95,16 @@ void copy_directory_permissions(int descriptor, const std::filesystem::path& dir
   ::fchmod(descriptor, mode);
 }
 
-int open_number_file(const std::filesystem::path& writer_path) {
-  constexpr int kFlags = O_RDWR | O_NOFOLLOW | O_CLOEXEC;
+OwnedDescriptor open_number_file(const std::filesystem::path& writer_path) {
+  constexpr int kFlags = O_RDWR | O_NOFOLLOW;
   const std::filesystem::path path = get_number_path(writer_path);
-  const int descriptor = ::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0666);
-  if (descriptor >= 0) {
-    copy_directory_permissions(descriptor, get_writer_directory(writer_path));
+  OwnedDescriptor descriptor = OwnedDescriptor::open_path(path, kFlags | O_CREAT | O_EXCL);
+  if (!descriptor.is_empty()) {
+    copy_directory_permissions(descriptor.get_number(), get_writer_directory(writer_path));
     return descriptor;
   }
   // In a sticky directory, fs.protected_regular refuses O_CREAT for the file of another user.
-  return errno == EEXIST ? ::open(path.c_str(), kFlags) : -1;
+  return errno == EEXIST ? OwnedDescriptor::open_path(path, kFlags) : OwnedDescriptor();
 }
 
 }  // namespace
@@ -142,30 +142,29 @@ std::filesystem::path get_writer_directory(const std::filesystem::path& writer_p
 
 std::uint64_t read_next_file_number(const std::filesystem::path& writer_path) {
   std::uint64_t file_number = 0;
-  const int descriptor =
-      ::open(get_number_path(writer_path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (descriptor >= 0) {
-    file_number = read_number_file(descriptor);
-    ::close(descriptor);
+  const auto descriptor =
+      OwnedDescriptor::open_path(get_number_path(writer_path), O_RDONLY | O_NONBLOCK);
+  if (!descriptor.is_empty()) {
+    file_number = read_number_file(descriptor.get_number());
   }
   return std::max(file_number, read_number_attribute(writer_path));
 }
 
-int record_next_file_number(const std::filesystem::path& writer_path, std::uint64_t file_number,
-                            bool has_lock) {
+OwnedDescriptor record_next_file_number(const std::filesystem::path& writer_path,
+                                        std::uint64_t file_number, bool has_lock) {
   if (has_lock) {
     ::setxattr(get_writer_directory(writer_path).c_str(), get_number_attribute(writer_path).c_str(),
                &file_number, sizeof file_number, 0);
     if (read_number_attribute(writer_path) == file_number) {
-      return -1;
+      return {};
     }
   }
-  const int descriptor = open_number_file(writer_path);
-  if (descriptor < 0) {
+  OwnedDescriptor descriptor = open_number_file(writer_path);
+  if (descriptor.is_empty()) {
     throw std::system_error(errno, std::generic_category());
   }
-  if (const int error_number = raise_number_file(descriptor, file_number); error_number != 0) {
-    ::close(descriptor);
+  if (const int error_number = raise_number_file(descriptor.get_number(), file_number);
+      error_number != 0) {
     throw std::system_error(error_number, std::generic_category());
   }
   return descriptor;

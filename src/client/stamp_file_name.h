@@ -5,6 +5,8 @@
 #include <optional>
 
 // The names of a rotating writer's files.
+#include "client/owned_descriptor.h"
+
 namespace curlew {
 
 struct RotatedFileName {
@@ -24,12 +26,12 @@ struct RotatedFileName {
 /// in an extended attribute or, if that fails, in the file ".NAME.next". Returns 0 without either.
 [[nodiscard]] std::uint64_t read_next_file_number(const std::filesystem::path& writer_path);
 
-/// Returns the descriptor of ".NAME.next", which the caller must sync and close, or -1 if the
+/// Returns the descriptor of ".NAME.next", which the caller must sync, or an empty one if the
 /// attribute has the number. Throws std::system_error if neither can be written. The result of
 /// read_next_file_number() never decreases, because only a caller that excludes the other writers
 /// (`has_lock`) and has read no higher number sets the attribute.
-[[nodiscard]] int record_next_file_number(const std::filesystem::path& writer_path,
-                                          std::uint64_t file_number, bool has_lock);
+[[nodiscard]] OwnedDescriptor record_next_file_number(const std::filesystem::path& writer_path,
+                                                      std::uint64_t file_number, bool has_lock);
 
 /// Returns the identifier that a rotating writer has after one restart.
 [[nodiscard]] std::uint64_t get_successor_id(std::uint64_t writer_id);

@@ -71,7 +71,8 @@ void check_error_number(int error_number) {
 /// each writer sets its lock, and backs off if it then finds another.
 class NumberLock {
  public:
-  NumberLock(int directory_descriptor, const std::filesystem::path& writer_path)
+  /// Locks nothing if `directory_descriptor` is null or empty.
+  NumberLock(const OwnedDescriptor* directory_descriptor, const std::filesystem::path& writer_path)
       : descriptor_(directory_descriptor),
         offset_(static_cast<off_t>(std::hash<std::string>{}(writer_path.filename()) >> 2)) {}
   NumberLock(const NumberLock&) = delete;
@@ -101,16 +102,17 @@ class NumberLock {
     range.l_type = type;
     range.l_start = offset_;
     range.l_len = 1;
-    return descriptor_ >= 0 && ::fcntl(descriptor_, command, &range) == 0 ? range.l_type
-                                                                          : LockType{F_UNLCK};
+    return descriptor_ != nullptr && ::fcntl(descriptor_->get_number(), command, &range) == 0
+               ? range.l_type
+               : LockType{F_UNLCK};
   }
 
-  int descriptor_;
+  const OwnedDescriptor* descriptor_;
   off_t offset_;
 };
 
-int create_file(const std::filesystem::path& path) {
-  return ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+OwnedDescriptor create_file(const std::filesystem::path& path) {
+  return OwnedDescriptor::open_path(path, O_WRONLY | O_CREAT | O_EXCL);
 }
 
 StampFileMetadata mark_series_end(StampFileMetadata metadata) {
@@ -130,7 +132,6 @@ StampFileSequence::StampFileSequence(const char* path, const curlew_stamp_file_o
 }
 
 StampFileSequence::~StampFileSequence() {
-  discard_stale_descriptors();
   close_descriptors();
   // Any other process with this writer needs the watch to resume the file.
   if (!arbiter_.has_forked() || arbiter_.leave_processes()) {
@@ -139,28 +140,14 @@ StampFileSequence::~StampFileSequence() {
   }
 }
 
-bool StampFileSequence::discard_stale_descriptors() {
-  // One stale descriptor discards both: another writer's directory may have an equal identifier.
-  if (is_inherited_ && (is_descriptor_stale(descriptor_, file_descriptor_id_) ||
-                        is_descriptor_stale(directory_descriptor_, directory_descriptor_id_))) {
-    private_descriptor_.close_copy();
-    directory_descriptor_ = -1;
-    return std::exchange(descriptor_, -1) >= 0;
-  }
-  return false;
-}
-
-void StampFileSequence::check_descriptors() {
-  check_error_number(discard_stale_descriptors() ? EBADF : 0);
+void StampFileSequence::check_descriptor() const {
+  check_error_number(descriptor_.is_stale() ? EBADF : 0);
 }
 
 void StampFileSequence::close_descriptors() {
   private_descriptor_.close_copy();
-  for (int* const descriptor : {&descriptor_, &directory_descriptor_}) {
-    if (*descriptor >= 0) {
-      ::close(std::exchange(*descriptor, -1));
-    }
-  }
+  descriptor_.close_descriptor();
+  directory_descriptor_.close_descriptor();
 }
 
 bool StampFileSequence::is_rotating() const {
@@ -174,7 +161,7 @@ std::filesystem::path StampFileSequence::create_rotated_file() {
     next_file_number_ = file_number + 1;
     std::filesystem::path path = format_rotated_path({path_, file_number});
     descriptor_ = create_file(path);
-    if (descriptor_ < 0) {
+    if (descriptor_.is_empty()) {
       check_call(errno == EEXIST);
       continue;
     }
@@ -184,7 +171,7 @@ std::filesystem::path StampFileSequence::create_rotated_file() {
       return path;
     }
     ::unlink(path.c_str());
-    ::close(std::exchange(descriptor_, -1));
+    descriptor_.close_descriptor();
   }
 }
 
@@ -199,11 +186,10 @@ void StampFileSequence::open_file() {
     metadata_.host_name.back() = StampFileMetadata::kSeriesContinues;
   }
   // A directory without read permission cannot be synced.
-  directory_descriptor_ = ::open(get_writer_directory(path_).c_str(), O_RDONLY | O_CLOEXEC);
-  check_call(directory_descriptor_ >= 0 || errno == EACCES);
-  directory_descriptor_id_ = tag_descriptor(directory_descriptor_);
+  directory_descriptor_ = OwnedDescriptor::open_path(get_writer_directory(path_), O_RDONLY);
+  check_call(!directory_descriptor_.is_empty() || errno == EACCES);
   check_error_number(pending_number_sync_.wait_for_result());
-  NumberLock lock(is_rotating() ? directory_descriptor_ : -1, path_);
+  NumberLock lock(is_rotating() ? &directory_descriptor_ : nullptr, path_);
   // A stopped writer can hold the lock for long, and must not delay every rotation.
   has_lock_timed_out_ = !lock.try_acquire(std::chrono::seconds{has_lock_timed_out_ ? 0 : 1});
   std::filesystem::path path = path_;
@@ -211,9 +197,8 @@ void StampFileSequence::open_file() {
     path = create_rotated_file();
   } else {
     descriptor_ = create_file(path);
-    check_call(descriptor_ >= 0);
+    check_call(!descriptor_.is_empty());
   }
-  file_descriptor_id_ = tag_descriptor(descriptor_);
   event_count_ = 0;
   max_time_ns_ = std::numeric_limits<std::int64_t>::min();
   creation_time_ = std::chrono::steady_clock::now();
@@ -225,10 +210,10 @@ void StampFileSequence::open_file() {
   try {
     write_bytes(std::as_bytes(std::span(&prefix, 1)));
     if (is_rotating()) {
-      const bool has_lock = directory_descriptor_ >= 0 && !has_lock_timed_out_;
-      if (const int descriptor = record_next_file_number(path_, next_file_number_, has_lock);
-          descriptor >= 0) {
-        pending_number_sync_.start_sync(descriptor, -1);
+      const bool has_lock = !directory_descriptor_.is_empty() && !has_lock_timed_out_;
+      if (OwnedDescriptor descriptor = record_next_file_number(path_, next_file_number_, has_lock);
+          !descriptor.is_empty()) {
+        pending_number_sync_.start_sync(std::move(descriptor));
       }
     }
   } catch (const std::system_error&) {
@@ -239,7 +224,7 @@ void StampFileSequence::open_file() {
 
 void StampFileSequence::prepare_user_change() {
   struct stat status {};
-  if (!is_rotating() && ::geteuid() == 0 && ::fstat(descriptor_, &status) == 0 &&
+  if (!is_rotating() && ::geteuid() == 0 && ::fstat(descriptor_.get_number(), &status) == 0 &&
       (status.st_mode & (S_IRGRP | S_IROTH)) != (S_IRGRP | S_IROTH)) {
     access_monitor_.open_instance();
     const auto lock = arbiter_.lock_file_end();
@@ -248,7 +233,7 @@ void StampFileSequence::prepare_user_change() {
 }
 
 void StampFileSequence::renew_watch() {
-  if (const int watch_id = access_monitor_.watch_file(descriptor_); watch_id >= 0) {
+  if (const int watch_id = access_monitor_.watch_file(descriptor_.get_number()); watch_id >= 0) {
     arbiter_.set_watch_id(watch_id);
   }
 }
@@ -261,19 +246,19 @@ void StampFileSequence::prepare_fork() {
 }
 
 void StampFileSequence::prepare_write() {
-  check_descriptors();
+  check_descriptor();
   const ForkArbiter::Claim claim = arbiter_.claim_write();
   if (claim == ForkArbiter::Claim::kFileFinished) {
     resume_finished_file();
   }
   errno = EBUSY;
   check_call(claim != ForkArbiter::Claim::kDenied);
-  if (std::exchange(is_first_write_after_fork_, false) && descriptor_ < 0) {
+  if (std::exchange(is_first_write_after_fork_, false) && descriptor_.is_empty()) {
     // The other process may have marked the end of the series.
     const auto lock = arbiter_.lock_file_end();
     rewrite_finished_metadata(metadata_);
   }
-  if (descriptor_ < 0) {
+  if (descriptor_.is_empty()) {
     open_file();
   }
 }
@@ -283,7 +268,7 @@ void StampFileSequence::resume_finished_file() {
   errno = EBUSY;
   check_call(arbiter_.claim_write() == ForkArbiter::Claim::kGranted);
   if (is_rotating()) {
-    if (descriptor_ >= 0) {
+    if (!descriptor_.is_empty()) {
       write_metadata(metadata_);
     }
     start_file_sync();
@@ -294,8 +279,8 @@ void StampFileSequence::resume_finished_file() {
   // An archiver that has read the end record takes its copy for complete, and deletes the file.
   check_error_number(is_end_unread() ? 0 : EBUSY);
   check_call(private_descriptor_.run_operation([this] {
-    return TEMP_FAILURE_RETRY(::ftruncate(descriptor_, get_end_offset())) == 0 &&
-           ::lseek(descriptor_, get_end_offset(), SEEK_SET) >= 0;
+    return TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get_number(), get_end_offset())) == 0 &&
+           ::lseek(descriptor_.get_number(), get_end_offset(), SEEK_SET) >= 0;
   }));
   if (!is_end_unread()) {
     write_end_record();
@@ -304,13 +289,14 @@ void StampFileSequence::resume_finished_file() {
 }
 
 bool StampFileSequence::is_end_unread() const {
-  return access_monitor_.is_unread(descriptor_, arbiter_.get_watch_id());
+  return access_monitor_.is_unread(descriptor_.get_number(), arbiter_.get_watch_id());
 }
 
 void StampFileSequence::check_resumed_file() const {
   struct stat status {};
   errno = EBUSY;
-  check_call(!has_resumed_file_ || (::fstat(descriptor_, &status) == 0 && status.st_nlink > 0));
+  check_call(!has_resumed_file_ ||
+             (::fstat(descriptor_.get_number(), &status) == 0 && status.st_nlink > 0));
 }
 
 std::uint64_t StampFileSequence::get_remaining_event_count() const {
@@ -318,7 +304,7 @@ std::uint64_t StampFileSequence::get_remaining_event_count() const {
       options_.max_file_size == 0
           ? std::numeric_limits<std::uint64_t>::max()
           : (options_.max_file_size - kMinFileSize) / sizeof(StampRecord) + 1;
-  return max_event_count - (descriptor_ >= 0 ? event_count_ : 0);
+  return max_event_count - (!descriptor_.is_empty() ? event_count_ : 0);
 }
 
 void StampFileSequence::write_records(std::span<const StampRecord> records, std::uint32_t page_id,
@@ -374,22 +360,27 @@ void StampFileSequence::rotate_by_age() {
 }
 
 void StampFileSequence::finish_abandoned_series() {
-  check_descriptors();
+  check_descriptor();
   if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
     finish_series();
   } else {
     start_file_sync();
-    wait_for_sync();
+    confirm_sync();
   }
 }
 
 void StampFileSequence::finish_series() {
-  if (descriptor_ < 0 && !was_finish_denied_) {
+  if (descriptor_.is_empty() && !was_finish_denied_) {
     unmark_finished_file();
   } else if (!try_finish_file(/*ends_series=*/true)) {
     throw std::system_error(EBUSY, std::generic_category());
   }
+  confirm_sync();
+}
+
+void StampFileSequence::confirm_sync() {
   wait_for_sync();
+  check_error_number(arbiter_.await_shared_syncs());
 }
 
 off_t StampFileSequence::get_end_offset() const {
@@ -412,10 +403,10 @@ void StampFileSequence::write_end_record() {
 }
 
 bool StampFileSequence::try_finish_file(bool ends_series) {
-  if (descriptor_ < 0) {
+  if (descriptor_.is_empty()) {
     return !was_finish_denied_;
   }
-  check_descriptors();
+  check_descriptor();
   auto lock = arbiter_.lock_file_end();
   const ForkArbiter::Claim claim = arbiter_.claim_finish();
   if (claim == ForkArbiter::Claim::kDenied) {
@@ -436,13 +427,13 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
 }
 
 void StampFileSequence::start_file_sync() {
-  if (descriptor_ >= 0) {
+  if (!descriptor_.is_empty()) {
     check_error_number(pending_sync_.wait_for_result());
     check_error_number(private_descriptor_.close_copy());
-    check_descriptors();
+    // The other processes would share an error of the sync itself.
+    check_error_number(descriptor_.is_stale() || directory_descriptor_.is_stale() ? EBADF : 0);
     // fsync(2) can take seconds, during which new events must still reach the next file.
-    pending_sync_.start_sync(descriptor_, directory_descriptor_);
-    descriptor_ = directory_descriptor_ = -1;
+    pending_sync_.start_sync(std::move(descriptor_), std::move(directory_descriptor_));
   }
 }
 
@@ -456,21 +447,21 @@ void StampFileSequence::unmark_finished_file() {
 }
 
 void StampFileSequence::rewrite_finished_metadata(const StampFileMetadata& metadata) {
-  const int descriptor = ::open(format_rotated_path({path_, next_file_number_ - 1}).c_str(),
-                                O_RDWR | O_NOFOLLOW | O_CLOEXEC);
-  if (descriptor < 0) {
+  auto descriptor = OwnedDescriptor::open_path(format_rotated_path({path_, next_file_number_ - 1}),
+                                               O_RDWR | O_NOFOLLOW);
+  if (descriptor.is_empty()) {
     return;
   }
   StampRecord end;
   StampFileMetadata stored;
-  if (::pread(descriptor, &end, sizeof end, get_end_offset()) == sizeof end &&
+  if (::pread(descriptor.get_number(), &end, sizeof end, get_end_offset()) == sizeof end &&
       end == make_end_record() &&
-      ::pread(descriptor, &stored, sizeof stored, sizeof(StampFileHeader)) == sizeof stored &&
+      ::pread(descriptor.get_number(), &stored, sizeof stored, sizeof(StampFileHeader)) ==
+          sizeof stored &&
       stored != metadata) {
-    std::ignore = ::pwrite(descriptor, &metadata, sizeof metadata, sizeof(StampFileHeader));
-    check_error_number(sync_and_close(descriptor, read_descriptor_id(descriptor)));
-  } else {
-    ::close(descriptor);
+    std::ignore =
+        ::pwrite(descriptor.get_number(), &metadata, sizeof metadata, sizeof(StampFileHeader));
+    check_error_number(sync_and_close(std::move(descriptor)));
   }
 }
 
@@ -484,7 +475,8 @@ void StampFileSequence::wait_for_sync() {
 void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     check_call(private_descriptor_.run_operation([&] {
-      const ssize_t size = TEMP_FAILURE_RETRY(::write(descriptor_, bytes.data(), bytes.size()));
+      const ssize_t size =
+          TEMP_FAILURE_RETRY(::write(descriptor_.get_number(), bytes.data(), bytes.size()));
       bytes = bytes.subspan(std::max<ssize_t>(size, 0));
       return size >= 0;
     }));
@@ -495,7 +487,7 @@ void StampFileSequence::write_bytes(std::span<const std::byte> bytes) {
 void StampFileSequence::write_metadata(const StampFileMetadata& metadata) {
   check_call(private_descriptor_.run_operation([&] {
     errno = EIO;  // For a short write.
-    return TEMP_FAILURE_RETRY(::pwrite(descriptor_, &metadata, sizeof metadata,
+    return TEMP_FAILURE_RETRY(::pwrite(descriptor_.get_number(), &metadata, sizeof metadata,
                                        sizeof(StampFileHeader))) == sizeof metadata;
   }));
 }

@@ -8,8 +8,8 @@
 #include <span>
 
 #include "client/access_monitor.h"
-#include "client/descriptor_id.h"
 #include "client/fork_arbiter.h"
+#include "client/owned_descriptor.h"
 #include "client/private_descriptor.h"
 #include "client/stamp_file_format.h"
 #include "client/sync_task.h"
@@ -46,17 +46,17 @@ class StampFileSequence {
   void share_files() { is_first_write_after_fork_ = true; }
 
   /// Follows fork() in the child.
-  void resume_in_child() {
-    is_inherited_ = true;
-    private_descriptor_.discard_copy();
-  }
+  void resume_in_child() { private_descriptor_.discard_copy(); }
 
   /// Keeps writes to the open file from reaching another one that reuses its descriptor's number.
   /// Must run in an application's thread.
-  void protect_open_file() { private_descriptor_.open_copy(descriptor_, file_descriptor_id_); }
+  void protect_open_file() { private_descriptor_.open_copy(descriptor_); }
 
   /// Tells the other processes that this one buffers events. Thread-safe, and does not block.
   void announce_append() { arbiter_.announce_append(); }
+
+  /// Precedes a child's first append, so that an earlier append of another process has priority.
+  void await_announced_write() const { arbiter_.await_announced_write(); }
 
   /// `page_id` describes the writer's events from `page_event_index` on, up to the end of
   /// `records`. A file with an earlier event gets the identifier 0.
@@ -107,6 +107,8 @@ class StampFileSequence {
   bool try_finish_file(bool ends_series = false);
   /// Hands the open file, if any, to another thread, which syncs and closes it.
   void start_file_sync();
+  /// As wait_for_sync(), but also reports a write error that another process's sync receives.
+  void confirm_sync();
   void unmark_finished_file();
   /// Does nothing if the last file has been moved or cannot be written.
   void rewrite_finished_metadata(const StampFileMetadata& metadata);
@@ -118,11 +120,8 @@ class StampFileSequence {
   [[nodiscard]] StampRecord make_end_record() const;
   [[nodiscard]] off_t get_end_offset() const;
   void close_descriptors();
-  /// A child may have closed the inherited descriptors, and reused their numbers. Returns whether
-  /// the open file was discarded.
-  bool discard_stale_descriptors();
-  /// Throws EBADF if discard_stale_descriptors() discards the open file.
-  void check_descriptors();
+  /// Throws EBADF if the application has closed the descriptor of the open file.
+  void check_descriptor() const;
 
   std::filesystem::path path_;
   curlew_stamp_file_options options_;
@@ -133,18 +132,15 @@ class StampFileSequence {
   SyncTask pending_sync_{&arbiter_};
   SyncTask pending_number_sync_;
   std::uint64_t total_event_count_ = 0;
-  bool is_inherited_ = false;
   bool has_lock_timed_out_ = false;
   bool is_first_write_after_fork_ = false;
   bool has_resumed_file_ = false;
   bool was_finish_denied_ = false;  ///< Another process has continued the last open file.
 
   // These describe the open file, or else the last one.
-  int descriptor_ = -1;
-  int directory_descriptor_ = -1;
+  OwnedDescriptor descriptor_;
+  OwnedDescriptor directory_descriptor_;
   PrivateDescriptor private_descriptor_;  ///< Runs every write to `descriptor_`.
-  DescriptorId file_descriptor_id_;
-  DescriptorId directory_descriptor_id_;
   std::uint64_t event_count_ = 0;
   std::int64_t max_time_ns_ = 0;
   std::chrono::steady_clock::time_point creation_time_;

@@ -83,7 +83,9 @@ struct curlew_stamp_file {
   }
 
   int open_file() {
-    start_thread();
+    if (start_thread() != 0) {
+      return error_number_;
+    }
     const std::scoped_lock lock(files_mutex_);
     return run_unless_failed([this] { files_.open_file(); });
   }
@@ -237,6 +239,7 @@ struct curlew_stamp_file {
   /// Claims the files at once, so that the parent cannot finish them without the buffered events.
   int continue_in_child() {
     const curlew::SignalDeferral deferral;
+    files_.await_announced_write();
     start_thread();
     const std::scoped_lock lock(files_mutex_);
     return run_unless_failed([this] {

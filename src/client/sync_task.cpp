@@ -7,24 +7,19 @@
 
 namespace curlew {
 
-int sync_and_close(int descriptor, const DescriptorId& expected_id) {
-  int error_number = 0;
-  for (const auto call : {::fsync, ::close}) {
-    if (is_descriptor_stale(descriptor, expected_id)) {
-      return error_number != 0 ? error_number : EBADF;
-    }
-    if (descriptor >= 0 && call(descriptor) != 0 && error_number == 0) {
-      error_number = errno;
-    }
+int sync_and_close(OwnedDescriptor descriptor) {
+  if (!descriptor.is_empty() && ::fsync(descriptor.get_number()) != 0) {
+    return errno;
   }
-  return error_number;
+  return descriptor.close_descriptor();
 }
 
-void SyncTask::start_sync(int file_descriptor, int directory_descriptor) {
-  const auto sync_files = [=, file_id = read_descriptor_id(file_descriptor),
-                           directory_id = read_descriptor_id(directory_descriptor)] {
-    const int file_error_number = sync_and_close(file_descriptor, file_id);
-    const int directory_error_number = sync_and_close(directory_descriptor, directory_id);
+void SyncTask::start_sync(OwnedDescriptor file, OwnedDescriptor directory) {
+  file_ = std::move(file);
+  directory_ = std::move(directory);
+  const auto sync_files = [this] {
+    const int file_error_number = sync_and_close(std::move(file_));
+    const int directory_error_number = sync_and_close(std::move(directory_));
     return file_error_number != 0 ? file_error_number : directory_error_number;
   };
   const auto sync = [=, this] {

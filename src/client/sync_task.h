@@ -4,14 +4,14 @@
 #include <cstdint>
 
 #include "client/background_thread.h"
-#include "client/descriptor_id.h"
 #include "client/fork_arbiter.h"
+#include "client/owned_descriptor.h"
 
 namespace curlew {
 
-/// Returns 0, or the first error number. `descriptor` may be -1. If it becomes stale, as it can
+/// Returns 0, or the first error number. `descriptor` may be empty. If it becomes stale, as it can
 /// during a slow fsync(2), it stays open and the result is EBADF.
-[[nodiscard]] int sync_and_close(int descriptor, const DescriptorId& expected_id);
+[[nodiscard]] int sync_and_close(OwnedDescriptor descriptor);
 
 /// Syncs and closes descriptors in another thread, or in the caller's if none can be created.
 class SyncTask {
@@ -19,8 +19,8 @@ class SyncTask {
   /// `arbiter` is required for descriptors that other processes may have inherited.
   explicit SyncTask(ForkArbiter* arbiter = nullptr) : arbiter_(arbiter) {}
 
-  /// Takes the descriptors, which may be -1. The previous task must have been waited for.
-  void start_sync(int file_descriptor, int directory_descriptor);
+  /// Takes the descriptors, which may be empty. The previous task must have been waited for.
+  void start_sync(OwnedDescriptor file, OwnedDescriptor directory = {});
 
   /// Returns 0, or the first error number since the previous call.
   [[nodiscard]] int wait_for_result();
@@ -32,6 +32,8 @@ class SyncTask {
 
  private:
   ForkArbiter* arbiter_;
+  OwnedDescriptor file_;
+  OwnedDescriptor directory_;
   int error_number_ = 0;
   std::atomic<std::uint32_t> transition_count_ = 0;  ///< Odd while a task runs.
   BackgroundThread thread_;

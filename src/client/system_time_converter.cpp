@@ -2,13 +2,14 @@
 
 #include <poll.h>
 #include <sys/timerfd.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <map>
 #include <system_error>
 
+#include "client/cancellation_deferral.h"
+#include "client/owned_descriptor.h"
 #include "client/system_clock_map.h"
 
 namespace curlew {
@@ -19,33 +20,29 @@ constexpr std::int64_t kMaxTimestampAgeNs = 10'000'000'000;
 /// Receives the kernel's notification of a step, which samples miss if a second step cancels it.
 class StepTimer {
  public:
-  StepTimer() : descriptor_(create_timer()) {}
-  StepTimer(const StepTimer&) = delete;
-  StepTimer& operator=(const StepTimer&) = delete;
-  ~StepTimer() { ::close(descriptor_); }
-
-  /// Returns whether the system clock was stepped since the previous call.
+  /// Returns whether the system clock may have been stepped since the previous call, which includes
+  /// that the application has closed the timer.
   bool take_notification() {
-    pollfd entry{descriptor_, POLLIN};
-    if (::poll(&entry, 1, 0) <= 0) {
+    pollfd entry{timer_.get_number(), POLLIN};
+    if (entry.fd >= 0 && ::poll(&entry, 1, 0) <= 0) {
       return false;
     }
     // Reading the timer would hide the step from a forked process that shares it.
-    ::close(std::exchange(descriptor_, create_timer()));
+    timer_ = create_timer();
     return true;
   }
 
  private:
-  static int create_timer() {
-    const int descriptor = ::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC);
-    if (descriptor < 0) {
+  static OwnedDescriptor create_timer() {
+    OwnedDescriptor timer(::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC));
+    if (timer.is_empty()) {
       throw std::system_error(errno, std::generic_category(), "timerfd_create");
     }
-    arm_step_timer(descriptor);
-    return descriptor;
+    arm_step_timer(timer.get_number());
+    return timer;
   }
 
-  int descriptor_;
+  OwnedDescriptor timer_ = create_timer();
 };
 
 /// Converts system times in chunks, whose arrays take 19 KB and so stay in the first-level cache.
@@ -149,6 +146,7 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
 
   /// Takes the first sample. Without a page, samples each counter that the daemon may choose.
   void start_sampling(const Clock& clock) {
+    const CancellationDeferral deferral;
     update_map(clock);
     if (map_) {
       return;
@@ -198,6 +196,7 @@ class __attribute__((visibility("hidden"))) SystemTimeConverter::Sampler {
 
   /// Without memory or a descriptor, returns nullptr, and the next call repeats the update.
   const SystemClockMap* try_update_map(const Clock& clock) noexcept {
+    const CancellationDeferral deferral;
     try {
       return update_map(clock);
     } catch (const std::exception&) {

@@ -11,6 +11,7 @@
 #include <charconv>
 #include <string_view>
 
+#include "client/cancellation_deferral.h"
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
 
@@ -54,6 +55,7 @@ int open_offset_file() {
 
 /// Parses the first line of timens_offsets, "monotonic SECONDS NANOSECONDS".
 std::optional<std::int64_t> read_offset_file() {
+  const CancellationDeferral deferral;
   const int descriptor = open_offset_file();
   if (descriptor < 0) {
     return std::nullopt;

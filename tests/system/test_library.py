@@ -187,3 +187,23 @@ def test_library_exports_only_its_interface() -> None:
         or name in ("curlew::thread_last_read@@CURLEW_1", "curlew::thread_last_answer@@CURLEW_1")
         for name in symbols
     )
+
+
+@pytest.mark.parametrize("event_counts", [[], [0], [1]], ids=["closed", "idle", "readable"])
+def test_converter_replaces_a_timer_that_the_application_closed(
+    runtime_directory: Path, event_counts: list[int]
+) -> None:
+    script = f"""
+import curlew, os, time
+converter = curlew.SystemTimeConverter(curlew.Clock({str(runtime_directory)!r}))
+os.closerange(3, 1024)
+descriptors = [os.eventfd(count) for count in {event_counts} * 10]
+# The closed timer may have missed a step.
+assert converter.convert_system_time(time.time_ns()) == curlew.Status.UNKNOWN
+assert "timerfd" in os.readlink(f"/proc/self/fd/{{3 + len(descriptors)}}")
+del converter
+for descriptor in descriptors:
+    os.eventfd_write(descriptor, 1)
+"""
+    result = run_program(*PYTHON, "-c", script)
+    assert (result.returncode, result.stderr) == (0, "")

@@ -1,4 +1,4 @@
-"""A forked child closes the descriptors of an inherited writer, and reuses their numbers."""
+"""An application closes the descriptors of a writer or converter, and reuses their numbers."""
 
 import sys
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from programs import run_program
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
+from test_stamp_writer_sync import EXPECT_CLOSE_ERROR
 
 
 @pytest.mark.parametrize("child_action", ["pass", "append_event(3)"])
@@ -193,15 +194,59 @@ append_event(3)
     assert merge_event_ids(tmp_path / "feed") == ([2, 3], True)
 
 
-def test_parent_does_not_check_its_descriptors_for_each_batch(tmp_path: Path) -> None:
-    script = """
-if os.fork() == 0:
-    os._exit(0)
-for event_id in range(2, 101):
-    append_event(event_id)
-    writer.flush()
+@pytest.mark.parametrize("has_forked", [False, True])
+def test_creator_of_a_writer_does_not_use_reused_descriptors(
+    tmp_path: Path, has_forked: bool
+) -> None:
+    script = f"""
+if {has_forked}:
+    os.wait() if os.fork() else os._exit(0)
+writer.flush()
+os.closerange(3, 1024)
+descriptors = [os.open("log", os.O_WRONLY | os.O_CREAT) for _ in range(20)]
+append_event(2)
+expect_close_error(errno.EBADF)
+for descriptor in descriptors:
+    assert os.fstat(descriptor).st_size == 0
 """
-    command = ["/usr/bin/strace", "--trace=fcntl", sys.executable, "-Bc", PREAMBLE + script]
-    result = run_program(*command, cwd=tmp_path, timeout=60)
-    result.check_returncode()
-    assert 0 < result.stderr.count("F_GETSIG") < 50
+    run_script(tmp_path, EXPECT_CLOSE_ERROR + script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1], False)
+
+
+@pytest.mark.parametrize("child_action", ["pass", "append_event(3)"])
+def test_library_leaves_closed_standard_streams_closed(tmp_path: Path, child_action: str) -> None:
+    script = f"""
+os.closerange(0, 2)
+writer = curlew.StampWriter("feed")
+converter = curlew.SystemTimeConverter(curlew.Clock("."))
+append_event(2)
+parent_descriptor = os.pidfd_open(os.getpid())
+assert parent_descriptor == 0
+if os.fork() != 0:
+    os._exit(0)
+import select
+select.select([parent_descriptor], [], [])
+assert os.open(os.devnull, os.O_RDWR) == 1
+os.dup2(1, 0)
+{child_action}
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "feed") == ([2] if child_action == "pass" else [2, 3], True)
+
+
+def test_stale_converter_does_not_close_the_timer_of_any_later_one(tmp_path: Path) -> None:
+    """All timers have one inode, and the 64 tags repeat."""
+    script = """
+writer.close()
+clock = curlew.Clock(".")
+converters = []
+for _ in range(130):
+    os.closerange(3, 1024)
+    converters.append(curlew.SystemTimeConverter(clock))
+del converters[:-1]
+os.fstat(3)
+converters.clear()
+assert os.dup(2) == 3
+"""
+    run_script(tmp_path, script)

@@ -406,3 +406,17 @@ int main() {
 """
     command = wrap_in_mounts({tmp_path: Path("/proc")}, [str(compile_program(tmp_path, source))])
     run_program(*command, cwd=tmp_path, timeout=5).check_returncode()
+
+
+def test_writer_without_a_thread_leaves_no_file(tmp_path: Path) -> None:
+    source = """
+#include <curlew/curlew.h>
+#include <cerrno>
+extern "C" int pthread_create() { return EAGAIN; }
+int main() {
+  curlew_stamp_file* file;
+  return curlew_create_stamp_file("stamps", &file) != EAGAIN;
+}
+"""
+    run_program(compile_program(tmp_path, source), cwd=tmp_path, timeout=60).check_returncode()
+    assert not (tmp_path / "stamps").exists()

@@ -1,0 +1,14 @@
+# After `fork`, the process that appended first got `EBUSY`
+
+**Found by:** the model tester of the clients.
+
+**Symptom:** The parent appended, then the child, and the parent's events were dropped in 20 of 20 runs. Its `close` reported that.
+
+**Cause:** A child claims the file in its first append, and the parent only at its next background write.
+
+**Fix:** The child's first append waits for the write of a process that has announced an append. Refusing at once would fail the child
+of `daemon` if another thread had appended before the parent's `_exit`.
+
+**Cost:** That append waits 1 s if the other process has ended or stalled, and then claims the file.
+
+**Test:** `test_child_gets_an_error_if_its_parent_has_buffered_an_event`.

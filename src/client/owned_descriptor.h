@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <utility>
+
+namespace curlew {
+
+/// Owns a descriptor that the library keeps open between calls. Its number is above 2. It becomes
+/// stale if the application closes it, and is then neither used nor closed, because the number may
+/// have been reused.
+class OwnedDescriptor {
+ public:
+  OwnedDescriptor() = default;
+  /// Takes the result of a call that creates a descriptor. On a failure, is_empty() and errno is
+  /// set.
+  explicit OwnedDescriptor(int number);
+  OwnedDescriptor(OwnedDescriptor&& other) noexcept { *this = std::move(other); }
+  OwnedDescriptor& operator=(OwnedDescriptor&& other) noexcept;
+  ~OwnedDescriptor() { close_descriptor(); }
+
+  /// As open(2) with O_CLOEXEC and the mode 0666.
+  [[nodiscard]] static OwnedDescriptor open_path(const std::filesystem::path& path, int flags);
+
+  /// A stale descriptor is not empty.
+  [[nodiscard]] bool is_empty() const { return entry_ == nullptr; }
+
+  [[nodiscard]] bool is_stale() const { return !is_empty() && get_number() < 0; }
+
+  /// Returns -1, for which a system call gives EBADF, if the descriptor is empty or stale. The
+  /// check takes two system calls. Thread-safe.
+  [[nodiscard]] int get_number() const;
+
+  /// Returns 0, the error number of close(2), or EBADF if the descriptor was stale. Preserves
+  /// errno.
+  int close_descriptor();
+
+ private:
+  struct NumberEntry;
+
+  /// Distinguishes a descriptor from those of the application.
+  struct Identity {
+    dev_t device = 0;
+    ino_t inode = 0;
+    int signal_number = 0;  ///< Of F_GETSIG.
+
+    bool operator==(const Identity&) const = default;
+  };
+
+  /// Returns zeros if `number` is not open.
+  [[nodiscard]] static Identity read_identity(int number);
+  /// Returns nullptr without memory.
+  [[nodiscard]] static NumberEntry* find_or_add_entry(int number);
+
+  NumberEntry* entry_ = nullptr;
+  std::uint64_t generation_ = 0;
+  Identity identity_;
+};
+
+}  // namespace curlew
