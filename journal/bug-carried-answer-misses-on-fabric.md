@@ -21,6 +21,10 @@ Cells are the wrong traces and the largest miss in microseconds. [The remainder 
 | That, and counted jumps keep the movement and its slope | 11, 89 | 14, 113 | 11, 67 | 24, 202 |
 | The fix | 1, 21 | 2, 8 | 7, 25 | 10, 92 |
 
+On 1,200 new seeds of the last three families, wrong traces fall from 109 to 7, and from 114 to 9 with a restart during the drift.
+With `--route-floors`, no answer is wrong in 10,000 `--fabric` seeds from 5000000, 2,500 of the first family from 5020000, 2,500 `--metro` seeds from 5030000,
+2,000 swarm scenarios of seed 5000000, or 1,500 declared ones of seed 5000001. Five of those scenarios fail the `liars` rule and one the `recovery` rule, as they did before.
+
 **Cost,** with `route_floors = true` and the seed and hosts of docs/accuracy.md. The recordings had 16 oscillators.
 
 | Within 50 us (%) | Before | After |
