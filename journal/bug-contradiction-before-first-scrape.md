@@ -13,4 +13,4 @@ equal count in two boots looked like a restart of the daemon.
 **Cost:** A restart after more than an hour without samples repeats the alert of an old contradiction. So does one
 in a boot's first 75 minutes.
 
-**Test:** `test_alert_rules` and `test_alerts_on_an_equal_contradiction_count_after_a_reboot` in `test_alerts.py`.
+**Test:** `test_alert_rules` and `test_alerts_on_a_contradiction_between_scrapes` in `test_alerts.py`.

@@ -113,13 +113,16 @@ groups:
         annotations:
           summary: "{{ $value }} hosts refuse a time jump. Check the servers before accept-jump."
 
-      # increase() misses a contradiction before the first scrape of a boot. A restart of the
-      # daemon keeps the count, but an equal count after a reboot is new.
+      # increase() misses a contradiction before the first scrape after a boot or a long gap. A
+      # restart of the daemon keeps the count, but an equal count after a reboot is new.
       - alert: CurlewFaultModelViolated
         expr: |
           count by (site) (
             increase(curlew_contradictions_total[15m]) > 0
-            or curlew_contradictions_total > 0 and curlew_uptime_seconds < 15 * 60
+            or curlew_contradictions_total > 0
+              and (
+                curlew_uptime_seconds < 15 * 60
+                or up offset 15m unless curlew_contradictions_total offset 15m)
               unless (
                 curlew_contradictions_total
                   == last_over_time(curlew_contradictions_total[1h] offset 15m)

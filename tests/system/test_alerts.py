@@ -10,6 +10,7 @@ from pathlib import Path
 from socket import SOCK_STREAM
 from typing import Any
 
+import pytest
 from curlew_daemon import Host
 from programs import find_free_port, start_program, wait_until
 from prometheus import ALERT_RULES, PROMETHEUS, run_promtool
@@ -158,14 +159,27 @@ def test_live_faults_alert_within_a_minute_and_a_quiet_site_does_not(tmp_path: P
         assert query_api('query?query=count_over_time(ALERTS{site="quiet"}[1h])')["result"] == []
 
 
-def test_alerts_on_an_equal_contradiction_count_after_a_reboot(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("counts", "uptimes", "expected_count"),
+    [
+        pytest.param("1x99 _ 1x5", "9000+60x99 _ 10+60x5", 1, id="equal-count-after-reboot"),
+        pytest.param("0x79 stale _x20 1x5", "9000+60x106", 1, id="rise-in-gap"),
+        pytest.param("0x9 stale _x90 1x5", "9000+60x106", 1, id="rise-in-long-gap"),
+        pytest.param("1x79 stale _x20 1x5", "9000+60x106", 0, id="no-rise-in-gap"),
+    ],
+)
+def test_alerts_on_a_contradiction_between_scrapes(
+    tmp_path: Path, counts: str, uptimes: str, expected_count: int
+) -> None:
     series = [
-        {"series": "curlew_contradictions_total", "values": "1x29 _ 1x5"},
-        {"series": "curlew_uptime_seconds", "values": "9000+60x29 _ 10+60x5"},
-        {"series": "curlew_host_uptime_seconds", "values": "9020+60x29 _ 30+60x5"},
+        {"series": "up", "values": "1x106"},
+        {"series": "curlew_contradictions_total", "values": counts},
+        {"series": "curlew_uptime_seconds", "values": uptimes},
+        {"series": "curlew_host_uptime_seconds", "values": uptimes},
     ]
-    query = 'count(ALERTS{alertname="CurlewFaultModelViolated"})'
-    check = {"eval_time": "33m", "expr": query, "exp_samples": [{"labels": "{}", "value": 1}]}
+    query = 'count(ALERTS{alertname="CurlewFaultModelViolated"}) or vector(0)'
+    samples = [{"labels": "{}", "value": expected_count}]
+    check = {"eval_time": "103m", "expr": query, "exp_samples": samples}
     test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
     path = tmp_path / "reboot.yml"
     path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [test]}))
