@@ -125,7 +125,7 @@ class Estimator {
   virtual void save_state(ByteWriter& writer) const = 0;
 
   /// Loads the output of save_state() into a new estimator. Returns false, with the estimator
-  /// unchanged, if the state is malformed.
+  /// unchanged, if the state is malformed. A malformed bound is only omitted.
   [[nodiscard]] virtual bool restore_state(ByteReader& reader, const RestoreContext& context) = 0;
 
   [[nodiscard]] virtual EstimatorDiagnostics get_diagnostics(CounterTime now) const = 0;

@@ -1,5 +1,6 @@
 #include "estimator/feed_forward_estimator.h"
 
+#include <tuple>
 #include <utility>
 
 #include "estimator/bound/bound_estimator.h"
@@ -93,9 +94,11 @@ class FeedForwardEstimator final : public Estimator {
   bool restore_state(ByteReader& reader, const RestoreContext& context) override {
     point::PointEstimator restored = point_estimator_;
     restored.restore_state(reader, context);
-    if (reader.has_failed() || !bound_estimator_.restore_state(reader, context)) {
+    if (reader.has_failed()) {
       return false;
     }
+    // The next exchanges replace an invalid bound, but the rate takes much longer to learn.
+    std::ignore = bound_estimator_.restore_state(reader, context);
     point_estimator_ = std::move(restored);
     return true;
   }

@@ -71,6 +71,11 @@ TEST(ExtremeInputTest, BoundsStayOrderedAndStateStaysRestorable) {
         ByteReader reader(state);
         ASSERT_TRUE(bound_estimator.restore_state(reader, {true, now, {0, 1, 2, 3, 4, 5, 6}}))
             << seed;
+        state.clear();
+        estimator->save_state(writer);
+        reader = ByteReader(state);
+        ASSERT_TRUE(make_feed_forward_estimator(settings)->restore_state(reader, {.now = now}))
+            << seed << " " << step;
       }
       const std::optional<Estimate> estimate = estimator->update_estimate(now);
       for (const auto& bound : {bound_estimator.update_bound(now),

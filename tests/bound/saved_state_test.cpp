@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
+#include "estimator/point/point_estimator.h"
 
 namespace curlew {
 namespace {
@@ -68,10 +69,14 @@ TEST_F(SavedStateTest, StaleStateKeepsCoverageAfterUnseenSwap) {
   }
 }
 
-TEST_F(SavedStateTest, TruncatedStateIsRejectedAndChangesNothing) {
+TEST_F(SavedStateTest, TruncatedStateGivesNoBoundAndOnlyAnIntactRate) {
   const Bytes state = save_state();
+  ByteReader reader(state);
+  point::PointEstimator(settings).restore_state(reader, {});
+  const std::size_t estimate_size = state.size() - reader.get_remaining_size();
   for (std::size_t size = 0; size < state.size(); ++size) {
-    ASSERT_FALSE(restart_from(ByteView(state).first(size))) << size;
+    ASSERT_EQ(restart_from(ByteView(state).first(size)), size >= estimate_size) << size;
+    ASSERT_EQ(get_diagnostics().local_rate.has_value(), size >= estimate_size) << size;
     ASSERT_FALSE(estimator->update_estimate(counter)) << size;
   }
 }

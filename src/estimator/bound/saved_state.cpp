@@ -27,9 +27,9 @@ BoundSnapshot read_snapshot(ByteReader& reader) {
       {}, CounterTime{kSupportedTimes.high.time_since_epoch()}};
   BoundSnapshot snapshot;
   FieldDecoder{reader}(snapshot);
+  // A liar's shifts can widen a bound beyond this range, which contains true time.
+  snapshot.time = snapshot.time.intersect_with(kSupportedTimes);
   reader.require_valid(kSupportedCounters.contains(snapshot.counter) &&
-                       kSupportedTimes.contains(snapshot.time.low) &&
-                       kSupportedTimes.contains(snapshot.time.high) &&
                        kSupportedDrifts.contains(snapshot.drift.low) &&
                        kSupportedDrifts.contains(snapshot.drift.high) &&
                        !snapshot.time.is_empty() && !snapshot.drift.is_empty());

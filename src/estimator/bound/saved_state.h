@@ -40,7 +40,8 @@ inline constexpr TimeInterval kSupportedTimes =
 
 void write_snapshot(ByteWriter& writer, const BoundSnapshot& snapshot);
 
-/// Fails `reader` if a field is outside the range that later arithmetic supports.
+/// Limits the times to kSupportedTimes. Fails `reader` if none remains, or if
+/// another field is outside the range that later arithmetic supports.
 [[nodiscard]] BoundSnapshot read_snapshot(ByteReader& reader);
 
 void write_sources(ByteWriter& writer, const std::vector<SavedSource>& sources);

@@ -16,6 +16,13 @@ constexpr double kMaxSpanS = 1e9;
 /// The burst of a start has polled each server several times by then.
 constexpr double kMinSavedBlockS = 0.5;
 
+/// More liars than are tolerated can cause any slope.
+bool is_supported_slope(double slope_ppm) { return std::abs(slope_ppm) < kMaxSlopePpm; }
+
+bool is_supported_number(StoredNumber auto value) {
+  return std::abs(static_cast<double>(value)) < to_nanoseconds(kTimestampLimit);
+}
+
 struct SavedEstimateFormat : FixedWidthFormat {
   static constexpr std::size_t kMaxElementCount = ExchangeStore::kMaxBlockCount;
 
@@ -32,7 +39,7 @@ struct SavedEstimateFormat : FixedWidthFormat {
   template <StoredNumber Value>
   static void read_number(ByteReader& reader, Value& value) {
     FixedWidthFormat::read_number(reader, value);
-    reader.require_valid(std::abs(static_cast<double>(value)) < to_nanoseconds(kTimestampLimit));
+    reader.require_valid(is_supported_number(value));
   }
 };
 
@@ -74,9 +81,12 @@ void PointEstimator::save_state(ByteWriter& writer) const {
     return;
   }
   FieldEncoder<SavedEstimateFormat> encoder(writer);
-  encoder(origin_.has_value());
-  if (origin_) {
-    const Trajectory trajectory = get_served_trajectory();
+  const Trajectory trajectory = get_served_trajectory();
+  const bool has_rate = origin_ && is_supported_slope(trajectory.slope_ppm) &&
+                        is_supported_number(origin_->time.time_since_epoch().count()) &&
+                        is_supported_number(origin_->counter.time_since_epoch().count());
+  encoder(has_rate);
+  if (has_rate) {
     encoder(is_tracking_, origin_->counter, origin_->time, origin_->time_s, trajectory, offset_us_,
             drift_variance_us2_, run_start_s_, baseline_, clock_.get_paths(), offsets_, histories_,
             carried_, clock_.get_trajectory().slope_ppm,
@@ -164,10 +174,12 @@ void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& con
   if (context.format_version >= 4) {
     restore_first_exchanges(reader, context);
   }
-  const Baseline baseline = baseline_.value_or(Baseline{});
-  reader.require_valid(
-      std::abs(trajectory.slope_ppm) < kMaxSlopePpm && std::abs(fitted_slope_ppm) < kMaxSlopePpm &&
-      std::abs(baseline.slope_ppm) < kMaxSlopePpm && std::abs(baseline.span_s) < kMaxSpanS);
+  if (baseline_ &&
+      !(is_supported_slope(baseline_->slope_ppm) && std::abs(baseline_->span_s) < kMaxSpanS)) {
+    baseline_.reset();
+  }
+  was_tracking = was_tracking && is_supported_slope(fitted_slope_ppm);
+  reader.require_valid(is_supported_slope(trajectory.slope_ppm));
   if (reader.has_failed() || !has_origin) {
     return;
   }
