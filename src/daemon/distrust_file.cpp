@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cstring>
+#include <iterator>
 #include <system_error>
 #include <utility>
 
@@ -12,6 +14,9 @@
 
 namespace curlew {
 namespace {
+
+/// Earlier releases neither update nor delete the file.
+constexpr const char* kFirstVersionWithRecord = "0.5";
 
 /// Until then, a healthy server with a constant root distance still counts with that distance.
 constexpr Duration kMinUptime = std::chrono::seconds{3};
@@ -51,23 +56,43 @@ Calibration derive_record(const DaemonStatus& status, const DaemonConfig& config
   return record;
 }
 
+/// Adds `earlier`, the record from before a rollback, to `record`.
+void merge_records(Calibration& record, Calibration earlier) {
+  record.is_contradicted |= earlier.is_contradicted;
+  for (SavedServer& server : earlier.servers) {
+    const auto match = std::ranges::find_if(record.servers, [&server](const SavedServer& other) {
+      return other.identity.address == server.identity.address;
+    });
+    if (match != record.servers.end()) {
+      server.holdover_evidence.merge_with(match->holdover_evidence);
+      record.servers.erase(match);
+    }
+  }
+  std::ranges::move(earlier.servers, std::back_inserter(record.servers));
+  record.servers.resize(std::min(record.servers.size(), kMaxServerCount));
+}
+
 }  // namespace
 
 DistrustFile::DistrustFile(const std::filesystem::path& runtime_directory)
     : path_(runtime_directory / "distrust") {
   if (const Result<FileDescriptor> file = open_file(path_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK)) {
     record_ = read_prefix(*file, kMaxCalibrationSize, path_).value_or(Bytes{});
-    is_record_missing_ = false;
   }
 }
 
 void DistrustFile::derive_missing_record(const DaemonConfig& config,
                                          const LoadedCalibrations& calibrations) {
-  if (!std::exchange(is_record_missing_, false)) {
+  if (std::exchange(has_read_status_, true)) {
     return;
   }
-  if (const Result<DaemonReport> report = read_daemon_status(config.runtime_directory)) {
-    encode_calibration(derive_record(report->status, config, calibrations), record_);
+  const Result<DaemonReport> report = read_daemon_status(config.runtime_directory);
+  if (report && (record_.empty() || ::strverscmp(report->status.program_version.c_str(),
+                                                 kFirstVersionWithRecord) < 0)) {
+    Calibration record = derive_record(report->status, config, calibrations);
+    merge_records(record, decode_calibration(record_).value_or(Calibration{}));
+    encode_calibration(record, record_);
+    write_file();
   }
 }
 

@@ -16,8 +16,9 @@ class DistrustFile {
   /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
   explicit DistrustFile(const std::filesystem::path& runtime_directory);
 
-  /// Without the file, as after release 0.4.0, derives the record from the previous daemon's
-  /// status. Only the first call has an effect, and it must precede this daemon's first status.
+  /// Completes the record from the previous daemon's status if the file is missing, or if that
+  /// daemon's release predates the file. Only the first call has an effect, and it must precede
+  /// this daemon's first status.
   void derive_missing_record(const DaemonConfig& config, const LoadedCalibrations& calibrations);
 
   [[nodiscard]] const Bytes& get_record() const { return record_; }
@@ -35,7 +36,7 @@ class DistrustFile {
  private:
   std::filesystem::path path_;
   Bytes record_;
-  bool is_record_missing_ = true;
+  bool has_read_status_ = false;
 };
 
 }  // namespace curlew

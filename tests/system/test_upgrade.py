@@ -158,15 +158,20 @@ def get_error_ns(host: Host) -> int:
     ],
     ids=["healthy", "orphan", "child_of_orphan", "grown_distance"],
 )
+@pytest.mark.parametrize("follows_rollback", [False, True])
 def test_upgrade_keeps_the_errors_of_servers_with_max_error(
-    tmp_path: Path, root_dispersion: int, changed_fields: dict[str, Any]
+    tmp_path: Path, root_dispersion: int, changed_fields: dict[str, Any], follows_rollback: bool
 ) -> None:
     with start_scripted_servers(1) as (server,):
         server.header = server.header._replace(stratum=1, root_dispersion=root_dispersion)
         host = Host(tmp_path, get_addresses([server]))
         host.config_path.write_text(host.config_path.read_text() + 'max_error = "5us"\n')
+        if follows_rollback:
+            with host.start_daemon():
+                wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
         previous_daemon = RELEASE_DIRECTORY / "0.4.0/build/bin/curlewd"
         with start_program(previous_daemon, "--config", host.config_path) as daemon:
+            host.wait_for_status(process_id=daemon.pid)
             wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
             server.header = server.header._replace(**changed_fields)
             wait_until(lambda: not changed_fields or get_error_ns(host) > 60_000, "a larger error")
