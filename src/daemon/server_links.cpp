@@ -17,8 +17,8 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
 /// Returns the lookup of the server at `index`. A periodic one keeps an address that answers, or a
 /// name with rotating answers would lose its path every minute. It does not if another entry has
 /// that address or a new one, because the result would then join the two entries' machines.
-LookupResult select_lookup(const ServerLookup& lookup, const std::vector<ServerIdentity>& servers,
-                           std::size_t index) {
+LookupResult select_lookup(const ServerLookup& lookup, const Host& host, std::size_t index) {
+  const std::vector<ServerIdentity>& servers = host.get_server_identities();
   LookupResult result = lookup.get_result();
   const ServerIdentity& server = servers[index];
   // The host ignores a result without addresses, but polls its known ones and follows the redirect.
@@ -36,7 +36,7 @@ LookupResult select_lookup(const ServerLookup& lookup, const std::vector<ServerI
   };
   if (lookup.is_refreshed() && !result.addresses.empty() && !server.path_address.empty() &&
       server.path_address == server.address && !result.has_address(server.address) &&
-      std::ranges::none_of(servers, is_other_user)) {
+      !host.is_server_refusing(index) && std::ranges::none_of(servers, is_other_user)) {
     result.addresses.insert(result.addresses.begin(), server.address);
   }
   return result;
@@ -103,8 +103,7 @@ void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
   std::vector<LookupResult> lookups;
   lookups.reserve(size());
   for (std::size_t index = 0; index < size(); ++index) {
-    lookups.push_back(
-        select_lookup(active_links_[index]->get_lookup(), host.get_server_identities(), index));
+    lookups.push_back(select_lookup(active_links_[index]->get_lookup(), host, index));
   }
   host.set_server_lookups(lookups, now);
   for (std::size_t index = 0; index < size(); ++index) {

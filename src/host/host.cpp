@@ -188,6 +188,10 @@ bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) 
 
 const HostProgress& Host::get_progress() const { return state_->progress; }
 
+bool Host::is_server_refusing(std::size_t server_index) const {
+  return state_->servers.get_server(server_index).backoff.is_refused();
+}
+
 const PollScheduler& Host::get_poll_scheduler() const { return state_->poll_scheduler; }
 
 HostStatus Host::get_status(CounterTicks now) const {

@@ -145,6 +145,19 @@ def test_periodic_lookup_ends_a_duplicate_and_moves_no_answering_server(tmp_path
             assert get_source_values(host, "address") == [server.address for server in servers]
 
 
+def test_periodic_lookup_moves_a_name_from_a_denying_server(tmp_path: Path) -> None:
+    write_hosts(tmp_path, {"moved.invalid": ADDRESSES[:1]})
+    with start_servers() as (old_server, new_server, _):
+        host = Host(tmp_path, [f"moved.invalid:{old_server.port}"])
+        with start_daemon(host):
+            host.wait_for_sync()
+            old_server.header = old_server.header._replace(stratum=0, reference_id=b"DENY")
+            wait_until(lambda: host.get_verdicts() == ["kiss_code"], "the denial")
+            write_hosts(tmp_path, {"moved.invalid": ADDRESSES[1:2]})
+            wait_until(lambda: host.get_verdicts() == ["accepted"], "the move", timeout=100)
+            assert get_source_values(host, "address") == [new_server.address]
+
+
 def map_names(directory: Path, address_indexes: list[int]) -> None:
     addresses = [[ADDRESSES[index]] for index in address_indexes]
     write_hosts(directory, dict(zip(NAMES, addresses, strict=True)))
