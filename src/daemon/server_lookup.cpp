@@ -3,7 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "platform/udp/udp_socket.h"
+
 namespace curlew {
+
+bool has_route_to(const SocketAddress& address) {
+  return UdpSocket::open_connected_socket(address).has_value();
+}
 
 ServerLookup::ServerLookup(const ServerConfig& config, const Resolver& resolver, Log& log,
                            CompletionQueue& completions)
@@ -139,6 +145,17 @@ void ServerLookup::reset_stability() {
   result_.is_stable = false;
 }
 
+bool ServerLookup::needs_other_family(const SocketAddress& preferred) const {
+  // The resolver's preference also changes in a total outage, which must not cost learned paths.
+  return is_pool_ && preferred.get_family() != addresses_.front().get_family() &&
+         std::ranges::none_of(addresses_,
+                              [&](const SocketAddress& address) {
+                                return address.get_family() != preferred.get_family() &&
+                                       resolver_.has_route(address);
+                              }) &&
+         resolver_.has_route(preferred);
+}
+
 void ServerLookup::finish_lookup(Result<std::vector<SocketAddress>> addresses) {
   is_lookup_pending_ = false;
   if (!addresses) {
@@ -148,7 +165,8 @@ void ServerLookup::finish_lookup(Result<std::vector<SocketAddress>> addresses) {
   }
   clear_error();
   // A resolver that rotates its answers must not disturb the order in which addresses are tried.
-  if (!std::ranges::is_permutation(*addresses, addresses_)) {
+  if (!std::ranges::is_permutation(*addresses, addresses_) ||
+      (!addresses->empty() && needs_other_family(addresses->front()))) {
     addresses_ = std::move(*addresses);
     result_ = {};
     std::ranges::transform(addresses_, std::back_inserter(result_.addresses),

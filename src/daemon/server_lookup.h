@@ -22,11 +22,15 @@ inline constexpr Duration kUrgentLookupInterval = std::chrono::seconds{5};
 /// A result that is unchanged for this long has outlived the cached copies of the previous one.
 inline constexpr Duration kStableLookupDuration = std::chrono::hours{1};
 
-/// The blocking calls of a lookup, which run on a worker.
+/// Sends no packet, and does not block.
+[[nodiscard]] bool has_route_to(const SocketAddress& address);
+
+/// The system calls of a lookup. The first two block, and run on a worker.
 struct Resolver {
   std::function<Result<std::vector<SocketAddress>>(const HostAndPort&)> resolve_name =
       resolve_addresses;
   std::function<std::vector<SocketAddress>(const SocketAddress&)> find_aliases = resolve_aliases;
+  std::function<bool(const SocketAddress&)> has_route = has_route_to;
 };
 
 /// Resolves the address of one configured server. Results arrive in completions, except that a
@@ -62,6 +66,9 @@ class ServerLookup {
  private:
   void post_lookup();
   void finish_lookup(Result<std::vector<SocketAddress>> addresses);
+  /// Returns whether a pool's preferred family has lost its routes, while `preferred`, the first
+  /// address of a new result, has one.
+  [[nodiscard]] bool needs_other_family(const SocketAddress& preferred) const;
   void set_reverse_addresses(const std::vector<SocketAddress>& addresses);
   void update_possible_aliases();
   void reset_stability();

@@ -212,6 +212,30 @@ TEST_F(ServerLinkTest, SocketIsAwaitedUntilBothRequestsOfAPairAreAnswered) {
   }
 }
 
+TEST_F(ServerLinkTest, PoolChangesItsPreferredFamilyOnlyIfJustTheOtherHasARoute) {
+  config.is_pool = true;
+  const SocketAddress ipv6_address = make_address("::1", first_address.get_port());
+  for (const Addresses& order :
+       {Addresses{ipv6_address, first_address}, Addresses{first_address, ipv6_address},
+        Addresses{first_address, second_address}}) {
+    for (const Addresses& routable :
+         {Addresses{}, Addresses{order[0]}, Addresses{order[1]}, order}) {
+      lookup_result = order;
+      start_link();
+      environment.resolver.has_route = [routable](const SocketAddress& address) {
+        return std::ranges::count(routable, address) != 0;
+      };
+      lookup_result = Addresses{order[1], order[0]};
+      link->get_lookup().start_lookup();
+      finish_lookup();
+      const bool expects_change =
+          order[0].get_family() != order[1].get_family() && routable == Addresses{order[1]};
+      EXPECT_EQ(link->get_lookup().get_result().addresses.front(),
+                order[expects_change ? 1 : 0].to_string());
+    }
+  }
+}
+
 class AliasTest : public ServerLinkTest {
  public:
   AliasTest() { config.address = {"::1", ipv6_address.get_port()}; }
