@@ -74,7 +74,8 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
     return false;
   }
   const TimeInterval measured = normalized.advance_by(integral);
-  const TimeInterval confirmed = stored->advance_by(shifts_.get_unconfirmed_offsets(counter));
+  const TimeInterval confirmed =
+      widen_by_offsets(*stored, shifts_.get_unconfirmed_offsets(counter));
   const Duration route_floor = widths_.get_floor();
   const auto add_shift = [&](const TimeInterval& earlier) {
     const Duration shift = measure_shift(earlier, measured);
@@ -105,7 +106,8 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
             Retraction::kShift) {
       if (retraction == Retraction::kUnconfirmed) {
         // The rest of a limit's movement is delay that its direction has lost.
-        const Duration max_shift = 2 * (floor - stored->intersect_with(measured).get_width());
+        const Duration max_shift =
+            2 * std::min(floor - stored->intersect_with(measured).get_width(), kMaxShiftOffset);
         shifts_.add_unconfirmed_offsets({std::clamp(confirmed.low - measured.low, -max_shift, {}),
                                          std::clamp(confirmed.high - measured.high, {}, max_shift)},
                                         counter);

@@ -65,7 +65,7 @@ class CausalSource {
     if (!interval || !has_shifted(counter)) [[likely]] {
       return interval;
     }
-    return interval->advance_by(shifts_.get_offsets(counter));
+    return widen_by_offsets(*interval, shifts_.get_offsets(counter));
   }
 
   /// Whether the server has taken back a limit in the kLiarWindow before `counter`.

@@ -7,6 +7,17 @@
 
 namespace curlew {
 
+/// Exceeds the 136 years of NTP timestamps, and its sum with any one shift fits in a Duration.
+inline constexpr Duration kMaxShiftOffset = std::chrono::years{140};
+
+/// Returns `limits` moved outward by `offsets`, which contain zero. No end moves beyond the range
+/// of Exchange timestamps, so the difference of any two ends fits in a Duration.
+[[nodiscard]] constexpr TimeInterval widen_by_offsets(const TimeInterval& limits,
+                                                      const Interval<Duration>& offsets) {
+  return limits.extend_to(limits.advance_by(
+      offsets.intersect_with({UnixTime{} - limits.low, UnixTime{kTimestampLimit} - limits.high})));
+}
+
 /// What remains of a ShiftHistory after a gap in which the server may have shifted unobserved.
 struct SavedShifts {
   /// The server may be at either end of its earlier shifts, so this applies in both directions.
@@ -51,7 +62,7 @@ class ShiftHistory {
   /// Records where the limits were before a wide exchange tightened them. The next add_shift()
   /// includes or reverts that movement.
   void add_unconfirmed_offsets(const Interval<Duration>& offsets, CounterTime counter) {
-    unconfirmed_offsets_ = get_unconfirmed_offsets(counter).extend_to(offsets);
+    unconfirmed_offsets_ = clamp_offsets(get_unconfirmed_offsets(counter).extend_to(offsets));
     unconfirmed_expiry_ = counter + kLiarWindow;
   }
 
@@ -64,7 +75,7 @@ class ShiftHistory {
 
   void correct_last_shift(Duration correction) {
     for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
-      *offsets = offsets->advance_by(Interval<Duration>{-correction, -correction});
+      *offsets = clamp_offsets(offsets->advance_by(Interval<Duration>{-correction, -correction}));
     }
   }
 
@@ -76,7 +87,8 @@ class ShiftHistory {
   void add_width(Duration width, const Interval<Duration>& tightening) {
     if (const Duration decrease = min_width_ - width; decrease >= kMinRetractedShift) {
       const auto is_detour = [decrease](Duration value) {
-        return abs(value - decrease) < kMinRetractedShift + decrease / 8;
+        const Duration tolerance = kMinRetractedShift + decrease / 8;
+        return decrease - tolerance < value && value < decrease + tolerance;
       };
       for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
         if (is_detour(tightening.high) && is_detour(-offsets->low)) {
@@ -104,10 +116,17 @@ class ShiftHistory {
   }
 
  private:
+  /// A shift is not observed while the server has no limits, so the observed ones can have any sum.
+  [[nodiscard]] static Interval<Duration> clamp_offsets(const Interval<Duration>& offsets) {
+    return {std::clamp(offsets.low, -kMaxShiftOffset, kMaxShiftOffset),
+            std::clamp(offsets.high, -kMaxShiftOffset, kMaxShiftOffset)};
+  }
+
   [[nodiscard]] Interval<Duration> get_observed_offsets(CounterTime counter) const {
     const Interval<Duration> offsets =
         counter < expiry_ ? offsets_.extend_to(previous_offsets_) : Interval<Duration>{};
-    return offsets.extend_to(Duration{}).advance_by(get_unconfirmed_offsets(counter));
+    return clamp_offsets(
+        offsets.extend_to(Duration{}).advance_by(get_unconfirmed_offsets(counter)));
   }
 
   [[nodiscard]] CounterTime get_expiry() const {
