@@ -17,10 +17,8 @@
 namespace curlew {
 namespace {
 
-// How often an unsynchronized reader looks for the page file. A look costs a few microseconds. The
-// file of an attached reader changes only if someone deleted the runtime directory.
-constexpr std::int64_t kDetachedRetryNs = 2'000'000;
-constexpr std::int64_t kAttachedRetryNs = 250'000'000;
+// How often an unsynchronized reader looks for the page file. A look costs a few microseconds.
+constexpr std::int64_t kRetryIntervalNs = 2'000'000;
 
 /// Is even, so it equals neither a computed key nor the 0 of a page under reset.
 constexpr std::uint64_t kUnmatchableKey = 2;
@@ -137,8 +135,7 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     const std::int64_t now_ns = read_posix_clock_ns(CLOCK_MONOTONIC);
     std::int64_t last_ns = last_retry_ns_.load(std::memory_order_relaxed);
     // Entering a time namespace can move CLOCK_MONOTONIC backward.
-    return std::abs(now_ns - last_ns) >=
-               (is_usable(get_current()) ? kAttachedRetryNs : kDetachedRetryNs) &&
+    return std::abs(now_ns - last_ns) >= kRetryIntervalNs &&
            last_retry_ns_.compare_exchange_strong(last_ns, now_ns, std::memory_order_relaxed);
   }
 

@@ -61,6 +61,17 @@ TEST_F(ClockTest, FollowsAReplacedPageFile) {
   EXPECT_TRUE(wait_for_time(clock));
 }
 
+TEST_F(ClockTest, AttachedReaderFindsAReplacementAfterOneRetryInterval) {
+  TestPage{path}.get_writer().publish_unsynchronized();
+  const Clock clock(path);
+  std::filesystem::remove(path / kClockPageFileName);
+  ASSERT_EQ(clock.now(), std::nullopt);
+  TestPage{path}.publish_time();
+  ASSERT_TRUE(wait_for_time(Clock(path)));
+  std::this_thread::sleep_for(std::chrono::milliseconds{2});
+  EXPECT_TRUE(clock.now());
+}
+
 TEST_F(ClockTest, PagesThatReuseAnInodeHaveDifferentIdentifiers) {
   std::set<std::uint32_t> page_ids;
   for (int index = 0; index < 5; ++index) {
