@@ -8,7 +8,7 @@
 
 **Fix:** Only uncontradicted answers and the first and last record of each history [set the period](bug-stopped-host-passes-fleet-audit.md).
 
-**Open** if one of those is misdated by over 12 s. These two fleets write the same histories:
+**Open** if one of those is misdated by over 12 s, unless it [precedes the first estimate](bug-unsynchronized-host-fails-fleet.md). These two fleets write the same histories:
 
 | | Host A records 0 to 300 s, and then | Host B's last boot has no servers, and is dated 350 to 450 s |
 | --- | --- | --- |

@@ -15,4 +15,8 @@ the longest history. A host must pass in it, and have no gap or contradicted tim
 **Cost:** A healthy host beside a misdated outage leaves the same histories as a stopped host beside a correctly dated one, so [it now fails](bug-contradicted-time-fails-fleet.md).
 In 1,500 random fleets with stops, outages, steps and wrong system clocks, 0 of 1,668 faulty hosts pass instead of 11, and 85 of 1,141 healthy hosts fail instead of 55.
 
+**Open** if the only later records are a shorter history that never synchronized, which [counts only by its duration](bug-unsynchronized-host-fails-fleet.md).
+Its dates equal those of a system clock that is ahead, and trusting them failed every healthy host. That host fails, so the exit code is right.
+The expected failure is `test_stopped_host_fails_beside_a_shorter_unsynchronized_history`.
+
 **Test:** `test_host_that_stopped_last_fails_beside_a_later_outage`, the `test_stopped_host_fails_*` tests and `test_gap_outside_the_shared_period_fails_only_its_host`.

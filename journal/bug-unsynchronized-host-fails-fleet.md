@@ -7,6 +7,7 @@
 **Cause:** The shared period included records that only the system clock dates.
 
 **Fix:** Such records no longer count in the middle of a history. Ignoring them at its ends [passed stopped hosts](bug-stopped-host-passes-fleet-audit.md), so that part
-was undone and [is open](bug-contradicted-time-fails-fleet.md).
+was undone. The model tester of the audit's fixes showed that one such host then failed a whole fleet again. Now records before a host's first estimate count
+only by their duration. An outage after the last estimate keeps its dates, and [is open](bug-contradicted-time-fails-fleet.md).
 
 **Test:** `test_host_that_never_synchronized_fails_alone` and `test_outage_fails_only_its_host`.

@@ -195,6 +195,11 @@ struct AuditReport {
   /// From the first record that was written to the last, and over all uncontradicted answers. After
   /// a step back it may end before it begins.
   Period written_period;
+  /// The records before the first estimate, moved so that they end at it. `written_period` has
+  /// them at these dates. Unset without an estimate.
+  std::optional<Period> initial_outage;
+  /// The start of `initial_outage`, or the system clock's date for it if that is earlier.
+  UnixTime first_record_time;
   /// The sum over all records, even if their dates overlap.
   Duration recorded_duration{};
   /// The file with the first intact block, unless damaged bytes precede that block in it.

@@ -137,6 +137,18 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
                           select_period(settings_, span_grader_.get_recorded_period()));
   report_.written_period = span_grader_.get_written_period();
   report_.recorded_duration = span_grader_.get_recorded_duration();
+  report_.initial_outage = span_grader_.get_initial_outage();
+  report_.first_record_time = span_grader_.get_first_record_time();
+  if (!settings_.moved_outage.is_empty()) {
+    moved_outages_.push_back(settings_.moved_outage);
+  }
+  if (const UnixTime doubt_end = contradiction_finder_.find_unknown_step_doubt_end();
+      doubt_end > period.begin) {
+    report_.host.defects.push_back(fmt::format(
+        "answers before {} are contradicted: a step forward may undo an unknown step in lost files "
+        "or a corrupt checkpoint",
+        format_time(doubt_end)));
+  }
   for (const Period& outage : moved_outages_) {
     timeline_.add_period(
         {.period = outage, .grade = Grade::kUnsynchronized, .is_dated_by_system_clock = true});
@@ -328,7 +340,7 @@ Result<AuditReport> audit_files(const std::filesystem::path& state_directory,
   }
   CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report(alias_finder));
   report.host.state_directory = state_directory;
-  report.host.defects = std::move(defects);
+  report.host.defects.insert(report.host.defects.end(), defects.begin(), defects.end());
   if (first_extent && first_extent->begin_offset == 0) {
     report.first_file_number = first_extent->file_number;
   }

@@ -48,6 +48,7 @@ bool may_hold_leap_second(const Period& period) {
 
 void ContradictionFinder::restore_checkpoints(const HistoryCheckpoints& checkpoints) {
   discontinuities_ = checkpoints.discontinuities;
+  restore_contradictions(checkpoints.initial_checkpoint);
   restore_run(checkpoints.initial_checkpoint);
   for (const TimeStep& step : checkpoints.initial_checkpoint.steps) {
     push_step(step, kMinTime);  // The answers before it are deleted.
@@ -65,6 +66,16 @@ void ContradictionFinder::restore_run(const StepCheckpoint& checkpoint) {
   contradicted_segment_ = checkpoint.contradicted_segment;
   last_fresh_segment_ = checkpoint.last_fresh_segment;
   has_contradiction_alarm_ = checkpoint.has_contradiction_alarm;
+  last_fresh_time_.reset();
+  if (last_fresh_segment_.span_ticks != 0 && !has_contradiction_alarm_) {
+    last_fresh_time_ = add_to_time(last_fresh_segment_.target_time_ns, 0);
+    max_fresh_ticks_ = std::max(max_fresh_ticks_, last_fresh_segment_.fresh_ticks);
+    last_span_end_ = add_to_time(
+        last_answering_segment_.target_time_ns,
+        static_cast<double>(end_counter_ -
+                            std::min(end_counter_, last_answering_segment_.start_counter)) *
+            get_ns_per_tick(last_answering_segment_));
+  }
   // Version 1 lacks the remaining members, and restored files may have supplied them.
   if (checkpoint.machine_id.empty() && !checkpoint.last_answer_period) {
     return;
@@ -73,16 +84,28 @@ void ContradictionFinder::restore_run(const StepCheckpoint& checkpoint) {
   counter_change_tracker_.restore_state(run_key_, end_counter_, checkpoint.counter_change_state);
   last_answer_period_ = checkpoint.last_answer_period;
   machine_id_ = checkpoint.machine_id;
-  for (const Period& period : checkpoint.contradicted_periods) {
-    periods_by_cause_[FailureCause::kServerStep].add_period(period);
+}
+
+void ContradictionFinder::restore_contradictions(const StepCheckpoint& checkpoint) {
+  for (std::size_t index = 0; index < kCheckpointCauses.size(); ++index) {
+    for (const Period& period : checkpoint.contradicted_periods[index]) {
+      periods_by_cause_[kCheckpointCauses[index]].add_period(period);
+    }
   }
+  std::vector<Period> overlaps;
+  for (const DeclarationDisproof& disproof : checkpoint.disproofs) {
+    declaration_tracker_.apply_disproof(disproof, overlaps);
+  }
+  mark_false_declarations(overlaps);
 }
 
 StepCheckpoint ContradictionFinder::make_checkpoint() const {
-  std::vector<Period> periods;
-  if (const auto entry = periods_by_cause_.find(FailureCause::kServerStep);
-      entry != periods_by_cause_.end()) {
-    entry->second.visit_periods([&periods](const Period& period) { periods.push_back(period); });
+  decltype(StepCheckpoint::contradicted_periods) periods;
+  for (std::size_t index = 0; index < kCheckpointCauses.size(); ++index) {
+    if (const auto entry = periods_by_cause_.find(kCheckpointCauses[index]);
+        entry != periods_by_cause_.end()) {
+      entry->second.visit_periods([&](const Period& period) { periods[index].push_back(period); });
+    }
   }
   return {run_key_,
           end_counter_,
@@ -95,19 +118,55 @@ StepCheckpoint ContradictionFinder::make_checkpoint() const {
           counter_change_tracker_.get_state(),
           last_answer_period_,
           machine_id_,
-          std::move(periods)};
+          std::move(periods),
+          declaration_tracker_.get_disproofs()};
 }
 
-/// Restored files can add doubt to the answers after a checkpoint, but never remove any.
+bool ContradictionFinder::has_all_steps(const StepCheckpoint& checkpoint) const {
+  return !has_unknown_steps(steps_) &&
+         std::ranges::all_of(checkpoint.steps, [this](const TimeStep& step) {
+           return is_unknown_step(step) || step_times_.contains(step.next_time);
+         });
+}
+
+void ContradictionFinder::check_missing_blocks(const StepCheckpoint& checkpoint) {
+  Segment segment = checkpoint.last_fresh_segment;
+  for (const TimeStep& step : checkpoint.steps) {
+    if (!step.is_forward() || step.next_time < last_span_end_ ||
+        step_times_.contains(step.next_time)) {
+      continue;
+    }
+    segment.target_time_ns =
+        add_to_time(segment.target_time_ns, -step.size_ns).time_since_epoch().count();
+    segment.latest_ns = add_to_time(segment.latest_ns, std::max(0.0, step.uncertainty_ns))
+                            .time_since_epoch()
+                            .count();
+    // Before version 3, a checkpoint lacks the period that the step contradicts.
+    if (const auto period =
+            periods_by_cause_[FailureCause::kFaultModel].find_next_period(last_span_end_);
+        !period || period->begin > step.next_time) {
+      mark_contradiction(FailureCause::kFaultModel);
+    }
+  }
+  if (checkpoint.run_key == run_key_ && segment.span_ticks != 0) {
+    check_time_steps(segment);
+  }
+}
+
+/// Restored files can add doubt to the answers after a checkpoint, and remove only that of its
+/// unknown steps, if none of them is missing.
 void ContradictionFinder::skip_missing_blocks(const std::optional<StepCheckpoint>& checkpoint) {
   if (!checkpoint) {
     push_step(kUnknownSteps, kMinTime);
     return;
   }
-  const bool is_same_run = checkpoint->run_key == run_key_;
-  const bool lacks_blocks = !is_same_run || checkpoint->end_counter > end_counter_;
-  if (is_same_run && lacks_blocks && checkpoint->last_fresh_segment.span_ticks != 0) {
-    check_time_steps(checkpoint->last_fresh_segment);
+  restore_contradictions(*checkpoint);
+  const bool lacks_blocks =
+      checkpoint->run_key != run_key_ || checkpoint->end_counter > end_counter_;
+  if (lacks_blocks) {
+    check_missing_blocks(*checkpoint);
+  } else if (has_unknown_steps(checkpoint->steps) && has_all_steps(*checkpoint)) {
+    return;
   }
   std::erase_if(steps_, [&checkpoint](const TimeStep& step) {
     return is_unknown_step(step) ||
@@ -129,6 +188,7 @@ void ContradictionFinder::push_step(TimeStep step, UnixTime previous_end) {
   const bool is_freeze = step.is_forward() && std::ranges::all_of(steps_, &TimeStep::is_forward);
   step.doubt_end = std::max(get_stepped_period().end, is_freeze ? kMinTime : previous_end);
   steps_.push_back(step);
+  step_times_.insert(step.next_time);
 }
 
 void ContradictionFinder::close_forward_steps() {
@@ -235,9 +295,13 @@ void ContradictionFinder::check_declarations(const HistoryBlock& block, BlockTra
       contradicted_periods.add_period({contradicted->begin, holdover.end});
     }
   }
+  mark_false_declarations(overlaps);
+}
+
+void ContradictionFinder::mark_false_declarations(const std::vector<Period>& overlaps) {
   for (const Period& overlap : overlaps) {
     const std::optional<Period> holdover = holdovers_.find_next_period(overlap.end);
-    contradicted_periods.add_period(
+    periods_by_cause_[FailureCause::kFalseDeclarations].add_period(
         {overlap.begin, holdover && holdover->begin <= overlap.end ? holdover->end : overlap.end});
   }
 }
@@ -372,6 +436,7 @@ bool ContradictionFinder::check_interval(const SegmentInterval& interval, const 
     periods_by_cause_[FailureCause::kServerStep].add_period(
         {steps_.back().next_time, last_span_end_});
     steps_.pop_back();
+    step_times_.insert(step.next_time);
     return true;
   }
   push_step(step, last_span_end_);
@@ -410,6 +475,14 @@ void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
     // No later step undoes one of unknown size.
     push_step({.next_time = last_answer_period_->end}, last_answer_period_->end);
   }
+}
+
+UnixTime ContradictionFinder::find_unknown_step_doubt_end() const {
+  UnixTime doubt_end = kMinTime;
+  for (auto step = std::ranges::find_if(steps_, is_unknown_step); step != steps_.end(); ++step) {
+    doubt_end = step->is_forward() ? step->doubt_end : doubt_end;
+  }
+  return doubt_end;
 }
 
 Period ContradictionFinder::get_stepped_period() const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,11 +44,24 @@ class ContradictionFinder {
   /// The periods of each cause come in ascending order.
   void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
 
+  /// Returns the end of the answers that a step forward contradicts because it may undo a step in
+  /// lost files, or a time before all answers.
+  [[nodiscard]] UnixTime find_unknown_step_doubt_end() const;
+
+  [[nodiscard]] bool has_declaration_use() const { return declaration_tracker_.has_use(); }
+
   /// As of the last block.
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
   void restore_run(const StepCheckpoint& checkpoint);
+  /// Adds the periods and disproofs of `checkpoint`.
+  void restore_contradictions(const StepCheckpoint& checkpoint);
+  /// Returns whether no step of the added blocks is unknown, and they had each that `checkpoint`
+  /// has.
+  [[nodiscard]] bool has_all_steps(const StepCheckpoint& checkpoint) const;
+  /// Finds the steps between the last block and `checkpoint` that `checkpoint` does not explain.
+  void check_missing_blocks(const StepCheckpoint& checkpoint);
   /// Adds a step that undoes no other. The answers before it end at `previous_end`.
   void push_step(TimeStep step, UnixTime previous_end);
   /// Keeps later steps from undoing the open steps forward, or from ending any current doubt.
@@ -59,6 +73,7 @@ class ContradictionFinder {
   void add_span(const ServedSpan& span);
   void check_declarations(const HistoryBlock& block, BlockTransition transition,
                           const Period& period);
+  void mark_false_declarations(const std::vector<Period>& overlaps);
   void mark_contradiction(FailureCause cause);
   void check_time_steps(const Segment& segment);
   /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
@@ -82,6 +97,8 @@ class ContradictionFinder {
   std::map<FailureCause, PeriodSet> periods_by_cause_;
   /// The steps that no later one has undone.
   std::vector<TimeStep> steps_;
+  /// The `next_time` of every step, open or not.
+  std::set<UnixTime> step_times_;
   std::vector<HistoryDiscontinuity> discontinuities_;
   /// Whether no block has been added since restore_run().
   bool follows_checkpoint_ = false;

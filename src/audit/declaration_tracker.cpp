@@ -1,6 +1,7 @@
 #include "audit/declaration_tracker.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "estimator/bound/fault_model.h"
@@ -31,12 +32,22 @@ bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord
   return round_trip && *round_trip < declared_round_trip - declared_round_trip / 1000;
 }
 
+DeclarationDisproof make_disproof(const ServerRecord& server, UnixTime time) {
+  return {server.name,
+          server.group,
+          server.address.empty() ? std::vector<std::string>{} : std::vector{server.address},
+          get_declared_round_trip(server),
+          server.min_round_trip,
+          time};
+}
+
 }  // namespace
 
 std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
                                                   BlockTransition transition,
                                                   const Period& period) {
   std::vector<Period> overlaps;
+  last_block_end_ = period.end;
   const bool was_continued = std::exchange(is_last_block_continued_, block.is_continued);
   const CounterTicks last_end_counter = std::exchange(last_end_counter_, block.end_counter);
   if (transition != BlockTransition::kContinuation) {
@@ -66,6 +77,9 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     // history it is therefore older than every answer.
     if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
+      if (block_count_ == 1) {
+        record_disproof(make_disproof(server, period.end));
+      }
       if (block_count_ == 1 || std::ranges::any_of(previous_servers, is_same)) {
         continue;
       }
@@ -146,15 +160,51 @@ void DeclarationTracker::add_disproof(std::size_t use_index, std::optional<Durat
                                       std::vector<Period>& overlaps) {
   const ServerRecord& server = uses_[use_index].server;
   const std::set<std::string>& addresses = uses_[use_index].addresses;
-  PeriodSet& liar_periods = liar_periods_[{server.group, server.group.empty() ? server.name : ""}];
+  const DeclarationDisproof disproof{server.name,
+                                     server.group,
+                                     {addresses.begin(), addresses.end()},
+                                     get_declared_round_trip(server),
+                                     round_trip,
+                                     last_block_end_};
+  record_disproof(disproof);
+  mark_uses(disproof, UnixTime::max(), overlaps);
+}
+
+void DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof,
+                                        std::vector<Period>& overlaps) {
+  record_disproof(disproof);
+  mark_uses(disproof, disproof.time, overlaps);
+}
+
+void DeclarationTracker::record_disproof(DeclarationDisproof disproof) {
+  const auto get_key = [](const DeclarationDisproof& entry) {
+    return std::tie(entry.server_name, entry.group, entry.addresses, entry.declared_round_trip);
+  };
+  if (const auto previous = std::ranges::find(disproofs_, get_key(disproof), get_key);
+      previous != disproofs_.end()) {
+    disproof.time = std::max(disproof.time, previous->time);
+    if (const std::optional<Duration> round_trip = previous->round_trip) {
+      disproof.round_trip = std::min(*round_trip, disproof.round_trip.value_or(*round_trip));
+    }
+    disproofs_.erase(previous);
+  }
+  disproofs_.push_back(std::move(disproof));
+}
+
+void DeclarationTracker::mark_uses(const DeclarationDisproof& disproof, UnixTime max_begin,
+                                   std::vector<Period>& overlaps) {
+  const std::vector<std::string>& addresses = disproof.addresses;
+  PeriodSet& liar_periods =
+      liar_periods_[{disproof.group, disproof.group.empty() ? disproof.server_name : ""}];
   for (const Use& use : uses_) {
     // A name that an operator has given to another address has another path.
     const bool has_same_path =
         addresses.empty() || use.addresses.empty()
-            ? use.server.name == server.name
+            ? use.server.name == disproof.server_name
             : std::ranges::find_first_of(addresses, use.addresses) != addresses.end();
-    if (!has_same_path || (get_declared_round_trip(use.server) < get_declared_round_trip(server) &&
-                           !is_below_declaration(round_trip, use.server))) {
+    if (!has_same_path || use.period.begin > max_begin ||
+        (get_declared_round_trip(use.server) < disproof.declared_round_trip &&
+         !is_below_declaration(disproof.round_trip, use.server))) {
       continue;
     }
     liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});

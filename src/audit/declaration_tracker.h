@@ -14,6 +14,16 @@
 
 namespace curlew {
 
+/// What a disproof says about the earlier uses of its path.
+struct DeclarationDisproof {
+  std::string server_name;
+  std::string group;
+  std::vector<std::string> addresses;
+  Duration declared_round_trip{};
+  std::optional<Duration> round_trip;
+  UnixTime time;
+};
+
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
 ///
 /// A disproof applies to every declaration of its path that was at least as large, or larger than
@@ -28,6 +38,12 @@ class DeclarationTracker {
   /// Returns the periods that the disproofs in `block` put in doubt. `period` is that of the block.
   [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, BlockTransition transition,
                                               const Period& period);
+
+  /// Appends to `overlaps` the periods of the added blocks that `disproof` puts in doubt.
+  void apply_disproof(const DeclarationDisproof& disproof, std::vector<Period>& overlaps);
+
+  /// Returns one element for each disproved declaration, the most recent last.
+  [[nodiscard]] const std::vector<DeclarationDisproof>& get_disproofs() const { return disproofs_; }
 
   [[nodiscard]] bool has_use() const { return !uses_.empty(); }
 
@@ -59,12 +75,18 @@ class DeclarationTracker {
                              const Period& period, std::vector<Period>& overlaps);
   void add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
                     std::vector<Period>& overlaps);
+  void record_disproof(DeclarationDisproof disproof);
+  /// Applies `disproof` to the uses that begin by `max_begin`.
+  void mark_uses(const DeclarationDisproof& disproof, UnixTime max_begin,
+                 std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
 
   std::uint64_t block_count_ = 0;
   bool is_last_block_continued_ = false;
   CounterTicks last_end_counter_ = 0;
+  UnixTime last_block_end_;
+  std::vector<DeclarationDisproof> disproofs_;
   std::vector<Use> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
   /// Those of the last block.

@@ -82,25 +82,58 @@ std::vector<HostRecords> read_recorded_periods(
   return hosts;
 }
 
-/// Returns the period from the first to the last record of any host, less the seconds in which only
-/// some hosts had started, or had written their last block. A record that may be misdated counts
-/// too, because it may be the only evidence that the other hosts have stopped.
-std::optional<Period> find_common_period(std::span<const HostRecords> hosts) {
-  std::vector<Period> periods;
-  Duration max_recorded_duration{};
-  for (const HostRecords& host : hosts) {
-    if (host.period) {
-      periods.push_back(*host.period);
-      max_recorded_duration = std::max(max_recorded_duration, host.recorded_duration);
-    }
-  }
-  if (periods.empty()) {
-    return std::nullopt;
-  }
+/// `periods` must not be empty.
+Period compute_hull(std::span<const Period> periods) {
   Period hull = periods.front();
   for (const Period& period : periods) {
     hull = hull.extend_over(period);
   }
+  return hull;
+}
+
+/// Returns the periods that determine the common one. A host without an estimate counts only by its
+/// duration, unless no other has a record in the requested period.
+std::vector<Period> select_host_periods(std::span<const HostRecords> hosts,
+                                        const AuditSettings& settings) {
+  std::vector<Period> periods;
+  for (const HostRecords& host : hosts) {
+    if (host.period && host.initial_outage) {
+      periods.push_back(*host.period);
+    }
+  }
+  const Period hull = periods.empty() ? Period{} : compute_hull(periods);
+  const bool has_estimate = !periods.empty() &&
+                            hull.end > settings.begin.value_or(UnixTime::min()) &&
+                            hull.begin < settings.end.value_or(UnixTime::max());
+  for (const HostRecords& host : hosts) {
+    if (!host.period || host.initial_outage) {
+      continue;
+    }
+    if (!has_estimate) {
+      periods.push_back(*host.period);
+    } else if (host.recorded_duration > hull.get_duration()) {
+      // The system clock only selects the end of `hull` that gets the excess.
+      const UnixTime begin =
+          std::clamp(host.period->begin, hull.end - host.recorded_duration, hull.begin);
+      periods.push_back({begin, add_to_time(begin.time_since_epoch().count(),
+                                            to_nanoseconds(host.recorded_duration))});
+    }
+  }
+  return periods;
+}
+
+/// Returns the period from the first to the last record of any host, less the seconds in which only
+/// some hosts had started, or had written their last block. A record after an estimate counts even
+/// if it may be misdated, because it may be the only evidence that the other hosts have stopped.
+std::optional<Period> find_common_period(std::span<const HostRecords> hosts,
+                                         const AuditSettings& settings) {
+  const std::vector<Period> periods = select_host_periods(hosts, settings);
+  if (periods.empty()) {
+    return std::nullopt;
+  }
+  Period hull = compute_hull(periods);
+  const Duration max_recorded_duration =
+      std::ranges::max_element(hosts, {}, &HostRecords::recorded_duration)->recorded_duration;
   // After a step back, only the counter shows for how long a host has recorded.
   if (hull.is_empty() || hull.get_duration() < max_recorded_duration - kMaxEdgeDifference) {
     hull.end =
@@ -190,7 +223,7 @@ Result<FleetReport> audit_fleet(std::span<const std::filesystem::path> state_dir
                                 const AuditSettings& settings) {
   CURLEW_RETURN_IF_ERROR(check_distinct(state_directories));
   const std::vector<HostRecords> recorded = read_recorded_periods(state_directories, settings);
-  const Result<Period> period = select_period(settings, find_common_period(recorded));
+  const Result<Period> period = select_period(settings, find_common_period(recorded, settings));
   std::vector<Result<AuditedHost>> results(state_directories.size());
   visit_in_parallel(results.size(), [&](std::size_t index) {
     const std::filesystem::path& directory = state_directories[index];

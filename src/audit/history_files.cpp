@@ -72,41 +72,6 @@ Result<> write_last_file_number(const std::filesystem::path& directory, std::uin
   return sync_descriptor(file, path);
 }
 
-/// Deletes the oldest of `files` until all but the newest fit `max_byte_count`. They must be in the
-/// order of their age.
-Result<> delete_expired_files(std::span<const HistoryFile> files, std::uint64_t max_byte_count) {
-  std::size_t expired_count = files.size() - 1;
-  for (; expired_count > 0 && files[expired_count - 1].size <= max_byte_count; --expired_count) {
-    max_byte_count -= files[expired_count - 1].size;
-  }
-  if (expired_count == 0) {
-    return {};
-  }
-  const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
-  const Bytes marker = summarize_expired_files(files, expired_count);
-  const bool is_marker_written =
-      has_nonempty_marker(files[expired_count]) || write_retention_marker(marker_path, marker);
-  std::error_code error;
-  for (const HistoryFile& file : files.first(expired_count)) {
-    if (!std::filesystem::remove(file.path, error) && error) {
-      return make_failure("cannot delete {}: {}", file.path.string(), error.message());
-    }
-  }
-  // A full disk must not prevent the deletion, which frees the space for the marker.
-  if (!is_marker_written && !write_retention_marker(marker_path, marker)) {
-    return {};
-  }
-  for (std::filesystem::directory_iterator entry(marker_path.parent_path(), error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (entry->path().extension() == marker_path.extension() &&
-        std::ranges::count(files.subspan(expired_count), entry->path(),
-                           get_retention_marker_path) == 0) {
-      std::filesystem::remove(entry->path(), error);
-    }
-  }
-  return {};
-}
-
 bool has_alarm_record(ByteView blocks) {
   bool has_alarm = false;
   std::ignore = decode_history_blocks(
@@ -118,6 +83,7 @@ bool has_alarm_record(ByteView blocks) {
 
 Result<> HistoryWriter::append_blocks(ByteView blocks, std::chrono::steady_clock::time_point now) {
   push_append(blocks, now);
+  flush_marker();
   Result<> result;
   while (result && !unwritten_appends_.empty()) {
     result = write_blocks();
@@ -224,6 +190,52 @@ bool HistoryWriter::has_space_after(std::uint64_t file_size) const {
          file_size + unwritten_appends_.front().blocks.size() <= get_max_file_size();
 }
 
+void HistoryWriter::flush_marker() {
+  if (unwritten_marker_ &&
+      write_retention_marker(unwritten_marker_->path, unwritten_marker_->contents)) {
+    unwritten_marker_.reset();
+  }
+}
+
+Result<> HistoryWriter::delete_expired_files(std::span<const HistoryFile> files) {
+  std::uint64_t max_byte_count = max_byte_count_ - get_max_file_size();
+  std::size_t expired_count = files.size() - 1;
+  for (; expired_count > 0 && files[expired_count - 1].size <= max_byte_count; --expired_count) {
+    max_byte_count -= files[expired_count - 1].size;
+  }
+  if (expired_count == 0) {
+    return {};
+  }
+  const std::filesystem::path marker_path = get_retention_marker_path(files[expired_count]);
+  if (!has_complete_marker(files[expired_count])) {
+    unwritten_marker_ = {marker_path, summarize_expired_files(files, expired_count)};
+    flush_marker();
+  }
+  std::error_code error;
+  for (const HistoryFile& file : files.first(expired_count)) {
+    if (!std::filesystem::remove(file.path, error) && error) {
+      return make_failure("cannot delete {}: {}", file.path.string(), error.message());
+    }
+  }
+  // A full disk must not prevent the deletion, which frees the space for the marker.
+  flush_marker();
+  if (unwritten_marker_) {
+    if (!std::filesystem::exists(marker_path, error) && !error) {
+      std::ignore = write_placeholder_marker(marker_path);
+    }
+    return {};
+  }
+  for (std::filesystem::directory_iterator entry(marker_path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == marker_path.extension() &&
+        std::ranges::count(files.subspan(expired_count), entry->path(),
+                           get_retention_marker_path) == 0) {
+      std::filesystem::remove(entry->path(), error);
+    }
+  }
+  return {};
+}
+
 Result<> HistoryWriter::select_file() {
   std::error_code error;
   if (!std::filesystem::create_directory(directory_, error) && error) {
@@ -241,7 +253,13 @@ Result<> HistoryWriter::select_file() {
   }
   sort_by_age(std::span(files).first(files.size() - 1),
               decode_last_history_block(unwritten_appends_.front().blocks));
-  CURLEW_RETURN_IF_ERROR(delete_expired_files(files, max_byte_count_ - get_max_file_size()));
+  CURLEW_RETURN_IF_ERROR(delete_expired_files(files));
+  // A number that is recorded without its file would look like a lost file after a power loss.
+  if (files.back().size == 0) {
+    file_path_.clear();  // After a failure, the new file must not count as an external change.
+    CURLEW_RETURN_IF_ERROR(open_file(files.back().path, O_WRONLY | O_NOFOLLOW | O_CREAT));
+    CURLEW_RETURN_IF_ERROR(sync_directory(directory_));
+  }
   CURLEW_RETURN_IF_ERROR(write_last_file_number(directory_, files.back().number));
   file_number_ = files.back().number;
   file_path_ = files.back().path;

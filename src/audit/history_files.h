@@ -5,12 +5,14 @@
 #include <deque>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "audit/history_block.h"
+#include "audit/history_order.h"
 #include "audit/step_checkpoint.h"
 #include "common/result.h"
 
@@ -46,6 +48,16 @@ class HistoryWriter {
     std::chrono::steady_clock::time_point time;
   };
 
+  struct UnwrittenMarker {
+    std::filesystem::path path;
+    Bytes contents;
+  };
+
+  /// Deletes the oldest of `files`, which must be in the order of their age, until the newest has
+  /// room to grow.
+  [[nodiscard]] Result<> delete_expired_files(std::span<const HistoryFile> files);
+  /// Clears `unwritten_marker_` if it can be written.
+  void flush_marker();
   void push_append(ByteView blocks, std::chrono::steady_clock::time_point now);
   /// Drops the newest element of `unwritten_appends_` unless it may stay.
   void limit_backlog();
@@ -73,6 +85,7 @@ class HistoryWriter {
   std::optional<std::uint64_t> recorded_number_;
   std::uint64_t min_file_number_ = 0;  ///< No file with a lower number is continued.
   std::deque<UnwrittenAppend> unwritten_appends_;
+  std::optional<UnwrittenMarker> unwritten_marker_;
   std::size_t unwritten_size_ = 0;
   std::size_t late_alarm_size_ = 0;
 };

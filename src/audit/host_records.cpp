@@ -28,6 +28,16 @@ bool has_gap_or_contradiction(const AuditedHost& host) {
          host.durations.get_duration(Grade::kContradicted).count() != 0;
 }
 
+/// Returns as much of the initial outage as the system clock dates before `begin`.
+Period find_omitted_outage(const HostRecords& records, UnixTime begin) {
+  const Period outage = records.initial_outage.value_or(Period{});
+  if (records.first_record_time >= std::min(begin, outage.begin)) {
+    return {};
+  }
+  return {outage.end - std::min(outage.get_duration(), begin - records.first_record_time),
+          outage.end};
+}
+
 }  // namespace
 
 Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
@@ -55,9 +65,15 @@ HostRecords read_host_records(const std::filesystem::path& state_directory,
   Period period = report->written_period;
   period.begin = std::max(period.begin, get_period_after_start(host).begin);
   records.period = period;
+  records.initial_outage = report->initial_outage;
+  records.first_record_time = report->first_record_time;
   records.recorded_duration = report->recorded_duration;
   if (has_gap_or_contradiction(host)) {
-    records.failed_period = host.period;
+    // A misdated record from the middle of the history may have been written outside the requested
+    // period. Otherwise it leaves a gap in that period.
+    const Period written_period{std::min(report->first_record_time, report->written_period.begin),
+                                report->written_period.end};
+    records.failed_period = settings.begin || settings.end ? written_period : host.period;
   }
   records.machine_id = host.machine_id;
   // The size limit does not explain the time that damage has removed after it.
@@ -75,9 +91,13 @@ Result<AuditedHost> summarize_period(const std::filesystem::path& state_director
   AuditSettings host_settings = settings;
   host_settings.begin = starts_late ? records.retained_begin : period.begin;
   host_settings.end = period.end;
+  if (!settings.begin) {
+    host_settings.moved_outage = find_omitted_outage(records, *host_settings.begin);
+  }
   Result<AuditedHost> host = summarize_host(state_directory, host_settings);
   if (host && host->durations.is_compliant() && records.failed_period) {
     const Period own_period = host->period.extend_over(*records.failed_period);
+    host_settings.moved_outage = {};
     host_settings.begin = settings.begin.value_or(own_period.begin);
     host_settings.end = settings.end.value_or(own_period.end);
     CURLEW_ASSIGN_OR_RETURN(AuditedHost extended_host,

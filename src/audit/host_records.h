@@ -13,9 +13,12 @@ namespace curlew {
 struct HostRecords {
   /// AuditReport::written_period without the daemon's start. Unset if the history is unreadable.
   std::optional<Period> period;
+  /// These two are as in AuditReport.
+  std::optional<Period> initial_outage;
+  UnixTime first_record_time;
   /// Excludes the gaps.
   Duration recorded_duration{};
-  /// From the earliest to the latest date of any record. Set only if it has a gap or contradicted
+  /// The dates of the records that count for the host. Set only if it has a gap or contradicted
   /// time.
   std::optional<Period> failed_period;
   std::string machine_id;

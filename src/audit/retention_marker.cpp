@@ -1,5 +1,7 @@
 #include "audit/retention_marker.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <utility>
@@ -27,7 +29,7 @@ std::filesystem::path find_retention_marker(const HistoryFile& oldest_file) {
 
 /// Returns the checkpoint of the files before `oldest_file`, which is empty without a marker.
 Result<StepCheckpoint> read_retention_marker(const HistoryFile& oldest_file) {
-  constexpr std::size_t kMaxMarkerSize = std::size_t{64} << 10;
+  constexpr std::size_t kMaxMarkerSize = std::size_t{1} << 20;
   const std::filesystem::path path = find_retention_marker(oldest_file);
   if (path.empty()) {
     return StepCheckpoint{};
@@ -104,15 +106,32 @@ std::optional<HistoryDiscontinuity> find_discontinuity(std::span<const HistoryFi
   return HistoryDiscontinuity{block.get_run_key(), block.end_counter, std::move(checkpoint)};
 }
 
+/// Extends `contents` to `file_size` with a hole.
+Result<> replace_marker(const std::filesystem::path& path, ByteView contents,
+                        std::size_t file_size) {
+  // The next attempt replaces the file that a failed one leaves.
+  const std::filesystem::path temporary_path = path.parent_path() / ".checkpoint.new";
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, recreate_file(temporary_path));
+  CURLEW_RETURN_IF_ERROR(write_all(file, contents, temporary_path));
+  if (file_size > contents.size() && ftruncate(file.get(), static_cast<off_t>(file_size)) != 0) {
+    return make_errno_failure("cannot extend {}", temporary_path.string());
+  }
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, temporary_path));
+  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_errno_failure("cannot replace {}", path.string());
+  }
+  return sync_directory(path.parent_path());
+}
+
 }  // namespace
 
 std::filesystem::path get_retention_marker_path(const HistoryFile& file) {
   return std::filesystem::path(file.path).replace_extension(".oldest");
 }
 
-bool has_nonempty_marker(const HistoryFile& file) {
+bool has_complete_marker(const HistoryFile& file) {
   const std::optional<StepCheckpoint> checkpoint = read_own_checkpoint(file);
-  return checkpoint && checkpoint->end_counter != 0;
+  return checkpoint && checkpoint->end_counter != 0 && !has_unknown_steps(checkpoint->steps);
 }
 
 HistoryCheckpoints recover_checkpoints(std::span<const HistoryFile> files) {
@@ -133,10 +152,6 @@ std::vector<std::string> list_marker_defects(std::span<const HistoryFile> files)
     }
     if (const Result<StepCheckpoint> checkpoint = read_retention_marker(file); !checkpoint) {
       defects.push_back(checkpoint.error().message);
-    } else if (has_unknown_steps(checkpoint->steps)) {
-      defects.push_back(fmt::format(
-          "{}: continues lost files or a corrupt checkpoint; earlier time steps are unknown",
-          find_retention_marker(file).string()));
     }
   }
   return defects;
@@ -145,30 +160,35 @@ std::vector<std::string> list_marker_defects(std::span<const HistoryFile> files)
 Bytes summarize_expired_files(std::span<const HistoryFile> files, std::size_t expired_count) {
   ContradictionFinder finder;
   finder.restore_checkpoints({recover_initial_checkpoint(files.front())});
-  for (std::size_t index = 0; index < expired_count; ++index) {
+  const auto add_file = [&](std::size_t index) {
     if (const Result<Bytes> bytes = read_file_range(files[index].path, 0, files[index].size)) {
       std::ignore = decode_history_blocks(
           *bytes, [&finder](const HistoryBlock& block) { finder.add_block(block, {}); });
     } else {
       finder.skip_missing_blocks(std::nullopt);
     }
+  };
+  for (std::size_t index = 0; index < expired_count; ++index) {
+    add_file(index);
     if (const auto discontinuity = find_discontinuity(files, index + 1)) {
       finder.skip_missing_blocks(discontinuity->checkpoint);
     }
   }
-  return encode_step_checkpoint(finder.make_checkpoint());
+  StepCheckpoint checkpoint = finder.make_checkpoint();
+  // A restart in the next file can disprove declarations that its own summary will not see.
+  if (finder.has_declaration_use()) {
+    add_file(expired_count);
+    checkpoint.disproofs = finder.make_checkpoint().disproofs;
+  }
+  return encode_step_checkpoint(std::move(checkpoint));
 }
 
 Result<> write_retention_marker(const std::filesystem::path& path, ByteView contents) {
-  // The next attempt replaces the file that a failed one leaves.
-  const std::filesystem::path temporary_path = path.parent_path() / ".checkpoint.new";
-  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor file, recreate_file(temporary_path));
-  CURLEW_RETURN_IF_ERROR(write_all(file, contents, temporary_path));
-  CURLEW_RETURN_IF_ERROR(sync_descriptor(file, temporary_path));
-  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_errno_failure("cannot replace {}", path.string());
-  }
-  return sync_directory(path.parent_path());
+  return replace_marker(path, contents, contents.size());
+}
+
+Result<> write_placeholder_marker(const std::filesystem::path& path) {
+  return replace_marker(path, {}, 1);
 }
 
 }  // namespace curlew

@@ -15,9 +15,9 @@ namespace curlew {
 /// checkpoint.
 [[nodiscard]] std::filesystem::path get_retention_marker_path(const HistoryFile& file);
 
-/// Returns whether `file` has an intact, nonempty marker. The files before it may be only a part of
-/// those that it covers, so their summary must not replace it.
-[[nodiscard]] bool has_nonempty_marker(const HistoryFile& file);
+/// Returns whether `file` has an intact, nonempty marker without unknown steps. The files before it
+/// may be only a part of those that it covers, so their summary must not replace it.
+[[nodiscard]] bool has_complete_marker(const HistoryFile& file);
 
 /// `files` must not be empty.
 [[nodiscard]] HistoryCheckpoints recover_checkpoints(std::span<const HistoryFile> files);
@@ -30,5 +30,8 @@ namespace curlew {
 
 /// Replaces `path` atomically and durably.
 [[nodiscard]] Result<> write_retention_marker(const std::filesystem::path& path, ByteView contents);
+
+/// Writes a marker that needs no data block of a full disk, and reads as a corrupt checkpoint.
+[[nodiscard]] Result<> write_placeholder_marker(const std::filesystem::path& path);
 
 }  // namespace curlew

@@ -131,13 +131,13 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
-  if (!has_estimated_entry_) {
-    has_estimated_entry_ = !entry.is_dated_by_system_clock;
-    if (has_estimated_entry_) {
+  if (!initial_outage_) {
+    if (!entry.is_dated_by_system_clock) {
+      const UnixTime begin = add_to_time(entry.period.begin.time_since_epoch().count(),
+                                         -to_nanoseconds(recorded_duration_));
+      initial_outage_ = {begin, entry.period.begin};
       // A system clock that was ahead must not hide the earlier entries inside later ones.
-      recorded_period_->begin = std::min(recorded_period_->begin,
-                                         add_to_time(entry.period.begin.time_since_epoch().count(),
-                                                     -to_nanoseconds(recorded_duration_)));
+      recorded_period_->begin = std::min(recorded_period_->begin, begin);
     }
     first_period_begin_ = recorded_period_->begin;
   }

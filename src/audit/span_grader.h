@@ -30,8 +30,13 @@ class SpanGrader {
 
   /// From the first added time to the last, which may be earlier.
   [[nodiscard]] Period get_written_period() const {
-    return {first_period_begin_, last_period_end_.value_or(first_period_begin_)};
+    return {initial_outage_ ? initial_outage_->begin : first_period_begin_,
+            last_period_end_.value_or(first_period_begin_)};
   }
+
+  /// These two are as in AuditReport.
+  [[nodiscard]] std::optional<Period> get_initial_outage() const { return initial_outage_; }
+  [[nodiscard]] UnixTime get_first_record_time() const { return first_period_begin_; }
 
   /// The sum of the graded times.
   [[nodiscard]] Duration get_recorded_duration() const { return recorded_duration_; }
@@ -48,7 +53,7 @@ class SpanGrader {
   Period requested_period_;
   Duration tolerance_;
   std::optional<Period> recorded_period_;
-  bool has_estimated_entry_ = false;
+  std::optional<Period> initial_outage_;
   UnixTime first_period_begin_;
   Duration recorded_duration_{};
   std::optional<UnixTime> last_period_end_;

@@ -11,7 +11,7 @@
 namespace curlew {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 2;
+constexpr std::uint32_t kCheckpointVersion = 3;
 
 struct CheckpointFormat : FixedWidthFormat {
   using ElementCount = std::uint32_t;
@@ -52,6 +52,11 @@ void visit_fields(MaybeConst<CounterChangeState> auto& state, auto& visitor) {
   visitor(state.nominal_ns_per_tick, state.last_sample, state.interval, state.interval_end_counter);
 }
 
+void visit_fields(MaybeConst<DeclarationDisproof> auto& disproof, auto& visitor) {
+  visitor(disproof.server_name, disproof.group, disproof.addresses, disproof.declared_round_trip,
+          disproof.round_trip, disproof.time);
+}
+
 void visit_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto& visitor) {
   visitor(checkpoint.run_key.boot_id, checkpoint.run_key.source_name, checkpoint.run_key.run_id,
           checkpoint.end_counter, checkpoint.steps, checkpoint.last_answering_segment,
@@ -61,7 +66,12 @@ void visit_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto& visitor) {
 
 void visit_version_2_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto visitor) {
   visitor(checkpoint.boot_counter, checkpoint.counter_change_state, checkpoint.last_answer_period,
-          checkpoint.machine_id, checkpoint.contradicted_periods);
+          checkpoint.machine_id, checkpoint.contradicted_periods[0]);
+}
+
+void visit_version_3_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto visitor) {
+  visitor(checkpoint.contradicted_periods[1], checkpoint.contradicted_periods[2],
+          checkpoint.disproofs);
 }
 
 /// Returns whether no difference with a time of `checkpoint` overflows.
@@ -89,16 +99,27 @@ Bytes encode_step_checkpoint(StepCheckpoint checkpoint) {
     }
     steps.erase(steps.begin(), first_kept);
   }
-  if (std::vector<Period>& periods = checkpoint.contradicted_periods;
-      periods.size() > CheckpointFormat::kMaxElementCount) {
-    const auto first_kept = periods.end() - CheckpointFormat::kMaxElementCount;
-    first_kept->begin = periods.front().begin;
-    periods.erase(periods.begin(), first_kept);
+  for (std::vector<Period>& periods : checkpoint.contradicted_periods) {
+    if (periods.size() > CheckpointFormat::kMaxElementCount) {
+      const auto first_kept = periods.end() - CheckpointFormat::kMaxElementCount;
+      first_kept->begin = periods.front().begin;
+      periods.erase(periods.begin(), first_kept);
+    }
+  }
+  if (auto& disproofs = checkpoint.disproofs;
+      disproofs.size() > CheckpointFormat::kMaxElementCount) {
+    disproofs.erase(disproofs.begin(), disproofs.end() - CheckpointFormat::kMaxElementCount);
+  }
+  for (DeclarationDisproof& disproof : checkpoint.disproofs) {
+    if (disproof.addresses.size() > CheckpointFormat::kMaxElementCount) {
+      disproof.addresses.clear();  // It then applies to every address of `server_name`.
+    }
   }
   Bytes bytes;
   ByteWriter writer(bytes);
   FieldEncoder<CheckpointFormat>{writer}(kCheckpointVersion, checkpoint);
   visit_version_2_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
+  visit_version_3_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
   writer.write_number(compute_crc32(bytes));
   return bytes;
 }
@@ -115,6 +136,9 @@ std::optional<StepCheckpoint> decode_step_checkpoint(ByteView bytes) {
   if (version >= 2) {
     visit_version_2_fields(checkpoint, FieldDecoder<CheckpointFormat>{reader});
     reader.require_valid(has_valid_times(checkpoint));
+  }
+  if (version >= 3) {
+    visit_version_3_fields(checkpoint, FieldDecoder<CheckpointFormat>{reader});
   }
   const ByteView checked_bytes = bytes.first(bytes.size() - reader.get_remaining_size());
   reader.require_valid(reader.read_number<std::uint32_t>() == compute_crc32(checked_bytes));

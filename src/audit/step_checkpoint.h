@@ -1,12 +1,15 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "audit/counter_change_tracker.h"
+#include "audit/declaration_tracker.h"
+#include "audit/failure_cause.h"
 #include "audit/history_block.h"
 #include "audit/timeline.h"
 
@@ -36,6 +39,10 @@ inline constexpr TimeStep kUnknownSteps{.uncertainty_ns = std::numeric_limits<do
   return std::ranges::any_of(steps, is_unknown_step);
 }
 
+/// The causes whose periods a checkpoint stores, in the order of their encoding.
+inline constexpr std::array kCheckpointCauses{FailureCause::kServerStep, FailureCause::kFaultModel,
+                                              FailureCause::kCounterDiscontinuity};
+
 /// The state with which ContradictionFinder continues to find and pair steps after the blocks
 /// before it are deleted. docs/reference/history.md specifies the encoding.
 struct StepCheckpoint {
@@ -56,8 +63,10 @@ struct StepCheckpoint {
   /// The start of the last answering segment in any run, and the end of its span.
   std::optional<Period> last_answer_period;
   std::string machine_id;
-  /// What earlier steps that are not in `steps` have contradicted, in ascending order.
-  std::vector<Period> contradicted_periods;
+  /// For each of kCheckpointCauses, in ascending order. Excludes the doubt from open `steps`.
+  /// Version 2 ends after the first element.
+  std::array<std::vector<Period>, kCheckpointCauses.size()> contradicted_periods;
+  std::vector<DeclarationDisproof> disproofs;
 };
 
 /// A block before which files were deleted or lost.

@@ -112,6 +112,24 @@ class StepCheckpointTest : public LateEvidenceTest {
     flush_history();
   }
 
+  /// Records a step forward 10 s after `wrong_period`, and sets the counts. Returns 10 s that the
+  /// step does not contradict.
+  Period record_freeze() {
+    expected_error.reset();
+    run_for(2min);
+    flush_history();
+    const Period earlier_period{true_time - 11s, true_time - 1s};
+    block_count_before_period = blocks.size();
+    run_for(1min);
+    flush_history();
+    wrong_period = {true_time - 11s, true_time - 1s};
+    block_count_before_step = blocks.size();
+    run_for(9s);
+    set_server_errors(6, 200ms);
+    run_for(2min);
+    return earlier_period;
+  }
+
   void expire_files(std::size_t file_count) {
     for (std::size_t index = 0; index < file_count; ++index) {
       expire_file();
@@ -126,6 +144,20 @@ class StepCheckpointTest : public LateEvidenceTest {
     const Duration duration = audit_period(wrong_period, Grade::kContradicted);
     EXPECT_EQ(duration + audit_period(wrong_period, Grade::kProved), 10s);
     return duration == 10s;
+  }
+
+  void expect_contradiction_after_restore(std::size_t restored_count) {
+    store_blocks();
+    ASSERT_TRUE(is_wrong_period_contradicted());
+    expire_files(blocks.size() - 2);
+    restore_files(1, restored_count);
+    // An orderly stop at the end of the restored files shows no loss of a disproof.
+    blocks[restored_count - 1].is_continued = false;
+    Bytes bytes;
+    append_history_block(blocks[restored_count - 1], bytes);
+    std::ignore = state_directory.write_file("history/" + format_file_name(restored_count),
+                                             view_as_text(bytes));
+    EXPECT_TRUE(is_wrong_period_contradicted());
   }
 
   void expect_contradiction_across_deletions() {
@@ -459,6 +491,126 @@ TEST_F(StepCheckpointTest, StepBackAcrossADeletedCounterChangeIsStillUndone) {
   ASSERT_TRUE(is_wrong_period_contradicted());
   expire_files(block_count_before_step);
   expect_contradiction_across_deletions();
+}
+
+TEST_F(StepCheckpointTest, UnknownStepsAreNoDefectWithoutAStepForward) {
+  run_for(2min);
+  store_blocks();
+  remove_files(1, 2);
+  expire_files(2);
+  EXPECT_FALSE(has_checkpoint_defect());
+}
+
+TEST_F(StepCheckpointTest, RestoringEveryFileRemovesUnknownSteps) {
+  const Period earlier_period = record_freeze();
+  store_blocks();
+  remove_files(1, 2);
+  expire_files(2);
+  restore_files(2, 4);
+  EXPECT_EQ(audit_period(earlier_period, Grade::kContradicted), 10s);
+  EXPECT_TRUE(has_checkpoint_defect());
+  restore_files(1, 1);
+  for (int deletion_count = 0; deletion_count < 6; ++deletion_count) {
+    EXPECT_EQ(audit_period(earlier_period, Grade::kProved), 10s) << deletion_count;
+    EXPECT_FALSE(has_checkpoint_defect());
+    expire_file();
+  }
+}
+
+TEST_F(StepCheckpointTest, RestoringEveryFileKeepsTheContradictionsOfItsSteps) {
+  record_undone_step();
+  const Period first_wrong_period = wrong_period;
+  const std::size_t removed_count = block_count_before_period;
+  record_undone_step();
+  store_blocks();
+  remove_files(1, removed_count);
+  expire_files(block_count_before_step - removed_count);
+  restore_files(1, block_count_before_step);
+  EXPECT_EQ(audit_period(first_wrong_period, Grade::kContradicted), 10s);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  EXPECT_FALSE(has_checkpoint_defect());
+}
+
+TEST_F(StepCheckpointTest, PartialRestoreBeforeAFreezeKeepsTheGrades) {
+  const Period earlier_period = record_freeze();
+  const std::size_t first_boot_block_count = blocks.size();
+  reboot_host();
+  run_for(1min);
+  store_blocks();
+  std::size_t expired_count = 0;
+  for (const std::size_t file_count : {first_boot_block_count - 2, blocks.size() - 2}) {
+    expire_files(file_count - std::exchange(expired_count, file_count));
+    restore_files(1, block_count_before_step);
+    EXPECT_EQ(audit_period(earlier_period, Grade::kProved), 10s) << file_count;
+    EXPECT_TRUE(is_wrong_period_contradicted()) << file_count;
+    remove_files(block_count_before_period + 1, block_count_before_step);
+    EXPECT_EQ(audit_period(earlier_period, Grade::kProved), 10s) << file_count;
+    remove_files(1, block_count_before_period);
+  }
+}
+
+TEST_F(StepCheckpointTest, DeletedDisproofContradictsRestoredFiles) {
+  record_false_declarations();
+  wrong_period = {true_time - 90s, true_time - 80s};
+  const std::size_t restored_count = blocks.size() - 2;
+  set_one_way_delay(100us);
+  run_for(1min);
+  declare_delays(0us);
+  reboot_host();
+  for (TestServer& server : servers) {
+    server.reverse_delay = 200us;
+  }
+  run_for(2min);
+  expect_contradiction_after_restore(restored_count);
+}
+
+TEST_F(StepCheckpointTest, DeletedRebootThatLostADisproofContradictsRestoredFiles) {
+  record_false_declarations();
+  wrong_period = {true_time - 90s, true_time - 80s};
+  const std::size_t restored_count = blocks.size() - 2;
+  lose_disproof(200us);
+  expect_contradiction_after_restore(restored_count);
+}
+
+TEST_F(StepCheckpointTest, FailedWriteOfACheckpointIsRetried) {
+  record_undone_step();
+  store_blocks();
+  expire_files(block_count_before_period - 1);
+  const std::size_t file_count = list_history_files(history_directory).value().size();
+  HistoryWriter writer(history_directory, (file_count - 2) * kFileSize * 16 / 15 + 16);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{100, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  std::ignore = writer.append_blocks({});
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  std::signal(SIGXFSZ, original_handler);
+  EXPECT_EQ(find_first_retained_number(history_directory), block_count_before_period + 1);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  ASSERT_TRUE(writer.append_blocks({}));
+  EXPECT_FALSE(has_unknown_steps(read_checkpoints(history_directory).initial_checkpoint.steps));
+  EXPECT_TRUE(is_wrong_period_contradicted());
+}
+
+TEST_F(StepCheckpointTest, ExitBeforeTheCreationOfAFileSkipsNoNumber) {
+  const std::filesystem::path path = history_directory / format_file_name(1);
+  std::filesystem::create_directories(path);
+  ASSERT_FALSE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks({}));
+  std::filesystem::remove(path);
+  ASSERT_TRUE(HistoryWriter(history_directory, kDefaultHistorySize).append_blocks({}));
+  EXPECT_TRUE(std::filesystem::exists(path));
+}
+
+TEST(StepCheckpointFormatTest, Version2IsReadable) {
+  StepCheckpoint checkpoint;
+  checkpoint.steps = {{.size_ns = -5}};
+  checkpoint.machine_id = "machine";
+  Bytes bytes = encode_step_checkpoint(checkpoint);
+  bytes.front() = 2;
+  bytes.resize(bytes.size() - 4 * sizeof(std::uint32_t));  // Three empty lists and the checksum.
+  ByteWriter(bytes).write_number(compute_crc32(bytes));
+  EXPECT_EQ(decode_step_checkpoint(bytes).value().machine_id, "machine");
 }
 
 TEST(StepCheckpointFormatTest, Version1IsReadable) {

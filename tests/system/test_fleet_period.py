@@ -82,10 +82,7 @@ def test_size_limit_does_not_excuse_a_damaged_oldest_file(
     assert run_audit(complete, short)["failed_host_count"] == expected_count
 
 
-@pytest.mark.parametrize(
-    "system_error_s",
-    [0, *(pytest.param(error_s, marks=MISDATED_END) for error_s in (-DAY_S, 60, DAY_S))],
-)
+@pytest.mark.parametrize("system_error_s", [-DAY_S, 0, 60, DAY_S])
 def test_host_that_never_synchronized_fails_alone(tmp_path: Path, system_error_s: int) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 200, system_error_s))
@@ -134,7 +131,7 @@ def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s:
 def test_outage_fails_only_its_host(
     tmp_path: Path, request: pytest.FixtureRequest, outage_second: int, system_error_s: int
 ) -> None:
-    if (outage_second == 0 and system_error_s < 0) or (outage_second == 200 and system_error_s > 0):
+    if outage_second == 200 and system_error_s > 0:
         request.applymarker(MISDATED_END)
     blocks = (
         make_blocks(0, outage_second, boot_id="first")
@@ -167,6 +164,42 @@ def test_stopped_host_fails_beside_one_that_never_synchronized(tmp_path: Path) -
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 400, 0))
     assert run_audit(stopped, isolated)["hosts"][0]["gap_ns"] == 200 * SECOND_NS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-stopped-host-passes-fleet-audit.md"
+)
+def test_stopped_host_fails_beside_a_shorter_unsynchronized_history(tmp_path: Path) -> None:
+    stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
+    isolated = write_files(tmp_path / "isolated", make_outage(300, 400, 0))
+    assert run_audit(stopped, isolated)["failed_host_count"] == 2
+
+
+def test_earlier_unsynchronized_history_does_not_extend_the_end(tmp_path: Path) -> None:
+    healthy = write_files(tmp_path / "healthy", make_blocks(100, 300))
+    isolated = write_files(tmp_path / "isolated", make_outage(0, 300, 0))
+    assert run_audit("--from=2027-01-15T08:02:00Z", healthy, isolated)["failed_host_count"] == 1
+
+
+@pytest.mark.parametrize("error_s", [-600, 600])
+@pytest.mark.parametrize(
+    ("option", "expected_count"),
+    [
+        ("--from=2027-01-15T08:04:00Z", 0),
+        ("--from=2027-01-15T08:03:00Z", 1),
+        ("--to=2027-01-15T08:00:20Z", 0),
+        ("--to=2027-01-15T08:02:00Z", 1),
+    ],
+)
+def test_misdated_answers_count_only_if_written_in_the_period(
+    tmp_path: Path, error_s: int, option: str, expected_count: int
+) -> None:
+    wrong_blocks = make_blocks(100, 200, served_error_ns=error_s * SECOND_NS)
+    host = write_files(
+        tmp_path / "host", make_blocks(0, 100) + wrong_blocks + make_blocks(200, 300)
+    )
+    healthy = write_files(tmp_path / "healthy", make_blocks(0, 300))
+    assert run_audit(option, healthy, host)["failed_host_count"] == expected_count
 
 
 @pytest.mark.parametrize("error_s", [-260, -900])
