@@ -1,12 +1,50 @@
 # With route_floors, a step can offset drift that a queue hides
 
-**Open** with `route_floors = true`. Default answers are not affected.
+**Partly open** with `route_floors = true`. Default answers are not affected.
 
-- **Found by** the directed traces of [the miss on a fabric](bug-carried-answer-misses-on-fabric.md), 20 of 2,000 of which are still wrong.
-- **Shows as** carried answers up to 92 us outside, for a few seconds in the two traces below. One of the 2,000 has a wrong rate bound. It takes three events at once: the oscillator changes its rate,
+- **Found by** the directed traces of [the miss on a fabric](bug-carried-answer-misses-on-fabric.md), 20 of 2,000 of which were still wrong.
+- **Shows as** carried answers up to 266 us outside, and rarely a wrong rate bound. It takes three events at once: the oscillator changes its rate,
   a queue cancels that in one direction, and the other direction steps or becomes noisy. That is inside the path assumption.
 - **Cause.** The lowest delay of a block lags a ramp by up to a block. A step of about the size of the uncounted drift returns the delay to its counted level,
-  so neither counts, and two blocks later the path rules the movement out.
-- **Tried.** That file's last variant removes all but one miss, and loses the declared 50 us bound in 6% of `reroute`. Keeping hidden movement while a delay returns
-  toward its level, and charging a step with the earlier ramp, took the last two families from 17 wrong traces to 11. It cost the recorded 2 ms queue 11 points and `default-site-reroute-step` 4.
-- **Test.** Expected failure: `test_step_during_hidden_drift_leaves_no_wrong_carried_end` in `tests/system/test_search_bound.py`.
+  so neither counts, and two blocks later the path ruled out the movement and its slope. A restart lost that slope too.
+- **Fix.** After a jump, the counted levels rule out nothing until the delays stop moving toward the end (`RampTracker`). Meanwhile the hidden movement grows by the slope
+  between the lowest delays, measured at their own times. A restart begins in that state, with the largest slope that the width of the path's limits permits. The format is unchanged.
+- **Test.** `*-fast-drift.json`, `drain-cancels-one-block-of-drift.json` and `restart-during-hidden-drift.json` in `scenarios/regressions/search`.
+- **Open.** A drain of less than four times the noise is no jump. The misses behind a new noisy queue, with and without restarts, have not been traced to a rule.
+  A restart still loses the slopes of the last two blocks, and an unfinished [return to the counted level](bug-drift-undoes-drain-behind-detour.md).
+  Expected failure: `test_step_during_hidden_drift_leaves_no_wrong_carried_end` in `tests/system/test_search_bound.py`.
+
+| Wrong traces, and the largest miss in microseconds | Before | After |
+| --- | --- | --- |
+| The 2,000 directed traces, on which the fix was chosen | 20, 92 | 2, 21 |
+| 1,200 with two crashes during the drift, on which the initial slope was chosen | 19, 266 | 3, 18 |
+| 1,500 new seeds | 19, 317 | 5, 266 |
+
+**Cost,** with `route_floors = true`, measured as in that file.
+
+| Within 50 us (%) | Before | After |
+| --- | --- | --- |
+| `storm`, `reroute`, `reroute-colluders` | 99.9997, 100, 100 | The same |
+| `storm-realistic` | 99.988 | 99.94 |
+| `tuned-site-reroute-step` | 98.8 | 99.8 |
+| `idle-wakeups-reroute-step` | 88.1 | 81.2 |
+| `tcp-sawtooth-reroute-step` | 84.4 | 83.5 |
+| `default-site-reroute-step` | 87.5 | 79.0 |
+| Recorded: a detour with TCP in the other direction | 46.7 | 39.4 |
+| Recorded: a 2 ms TCP queue | 98.2 | 68.3 |
+| Recorded: TCP in both directions | 29.9 | 28.2 |
+| Declared bounds of `storm` (60 hosts), `reroute`, `reroute-colluders` and `route-flaps` | 99.61, 99.89, 99.61, 98.65 | 99.44, 99.58, 99.49, 97.23 |
+
+One part costs most: the slope of two blocks outlasts a third that shows none. It removed one of four misses in 1,000 drains, and took the 2 ms queue from 88% to 69%.
+The initial slope alone took the traces with crashes from 10 wrong ones to 5.
+
+Tried and not kept:
+
+- **A delay twice its noise below its level counts as a jump.** None of 1,000 drains stayed wrong, against three, but `AlternatingRampsAddUp` lost its answers and
+  `ErrorThatTheProofIncludesCountsOnce` its 50 us bound. With 2.5 times the noise, the first still failed.
+- **A jump at three times the noise,** or every movement as one. Neither removed a miss.
+- **The initial slope as that of the last two blocks too.** It removed at most one miss, and restarts every 3 s then ended the answers of a detour.
+- **Two steady blocks before the levels count again.** It removed no miss, and took the 2 ms queue from 88% to 66%.
+- **A counted step charges the oscillator's largest growth.** It removed one miss, and declared `route-flaps` fell to 90%.
+- **The oscillator's largest slope in every block with a jump or a queue.** It left one miss in the 2,000, and lost the declared 50 us bound in 6% of `reroute`.
+- **Keeping hidden movement while a delay returns toward its level,** and charging a step with the earlier ramp. Without the fix, that took two families from 17 wrong traces to 11.

@@ -14,8 +14,9 @@ from search_bound.fabric_generator import draw_fabric_scenario
 from search_bound.generator import draw_scenario
 from search_bound.metro import GRADUAL_QUEUES, draw_delays, draw_metro_scenario
 from search_bound.oscillator import Oscillator
-from search_bound.scenario import Scenario
-from search_bound.trace import build_exchanges, compute_timestamps, has_recent_event
+from search_bound.replay import ReplayCommand, check_answers, run_replay
+from search_bound.scenario import Scenario, decode_scenario
+from search_bound.trace import build_exchanges, build_trace, compute_timestamps, has_recent_event
 
 SERVER = {
     "min_delays_s": [100e-6, 100e-6],
@@ -79,6 +80,16 @@ def test_past_failure_has_no_violation(path: Path, settings: list[str]) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+def test_crash_at_detour_start_keeps_the_answers() -> None:
+    path = SOURCE_DIRECTORY / "scenarios/regressions/search/crash-at-detour-start.json"
+    scenario = decode_scenario(path.read_bytes())
+    trace = build_trace(scenario)
+    command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", True)
+    query_counts = check_answers(trace, run_replay(command, scenario, trace)).query_counts
+    # Only the first seconds of the trace have no answers.
+    assert query_counts["answered"] > 0.98 * query_counts["all"]
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-excess-lie-outlasts-liar-window.md"
 )
@@ -92,7 +103,10 @@ def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str)
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-step-offsets-fast-drift.md"
 )
-@pytest.mark.parametrize("scenario_name", ["drain-offsets-fast-drift", "flaps-hide-fast-drift"])
+@pytest.mark.parametrize(
+    "scenario_name",
+    ["small-drain-offsets-drift", "noisy-queue-hides-fast-drift", "restart-in-queue-hides-drift"],
+)
 def test_step_during_hidden_drift_leaves_no_wrong_carried_end(scenario_name: str) -> None:
     check_open_bug_scenario(scenario_name)
 

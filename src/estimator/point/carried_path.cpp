@@ -36,6 +36,8 @@ constexpr double kMaxTrackedAdvanceUs = 12;
 constexpr double kRampSlopeFactor = 2;
 /// One block may be queued, so this share of the movement that a queue can hide outlasts it.
 constexpr double kRetainedShare = 0.8;
+/// The slope of the delays in one block can exceed that of true time by this much.
+constexpr double kRampSlopeMarginPpm = 1;
 
 double get_max_queue_us(double noise_us) {
   return select_min(kMaxQueueUs, kQueuePerNoise * noise_us);
@@ -91,6 +93,7 @@ CarriedPath::CarriedPath(double slope_ppm, double slope_error_ppm)
     : has_started_(true), first_error_ppm_(slope_error_ppm) {
   for (const std::size_t end : kDirections) {
     sides_[end].slope_ppm = kDirectionSigns[end] * slope_ppm;
+    sides_[end].ramp_slope_ppm = 0;
   }
 }
 
@@ -100,8 +103,22 @@ DelayMovement CarriedPath::measure_movement(std::size_t direction, const RecentB
   const DelayStatistics& delays = block.directions[direction];
   const auto count = static_cast<double>(block.exchange_count);
   side.rise_share += (delays.rise_count - count * side.rise_share) / (count + kRiseExchangeCount);
-  return side.minima.add_value(delays.min_us, step.elapsed_s, delays.has_stepped,
-                               step.max_curvature_ppm_per_s * step.elapsed_s);
+  DelayMovement movement = side.minima.add_value(delays.min_us, step.elapsed_s, delays.has_stepped,
+                                                 step.max_curvature_ppm_per_s * step.elapsed_s);
+  movement.interval_s = select_max(0.0, delays.min_time_s - side.min_time_s);
+  side.min_time_s = delays.min_time_s;
+  return movement;
+}
+
+// True time would have crossed the whole interval while it reached a larger slope.
+void CarriedPath::initialize_ramps(const ClockStep& step) {
+  for (Side& side : sides_) {
+    if (side.ramp_slope_ppm == kInfinity) {
+      const double width_us = select_max(0.0, get_limit_us(kForward) + get_limit_us(kReverse));
+      side.ramp_slope_ppm = std::fmin(step.max_slope_error_ppm,
+                                      std::sqrt(2 * step.max_curvature_ppm_per_s * width_us));
+    }
+  }
 }
 
 // Steps do not hide the slope between them from this test, as they do in a block's statistics.
@@ -111,6 +128,7 @@ bool CarriedPath::is_drifting_toward(std::size_t end) const {
 
 SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delays,
                                    const ClockStep& step) {
+  initialize_ramps(step);
   std::array<DelayMovement, 2> movements;
   // The steadier direction limits the error of the clock's slope.
   double unresolved_ppm = kInfinity;
@@ -179,7 +197,7 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
     const double earlier_ramp_ppm = has_jump ? side.ramp_slope_ppm : 0;
     confirmed_share = select_min(confirmed_share, move_end(end, movements, drift, step));
     const double ramp_ppm = get_ramp_slope_ppm(end, movements, side.hidden_us, step);
-    side.ramp_slope_ppm = has_jump ? side.ramp_slope_ppm : ramp_ppm;
+    side.ramp_slope_ppm = select_max(side.ramp_slope_ppm, has_jump ? 0 : ramp_ppm);
     max_ramp_ppm =
         select_max(max_ramp_ppm, select_max(ramp_ppm, earlier_ramp_ppm) - drift.slope_error_ppm);
   }
@@ -193,7 +211,6 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
                             (1 - confirmed_share) * slope_changes_ppm[end];
   }
   first_error_ppm_ *= 1 - confirmed_share;
-  has_jumped_ = block.is_empty() ? has_jumped_ : has_jump;
   return {max_error_ppm, first_error_ppm_ + server_slope_ppm + max_ramp_ppm};
 }
 
@@ -222,12 +239,21 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   const double curvature_ppm_per_s = step.max_curvature_ppm_per_s;
   // A step turns hidden movement into shown movement, but true time keeps its slope.
   const double jump_us = get_jump_us(movements);
-  const bool has_recent_jump = jump_us > 0 || has_jumped_;
+  const bool has_reliable_levels = side.ramp_tracker.has_reliable_levels();
+  const bool has_recent_jump = jump_us > 0 || !has_reliable_levels;
+  const double measured_ppm =
+      max_hidden_us == kInfinity
+          ? 0
+          : side.ramp_tracker.add_block(own, opposite, step.elapsed_s,
+                                        side.ramp_slope_ppm + kRampSlopeMarginPpm);
   const double growth_ppm = select_max(std::sqrt(2 * curvature_ppm_per_s * side.hidden_us),
                                        has_recent_jump ? side.ramp_slope_ppm : 0);
   const double growth_us = step.elapsed_s * (growth_ppm + curvature_ppm_per_s * step.elapsed_s / 2);
   side.ramp_slope_ppm =
       select_min(growth_ppm + curvature_ppm_per_s * step.elapsed_s, step.max_slope_error_ppm);
+  if (jump_us == 0) {
+    side.ramp_slope_ppm = select_min(side.ramp_slope_ppm, measured_ppm);
+  }
 
   double shown_us = change_us < kMinRouteStepUs
                         ? change_us
@@ -241,8 +267,10 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   }
   // A jump or a queue in the opposite direction hides as much as its size. The noise is a mean that
   // lags behind a new queue, so the block after a jump may be near the level by chance.
-  const double unresolved_us = std::max(
-      {max_hidden_us, jump_us, opposite.residual_us, has_jumped_ ? side.hidden_us - shown_us : 0});
+  const double retained_us =
+      has_reliable_levels ? 0 : side.hidden_us - shown_us + measured_ppm * step.elapsed_s;
+  const double unresolved_us =
+      std::max({max_hidden_us, jump_us, opposite.residual_us, retained_us});
   side.shown_us += drift.unchecked_us + shown_us;
   side.hidden_us = max_hidden_us == kInfinity
                        ? possible_us

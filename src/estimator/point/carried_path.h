@@ -5,6 +5,7 @@
 #include "estimator/exchange.h"
 #include "estimator/point/change_filter.h"
 #include "estimator/point/path_history.h"
+#include "estimator/point/ramp_tracker.h"
 
 namespace curlew::point {
 
@@ -116,8 +117,11 @@ class CarriedPath {
     /// How far the latest delay is below the level that `minima` has counted. It is not saved.
     double uncounted_decrease_us = 0;
     /// How fast true time may be moving toward this end, for a next block whose delays jump. It is
-    /// not saved, and `hidden_us` then gives the slope.
-    double ramp_slope_ppm = 0;
+    /// not saved, and the width of the limits then gives the slope.
+    double ramp_slope_ppm = kInfinity;
+    RampTracker ramp_tracker;
+    /// The time of the latest block's lowest delay. It is not saved.
+    double min_time_s = kInfinity;
   };
 
   /// How far true time can have moved toward one end in a block.
@@ -134,14 +138,14 @@ class CarriedPath {
 
   [[nodiscard]] DelayMovement measure_movement(std::size_t direction, const RecentBlock& block,
                                                const ClockStep& step);
+  /// Replaces the slopes that a restart has lost with the largest that the limits permit.
+  void initialize_ramps(const ClockStep& step);
   [[nodiscard]] bool is_drifting_toward(std::size_t end) const;
   /// Returns the share of the slope's error that the delays rule out.
   double move_end(std::size_t end, const std::array<DelayMovement, 2>& movements,
                   const Drift& drift, const ClockStep& step);
 
   bool has_started_ = false;
-  /// Whether a delay jumped in the latest block with replies. It is not saved.
-  bool has_jumped_ = true;
   std::array<Side, 2> sides_;
   /// How far the oscillator may be from the clock's slope because neither direction was steady.
   double slope_error_ppm_ = 0;

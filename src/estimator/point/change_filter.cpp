@@ -26,6 +26,11 @@ constexpr double kSlopeTimeS = 35;
 /// Noise rarely moves this many values in a row toward the counted level from one side.
 constexpr int kMinReturnValueCount = 6;
 
+/// A change that is far beyond the noise needs less time to count.
+bool is_lasting_change(double change_us, double duration_s, double noise_us) {
+  return duration_s * (1 + std::abs(change_us) / (kMaxNoiseRatio * noise_us)) >= kLastingTimeS;
+}
+
 }  // namespace
 
 double ChangeFilter::measure_return(double value_us) {
@@ -43,6 +48,30 @@ double ChangeFilter::measure_return(double value_us) {
   return undone_us;
 }
 
+void ChangeFilter::update_run(double value_us, double elapsed_s, double noise_us) {
+  const auto get_excess_us = [&](double delay_us) {
+    return delay_us -
+           clamp_number(delay_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
+  };
+  const double excess_us = get_excess_us(value_us);
+  const auto get_common_excess_us = [&](double other_us) {
+    return clamp_number(other_us, select_min(0.0, excess_us), select_max(0.0, excess_us));
+  };
+  const bool continues_run = excess_us * run_us_ > 0;
+  run_us_ = continues_run ? get_common_excess_us(run_us_) : excess_us;
+  run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
+
+  // The step detector of a new process misses a step since the save. Two values that agree on such
+  // a step replace the run, whose small excess from before the step would delay it by a minute.
+  const double step_us = get_common_excess_us(get_excess_us(previous_us_));
+  if (std::abs(step_us - run_us_) > kMinStepPerNoise * noise_us &&
+      std::abs(value_us - previous_us_) <= kMaxNoiseRatio * noise_us &&
+      is_lasting_change(step_us, elapsed_s, noise_us)) {
+    run_us_ = step_us;
+    run_duration_s_ = elapsed_s;
+  }
+}
+
 DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool has_stepped,
                                       double max_slope_change_ppm) {
   if (value_count_++ == 0) {
@@ -54,21 +83,16 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
   const double max_noise_us = kMaxNoiseRatio * noise_us;
   const bool is_step =
       has_stepped && std::abs(value_us - counted_us_) > kMinStepPerNoise * noise_us;
-  const double excess_us =
-      value_us - clamp_number(value_us, counted_us_ - noise_us / 2, counted_us_ + noise_us / 2);
-  const bool continues_run = excess_us * run_us_ > 0;
-  run_us_ = continues_run && std::abs(run_us_) < std::abs(excess_us) ? run_us_ : excess_us;
-  run_duration_s_ = continues_run ? run_duration_s_ + elapsed_s : 0;
+  update_run(value_us, elapsed_s, noise_us);
   double change_us = 0;
-  // A change that is far beyond the noise needs less time to count.
-  if (is_step || run_duration_s_ * (1 + std::abs(run_us_) / max_noise_us) >= kLastingTimeS) {
+  if (is_step || is_lasting_change(run_us_, run_duration_s_, noise_us)) {
     change_us = is_step ? value_us - counted_us_ : run_us_;
     counted_us_ += change_us;
     run_us_ = 0;
   }
 
-  const double deviation_us =
-      value_us - std::exchange(previous_us_, value_us) - slope_ppm_ * elapsed_s;
+  const double increase_us = value_us - std::exchange(previous_us_, value_us);
+  const double deviation_us = increase_us - slope_ppm_ * elapsed_s;
   const double max_us = value_count_ > 3 || is_step ? kMaxNoiseRatio * noise_us : kInfinity;
   const double mean_value_count =
       std::abs(deviation_us) < kQuietNoiseShare * noise_us ? kQuietValueCount : kNoiseValueCount;
@@ -83,7 +107,8 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
           .slope_ppm = slope_ppm_,
           .max_noise_us = max_noise_us,
           .jump_us = select_max(0.0, std::abs(deviation_us) - max_noise_us),
-          .undone_us = undone_us};
+          .undone_us = undone_us,
+          .increase_us = increase_us};
 }
 
 }  // namespace curlew::point

@@ -20,6 +20,10 @@ struct DelayMovement {
   double jump_us = 0;
   /// A gradual return toward the counted level, which undoes a change that has not counted.
   double undone_us = 0;
+  /// The value minus the previous one.
+  double increase_us = 0;
+  /// The time between those two values, or 0 if it is unknown. The filter's caller sets it.
+  double interval_s = 0;
 };
 
 /// Separates the lasting changes of a direction's lowest delay in each block from its noise.
@@ -39,6 +43,8 @@ class ChangeFilter {
  private:
   /// Returns DelayMovement::undone_us. It must precede the other updates for `value_us`.
   double measure_return(double value_us);
+  /// It must precede the update of `previous_us_`.
+  void update_run(double value_us, double elapsed_s, double noise_us);
 
   double value_count_ = 0;
   /// The first value plus the changes that have counted.
