@@ -10,6 +10,10 @@ reached a `noexcept` function.
 
 **Fix:** `CancellationDeferral` covers every such call in an application's thread.
 
-**Cost:** A thread that only calls the library needs `pthread_testcancel` to be cancelled.
+**Regression:** A loop that appends and flushes could no longer be cancelled, as the model tester of the library's fixes found. The entry of
+`curlew_flush_stamp_file` is now a cancellation point if events are buffered. The `noexcept` C++ wrapper disables it; one that was compiled
+with the headers of 0.4.0 aborts there, as it did with that release.
+
+**Cost:** A thread that does not call that function needs its own cancellation point.
 
 **Test:** `test_thread_cancellation.py`.

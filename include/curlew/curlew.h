@@ -127,14 +127,16 @@ CURLEW_EXPORT int curlew_create_stamp_file(const char* path, curlew_stamp_file**
 /* Buffers one event, without a system call or a lock unless the buffer is full. A NULL or zeroed
  * `stamp` records it as unsynchronized. Fails with EINVAL if the time is outside the interval, or
  * over 4 s from one of its ends. With `refuses_when_full`, fails with ENOBUFS if the buffer is
- * full: unless the next call repeats the event, the file counts it as refused.
+ * full: unless the next call repeats the event, the file counts it as refused. A forked child's
+ * first call claims the file, and waits up to 1 s for a live parent that has buffered an event.
  *
  * The merge treats files of one daemon as certainly ordered only if each `stamp` was the result of
  * the calling thread's latest curlew_now() or curlew_read(). */
 CURLEW_EXPORT int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp,
                                       uint64_t event_id);
 
-/* Writes the buffered events, so that they survive a crash of the process. */
+/* Writes the buffered events, so that they survive a crash of the process. If there are any, its
+ * entry is a cancellation point, which leaves them buffered. */
 CURLEW_EXPORT int curlew_flush_stamp_file(curlew_stamp_file* file);
 
 /* Does what exit() does for `file`, for a process that ends with _exit(): writes the buffered

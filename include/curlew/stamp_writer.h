@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -36,8 +38,13 @@ class StampWriter {
             std::generic_category()};
   }
 
+  /// Is no cancellation point.
   [[nodiscard]] std::error_code flush_file() noexcept {
-    return {curlew_flush_stamp_file(file_.get()), std::generic_category()};
+    int cancel_state = PTHREAD_CANCEL_ENABLE;
+    ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
+    const int error_number = curlew_flush_stamp_file(file_.get());
+    ::pthread_setcancelstate(cancel_state, &cancel_state);
+    return {error_number, std::generic_category()};
   }
 
   /// The destructor also closes the file, but cannot report an error.

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -56,6 +57,7 @@ class ForkArbiter {
 
   /// Precedes fork(). Each process then holds a pipe's write end until it exits or calls exec().
   void track_processes() {
+    forking_process_id_ = ::getpid();
     announcement_count_ = shared_->announcement_count;
     if (std::array<int, 2> ends{};
         !std::exchange(has_forked_, true) && ::pipe2(ends.data(), O_CLOEXEC) == 0) {
@@ -73,7 +75,11 @@ class ForkArbiter {
 
   [[nodiscard]] bool has_forked() const { return has_forked_; }
 
-  void announce_append() { ++shared_->announcement_count; }
+  /// A child that has not forked gives its parent's identifier, but has already claimed the files.
+  void announce_append() {
+    shared_->announcing_process_id = forking_process_id_.load();
+    ++shared_->announcement_count;
+  }
 
   /// Returns whether any process has buffered or written an event since the last fork().
   [[nodiscard]] bool has_missed_event() const {
@@ -81,10 +87,11 @@ class ForkArbiter {
   }
 
   /// Lets a process that has buffered an event since the last fork() claim the files first. It may
-  /// have ended, so the wait has a timeout.
+  /// be stopped, so the wait has a timeout.
   void await_announced_write() const {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
     while (has_missed_event() && !has_missed_write() &&
+           !has_process_ended(shared_->announcing_process_id) &&
            std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
     }
@@ -128,12 +135,23 @@ class ForkArbiter {
   struct SharedState {
     std::atomic<std::uint64_t> generation = 0;
     std::atomic<std::uint64_t> announcement_count = 0;
+    std::atomic<pid_t> announcing_process_id = 0;
     pthread_mutex_t mutex{};
     int watch_id = -1;
     /// Each running sync holds one, so a stopped process does not delay another's rotation.
     std::array<pthread_mutex_t, kMaxConcurrentSyncCount> sync_mutexes{};
     std::atomic<int> sync_error_number = 0;
   };
+
+  /// Unlike kill(2), this also detects a zombie.
+  static bool has_process_ended(pid_t process_id) {
+    const OwnedDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
+    if (process.is_empty()) {
+      return errno == ESRCH;
+    }
+    pollfd entry{process.get_number(), POLLIN};
+    return ::poll(&entry, 1, 0) > 0;
+  }
 
   /// Returns nullptr if `lock_function` gives EBUSY.
   static MutexLock lock_mutex(pthread_mutex_t& mutex,
@@ -173,6 +191,7 @@ class ForkArbiter {
 
   std::uint64_t generation_ = 0;          ///< The latest that this process has seen.
   std::uint64_t announcement_count_ = 0;  ///< At the last fork().
+  std::atomic<pid_t> forking_process_id_ = 0;
   SharedState* shared_;
   bool has_forked_ = false;
   OwnedDescriptor pipe_read_end_;

@@ -16,6 +16,7 @@ namespace curlew {
 namespace {
 
 constexpr int kStandardStreamCount = 3;
+constexpr std::size_t kTagCount = NSIG - 1;
 
 /// Occupies the numbers of closed standard streams, so that another thread's output cannot reach a
 /// file that is being opened. Reads and writes of an O_PATH descriptor still give EBADF.
@@ -49,7 +50,22 @@ class StandardStreamReservation {
 struct OwnedDescriptor::NumberEntry {
   int number;
   NumberEntry* next;
-  std::atomic<std::uint64_t> generation = 0;  ///< Of the latest owner of `number`.
+  /// By tag index; 0 for an unused tag. A number has several owners if some are stale, or in
+  /// threads with their own descriptor tables.
+  std::array<std::atomic<std::uint64_t>, kTagCount> owner_ids{};
+
+  /// Returns the index of an unused tag. Without one, it makes another owner stale.
+  std::size_t claim_tag(std::uint64_t owner_id) {
+    for (std::size_t offset = 0; offset < kTagCount; ++offset) {
+      const std::size_t index = (owner_id + offset) % kTagCount;
+      if (std::uint64_t expected_id = 0;
+          owner_ids[index].compare_exchange_strong(expected_id, owner_id)) {
+        return index;
+      }
+    }
+    owner_ids[owner_id % kTagCount] = owner_id;
+    return owner_id % kTagCount;
+  }
 };
 
 OwnedDescriptor::NumberEntry* OwnedDescriptor::find_or_add_entry(int number) {
@@ -68,10 +84,9 @@ OwnedDescriptor::NumberEntry* OwnedDescriptor::find_or_add_entry(int number) {
 
 OwnedDescriptor::Identity OwnedDescriptor::read_identity(int number) {
   struct stat status {};
-  if (::fstat(number, &status) != 0) {
-    return {};
-  }
-  return {status.st_dev, status.st_ino, ::fcntl(number, F_GETSIG)};
+  const bool has_status = ::fstat(number, &status) == 0;
+  return {has_status ? std::optional{std::pair{status.st_dev, status.st_ino}} : std::nullopt,
+          ::fcntl(number, F_GETSIG)};
 }
 
 OwnedDescriptor::OwnedDescriptor(int number) {
@@ -88,19 +103,21 @@ OwnedDescriptor::OwnedDescriptor(int number) {
     errno = ENOMEM;
     return;
   }
-  generation_ = ++entry_->generation;
+  static std::atomic<std::uint64_t> owner_count = 0;
+  owner_id_ = ++owner_count;
+  tag_index_ = entry_->claim_tag(owner_id_);
   // All of inotify, timerfd, epoll and eventfd have one inode, so a signal number is the tag.
   // Without O_ASYNC, it is never sent. It varies, because a second copy of the library has its own
   // entries.
-  static std::atomic<unsigned> tag_count = 0;
-  ::fcntl(number, F_SETSIG, static_cast<int>(tag_count++ % (NSIG - 1)) + 1);
+  ::fcntl(number, F_SETSIG, static_cast<int>(tag_index_) + 1);
   identity_ = read_identity(number);
 }
 
 OwnedDescriptor& OwnedDescriptor::operator=(OwnedDescriptor&& other) noexcept {
   close_descriptor();
   entry_ = std::exchange(other.entry_, nullptr);
-  generation_ = other.generation_;
+  owner_id_ = other.owner_id_;
+  tag_index_ = other.tag_index_;
   identity_ = other.identity_;
   return *this;
 }
@@ -111,9 +128,9 @@ OwnedDescriptor OwnedDescriptor::open_path(const std::filesystem::path& path, in
 }
 
 int OwnedDescriptor::get_number() const {
-  // In this order, because a new owner raises the generation before it sets its tag.
-  return !is_empty() && read_identity(entry_->number) == identity_ &&
-                 entry_->generation == generation_
+  // In this order, because a new owner claims its tag before it sets it.
+  return !is_empty() && read_identity(entry_->number).matches_identity(identity_) &&
+                 entry_->owner_ids[tag_index_] == owner_id_
              ? entry_->number
              : -1;
 }
@@ -128,6 +145,8 @@ int OwnedDescriptor::close_descriptor() {
   if (const int number = get_number(); number >= 0) {
     error_number = ::close(number) == 0 ? 0 : errno;
   }
+  std::uint64_t expected_id = owner_id_;
+  entry_->owner_ids[tag_index_].compare_exchange_strong(expected_id, 0);
   entry_ = nullptr;
   errno = previous_error_number;
   return error_number;

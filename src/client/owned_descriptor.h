@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 namespace curlew {
@@ -42,20 +43,23 @@ class OwnedDescriptor {
 
   /// Distinguishes a descriptor from those of the application.
   struct Identity {
-    dev_t device = 0;
-    ino_t inode = 0;
-    int signal_number = 0;  ///< Of F_GETSIG.
+    /// Empty if fstat(2) fails, which it also does for an open descriptor after a disk error.
+    std::optional<std::pair<dev_t, ino_t>> inode;
+    int signal_number = 0;  ///< Of F_GETSIG; -1 if the descriptor is not open.
 
-    bool operator==(const Identity&) const = default;
+    [[nodiscard]] bool matches_identity(const Identity& other) const {
+      return signal_number == other.signal_number &&
+             (!inode || !other.inode || inode == other.inode);
+    }
   };
 
-  /// Returns zeros if `number` is not open.
   [[nodiscard]] static Identity read_identity(int number);
   /// Returns nullptr without memory.
   [[nodiscard]] static NumberEntry* find_or_add_entry(int number);
 
   NumberEntry* entry_ = nullptr;
-  std::uint64_t generation_ = 0;
+  std::uint64_t owner_id_ = 0;
+  std::size_t tag_index_ = 0;
   Identity identity_;
 };
 

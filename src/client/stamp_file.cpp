@@ -164,6 +164,11 @@ int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp, uint
 }
 
 int curlew_flush_stamp_file(curlew_stamp_file* file) {
+  // With an empty buffer, release 0.4.0 had no cancellation point, and its
+  // StampWriter::flush_file() is noexcept without disabling cancellation.
+  if (file != nullptr && file->has_buffered_events()) {
+    ::pthread_testcancel();
+  }
   return file != nullptr ? file->flush_file() : EBADF;
 }
 

@@ -118,6 +118,8 @@ struct curlew_stamp_file {
     return error_number;
   }
 
+  [[nodiscard]] bool has_buffered_events() const { return appended_count_ != written_count_; }
+
   int flush_file() {
     const curlew::SignalDeferral deferral;
     const std::scoped_lock lock(files_mutex_);
@@ -178,7 +180,7 @@ struct curlew_stamp_file {
   void prepare_fork() {
     files_.prepare_fork();
     append_limit_ = 0;  // The next append announces itself to the child.
-    if (appended_count_ != written_count_) {
+    if (has_buffered_events()) {
       files_.announce_append();  // Another thread has appended during fork().
     }
     files_.share_files();

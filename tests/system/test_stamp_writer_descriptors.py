@@ -250,3 +250,35 @@ converters.clear()
 assert os.dup(2) == 3
 """
     run_script(tmp_path, script)
+
+
+def test_close_releases_a_descriptor_whose_fstat_fails(tmp_path: Path) -> None:
+    """XFS gives EIO for every call after a disk error."""
+    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=%fstat,write:error=EIO"]
+    tracer += [f"--trace-path={tmp_path / 'renamed'}"]
+    script = """
+writer.flush()
+os.rename("stamps", "renamed")
+append_event(2)
+expect_close_error(errno.EIO)
+assert not any(os.readlink(entry).endswith("renamed") for entry in os.scandir("/proc/self/fd"))
+"""
+    script = PREAMBLE + EXPECT_CLOSE_ERROR + script
+    run_program(*tracer, sys.executable, "-Bc", script, cwd=tmp_path).check_returncode()
+
+
+def test_threads_with_their_own_descriptor_tables_keep_their_writers(tmp_path: Path) -> None:
+    script = """
+from concurrent.futures import ThreadPoolExecutor
+CLONE_FILES = 0x400
+def write_files():
+    assert ctypes.CDLL(None).unshare(CLONE_FILES) == 0
+    os.closerange(3, 1024)
+    for index in range(70):
+        curlew.StampWriter(f"feed{index}").close()
+ThreadPoolExecutor().submit(write_files).result()
+append_event(2)
+writer.close()
+"""
+    run_script(tmp_path, script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)

@@ -164,3 +164,22 @@ int main() {
 }
 """
     assert run_program(compile_program(tmp_path, source), cwd=tmp_path).returncode == 0
+
+
+def test_child_does_not_wait_for_the_write_of_a_parent_that_has_ended(tmp_path: Path) -> None:
+    script = """
+import contextlib, select
+writers = [curlew.StampWriter(f"feed{index}") for index in range(4)]
+parent_descriptor = os.pidfd_open(os.getpid())
+if os.fork() == 0:
+    select.select([parent_descriptor], [], [])
+for writer in writers:
+    with contextlib.suppress(OSError):  # EBUSY if the parent has written its event.
+        append_event(2)
+os.write(1, b"x")
+os._exit(0)
+"""
+    tracer = ["/usr/bin/strace", "-f", "--trace=/nanosleep"]
+    result = run_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
+    assert result.stdout == "xx"
+    assert "tv_nsec=1000000}" not in result.stderr  # ForkArbiter::kPollInterval.
