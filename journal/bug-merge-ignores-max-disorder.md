@@ -6,8 +6,13 @@
 
 **Cause:** The limit in the header replaced the option.
 
-**Fix:** The larger one applies.
+**First attempt:** The larger one applied. The option that one CSV file needed then spilled every ordered stamp file to `TMPDIR`, as
+the model tester of the library's fixes found. The end record's checksum cannot replace a scan, because it does not cover the disorder.
 
-**Cost:** The option also holds back the events of files that do not need it.
+**Fix:** If the option exceeds the header's limit, the reader first measures the disorder of the records that it will read.
 
-**Test:** `test_max_disorder_overrides_a_smaller_limit_in_the_header`.
+**Cost:** With the option, such a file is read, or decompressed, again.
+
+**Open:** A pipe cannot be read twice, so its header applies. Such a copy then gives exit code 2, with every event. Merge it as a file.
+
+**Test:** `test_merge_disorder.py`, with an expected failure for the pipe.

@@ -6,9 +6,11 @@
 
 **Cause:** `CsvReader` rejected NUL bytes only in the header.
 
-**Fix:** 16 consecutive NUL bytes inside a row are an error, also for `restamp`. Fewer cannot cover a line break and a present-day time in
-nanoseconds, and may be a field's padding.
+**First attempt:** 16 NUL bytes were an error, except at the end of the input. That rejected a padded `char[20]`, and copied a zeroed tail
+into an output that a second merge rejected, as the model tester of the library's fixes found.
 
-**Cost:** A carried field with 16 bytes of such padding is rejected too.
+**Fix:** 512 consecutive NUL bytes, a disk sector, are an error anywhere in a row, also for `restamp`.
 
-**Test:** `CsvReaderTest.NamesTheCauseOfMalformedInput`.
+**Cost:** A field with that much padding is rejected too. A shorter zeroed range inside one carried field has the same bytes as padding, and passes.
+
+**Test:** `CsvReaderTest.NamesTheCauseOfMalformedInput` and `KeepsNulPaddingShorterThanASector`.

@@ -24,12 +24,11 @@ bool is_blank(std::string_view field) {
   return (field.empty() || field.front() <= ' ') && trim_whitespace(field).empty();
 }
 
-/// Returns whether `row` continues after a run of NUL bytes that could have replaced a line break
-/// and a timestamp, as a lost write does. Zeros at the end of the input are a truncation instead.
+/// Returns whether `row` has a disk sector's length of NUL bytes, as after a lost write. A shorter
+/// run may be the padding of a field.
 bool has_zeroed_range(std::string_view row) {
-  static constexpr std::array<char, 16> kZeros{};
-  const std::size_t index = row.find(std::string_view(kZeros.data(), kZeros.size()));
-  return row.find_first_not_of('\0', index) != std::string_view::npos;
+  static constexpr std::array<char, 512> kZeros{};
+  return row.find(std::string_view(kZeros.data(), kZeros.size())) != std::string_view::npos;
 }
 
 /// Returns the position after the quote that closes the field at `position`, or nullptr.

@@ -31,6 +31,24 @@ bool contains_timed_record(const ContentSample::ReadFunction& read_bytes) {
   return false;
 }
 
+/// Returns StampFileMetadata::max_disorder_ns of the records before the end or a defect.
+std::uint64_t scan_disorder_ns(const ContentSample::ReadFunction& read_bytes) {
+  std::array<StampRecord, 2048> records;
+  const std::span buffer(reinterpret_cast<char*>(records.data()), sizeof records);
+  std::int64_t max_time_ns = TimeSlice::kMinNs;
+  std::uint64_t disorder_ns = 0;
+  while (const std::size_t count = read_bytes(buffer).value_or(0) / sizeof(StampRecord)) {
+    for (const StampRecord& record : std::span(records).first(count)) {
+      if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
+        return disorder_ns;
+      }
+      max_time_ns = std::max(max_time_ns, record.time_ns);
+      disorder_ns = std::max(disorder_ns, get_distance_ns(record.time_ns, max_time_ns));
+    }
+  }
+  return disorder_ns;
+}
+
 class BinaryStampReader final : public StampReader {
  public:
   BinaryStampReader(InputFile file, std::uint32_t version, std::size_t event_id_column)
@@ -56,6 +74,7 @@ class BinaryStampReader final : public StampReader {
 
   Result<InputOrigin> read_origin() override {
     ContentSample sample = read_sample();
+    reopen_input_ = sample.is_reopenable ? sample.reopen_input : nullptr;
     first_record_bytes_ = sample.bytes.substr(0, sizeof(StampRecord));
     CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
     CURLEW_RETURN_IF_ERROR(reload_completeness());
@@ -134,6 +153,15 @@ class BinaryStampReader final : public StampReader {
     return declared_limits_ ? std::optional{declared_limits_->max_disorder_ns} : std::nullopt;
   }
 
+  /// A copy of an open file can have an early header, and the checksum does not cover its disorder.
+  void measure_disorder(Duration max_disorder) override {
+    const std::uint64_t limit_ns = max_disorder.count();
+    if (declared_limits_ && declared_limits_->max_disorder_ns < limit_ns) {
+      std::uint64_t& declared_ns = declared_limits_->max_disorder_ns;
+      declared_ns = std::clamp(scan_unread_disorder_ns(), declared_ns, limit_ns);
+    }
+  }
+
   [[nodiscard]] std::uint64_t get_declared_bound_ns() const override {
     return declared_limits_ ? declared_limits_->max_distance_ns : 0;
   }
@@ -143,6 +171,28 @@ class BinaryStampReader final : public StampReader {
   [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
 
  private:
+  /// Returns 0 for a pipe. read_events() reports defects, and any disorder that this misses.
+  std::uint64_t scan_unread_disorder_ns() {
+    if (file_.is_seekable()) {
+      std::uint64_t index = record_index_;
+      return scan_disorder_ns([&](std::span<char> buffer) {
+        const std::uint64_t count =
+            std::min(buffer.size() / sizeof(StampRecord), std::max(end_index_, index) - index);
+        return file_.read_at_offset(
+            get_record_offset(version_, std::exchange(index, index + count)),
+            buffer.first(count * sizeof(StampRecord)));
+      });
+    }
+    if (!reopen_input_) {
+      return 0;
+    }
+    Result<InputFile> file = reopen_input_();
+    std::string header(get_record_offset(version_, 0), '\0');
+    return file && file->read_bytes(header)
+               ? scan_disorder_ns([&](std::span<char> buffer) { return file->read_bytes(buffer); })
+               : 0;
+  }
+
   /// Applies the fields that tell which events the output lacks.
   void apply_completeness(const StampFileMetadata& metadata) {
     is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
@@ -376,6 +426,7 @@ class BinaryStampReader final : public StampReader {
   }
 
   InputFile file_;
+  InputFile::Opener reopen_input_;  ///< Empty for a pipe, which would store its contents.
   std::uint32_t version_;
   std::size_t event_id_column_;
   StampFileMetadata latest_metadata_;

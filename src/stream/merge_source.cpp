@@ -94,6 +94,9 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   const std::uint64_t previous_reordered_count = summary.reordered_count;
   const Result<> seek_result =
       std::exchange(needs_seek_, false) ? reader_->seek_slice(options_) : Result<>{};
+  if (seek_result && options_.max_disorder && !std::exchange(has_measured_disorder_, true)) {
+    reader_->measure_disorder(*options_.max_disorder);
+  }
   const Result<bool> has_more = seek_result.and_then(
       [&] { return reader_->read_events(batch, batch.get_byte_count() + byte_count); });
   has_reader_ended_ = !has_more.value_or(false);
@@ -153,12 +156,10 @@ Result<> MergeSource::spill_unsettled_events() {
 }
 
 std::int64_t MergeSource::get_complete_time_ns() const {
-  const std::optional<std::uint64_t> declared_ns = reader_->get_declared_disorder_ns();
   const std::uint64_t requested_ns =
-      options_.max_disorder.value_or(declared_ns ? Duration{} : reader_->get_expected_disorder())
-          .count();
-  const std::uint64_t disorder_ns =
-      std::max({declared_ns.value_or(0), requested_ns, get_summary().max_disorder_ns});
+      options_.max_disorder.value_or(reader_->get_expected_disorder()).count();
+  const std::uint64_t disorder_ns = std::max(
+      reader_->get_declared_disorder_ns().value_or(requested_ns), get_summary().max_disorder_ns);
   return has_reader_ended_ ? TimeSlice::kMaxNs
                            : subtract_saturating(reader_->get_max_time_ns(), disorder_ns);
 }

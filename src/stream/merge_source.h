@@ -84,6 +84,7 @@ class MergeSource {
   bool has_unread_input_ = true;  ///< In the reader or in `spilled_runs_`.
   bool has_reader_ended_ = false;
   bool needs_seek_;
+  bool has_measured_disorder_ = false;
   OutsideEnds outside_ends_;
   const MergeOptions& options_;
 };

@@ -100,8 +100,9 @@ Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
   return TimeSlice::kMinNs;
 }
 
-Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns) {
-  SearchRange range{.time_ns = time_ns, .high_index = record_count_};
+Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns,
+                                                       std::uint64_t min_index) {
+  SearchRange range{.time_ns = time_ns, .low_index = min_index, .high_index = record_count_};
   for (const auto& [record_index, key_ns] : probed_keys_) {
     range.add_key(record_index, key_ns);
   }
@@ -133,9 +134,9 @@ Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t reco
 }
 
 Result<std::int64_t> StampFileIndex::find_later_time_ns(std::int64_t time_ns) {
-  CURLEW_ASSIGN_OR_RETURN(std::uint64_t index, find_first_after(time_ns));
   // Leading unsynchronized records have the previous file's last key, so late records can follow.
-  for (;; ++index) {
+  for (std::uint64_t index = 0;; ++index) {
+    CURLEW_ASSIGN_OR_RETURN(index, find_first_after(time_ns, index));
     CURLEW_ASSIGN_OR_RETURN(index, skip_unsynchronized_run(index));
     CURLEW_ASSIGN_OR_RETURN(const std::int64_t key_ns, read_sort_key(index));
     if (key_ns > time_ns || key_ns == TimeSlice::kMaxNs) {

@@ -58,7 +58,7 @@ class StampFileIndex {
   /// Returns the time by which the merge orders a record: TimeSlice::kMaxNs if it is no event, and
   /// TimeSlice::kMinNs if the time is that of a record before `min_index`.
   Result<std::int64_t> read_sort_key(std::uint64_t record_index, std::uint64_t min_index = 0);
-  Result<std::uint64_t> find_first_after(std::int64_t time_ns);
+  Result<std::uint64_t> find_first_after(std::int64_t time_ns, std::uint64_t min_index = 0);
   /// Returns the time of a synchronized event soon after `time_ns`, or TimeSlice::kMaxNs.
   Result<std::int64_t> find_later_time_ns(std::int64_t time_ns);
 

@@ -98,6 +98,10 @@ class StampReader {
   /// Returns the input's own limit on SourceSummary::max_disorder_ns.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_declared_disorder_ns() const { return {}; }
 
+  /// Raises get_declared_disorder_ns() to the disorder of the unread events, up to `max_disorder`,
+  /// if they can be read twice. Precedes read_events().
+  virtual void measure_disorder(Duration /*max_disorder*/) {}
+
   /// Returns the input's own limit on the distance from a time to an end of its interval, or 0.
   [[nodiscard]] virtual std::uint64_t get_declared_bound_ns() const { return 0; }
 

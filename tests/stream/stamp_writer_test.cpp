@@ -8,6 +8,7 @@
 
 #include "curlew/clock.h"
 #include "stream/merge_fixture.h"
+#include "stream/stamp_file_index.h"
 
 namespace curlew {
 namespace {
@@ -276,6 +277,22 @@ TEST_F(StampWriterTest, SliceSeeksPastEventsAndUnsynchronizedRuns) {
   const std::uint64_t initial_byte_count = count_read_bytes();
   EXPECT_EQ(merge_directory({.slice = {150'000, 200'000}}),
             "200000,199995,200005,200000,a.stamps,0\n");
+  EXPECT_LT(count_read_bytes() - initial_byte_count, 200'000U);
+}
+
+TEST_F(StampWriterTest, IndexSeeksPastLateEventsAfterAnUnsynchronizedStart) {
+  ASSERT_FALSE(writer.create_file(path));
+  writer.append_stamp(std::nullopt, 0);
+  for (std::int64_t time_ns = 10; time_ns < 500'000; ++time_ns) {
+    append_event(time_ns);
+  }
+  ASSERT_FALSE(writer.close_file());
+  Result<InputFile> file = InputFile::open_input(path);
+  ASSERT_TRUE(file);
+  StampFileIndex index(*file, StampFileHeader{}.version, /*initial_time_ns=*/210'000);
+  const std::uint64_t initial_byte_count = count_read_bytes();
+  EXPECT_EQ(index.find_end_index({.last_ns = 200'000}, {.max_disorder_ns = 210'000}).value(),
+            409'994U);
   EXPECT_LT(count_read_bytes() - initial_byte_count, 200'000U);
 }
 

@@ -15,7 +15,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 from programs import SOURCE_DIRECTORY, build_command, run_program, wait_until
-from test_stamp_writer import run_script
 
 HEADER = "time_ns,earliest_ns,latest_ns\n"
 
@@ -390,20 +389,3 @@ def test_output_does_not_replace_a_file_that_appears_during_the_merge(tmp_path: 
         wait_for_temporary_output(process.pid, tmp_path)
         (tmp_path / "output").write_text("notes")
     assert (process.returncode, (tmp_path / "output").read_text()) == (2, "notes")
-
-
-def test_max_disorder_overrides_a_smaller_limit_in_the_header(tmp_path: Path) -> None:
-    """A copy that begins while its file is open has an early header."""
-    script = """
-writer.flush()
-early_prefix = open("stamps", "rb").read()
-for time_ns in [*range(10, 10**7, 4), 5]:
-    writer.append_stamp(curlew.Stamp(time_ns, time_ns, time_ns), time_ns)
-writer.flush()
-os.write(os.open("stamps", os.O_WRONLY), early_prefix)
-os._exit(0)
-"""
-    run_script(tmp_path, script)
-    result = run_program("curlewctl", "merge", "--max-disorder=10ms", tmp_path / "stamps")
-    assert "--max-disorder" not in result.stderr
-    assert result.stdout.splitlines()[2].startswith("5,5,5,")
