@@ -11,6 +11,7 @@ import logging
 import os
 import secrets
 import sqlite3
+import subprocess
 import threading
 import time
 import zlib
@@ -30,6 +31,9 @@ LOCK_POLL_SECONDS = 0.1
 LOCK_WARNING_INTERVAL_SECONDS = 10
 # The database comes first. SQLite discards a log or a journal that it finds beside an empty one.
 FILE_SUFFIXES = ("", "-wal", "-shm", "-journal")
+# SQLite treats a file as read-only if this byte of its header exceeds MAX_WRITE_VERSION.
+WRITE_VERSION_OFFSET = 18
+MAX_WRITE_VERSION = 2
 # The transaction_id of a committed row. PostgreSQL assigns it to no transaction.
 COMMITTED_ID = 0
 # Existing files must have exactly this text, including its whitespace.
@@ -201,9 +205,19 @@ def prepare_table(database: sqlite3.Connection) -> None:
         raise DamagedArchiveError("the table definition has changed")
 
 
-def is_file_damaged(error: sqlite3.Error) -> bool:
+def has_damaged_write_version(path: Path) -> bool:
+    """Reads in a subprocess, because closing `path` here would release this process's locks."""
+    command = ["head", f"--bytes={WRITE_VERSION_OFFSET + 1}", str(path)]
+    header = subprocess.run(command, capture_output=True, check=False).stdout
+    return any(version > MAX_WRITE_VERSION for version in header[WRITE_VERSION_OFFSET:])
+
+
+def is_file_damaged(path: Path, error: sqlite3.Error) -> bool:
     """Returns False for a lock or a lack of resources, which a new file would not remedy."""
     code = get_error_code(error)
+    if code & 0xFF == sqlite3.SQLITE_READONLY:
+        # A reader that runs as root briefly owns the -wal and -shm files that it creates.
+        return has_damaged_write_version(path)
     if code & 0xFF == sqlite3.SQLITE_IOERR:
         return code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
     return code & 0xFF not in (
@@ -222,7 +236,7 @@ def list_database_files(path: Path) -> dict[str, Path]:
 
 
 def check_permissions(path: Path) -> None:
-    """SQLite reports a file without write permission as it does a damaged header."""
+    """The error of SQLite does not name the file that lacks a permission."""
     for file_path in (path.parent, *list_database_files(path).values()):
         if not os.access(file_path, os.R_OK | os.W_OK, effective_ids=True) and file_path.exists():
             raise ArchiveError(f"user {os.geteuid()} has no permission to write {file_path}")
@@ -247,6 +261,6 @@ def open_archive(
             yield archive
     except sqlite3.Error as error:
         with rename_lock:
-            if is_file_damaged(error) and not archive.is_replaced():
+            if is_file_damaged(path, error) and not archive.is_replaced():
                 rename_damaged_files(path)
         raise ArchiveError(f"{path}: {error}") from error

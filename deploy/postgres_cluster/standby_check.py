@@ -16,7 +16,7 @@ from .private_server import POLL_INTERVAL_SECONDS, connect_database, run_query
 from .row_archive import KEY_COLUMNS, RowIdentity
 from .table_repair import (
     LOCK_TIMEOUT_SECONDS,
-    TERMINATE_LONG_READERS,
+    TERMINATE_BLOCKERS,
     list_stored_rows,
     list_tables,
     needs_reindex,
@@ -36,6 +36,13 @@ SELECT_CATALOG_ROWS = """
     SELECT ctid, oid, relfilenode, relfilenode::text IN (
         SELECT pg_ls_dir('base/' || oid) FROM pg_database WHERE datname = current_database())
     FROM pg_class WHERE relpersistence = 'p'
+"""
+# An idle primary flushes only whole pages. The commit flushes the rest of a record that spans two.
+SELECT_REPLAYABLE_LSN = """
+    SET LOCAL synchronous_commit = local;
+    SELECT CASE WHEN mod(lsn - '0/0', current_setting('wal_block_size')::int) = 0
+        THEN pg_logical_emit_message(true, '', '') ELSE lsn END
+    FROM pg_current_wal_flush_lsn() lsn
 """
 CATALOG_KEYS = (["oid"], ["relname", "relnamespace"])
 
@@ -64,7 +71,7 @@ def list_lost_tables(connection: Any) -> set[str]:
 
 
 def wait_for_replay(standby: Any, primary: Any) -> bool:
-    ((lsn,),) = run_query(primary, "SELECT pg_current_wal_flush_lsn()")
+    ((lsn,),) = run_query(primary, SELECT_REPLAYABLE_LSN)
     deadline = time.monotonic() + REPLAY_TIMEOUT_SECONDS
     while not run_query(standby, "SELECT 1 WHERE pg_last_wal_replay_lsn() >= %s", lsn):
         if time.monotonic() > deadline:
@@ -140,7 +147,7 @@ class StandbyCheck:
                 self.needs_copy = True
                 return
             logger.warning("Rewriting the primary's %s, because this standby's is damaged", table)
-            run_query(primary, TERMINATE_LONG_READERS, table)
+            run_query(primary, TERMINATE_BLOCKERS, table)
             run_query(primary, f"VACUUM FULL {table}")
             self.rewritten_tables.add(table)
         self.rewritten_tables.discard(table)

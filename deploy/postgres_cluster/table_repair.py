@@ -19,16 +19,23 @@ UNIQUE_VIOLATION_CODE = "23505"
 LOCK_TIMEOUT_CODE = "55P03"
 LOCK_TIMEOUT_SECONDS = 2
 FETCH_ROW_COUNT = 100
-SELECT_WRITERS = """
+# A repair that overlapped the COPY of pg_restore would insert its rows a second time.
+IS_OUTSIDE_COPY = "pid NOT IN (SELECT pid FROM pg_stat_progress_copy)"
+# A transaction that waits for its client or for a lock has logged no commit, and may never end.
+SELECT_WRITERS = f"""
     SELECT virtualtransaction FROM pg_locks
-    WHERE relation = ANY(%s::regclass[]) AND mode = 'RowExclusiveLock'
+    WHERE relation = ANY(%s::regclass[]) AND mode = 'RowExclusiveLock' AND pid NOT IN (
+        SELECT pid FROM pg_stat_activity WHERE {IS_OUTSIDE_COPY}
+        AND (wait_event = 'ClientRead' OR wait_event_type = 'Lock'))
 """
-# A transaction that has read a table keeps a lock on its indexes, which blocks REINDEX.
-TERMINATE_LONG_READERS = """
-    SELECT pg_terminate_backend(pid)
-    FROM pg_stat_activity JOIN pg_locks USING (pid) JOIN pg_index ON indexrelid = relation
+# REINDEX waits for a transaction that has read the table, and for a writer whose client is lost.
+TERMINATE_BLOCKERS = f"""
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid), pg_index
     WHERE indrelid = %s::regclass AND datname = current_database() AND granted
-    AND mode = 'AccessShareLock' AND backend_xid IS NULL AND now() - xact_start > '10 s'
+    AND now() - xact_start > '10 s' AND (
+        relation = indexrelid AND mode = 'AccessShareLock' AND backend_xid IS NULL
+        OR relation = indrelid AND mode = 'RowExclusiveLock' AND wait_event = 'ClientRead'
+        AND now() - state_change > '10 s' AND {IS_OUTSIDE_COPY})
 """
 # Keeps the oldest of equal rows, which every snapshot sees. It fails if rows of one key differ.
 # Two versions of a row can share a TOAST value, which DELETE removes and heap_force_kill does not.
@@ -176,7 +183,7 @@ def repair_table(
         return
     logger.warning("Repairing the primary's %s, which lacks %d rows", table, len(missing_rows))
     run_query(connection, CREATE_KILL_FUNCTION)
-    run_query(connection, TERMINATE_LONG_READERS, table)
+    run_query(connection, TERMINATE_BLOCKERS, table)
     for (_, key, digest), tuple_id in stored_rows:
         if table == TABLE and key in newest_rows and (digest is None or key not in intact_keys):
             run_query(connection, REMOVE_DAMAGED_ROW, tuple_id, digest)

@@ -109,8 +109,13 @@ def test_commit_to_a_replaced_archive_fails_and_leaves_the_new_one(tmp_path: Pat
     assert read_versions(tmp_path) == [2]
 
 
+@pytest.mark.parametrize("is_changed_after_check", [False, True])
 @pytest.mark.parametrize("mode", [0o000, 0o400])
-def test_archive_without_permission_is_not_replaced(mode: int) -> None:
+def test_archive_without_permission_is_not_replaced(
+    mode: int, is_changed_after_check: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if is_changed_after_check:
+        monkeypatch.setattr(row_archive, "check_permissions", lambda _: None)
     with tempfile.TemporaryDirectory(prefix="curlew-") as name, contextlib.ExitStack() as stack:
         directory = Path(name)
         assign_owner(directory)
@@ -122,5 +127,6 @@ def test_archive_without_permission_is_not_replaced(mode: int) -> None:
         with pytest.raises(ClusterError, match="archive-1.db"):
             write_and_read_row(directory)
         assert not any(directory.glob("*.kept-*"))
-        (directory / "archive-1.db").chmod(0o600)
+        for path in directory.iterdir():
+            path.chmod(0o600)
         assert read_versions(directory) == [2]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from postgres_nodes import (
+    PSQL,
     Cluster,
     block_archives,
     find_archive,
@@ -109,3 +110,22 @@ def test_standby_that_copied_the_loss_does_not_confirm_a_read(
         record_batches(tmp_path, "last", url)
         result = run_program("curlew-bench", "results", "show", "hidden", "--results", url)
     assert "the nodes have not compared the tables" in result.stderr
+
+
+@pytest.mark.parametrize("statement", ["SELECT 1", "SELECT pg_current_xact_id()"])
+def test_writer_with_an_unresponsive_client_blocks_no_read_or_repair(
+    cluster: Cluster, batches: set[BatchRow], tmp_path: Path, statement: str
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    select_writer = (
+        "SELECT pid FROM pg_locks"
+        " WHERE relation = 'curlew_batches'::regclass AND mode = 'RowExclusiveLock'"
+    )
+    with start_program(PSQL, f"{url}&target_session_attrs=primary", stdin=subprocess.PIPE) as psql:
+        psql.stdin.write(f"BEGIN; LOCK curlew_batches IN ROW EXCLUSIVE MODE; {statement};\n")
+        psql.stdin.flush()
+        writers = wait_until(lambda: cluster.query_node(primary, select_writer), "the lock")
+        assert "first" in run_bench(tmp_path, "results", "list", "--results", url)
+        assert cluster.query_node(primary, select_writer) == writers
+        assert cluster.query_node(primary, "DELETE FROM curlew_batches")
+        wait_for_batches_on_every_node(cluster, batches)

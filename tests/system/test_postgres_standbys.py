@@ -2,8 +2,11 @@
 
 import contextlib
 import importlib
+import json
+import signal
 import sqlite3
 from pathlib import Path
+from types import ModuleType
 from unittest.mock import Mock
 
 import pytest
@@ -19,7 +22,7 @@ from postgres_nodes import (
     record_batches,
     wait_for_batches_on_every_node,
 )
-from programs import run_program, wait_until
+from programs import run_program, send_signal, wait_until
 from recorded_runs import BatchRow
 from test_postgres_pages import PAGE_SIZE
 
@@ -94,12 +97,16 @@ def test_standby_with_a_damaged_catalog_copies_the_primary(
     check_batches_survive(cluster, batches)
 
 
+def import_patroni_module(name: str, monkeypatch: pytest.MonkeyPatch) -> ModuleType:
+    run_program(SCRIPT, "--help").check_returncode()  # Unpacks Patroni.
+    monkeypatch.syspath_prepend(TOOLS_DIRECTORY / "usr/lib/python3/dist-packages")
+    return importlib.import_module(f"postgres_cluster.{name}")
+
+
 def test_streaming_standby_withdraws_its_report_of_a_damaged_copy(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    run_program(SCRIPT, "--help").check_returncode()  # Unpacks Patroni.
-    monkeypatch.syspath_prepend(TOOLS_DIRECTORY / "usr/lib/python3/dist-packages")
-    module = importlib.import_module("postgres_cluster.standby_repair")
+    module = import_patroni_module("standby_repair", monkeypatch)
     postgresql, leader = Mock(data_dir=tmp_path), Mock(member=Mock(tags={"term": "1.2"}))
     repair = module.StandbyRepair(postgresql, Mock())
     repair.batch_rescue.save_missing_batches = Mock(side_effect=module.DamagedCopyError)
@@ -110,3 +117,33 @@ def test_streaming_standby_withdraws_its_report_of_a_damaged_copy(
     postgresql.configure_mock(state="running", query=lambda _: [(1,)])
     repair.update_stall_timer(leader)
     assert repair.damaged_term is None
+
+
+@pytest.mark.usefixtures("batches")
+def test_wait_for_replay_ends_if_the_primary_has_flushed_part_of_a_record(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    module = import_patroni_module("standby_check", monkeypatch)
+    monkeypatch.setattr(module, "REPLAY_TIMEOUT_SECONDS", 20)
+    index = cluster.find_primary()
+    configuration = json.loads((cluster.get_node_directory(index) / "patroni.yml").read_text())
+    password = configuration["postgresql"]["authentication"]["superuser"]["password"]
+    login = {"host": "127.0.0.1", "user": "postgres", "password": password}
+    standby_port = cluster.ports[cluster.find_standby("sync")]
+    with (
+        module.connect_database(login | {"port": cluster.ports[index]}) as primary,
+        module.connect_database(login | {"port": cluster.ports[index]}) as writer,
+        module.connect_database(login | {"port": standby_port}) as standby,
+    ):
+        # The periodic records of these processes would flush the rest of the message.
+        statement = (
+            "SELECT pid FROM pg_stat_activity"
+            " WHERE backend_type IN ('background writer', 'autovacuum launcher')"
+        )
+        send_signal({row[0] for row in module.run_query(primary, statement)}, signal.SIGSTOP)
+        statement = (
+            "BEGIN; SELECT pg_logical_emit_message(false, '', repeat('x', 20000)), pg_sleep(1);"
+            f" SELECT 1 WHERE mod(pg_current_wal_flush_lsn() - '0/0', {PAGE_SIZE}) = 0"
+        )
+        wait_until(lambda: module.run_query(writer, statement), "a partial flush")
+        assert module.wait_for_replay(standby, primary)
