@@ -35,9 +35,21 @@ The traces that were wrong before their first contradiction fell from 63 to 15, 
 
 - **Cost.** A standing queue or a multipath route that changes its direction on a noisy path now gets a margin too. In 400 swarm scenarios, availability
   fell from 80.09% to 79.94%. With one-way detours that alternate on such paths, the unanswered share rose from 10% to 14%. `storm` is unchanged, and
-  on `storm-realistic` the share of bounds within 50 us fell from 4.63% to 4.55%.
+  on `storm-realistic` the share of bounds within 50 us fell from 4.63% to 4.55%. These are averages: one reversal of a large queue
+  [ends a host's answers for minutes](bug-detour-swap-ends-answers.md#open-a-standing-queue-that-precedes-the-start).
 - **Scorer.** A host whose liars are silent has those margins too, so the honest bound now adds such shifts. Without that, 8 of those 400 scenarios failed.
 - **Tests.** `LiesThatStartUnderLoadNeverOutvoteTrueTime` and `LiesThatStartOnQueuedPathsNeverOutvoteTrueTime`; 21 and 28 of their 60 seeds fail without the fix.
+
+### A drained queue erased the margin
+
+The model tester of that fix drained a standing queue of 1.2 ms after lies of 420 us had started, and proved answers missed by about 120 us. The queue had been
+100 us deeper at each start, so the shift was still provisional, and half of the drain counted as its correction.
+
+- **Fix.** The corrections of a provisional shift add up to at most half of its first exchange's wait.
+- **Cost.** The 300 traces above have 2,577 wrong seconds in place of 2,496, and 16 in place of 15 are wrong before a contradiction. With alternating detours, the unanswered share
+  rises from 13.5% to 14.2%. Adding the median wait to the limit recovered neither. Of 140 traces with a drain, all were wrong, and none is now.
+- **Test.** `StandingQueueThatDrainsKeepsTheMarginOfALie`.
+- **Unchanged.** A retraction that a queue explains also corrects a final shift. In 280 traces whose queue changed its direction in small steps during the lies, that gave no wrong answer.
 
 ## Open
 

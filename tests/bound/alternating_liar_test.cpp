@@ -155,6 +155,20 @@ TEST_F(AlternatingLiarTest, QueueInTheFirstExchangeOfASmallerLieDoesNotMoveItsMa
   EXPECT_NEAR(get_margin_us(2), 600, 30);
 }
 
+TEST_P(AlternatingLiarTest, StandingQueueThatDrainsKeepsTheMarginOfALie) {
+  const bool is_ahead = GetParam() % 2 == 0;
+  Duration& delay = is_ahead ? paths[2].forward_delay : paths[2].reverse_delay;
+  const Duration unqueued_delay = delay;
+  delay += 1200us;
+  run_for(1min);
+  delay += 10us * GetParam();
+  paths[2].server_error = is_ahead ? 420us : -420us;
+  run_for(3s);
+  delay = unqueued_delay;
+  run_for(5s);
+  EXPECT_GT(get_margin_us(2), 390);
+}
+
 TEST_F(AlternatingLiarTest, LieInOneVeryWideExchangeGetsAMargin) {
   run_for(2min);
   paths[2].server_error = 250us;

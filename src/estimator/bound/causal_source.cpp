@@ -81,7 +81,8 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
     const Duration shift = measure_shift(earlier, measured);
     const Duration direct_width =
         shift > Duration::zero() ? direct_widths_.low : direct_widths_.high;
-    shifts_.add_shift(shift, std::min(route_floor, direct_width), counter);
+    shifts_.add_shift(shift, measured.get_width() - route_floor,
+                      std::min(route_floor, direct_width), counter);
   };
   if (!stored->overlaps_with(measured)) {
     // The lie may be the older exchange, so the mark expires together with that exchange.
@@ -123,7 +124,7 @@ bool CausalSource::compare_limits(const TimeInterval& normalized, CounterTime co
 void CausalSource::refine_shift(const std::optional<TimeInterval>& previous,
                                 const Interval<Duration>& integral) {
   if (previous) {
-    shifts_.correct_last_shift(measure_shift(*previous, limits_.normalized));
+    shifts_.refine_last_shift(measure_shift(*previous, limits_.normalized));
   }
   if (limits_.normalized.advance_by(integral).get_width() - widths_.get_floor() <
       kMinRetractedShift) {

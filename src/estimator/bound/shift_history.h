@@ -42,7 +42,8 @@ class ShiftHistory {
   }
 
   /// `min_width` is the lowest width since the direction that the shift shortens last gained delay.
-  void add_shift(Duration shift, Duration min_width, CounterTime counter) {
+  /// `wait` is how far the width of the exchange that showed the shift exceeds the route's floor.
+  void add_shift(Duration shift, Duration wait, Duration min_width, CounterTime counter) {
     min_width_ =
         counter < std::max(expiry_, restored_expiry_) ? std::min(min_width_, min_width) : min_width;
     if (counter >= period_end_) {
@@ -54,7 +55,7 @@ class ShiftHistory {
       *offsets = offsets->extend_to(Duration{});
     }
     expiry_ = counter + kLiarWindow;
-    is_provisional_ = true;
+    max_refinement_ = wait / 2;
     unconfirmed_expiry_ = {};
     correct_last_shift(shift);
   }
@@ -71,7 +72,15 @@ class ShiftHistory {
   }
 
   /// Whether the size of the last shift may still include a queue.
-  [[nodiscard]] bool is_provisional() const { return is_provisional_; }
+  [[nodiscard]] bool is_provisional() const { return max_refinement_ > Duration::zero(); }
+
+  /// Applies as much of `correction` as the wait in add_shift() explains. Any more is delay that
+  /// preceded the shift, and was never part of its size. Requires is_provisional().
+  void refine_last_shift(Duration correction) {
+    correction = std::clamp(correction, -max_refinement_, max_refinement_);
+    max_refinement_ -= std::chrono::abs(correction);
+    correct_last_shift(correction);
+  }
 
   void correct_last_shift(Duration correction) {
     for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
@@ -79,7 +88,7 @@ class ShiftHistory {
     }
   }
 
-  void finalize_last_shift() { is_provisional_ = false; }
+  void finalize_last_shift() { max_refinement_ = {}; }
 
   /// Removes a margin that was a one-way detour's change of direction, once that detour ends: the
   /// width and the opposite limit then move by the whole margin. A partial match may be a lie.
@@ -140,7 +149,7 @@ class ShiftHistory {
   /// Both omit the current offset of zero, so that a correction moves only the earlier ones.
   Interval<Duration> offsets_;
   Interval<Duration> previous_offsets_;
-  bool is_provisional_ = false;
+  Duration max_refinement_{};
   Interval<Duration> unconfirmed_offsets_;
   CounterTime unconfirmed_expiry_;
   Duration min_width_{};
