@@ -30,6 +30,11 @@ without time for an hour after a resolver gave all names one wrong address. The 
 The cost: names of different machines that withdraw a common record keep one vote for that hour.
 Tests: `NamesThatOmitTheirCommonAddressShareAVoteUntilTheLookupsAreStable` and `NamesThatAllResolvedToOneWrongAddressSeparateAtOnce`.
 
+The model tester of that rule withdrew a common record from all six names, after a restart or for the second time, and the host kept one vote and had no time.
+An omitted address is now forgotten if no entry has it and joining its names would leave no quorum, as with five of six. Such a host had no time with the record either.
+The cost: five names of one machine that all lose their only common address get five votes at once, as before the rule; their lookups are the same. They need a `group`.
+Removing the whole rule would also separate two names, in a configuration that works. Test: `WithdrawnRecordTest`.
+
 ## Open
 
 A machine that is listed by three or more IPv4 addresses, or by two of three beside several IPv6 addresses, gives the same lookups as that many machines with a round-robin reverse name. Joining those would

@@ -124,15 +124,24 @@ TEST_F(AliasClaimsTest, WithdrawnRecordOfTheOtherFamilyDoesNotJoinVotes) {
   EXPECT_KNOWN_FAILURE(has_separate_vote(1), "journal/bug-partial-lookup-separates-two-names.md");
 }
 
-TEST_F(AliasClaimsTest, DuplicateKeepsTheNamesPathWhileLookupsLackItsFamily) {
-  configuration[0] = {.configured_address = "name", .lookup = {.addresses = {"1", "[1]"}}};
+/// The parameter is whether the name's IPv6 address precedes its IPv4 address.
+class AddressOrderTest : public AliasClaimsTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Families, AddressOrderTest, testing::Bool());
+
+TEST_P(AddressOrderTest, DuplicateKeepsTheNamesPathWhileLookupsLackItsFamily) {
+  const bool is_ipv6_first = GetParam();
+  const std::size_t path_owner_index = is_ipv6_first ? 0 : 1;
+  configuration[0] = {.configured_address = "name",
+                      .lookup = is_ipv6_first ? LookupResult{.addresses = {"[1]", "1"}}
+                                              : LookupResult{.addresses = {"1", "[1]"}}};
   std::ignore = identities.assign_servers(configuration, std::nullopt);
   std::ignore = identities.confirm_path(0);
   ASSERT_TRUE(identities.get_servers()[1].is_duplicate);
-  EXPECT_EQ(identities.set_lookup(0, {.addresses = {"[1]"}}).at(1), 0U);
+  EXPECT_EQ(identities.set_lookup(0, {.addresses = {"[1]"}}).at(path_owner_index), 0U);
   EXPECT_FALSE(has_separate_vote(1));
   std::ignore = identities.confirm_path(0);
-  EXPECT_EQ(identities.set_lookup(0, configuration[0].lookup).at(0), 1U);
+  EXPECT_EQ(identities.set_lookup(0, configuration[0].lookup).at(0), path_owner_index);
   EXPECT_TRUE(identities.get_servers()[1].is_duplicate);
 }
 

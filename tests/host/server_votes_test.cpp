@@ -103,6 +103,28 @@ TEST_F(ServerVotesTest, NamesThatAllResolvedToOneWrongAddressSeparateAtOnce) {
   EXPECT_EQ(get_status().vote_count, 6U);
 }
 
+/// The parameter is the number of names that have a common record at first.
+class WithdrawnRecordTest : public ServerVotesTest,
+                            public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(WithdrawnRecordTest, JoinsVotesOnlyIfAQuorumRemains) {
+  const std::size_t name_count = GetParam();
+  list_machines("012345");
+  for (std::size_t index = 0; index < name_count; ++index) {
+    settings.servers[index].lookup.addresses.emplace_back("7.0");
+  }
+  start_host();
+  for (std::size_t index = 0; index < name_count; ++index) {
+    run_for(2s);
+    host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
+  }
+  run_for(10s);
+  EXPECT_TRUE(read_clock().has_time());
+  EXPECT_EQ(get_status().vote_count, name_count <= 4 ? 7 - name_count : 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(NameCounts, WithdrawnRecordTest, testing::Values(3, 4, 5, 6));
+
 /// The parameter is the number of machines that are listed by name and by IPv4 address.
 class FailedAQueryTest : public ServerVotesTest, public testing::WithParamInterface<std::size_t> {};
 

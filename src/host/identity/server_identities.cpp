@@ -138,6 +138,30 @@ std::string find_common_unresolved_address(const ServerIdentity& left,
   return find_common_address(addresses, right.former_addresses);
 }
 
+/// Removes each of the `omitted_addresses` that would join so many votes that no quorum remains.
+/// The host had no quorum with that record either, so its withdrawal is a correction.
+void forget_withdrawn_addresses(std::span<ServerIdentity> servers,
+                                const VoteTable& configured_votes) {
+  Addresses withdrawn;
+  const auto is_withdrawn = [&](const std::string& address) {
+    ServerMask unrelated;
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      if (servers[index].lookup.has_address(address)) {
+        return false;
+      }
+      unrelated[index] = !contains_address(servers[index].omitted_addresses, address);
+    }
+    return configured_votes.count_votes(unrelated) < configured_votes.liar_count;
+  };
+  for (const ServerIdentity& server : servers) {
+    std::ranges::copy_if(server.omitted_addresses, std::back_inserter(withdrawn), is_withdrawn);
+  }
+  for (ServerIdentity& server : servers) {
+    std::erase_if(server.omitted_addresses,
+                  [&](const std::string& address) { return contains_address(withdrawn, address); });
+  }
+}
+
 /// Returns which lookup relates the server at `index` to one with another configured vote, or else
 /// which setting relates it to another server.
 std::string describe_shared_vote(Servers servers, std::span<const std::size_t> configured_votes,
@@ -182,6 +206,9 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
         return !find_common_address(addresses[first], addresses[second]).empty();
       });
   const std::vector<std::size_t> configured_votes = find_configured_votes(servers);
+  const std::size_t liar_count =
+      tolerated_liars.value_or(get_tolerated_liar_count(std::ranges::max(configured_votes) + 1));
+  forget_withdrawn_addresses(servers, {configured_votes, liar_count});
   const AliasClaims claims(servers, configured_votes);
   const ServerMask excluded = claims.get_excluded_servers();
   const auto is_same_vote = [&](std::size_t first, std::size_t second) {
@@ -213,8 +240,7 @@ VoteTable assign_votes(std::span<ServerIdentity> servers,
                                     : describe_shared_vote(servers, configured_votes, votes, index);
   }
   exclude_ambiguous_members(servers);
-  return {std::move(votes), tolerated_liars.value_or(
-                                get_tolerated_liar_count(std::ranges::max(configured_votes) + 1))};
+  return {std::move(votes), liar_count};
 }
 
 /// Returns whether the machine of `owner`'s path has the vote of `server`, or else no vote.
