@@ -62,6 +62,8 @@ constexpr std::uint8_t kHasReverseAliasesFlag = 16;
 constexpr std::uint8_t kUntraceableBoundFlag = 32;
 constexpr std::uint8_t kHasOmittedAddressesFlag = 64;
 constexpr std::uint8_t kHasHeaderBaselinesFlag = 128;
+/// Replaces a leap direction of 0 if `has_final_denial` is set.
+constexpr std::int16_t kFinalDenialCode = 2;
 
 struct SavedServerFormat : FixedWidthFormat {
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
@@ -122,7 +124,9 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   const TimeAnchor anchor{read_time<CounterTime>(reader), read_time<UnixTime>(reader)};
   calibration.leap_state.leap_time = read_time<UnixTime>(reader);
   calibration.leap_state.offset = std::chrono::seconds{reader.read_number<std::int16_t>()};
-  calibration.leap_state.direction = reader.read_number<std::int16_t>();
+  const auto leap_code = reader.read_number<std::int16_t>();
+  calibration.has_final_denial = leap_code == kFinalDenialCode;
+  calibration.leap_state.direction = calibration.has_final_denial ? 0 : leap_code;
   reader.require_valid(std::abs(calibration.leap_state.direction) <= 1);
   const auto flags = reader.read_number<std::uint8_t>();
   if ((flags & kHasRateFlag) != 0) {
@@ -198,7 +202,9 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   write_time(writer, calibration.leap_state.leap_time);
   writer.write_number(
       static_cast<std::int16_t>(calibration.leap_state.offset / std::chrono::seconds{1}));
-  writer.write_number(static_cast<std::int16_t>(calibration.leap_state.direction));
+  writer.write_number(calibration.has_final_denial
+                          ? kFinalDenialCode
+                          : static_cast<std::int16_t>(calibration.leap_state.direction));
   writer.write_number(static_cast<std::uint8_t>(
       (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
       (calibration.is_contradicted ? kContradictedFlag : 0) |

@@ -82,6 +82,8 @@ struct Calibration {
   /// The ceiling of an earlier page, while time has not passed it; otherwise zero.
   UnixTime inherited_ceiling;
   LeapState leap_state;
+  /// See LeapTracker::has_final_denial(). Requires that `leap_state.direction` is 0.
+  bool has_final_denial = false;
   /// Whether there has been no bound since a contradiction.
   bool is_contradicted = false;
   /// Whether the bound in `estimator_state` gets kUntraceableFlag.

@@ -99,12 +99,21 @@ bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
   return false;
 }
 
+bool LeapTracker::has_final_denial() const {
+  return state_.direction == 0 && finally_denied_month_end_ != UnixTime{} &&
+         state_.leap_time == find_month_end(finally_denied_month_end_);
+}
+
+void LeapTracker::restore_final_denial() {
+  // This interval is longer than one month and shorter than two.
+  finally_denied_month_end_ = find_month_end(state_.leap_time - std::chrono::days{32});
+}
+
 void LeapTracker::forget_month_end() {
   if (state_.direction == 0) {
     state_.leap_time = {};
   }
   finally_denied_month_end_ = {};
-  restored_denial_counter_.reset();
 }
 
 void LeapTracker::handle_counter_discontinuity() {
@@ -149,8 +158,8 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
   }
   if (state_.direction == 0 && state_.leap_time > month_end) {
     const CounterTime month_end_counter = now + (month_end - utc_before_leap);
-    if (count_final_denials(month_end_counter) >= quorum ||
-        restored_denial_counter_ >= month_end_counter - kFinalDenialPeriod) {
+    if (count_final_denials(month_end_counter) >= quorum) {
+      needs_save_ = needs_save_ || finally_denied_month_end_ != month_end;
       finally_denied_month_end_ = month_end;
     } else if (find_disputed_time(estimate.time, now)) {
       state_.leap_time = month_end;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <optional>
+#include <utility>
 
 #include "estimator/bound/fault_model.h"
 #include "estimator/estimate.h"
@@ -34,9 +35,12 @@ class LeapTracker {
   /// that no quorum has decided; the caller must then discard its time and acquire it again.
   [[nodiscard]] bool update_state(const Estimate& estimate, CounterTime now);
 
-  /// Call when the state was saved at `saved_counter` of this counter run. A denial from a month's
-  /// last seconds then stands against an announcement.
-  void restore_denial(CounterTime saved_counter) { restored_denial_counter_ = saved_counter; }
+  /// Whether the month end before `get_state().leap_time` has a quorum of final denials.
+  [[nodiscard]] bool has_final_denial() const;
+  /// Call if has_final_denial() held when the state was saved, in this counter run.
+  void restore_final_denial();
+  /// Returns whether a denial has become final since the last call.
+  [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
   /// Call when the estimator has discarded its time, which can then cross no month end.
   void forget_month_end();
@@ -85,7 +89,7 @@ class LeapTracker {
   std::optional<CounterTime> first_undated_counter_;
   /// No announcement without a quorum overrides the denial of this month end.
   UnixTime finally_denied_month_end_;
-  std::optional<CounterTime> restored_denial_counter_;
+  bool needs_save_ = false;
   /// The servers that have replied, and those whose latest reply announces a leap second.
   ServerMask voting_servers_;
   ServerMask announcing_servers_;

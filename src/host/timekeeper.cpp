@@ -41,7 +41,9 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
     discard_bound();
   } else {
     has_restored_bound_ = has_bound();
-    leap_tracker_.restore_denial(plan.calibration->saved_counter);
+    if (plan.calibration->has_final_denial) {
+      leap_tracker_.restore_final_denial();
+    }
   }
 
   has_inherited_segment_ = publisher_.get_segment().span_ticks != 0;
@@ -122,6 +124,7 @@ void Timekeeper::update_calibration(Calibration& calibration) {
   }
   jump_guard_.save_state(calibration, now_);
   calibration.leap_state = leap_tracker_.get_state();
+  calibration.has_final_denial = leap_tracker_.has_final_denial();
   calibration.is_contradicted = is_contradicted_;
   calibration.is_untraceable = is_untraceable();
 }

@@ -108,8 +108,11 @@ class Timekeeper {
            publisher_.predict_reading(now_ticks_).has_time();
   }
 
-  /// As JumpGuard::take_save_request().
-  [[nodiscard]] bool take_save_request() { return jump_guard_.take_save_request(); }
+  /// As the functions of JumpGuard and LeapTracker with the same name.
+  [[nodiscard]] bool take_save_request() {
+    const bool has_leap_request = leap_tracker_.take_save_request();
+    return jump_guard_.take_save_request() || has_leap_request;
+  }
 
   /// Writes the fields of `status` that describe time, and each server's diagnostics and offset.
   void fill_status(CounterTicks now, HostStatus& status) const;

@@ -282,6 +282,18 @@ TEST_P(LateAnnouncementTest, TwoAnnouncersOverrideASavedDenial) {
   expect_no_answer_across_midnight();
 }
 
+TEST_P(LateAnnouncementTest, SaveInTheLastSecondsDoesNotMakeOldDenialsFinal) {
+  stop_servers(4);
+  run_for(14500ms);
+  ASSERT_TRUE(host->request_save(read_counter()));
+  run_for(100ms);
+  kill_host();
+  start_host();
+  run_for(1s);
+  leap_second.direction = GetParam();
+  expect_no_answer_across_midnight();
+}
+
 TEST_P(LateAnnouncementTest, TwoAnnouncersEndAnInheritedSegment) {
   kill_host();
   disk.restore_image({});
@@ -310,6 +322,23 @@ TEST_P(FalseAnnouncementTest, CostsNoAnswerWhileFourServersDenyIt) {
 INSTANTIATE_TEST_SUITE_P(IntervalsAndStarts, FalseAnnouncementTest,
                          testing::Combine(testing::Values(1s, 4s, 16s),
                                           testing::Values(19s, 4s, 1500ms, 500ms)));
+
+/// The parameter moves the periodic saves by that many seconds.
+class FinalDenialTest : public LeapSecondTest, public testing::WithParamInterface<int> {};
+
+TEST_P(FinalDenialTest, CrashBesideAFalseAnnouncerCostsNoAnswer) {
+  const std::chrono::seconds save_phase{GetParam()};
+  servers[0].modify_reading = announce_insertion;
+  reboot_machine(kMidnight - 5min - save_phase - true_time);
+  synchronize_host();
+  run_for(kMidnight - 500ms - true_time);
+  kill_host();
+  start_host();
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(SavePhases, FinalDenialTest, testing::Range(0, 10, 2));
 
 /// The parameters are the direction of the leap second, and the end of the wait after midnight.
 class LeapSecondDuringWaitTest : public LeapSecondTest,
