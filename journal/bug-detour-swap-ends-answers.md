@@ -18,3 +18,15 @@ Keeping each direct width, plus the growth, was tried and does not keep the answ
 Keeping it without the growth is unsound, because the oscillator may have drifted by that much while the direct path gained as much delay.
 
 The expected failure is `OneWayDetourThatAlternatesAfterAGapKeepsTheProvedAnswers`.
+
+## Open: a standing queue that precedes the start
+
+The model tester of [the margins on loaded paths](bug-liars-take-turns.md#under-cpu-load) started the daemon behind a one-way queue of 700 or 1,000 us, with default settings,
+honest servers and 30 us of jitter. The queue changed its direction once, and 104 to 109 of the next 110 s had no answer. Before noisy paths had margins,
+the loss was 0.2 to 5 s. No answer is wrong.
+
+The host never saw that path without its queue, so the reversal has the timestamps of a server that steps by the queue's size. No rule for one server separates the two,
+and servers that all step together may be liars that take turns. The margin stays, because those lies give wrong answers without it.
+
+The expected failure is `StandingQueueThatChangesItsDirectionKeepsTheAnswers`. Its simulated host still had no answer 7 minutes after the reversal,
+which is longer than a margin lasts. The cause of that is not known.

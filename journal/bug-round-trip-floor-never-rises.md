@@ -21,7 +21,8 @@ In 1 of 1,000 swarm scenarios (number 800 of `--seed 77402 --hosts 8`), the `lia
 rehashes every two minutes. The host records shifts of 40 us that add up to a margin of 227 us. The scorer misses one of them, so its own margin expires.
 It also fails with `--route-floors`. No answer is wrong. Letting the scorer count a shift whose first exchange is queued left 26 of the 47 answers too wide, and was not kept.
 
-The expected failure is `HonestWidthAllowsForEveryShiftOfAMultipathRoute`.
+That scenario passes since [the corrections of a shift are limited](bug-liars-take-turns.md#a-drained-queue-erased-the-margin), in `HonestWidthAllowsForEveryShiftOfAMultipathRoute`.
+The scorer is unchanged.
 
 The scorer also misses a few [shifts behind queues](bug-liars-take-turns.md#under-cpu-load), because its floor and its fastest exchanges are not exactly the host's.
-Numbers 173, 625 and 972 of `--seed 1` are examples.
+Numbers 19, 173, 389 and 972 of `--seed 1` fail the rule. The expected failure is `HonestWidthAllowsForEveryMarginOfAnHonestPath`.

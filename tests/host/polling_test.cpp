@@ -260,6 +260,21 @@ TEST_F(PollingTest, TwoReachableServersGiveHoldoverAndThenNoAnswer) {
   EXPECT_FALSE(is_alarm_active(AlarmKind::kQuorumLost));
 }
 
+TEST_F(PollingTest, StandingQueueThatChangesItsDirectionKeepsTheAnswers) {
+  for (TestServer& server : servers) {
+    server.queue_mean = 30us;
+    server.forward_delay += 1ms;
+  }
+  start_host();
+  run_for(30s);
+  ASSERT_TRUE(read_clock().has_time());
+  for (TestServer& server : servers) {
+    std::swap(server.forward_delay, server.reverse_delay);
+  }
+  run_for(1min);
+  EXPECT_KNOWN_FAILURE(read_clock().has_time(), "journal/bug-detour-swap-ends-answers.md");
+}
+
 TEST_F(PollingTest, BootBehindADetourReportsTheLimitAndTheRate) {
   reboot_machine(1min);
   set_one_way_delay(1500us);

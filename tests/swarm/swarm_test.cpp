@@ -83,6 +83,14 @@ TEST(SwarmTest, HonestWidthAllowsForEveryShiftOfAMultipathRoute) {
       sim::load_scenario(CURLEW_SOURCE_DIRECTORY
                          "/scenarios/open-bugs/multipath-shifts-add-up.toml")
           .value();
+  EXPECT_THAT(list_violations(score_simulation(scenario, {})), IsEmpty());
+}
+
+TEST(SwarmTest, HonestWidthAllowsForEveryMarginOfAnHonestPath) {
+  const sim::Scenario scenario =
+      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
+                         "/scenarios/open-bugs/honest-width-omits-margin.toml")
+          .value();
   EXPECT_KNOWN_FAILURE(list_violations(score_simulation(scenario, {})).empty(),
                        "journal/bug-round-trip-floor-never-rises.md");
 }
