@@ -10,6 +10,8 @@ namespace {
 
 /// Error of a pair of unqueued exchanges. It is generous, so that the longest pair usually wins.
 constexpr double kPairErrorUs = 50;
+/// Temperature typically separates the mean rates of two periods by this much.
+constexpr double kTypicalDifferencePpm = 0.3;
 
 /// Returns true time minus the counter, or minus the local clock, by the exchanges of a block.
 using OffsetGetter = double (*)(const Block&);
@@ -90,6 +92,14 @@ bool is_slope_refuted(double slope_ppm, double tolerance_ppm, const PathSlopes& 
   });
 }
 
+// Liars can win the vote while honest servers are silent, but cannot form a quorum.
+bool is_slope_confirmed(double slope_ppm, const PathSlopes& slopes, const VoteMap& votes) {
+  return votes.has_quorum([&](std::size_t index) {
+    return slopes[index].is_known() &&
+           std::abs(slopes[index].value - slope_ppm) <= kTypicalDifferencePpm + slopes[index].error;
+  });
+}
+
 }  // namespace
 
 std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
@@ -112,14 +122,16 @@ std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
   UncertainValue slope = vote_on_slope(slopes, votes);
   slope.value = limit_weighted_value(slope.value, vote_on_slope(unweighted_slopes, votes).value,
                                      slopes, votes);
-  const bool keeps_previous =
-      previous && span_s < previous->span_s / 2 &&
-      !is_slope_refuted(previous->slope_ppm, kMaxThermalDifferencePpm, slopes, votes);
-  return !slope.is_known() || keeps_previous ? previous : Baseline{slope.value, span_s};
+  const bool is_previous_valid =
+      previous && !is_slope_refuted(previous->slope_ppm, kMaxThermalDifferencePpm, slopes, votes);
+  if (!is_slope_confirmed(slope.value, slopes, votes)) {
+    return is_previous_valid ? previous : std::nullopt;
+  }
+  return is_previous_valid && span_s < previous->span_s / 2 ? previous
+                                                            : Baseline{slope.value, span_s};
 }
 
 double find_slope_correction_ppm(UncertainValue slope_ppm, double baseline_slope_ppm) {
-  constexpr double kTypicalDifferencePpm = 0.3;
   const double variance_ppm2 = square(slope_ppm.error);
   return variance_ppm2 / (variance_ppm2 + square(kTypicalDifferencePpm)) *
          std::clamp(baseline_slope_ppm - slope_ppm.value, -slope_ppm.error, slope_ppm.error);

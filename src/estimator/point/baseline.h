@@ -26,8 +26,9 @@ void visit_fields(MaybeConst<Baseline> auto& baseline, auto& visitor) {
 }
 
 /// Fits the baseline to each path's best pair of low-delay exchanges since `run_start_s`, when the
-/// counter was last interrupted, and lets the paths vote. Returns `previous` while that has a much
-/// longer span and no quorum of paths contradicts it. Exchanges after the last quorum do not count.
+/// counter was last interrupted, and lets the paths vote. The result counts only if a quorum of
+/// paths agrees with it. Otherwise, or while `previous` has a much longer span, returns `previous`
+/// unless a quorum contradicts that. Exchanges after the last quorum do not count.
 [[nodiscard]] std::optional<Baseline> update_baseline(const std::optional<Baseline>& previous,
                                                       std::span<const PathHistory> histories,
                                                       std::span<const double> server_errors_us,
