@@ -1,6 +1,7 @@
 #include <random>
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -188,6 +189,57 @@ TEST_P(ToleratedLiarTest, CausesNoContradictionAndCostsNoAnswer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ToleratedLiarTest, testing::Range(0, 100));
+
+using BaselineLiarTest = HostFixture;
+
+TEST_F(BaselineLiarTest, ToleratedLiarsDoNotSetTheBaselineAtAColdStart) {
+  static constexpr int kDriftDivisor = 1000;
+  stop_servers(3);
+  for (TestServer& liar : std::span(servers).last(2)) {
+    liar.modify_reading = [this, start = true_time](ReferenceReading& reading) {
+      reading.transmit = reading.receive += (true_time - start) / kDriftDivisor;
+      reading.root_dispersion = 500ms;
+    };
+  }
+  start_host();
+  run_for(5min);
+  ASSERT_TRUE(get_status().local_rate) << "acquisition has not ended";
+  EXPECT_NEAR(get_status().baseline_rate.value_or(Rate{kTrueRatePpb}).ppb, kTrueRatePpb, 1000);
+  std::fill_n(servers.begin(), 3, TestServer());
+  run_for(3min);
+  EXPECT_NEAR(get_status().baseline_rate.value_or(Rate{}).ppb, kTrueRatePpb, 100);
+}
+
+class LongPollRestartTest : public HostFixture {
+ protected:
+  /// The envelope permits 1.3 ppm in the 13 s since the last save.
+  static constexpr double kMaxGrowthPpb = 3000;
+
+  /// Returns the growth of the rate bound over a restart after `uptime`.
+  double measure_restart_growth_ppb(Duration uptime) {
+    settings.poll_interval = 16s;
+    stop_servers(2);
+    start_host();
+    run_for(uptime);
+    const double rate_bound_ppb = read_clock().rate_bound_ppb;
+    kill_host();
+    start_host();
+    unanswered_probe_count = 0;
+    run_for(3s);
+    return read_clock().rate_bound_ppb - rate_bound_ppb;
+  }
+};
+
+TEST_F(LongPollRestartTest, KeepsTheServedGeneration) {
+  EXPECT_LT(measure_restart_growth_ppb(205s), kMaxGrowthPpb);
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+}
+
+TEST_F(LongPollRestartTest, KeepsAGenerationSavedWithinItsBasicLifetime) {
+  EXPECT_KNOWN_FAILURE(measure_restart_growth_ppb(180s + 100ms) < kMaxGrowthPpb,
+                       "journal/bug-restart-expires-served-generation.md");
+}
 
 }  // namespace
 }  // namespace curlew

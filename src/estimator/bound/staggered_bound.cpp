@@ -119,11 +119,15 @@ bool StaggeredBound::update_limits(CounterTime now) {
 }
 
 void StaggeredBound::replace_generations(CounterTime now) {
+  const Duration learning_time =
+      compute_learning_time(get_served_bound().get_quorum_poll_interval());
   const Duration lifetime =
-      std::max({lifetime_, compute_learning_time(get_served_bound().get_quorum_poll_interval()),
-                now < restored_age_expiry_ ? restored_age_ : Duration{}});
+      std::max({lifetime_, learning_time, now < restored_age_expiry_ ? restored_age_ : Duration{}});
+  // Long poll intervals had extended the lifetime, and only the first replies show by how much.
+  const bool is_lifetime_unknown =
+      restored_age_ >= lifetime_ && now < restored_age_expiry_ && learning_time <= lifetime_;
   const auto is_expired = [&](const Generation& generation) {
-    return now - generation.start >= lifetime;
+    return now - generation.start >= (is_lifetime_unknown ? kMaxLearningTime : lifetime);
   };
   // Until a quorum has replied, an expired generation stays in holdover.
   while (generations_.size() > 1 && is_expired(generations_[0])) {
