@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -149,6 +150,26 @@ TEST_F(PoolLiarTest, RenamedEntryDoesNotTakeThePathOfAnUnknownRedirect) {
   redirect_server(2, 0);
   run_for(1min);
   EXPECT_TRUE(read_clock().has_time());
+}
+
+using PoolDeclarationTest = HostFixture;
+
+TEST_F(PoolDeclarationTest, NewMemberStartsWithATrustedDeclaration) {
+  ServerSettings& pool = settings.servers[0];
+  pool.address = pool.name;
+  pool.is_pool = true;
+  pool.lookup.addresses = {"192.0.2.1:123", "192.0.2.2:123"};
+  pool.min_delays = {400us, 400us};
+  set_one_way_delay(400us);
+  synchronize_host();
+  servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 30us; };
+  run_for(10s);
+  ASSERT_EQ(get_status().servers[0].declaration_state, DeclarationState::kSuspect);
+  servers[0].modify_reading = nullptr;
+  host->select_next_address(0, read_counter());
+  run_for(5min);
+  EXPECT_KNOWN_FAILURE(get_status().servers[0].declaration_state == DeclarationState::kTrusted,
+                       "journal/bug-pool-member-inherits-suspicion.md");
 }
 
 }  // namespace
