@@ -14,6 +14,7 @@ is overdue until its next update.
 
 **Cost:** Up to 47 bytes for each server, behind flag 128 of the calibration. A server that is replaced or reconfigured during a downtime, and then has another constant root distance or source,
 counts with its advertised value, as it does without a downtime. So does another address of its name that differs in that way. Removing `max_error` and adding it again ends that.
+See [failover-inherits-baseline](bug-failover-inherits-baseline.md).
 
 **Test:** `ConstantDistanceTest`, `ServerErrorLimitTest.EvidenceWithoutABaselineStillShowsAHoldover`, `RestoredStateTest.ReferenceIdOutlastsAReboot` and
 `ReferenceIdOutlastsAKillBeforeTheFirstSave`.

@@ -13,7 +13,8 @@ ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& optio
       nts_settings_(config.nts),
       socket_error_(environment.log, "socket of server " + config.name),
       nts_error_(environment.log, "authentication of server " + config.name),
-      lookup_(config, environment.resolver, environment.log, environment.completions) {}
+      lookup_(config, environment.resolver, environment.log, environment.completions,
+              environment.are_pools_silent) {}
 
 void ServerLink::set_address(const std::string& address, std::size_t address_count,
                              bool has_path_to_other_member) {
@@ -44,6 +45,9 @@ void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) 
   // Without its alias, a server could have two votes.
   if (lookup_.is_alias_pending() && now - *first_request_time_ < kLookupTimeout) {
     return;
+  }
+  if (lookup_.is_pool() && environment_.pool_silence_detector.record_request(now)) {
+    environment_.are_pools_silent = true;
   }
   if (silence_detector_.record_request(now)) {
     // A NAT may have stale state for the old ports, and their source address may be gone.
@@ -112,6 +116,10 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
 void ServerLink::record_exchange() {
   sockets_.record_reply();
   silence_detector_.record_exchange();
+  if (lookup_.is_pool()) {
+    environment_.pool_silence_detector.record_exchange();
+    environment_.are_pools_silent = false;
+  }
   has_retried_path_ = false;
   reply_count_ = 0;
   lookup_.clear_error();

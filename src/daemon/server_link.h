@@ -22,6 +22,10 @@ struct LinkEnvironment {
   Resolver resolver;
   /// Required if a server has `nts`.
   NtsClientPool* nts_clients = nullptr;
+  /// Counts the requests of all pools together, because they share one address family.
+  SilenceDetector pool_silence_detector;
+  /// Whether `pool_silence_detector` has timed out since the last exchange with a pool member.
+  bool are_pools_silent = false;
 };
 
 /// The lookups and sockets of one configured server. The host selects the address. When that goes

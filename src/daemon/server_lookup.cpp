@@ -12,12 +12,13 @@ bool has_route_to(const SocketAddress& address) {
 }
 
 ServerLookup::ServerLookup(const ServerConfig& config, const Resolver& resolver, Log& log,
-                           CompletionQueue& completions)
+                           CompletionQueue& completions, const bool& are_pools_silent)
     : name_(config.address),
       is_pool_(config.is_pool),
       is_redirect_pending_(config.is_pool && config.nts),
       resolver_(resolver),
       completions_(completions),
+      are_pools_silent_(are_pools_silent),
       error_(log, "lookup of server " + config.name) {
   start_lookup();
 }
@@ -146,13 +147,12 @@ void ServerLookup::reset_stability() {
 }
 
 bool ServerLookup::needs_other_family(const SocketAddress& preferred) const {
+  const auto is_routable_in_current_family = [&](const SocketAddress& address) {
+    return address.get_family() != preferred.get_family() && resolver_.has_route(address);
+  };
   // The resolver's preference also changes in a total outage, which must not cost learned paths.
   return is_pool_ && preferred.get_family() != addresses_.front().get_family() &&
-         std::ranges::none_of(addresses_,
-                              [&](const SocketAddress& address) {
-                                return address.get_family() != preferred.get_family() &&
-                                       resolver_.has_route(address);
-                              }) &&
+         (are_pools_silent_ || std::ranges::none_of(addresses_, is_routable_in_current_family)) &&
          resolver_.has_route(preferred);
 }
 

@@ -39,7 +39,7 @@ class ServerLookup {
  public:
   /// Starts the first lookup. The references must outlive this object.
   ServerLookup(const ServerConfig& config, const Resolver& resolver, Log& log,
-               CompletionQueue& completions);
+               CompletionQueue& completions, const bool& are_pools_silent);
 
   /// Resolves the name again. After a failure, the known addresses stay.
   void start_lookup();
@@ -51,6 +51,7 @@ class ServerLookup {
   /// For a server with only an IPv6 address: looks for the IPv4 addresses of its reverse name.
   void start_alias_lookup();
 
+  [[nodiscard]] bool is_pool() const { return is_pool_; }
   [[nodiscard]] bool is_pending() const { return is_lookup_pending_ || is_alias_lookup_pending_; }
   [[nodiscard]] bool is_alias_pending() const { return is_alias_lookup_pending_; }
 
@@ -66,8 +67,8 @@ class ServerLookup {
  private:
   void post_lookup();
   void finish_lookup(Result<std::vector<SocketAddress>> addresses);
-  /// Returns whether a pool's preferred family has lost its routes, while `preferred`, the first
-  /// address of a new result, has one.
+  /// Returns whether a pool's preferred family is silent or has lost its routes, while `preferred`,
+  /// the first address of a new result, has a route.
   [[nodiscard]] bool needs_other_family(const SocketAddress& preferred) const;
   void set_reverse_addresses(const std::vector<SocketAddress>& addresses);
   void update_possible_aliases();
@@ -78,6 +79,7 @@ class ServerLookup {
   bool is_redirect_pending_;
   const Resolver& resolver_;
   CompletionQueue& completions_;
+  const bool& are_pools_silent_;
   /// In the order of `result_.addresses`.
   std::vector<SocketAddress> addresses_;
   LookupResult result_;

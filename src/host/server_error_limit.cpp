@@ -103,16 +103,21 @@ void ServerErrorLimit::record_variation(const Measurement& measurement, Duration
                                         bool has_reference, HeaderBaseline& baseline) {
   std::optional<Duration>& first_distance =
       baseline.first_distances[get_resolution_index(measurement)];
-  has_new_evidence_ |= !first_distance;
+  const bool is_first_distance = !first_distance;
+  has_new_evidence_ |= is_first_distance;
   first_distance = first_distance.value_or(distance);
-  bool has_varied = distance != first_distance;
+  const Duration other_resolution_distance =
+      baseline.first_distances[1 - get_resolution_index(measurement)].value_or(distance);
+  bool has_varied = distance != first_distance ||
+                    abs(distance - other_resolution_distance) > 2 * kRootDistanceResolution;
   // An appliance with a constant root distance may show a holdover only by naming another source.
   if (has_reference) {
     baseline.source = baseline.source != 0 ? baseline.source : get_source(measurement);
     has_varied |= baseline.source != get_source(measurement);
   }
-  // The last reply may have had the other resolution, or be older than `baseline`.
-  if (const std::optional<ReferencedReply>& last_reply = evidence_.referenced_reply) {
+  // The last reply may be older than `baseline`.
+  if (const std::optional<ReferencedReply>& last_reply = evidence_.referenced_reply;
+      last_reply && is_first_distance) {
     has_varied |= measurement.stratum != last_reply->stratum ||
                   abs(distance - last_reply->root_distance) > 2 * kRootDistanceResolution;
   }

@@ -249,14 +249,16 @@ ServerErrorLimit ServerSet::find_error_limit(const ServerIdentity& identity,
                                              std::optional<Duration> max_error) const {
   std::optional<Duration> healthy_distance;
   HoldoverEvidence evidence;
+  HoldoverEvidence address_evidence;
   const auto inherit_state = [&](const SavedServer& saved) {
     const std::string& address = saved.identity.address;
     if (!max_error || address.empty() || !identity.has_machine_address(address)) {
       return;
     }
     // A name's addresses may be separate machines, so only what raises the error passes to another.
-    if (address == identity.address && !healthy_distance) {
-      healthy_distance = saved.healthy_root_distance;
+    if (address == identity.address) {
+      healthy_distance = healthy_distance ? healthy_distance : saved.healthy_root_distance;
+      address_evidence.merge_with(saved.holdover_evidence);
     }
     evidence.merge_with(saved.holdover_evidence);
   };
@@ -264,6 +266,14 @@ ServerErrorLimit ServerSet::find_error_limit(const ServerIdentity& identity,
     inherit_state(save_server(server, {.address = server.address}));
   }
   std::ranges::for_each(saved_servers_, inherit_state);
+  // An address whose headers never varied is compared with those. If it still sends them, a
+  // variation at another address was another machine's, or has ended.
+  if (evidence.baseline && address_evidence.baseline && address_evidence.baseline->source != 0 &&
+      !address_evidence.has_varied && !healthy_distance) {
+    evidence.has_varied = false;
+    evidence.baseline->source = address_evidence.baseline->source;
+    evidence.baseline->first_distances = address_evidence.baseline->first_distances;
+  }
   return ServerErrorLimit(healthy_distance, evidence);
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "support/known_failure.h"
 #include "support/loopback.h"
 
 namespace curlew {
@@ -234,6 +235,53 @@ TEST_F(ServerLinkTest, PoolChangesItsPreferredFamilyOnlyIfJustTheOtherHasARoute)
                 order[expects_change ? 1 : 0].to_string());
     }
   }
+}
+
+/// A dual-stack pool whose IPv6 routes were missing for 15 s, and have returned.
+class PoolRouteFlapTest : public ServerLinkTest {
+ public:
+  PoolRouteFlapTest() {
+    config.is_pool = true;
+    environment.resolver.has_route = [this](const SocketAddress& address) {
+      return address != ipv6_address || lookup_result->front() == ipv6_address;
+    };
+    lookup_result = Addresses{ipv6_address, first_address};
+    start_link();
+    link->record_exchange();
+    lookup_result = Addresses{first_address, ipv6_address};
+    send_requests(15);
+    finish_lookup();
+    lookup_result = Addresses{ipv6_address, first_address};
+  }
+
+  [[nodiscard]] bool resolves_to_ipv6() {
+    link->get_lookup().start_lookup();
+    finish_lookup();
+    return link->get_lookup().get_result().addresses.front() == ipv6_address.to_string();
+  }
+
+  SocketAddress ipv6_address = make_address("::1", first_address.get_port());
+};
+
+TEST_F(PoolRouteFlapTest, SilentPoolsReturnToThePreferredFamily) {
+  EXPECT_TRUE(resolves_to_ipv6());
+}
+
+TEST_F(PoolRouteFlapTest, OneSilentMemberDoesNotChangeTheFamily) {
+  ServerLink other_link({.name = "other", .address = {"127.0.0.2", 123}, .is_pool = true}, {},
+                        environment);
+  for (int poll_count = 0; poll_count < 60; ++poll_count) {
+    other_link.record_exchange();
+    send_requests(1);
+  }
+  EXPECT_FALSE(resolves_to_ipv6());
+  send_requests(10);
+  EXPECT_TRUE(resolves_to_ipv6());
+}
+
+TEST_F(PoolRouteFlapTest, AnsweringPoolsKeepTheFamilyOfTheirLearnedPaths) {
+  link->record_exchange();
+  EXPECT_KNOWN_FAILURE(resolves_to_ipv6(), "journal/bug-route-flap-moves-pools.md");
 }
 
 class AliasTest : public ServerLinkTest {

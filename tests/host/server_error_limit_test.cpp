@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "host/server_set.h"
 #include "support/known_failure.h"
 
 namespace curlew {
@@ -286,6 +287,75 @@ TEST_F(ServerErrorLimitTest, GrowingDistanceAccountsForIrregularUpdates) {
       EXPECT_LE(limit_error(200us + growth), 5us + growth);
     }
   }
+}
+
+TEST_F(ServerErrorLimitTest, InitialBurstOfUpdatesDoesNotMakeRegularUpdatesOverdue) {
+  for (const bool has_fine_distance : {false, true}) {
+    limit = ServerErrorLimit(400us);
+    reply.has_fine_root_distance = has_fine_distance;
+    const Duration resolution = has_fine_distance ? 1us : kRootDistanceResolution;
+    Duration last_error{};
+    // chronyd with `iburst` and a poll interval of 32 s.
+    for (const int interval_s : {2, 2, 2, 32, 32}) {
+      for (reply.reference_age_s = 0; reply.reference_age_s < interval_s; ++reply.reference_age_s) {
+        if (has_fine_distance && reply.reference_age_s == 10) {
+          restart_limit();
+        }
+        last_error = limit_error(400us + reply.reference_age_s * 1us / resolution * resolution);
+      }
+    }
+    EXPECT_KNOWN_FAILURE(last_error <= 50us, "journal/bug-chronyd-restart-loses-max-error.md");
+  }
+}
+
+/// One name with two addresses. Their headers cannot show whether they are one machine.
+class FailoverErrorLimitTest : public ServerErrorLimitTest {
+ protected:
+  FailoverErrorLimitTest() {
+    select_address(0);
+    EXPECT_EQ(repeat_distance(400us, 20), 5us);
+    select_address(1);
+  }
+
+  void select_address(std::size_t index) {
+    identity.address = identity.lookup.addresses[index];
+    servers.get_server(0).error_limit = limit;
+    servers.set_identities({&identity, 1});
+    limit = servers.get_server(0).error_limit;
+  }
+
+  ServerIdentity identity{.name = "time", .lookup = {{"192.0.2.1:123", "192.0.2.2:123"}}};
+  ServerSet servers{HostSettings{.servers = {{.name = "time", .max_error = 5us}}}, {}};
+};
+
+TEST_F(FailoverErrorLimitTest, UnchangedPrimaryRegainsItsMaxError) {
+  reply.reference_id = make_reference_id("PPS");
+  repeat_distance(450us, 20);
+  select_address(0);
+  reply.reference_id = make_reference_id("GPS");
+  EXPECT_EQ(repeat_distance(400us, 4), 5us);
+}
+
+TEST_F(FailoverErrorLimitTest, ChangedPrimaryShowsAHoldover) {
+  repeat_distance(450us, 20);
+  select_address(0);
+  EXPECT_EQ(repeat_distance(450us, 20), 450us);
+}
+
+TEST_F(FailoverErrorLimitTest, ChangedPrimaryShowsAHoldoverInTheOtherResolution) {
+  reply.has_fine_root_distance = true;
+  repeat_distance(450us, 20);
+  select_address(0);
+  EXPECT_EQ(repeat_distance(450us, 20), 450us);
+}
+
+TEST_F(FailoverErrorLimitTest, HealthyStandbyWithAnotherDistanceGetsItsMaxError) {
+  EXPECT_KNOWN_FAILURE(repeat_distance(450us, 20) == 5us,
+                       "journal/bug-failover-inherits-baseline.md");
+  for (int update_count = 0; update_count < 8; ++update_count) {
+    run_update_interval(8);
+  }
+  EXPECT_KNOWN_FAILURE(limit_error(1ms) == 5us, "journal/bug-failover-inherits-baseline.md");
 }
 
 TEST_F(ServerErrorLimitTest, EvidenceWithoutABaselineStillShowsAHoldover) {
