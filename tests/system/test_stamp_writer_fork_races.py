@@ -1,0 +1,87 @@
+"""Races between the processes that share a stamp writer, each in a fixed interleaving."""
+
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from programs import run_program
+from test_stamp_writer import PREAMBLE, merge_event_ids
+
+
+def capture_script_output(directory: Path, script: str, expected_exit_code: int = 0) -> str:
+    """A failed `script` raises no AssertionError, so it does not count as an expected failure."""
+    result = run_program(sys.executable, "-Bc", script, cwd=directory, timeout=60)
+    if (result.returncode, result.stderr) != (expected_exit_code, ""):
+        pytest.fail(f"exit code {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-parent-exit-omits-end-record.md"
+)
+def test_child_finishes_a_file_whose_parent_ended_before_the_end_record(tmp_path: Path) -> None:
+    script = """
+import resource, signal
+writer.close()
+writer = curlew.StampWriter("feed", max_file_age_ns=3600 * 10**9)
+append_event(1)
+read_descriptor, write_descriptor = os.pipe()
+if os.fork():
+    # SIGXFSZ ends the parent at the write of the end record.
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    resource.setrlimit(resource.RLIMIT_FSIZE, (os.path.getsize("feed.00000000"),) * 2)
+    writer.close()
+    os._exit(0)
+os.close(write_descriptor)
+os.read(read_descriptor, 1)
+append_event(2)
+writer.close()
+"""
+    capture_script_output(tmp_path, PREAMBLE + script, expected_exit_code=-signal.SIGXFSZ)
+    assert merge_event_ids(*tmp_path.glob("feed.*")) == ([1, 2], True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-second-fork-discards-announcement.md"
+)
+def test_first_appender_keeps_its_event_if_the_child_forks_again(tmp_path: Path) -> None:
+    # This handler precedes the library's, so the parent cannot write until it returns.
+    registration = """
+import ctypes
+libc = ctypes.CDLL(None)
+parent_handler = ctypes.CFUNCTYPE(None)(lambda: append_in_parent())
+libc.__register_atfork(None, parent_handler, None, None)
+"""
+    script = """
+import contextlib, pathlib
+parent_id = os.getpid()
+parent_appended, child_ready = os.eventfd(0), os.eventfd(0)
+def append_in_parent():
+    if os.getpid() != parent_id:
+        return
+    append_event(2)
+    os.eventfd_write(parent_appended, 1)
+    wait_channel = pathlib.Path(f"/proc/{os.eventfd_read(child_ready)}/wchan")
+    # The child's append either returns or polls for the parent's write.
+    while not os.path.exists("appended") and "nanosleep" not in wait_channel.read_text():
+        time.sleep(0.001)
+if libc.fork() == 0:
+    os.eventfd_read(parent_appended)
+    libc.fork() or os._exit(0)
+    os.eventfd_write(child_ready, os.getpid())
+    with contextlib.suppress(OSError):
+        append_event(3)
+    pathlib.Path("appended").touch()
+    with contextlib.suppress(OSError):
+        writer.close()
+    os._exit(0)
+os.wait()
+try:
+    writer.close()
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+    close_error = capture_script_output(tmp_path, registration + PREAMBLE + script)
+    assert (close_error, merge_event_ids(tmp_path / "stamps")) == ("", ([1, 2], True))
