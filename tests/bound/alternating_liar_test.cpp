@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <tuple>
 
 #include "bound/bound_driver.h"
 #include "support/known_failure.h"
@@ -211,6 +212,17 @@ TEST_P(AlternatingLiarTest, LiesThatContinueAfterALowerLiarCountNeverOutvoteTrue
     for (const std::size_t server_count : {7U, 6U}) {
       settings.server_count = server_count;
       apply_settings();
+    }
+  });
+}
+
+TEST_P(AlternatingLiarTest, LiesThatContinueAfterAServerCorrectionNeverOutvoteTrueTime) {
+  run_lies_with_reloads([this] {
+    for (const std::size_t index : {2U, 4U}) {
+      std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
+      min_delays[index] = min_delays[index + 1] = std::nullopt;
+      // The bound stays unchanged for the seeds that need a margin of over 500 us.
+      std::ignore = estimator->widen_bound(min_delays, counter);
     }
   });
 }

@@ -1,0 +1,15 @@
+# Retained hidden drift ends carried answers
+
+- **Found by** the model tester of the carried interval's fixes, on real daemons.
+- **Status.** Open. No fix was tried. Commits e56654d and 00c24d0 caused it, and stay because they remove [wrong answers](bug-step-offsets-fast-drift.md).
+- **Symptom.** Each case has `route_floors = true`, six honest servers and a 3 ms detour of the requests. No answer was wrong. The causes come from reading the code.
+
+| Case | Now | Before | Probable cause |
+| --- | --- | --- | --- |
+| 1. Declared delays, no other fault | 87 to 88% of the first minute's bounds within 50 us; 36 of 40 hosts exceed it, up to about 310 us | 99 to 100%; 4 of 40 | `retained_us` in `move_end` keeps the jump's hidden movement until a block moves by less than half the noise. |
+| 2. Declared delays, a second step of 500 us | 23% within 50 us; all 8 hosts at 850 us or more 100 s later | 86% | The retained `hidden_us` is in `possible_us`, which a counted step adds to the permanent `shown_us`. |
+| 3. The replies flap by 500 us every 10 s | 152 to 166 of 260 s unanswered with 40 us jitter; 76 to 106 s without; 110 s if the flaps stop | At most 0.4 s; 0; 30 s | As case 2, and `offset_us`. |
+| 4. A crash 3 s after a 500 us step, 4 s polls, 40 us jitter | 118 s unanswered | 18 s | The step is charged with the slope of `initialize_ramps`. |
+| 5. Crashes 12 s apart | 20 cost 42 s of answers with 40 us jitter; 5 leave 56% of declared bounds within 50 us | 0; 84% | Each start has unreliable levels and a new initial slope, while `hidden_us` is saved. |
+
+The expected failures are in `tests/system/test_carried_availability.py`. Cases 1 and 2 have no test.
