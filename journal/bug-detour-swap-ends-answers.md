@@ -28,5 +28,5 @@ the loss was 0.2 to 5 s. No answer is wrong.
 The host never saw that path without its queue, so the reversal has the timestamps of a server that steps by the queue's size. No rule for one server separates the two,
 and servers that all step together may be liars that take turns. The margin stays, because those lies give wrong answers without it.
 
-The expected failure is `StandingQueueThatChangesItsDirectionKeepsTheAnswers`. Its simulated host still had no answer 7 minutes after the reversal,
-which is longer than a margin lasts. The cause of that is not known.
+The expected failure is `StandingQueueThatChangesItsDirectionKeepsTheAnswers`. Its simulated host still had no answer 15 minutes after the reversal,
+although the sampled margins were zero after 3. Its round trips stay above 1.2 ms, so it is probably unsynchronized as behind any such queue; that was not confirmed.

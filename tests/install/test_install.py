@@ -209,6 +209,7 @@ def test_unit_from_package_is_valid_and_hardened(
     assert re.findall(r"^TemporaryFileSystem=(.*)", text, flags=re.M) == ["/tmp:ro /var/tmp:ro"]
     # A configuration that is briefly unreadable has the exit code of an invalid one.
     assert "RestartPreventExitStatus" not in text
+    assert "\nRestart=" not in text or "\nStartLimitIntervalSec=0\n" in text
     unit.write_text(
         re.sub(r"^(Exec\w+=[+-]*)(?=curlew)", rf"\1{package_root}/usr/bin/", text, flags=re.M)
     )

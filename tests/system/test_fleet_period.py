@@ -175,6 +175,15 @@ def test_stopped_host_fails_beside_a_shorter_unsynchronized_history(tmp_path: Pa
     assert run_audit(stopped, isolated)["failed_host_count"] == 2
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-audit-moves-first-outage.md"
+)
+def test_first_outage_with_a_correct_system_clock_keeps_its_date(tmp_path: Path) -> None:
+    host = write_files(tmp_path / "host", make_outage(0, 100, 0), make_blocks(200, 300))
+    (report,) = run_audit(host)["hosts"]
+    assert report["gap_ns"] == pytest.approx(100 * SECOND_NS, abs=SECOND_NS)
+
+
 def test_earlier_unsynchronized_history_does_not_extend_the_end(tmp_path: Path) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(100, 300))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 300, 0))

@@ -1,9 +1,11 @@
 """A reader of the replicated store waits or fails if the primary may have lost rows."""
 
 import contextlib
+import os
 import signal
 import sqlite3
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ from postgres_nodes import (
     Cluster,
     block_archives,
     find_archive,
+    get_table_path,
     record_batches,
     wait_for_batches_on_every_node,
 )
@@ -112,20 +115,50 @@ def test_standby_that_copied_the_loss_does_not_confirm_a_read(
     assert "the nodes have not compared the tables" in result.stderr
 
 
+SELECT_WRITERS = (
+    "SELECT pid FROM pg_locks"
+    " WHERE relation = 'curlew_batches'::regclass AND mode = 'RowExclusiveLock'"
+)
+
+
+@contextlib.contextmanager
+def start_idle_writer(cluster: Cluster, statement: str) -> Iterator[object]:
+    """Yields the result of SELECT_WRITERS."""
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    with start_program(PSQL, f"{url}&target_session_attrs=primary", stdin=subprocess.PIPE) as psql:
+        psql.stdin.write(f"BEGIN; LOCK curlew_batches IN ROW EXCLUSIVE MODE; {statement};\n")
+        psql.stdin.flush()
+        yield wait_until(lambda: cluster.query_node(primary, SELECT_WRITERS), "the lock")
+
+
 @pytest.mark.parametrize("statement", ["SELECT 1", "SELECT pg_current_xact_id()"])
 def test_writer_with_an_unresponsive_client_blocks_no_read_or_repair(
     cluster: Cluster, batches: set[BatchRow], tmp_path: Path, statement: str
 ) -> None:
     url, primary = cluster.wait_for_url(), cluster.find_primary()
-    select_writer = (
-        "SELECT pid FROM pg_locks"
-        " WHERE relation = 'curlew_batches'::regclass AND mode = 'RowExclusiveLock'"
-    )
-    with start_program(PSQL, f"{url}&target_session_attrs=primary", stdin=subprocess.PIPE) as psql:
-        psql.stdin.write(f"BEGIN; LOCK curlew_batches IN ROW EXCLUSIVE MODE; {statement};\n")
-        psql.stdin.flush()
-        writers = wait_until(lambda: cluster.query_node(primary, select_writer), "the lock")
+    with start_idle_writer(cluster, statement) as writers:
         assert "first" in run_bench(tmp_path, "results", "list", "--results", url)
-        assert cluster.query_node(primary, select_writer) == writers
+        assert cluster.query_node(primary, SELECT_WRITERS) == writers
         assert cluster.query_node(primary, "DELETE FROM curlew_batches")
         wait_for_batches_on_every_node(cluster, batches)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-store-lost-writer-blocks-rewrite.md")
+@pytest.mark.usefixtures("batches")
+def test_writer_with_an_unresponsive_client_blocks_no_rewrite(cluster: Cluster) -> None:
+    primary = cluster.find_primary()
+    assert cluster.query_node(
+        primary,
+        "INSERT INTO curlew_batches (run_id, shard, sequence, is_last, checksum, payload)"
+        " SELECT 'large', shard, sequence, is_last, checksum,"
+        " (SELECT string_agg(sha512(int4send(number)), '') FROM generate_series(1, 400) number)"
+        " FROM curlew_batches",
+    )
+    ((table,),) = cluster.query_node(
+        primary, "SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'curlew_batches'"
+    )
+    path = get_table_path(cluster, primary, table)
+    with start_idle_writer(cluster, "SELECT 1"):
+        assert cluster.query_node(primary, "CHECKPOINT")
+        os.truncate(path, 0)
+        wait_until(lambda: get_table_path(cluster, primary, table) != path, "a rewrite", timeout=40)
