@@ -48,7 +48,12 @@ FLAPS = [make_fault("detour", time_s, time_s + 10, 5e-4, (0, 1)) for time_s in r
     ("poll_interval_s", "control_faults", "added_faults"),
     [
         pytest.param(1, [], FLAPS, id="flaps"),
-        pytest.param(4, [make_fault("detour", 160, 400, 5e-4, (1, 0))], [make_crash(163)], id="crash_after_step"),
+        pytest.param(
+            4,
+            [make_fault("detour", 160, 400, 5e-4, (1, 0))],
+            [make_crash(163)],
+            id="crash_after_step",
+        ),
         pytest.param(1, [], list(map(make_crash, range(120, 350, 10))), id="crashes"),
     ],
 )

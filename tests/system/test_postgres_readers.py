@@ -149,8 +149,7 @@ def test_writer_with_an_unresponsive_client_blocks_no_rewrite(cluster: Cluster) 
     primary = cluster.find_primary()
     assert cluster.query_node(
         primary,
-        "INSERT INTO curlew_batches (run_id, shard, sequence, is_last, checksum, payload)"
-        " SELECT 'large', shard, sequence, is_last, checksum,"
+        "INSERT INTO curlew_batches SELECT 'large', shard, sequence, is_last, checksum, 1,"
         " (SELECT string_agg(sha512(int4send(number)), '') FROM generate_series(1, 400) number)"
         " FROM curlew_batches",
     )
