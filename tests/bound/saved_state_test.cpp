@@ -74,9 +74,13 @@ TEST_F(SavedStateTest, TruncatedStateGivesNoBoundAndOnlyAnIntactRate) {
   ByteReader reader(state);
   point::PointEstimator(settings).restore_state(reader, {});
   const std::size_t estimate_size = state.size() - reader.get_remaining_size();
+  ASSERT_TRUE(restart_from(state));
+  const std::optional<Rate> saved_rate = get_diagnostics().local_rate;
+  ASSERT_TRUE(saved_rate);
   for (std::size_t size = 0; size < state.size(); ++size) {
     ASSERT_EQ(restart_from(ByteView(state).first(size)), size >= estimate_size) << size;
-    ASSERT_EQ(get_diagnostics().local_rate.has_value(), size >= estimate_size) << size;
+    ASSERT_EQ(get_diagnostics().local_rate, size >= estimate_size ? saved_rate : std::nullopt)
+        << size;
     ASSERT_FALSE(estimator->update_estimate(counter)) << size;
   }
 }
