@@ -15,11 +15,14 @@ into an output that a second merge rejected, as the model tester of the library'
 
 **Test:** `CsvReaderTest.NamesTheCauseOfMalformedInput` and `KeepsNulPaddingShorterThanASector`.
 
-**Still open (DATA-15):** Fewer than 512 NUL bytes that begin and end in the same carried column pass as padding. The second model tester
+**Shorter ranges (DATA-15):** Fewer than 512 NUL bytes that begin and end in the same carried column passed as padding. The second model tester
 of the library's fixes zeroed the last 400 bytes of a page, as a lost rewrite of a partly filled page would: 23 of 40 merges omitted rows,
 with exit code 0 and no warning. With the first attempt, none did.
 
-**Likely fix, untried:** Report 16 to 511 NUL bytes that other bytes follow in the same field, since padding ends its field. That would
-still miss a range that ends exactly at a delimiter.
+**Second fix:** The omitted rows no longer exist, and the damaged file can equal an intact one whose field is padded. So an error would
+reject valid files, and only a report is possible. A range that joins two rows into a valid one covers one delimiter for each column.
+`merge` and `restamp` now warn at a file's first run of that many NUL bytes, and keep every row that remains.
 
-**Expected failure:** `test_merge_reports_rows_lost_to_a_zeroed_range_shorter_than_a_sector` in `test_merge_zeroed_range.py`.
+**Cost:** A file with padded fields gives one warning. The exit code stays 0, also for a damaged file.
+
+**Test:** `test_merge_zeroed_range.py`.

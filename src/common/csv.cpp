@@ -24,11 +24,13 @@ bool is_blank(std::string_view field) {
   return (field.empty() || field.front() <= ' ') && trim_whitespace(field).empty();
 }
 
-/// Returns whether `row` has a disk sector's length of NUL bytes, as after a lost write. A shorter
-/// run may be the padding of a field.
-bool has_zeroed_range(std::string_view row) {
-  static constexpr std::array<char, 512> kZeros{};
-  return row.find(std::string_view(kZeros.data(), kZeros.size())) != std::string_view::npos;
+/// A run of NUL bytes that is shorter than a disk sector may be the padding of a field.
+constexpr std::size_t kSectorSize = 512;
+
+/// Returns whether `row` has min(`size`, kSectorSize) consecutive NUL bytes, as after a lost write.
+bool has_zeroed_range(std::string_view row, std::size_t size) {
+  static constexpr std::array<char, kSectorSize> kZeros{};
+  return row.find(kZeros.data(), 0, std::min(size, kSectorSize)) != std::string_view::npos;
 }
 
 /// Returns the position after the quote that closes the field at `position`, or nullptr.
@@ -223,6 +225,16 @@ Result<bool> CsvReader::reject_quoted_field(const char* field_start, const char*
                           next_line_number_, fields_.size() + 1);
 }
 
+std::optional<std::string> CsvReader::get_row_warning() const {
+  if (first_zeroed_line_number_ != line_number_) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{}:{}: this is the first row with a run of NUL bytes; unless all such runs are padding, the "
+      "file is damaged and rows may be missing",
+      name_, line_number_);
+}
+
 /// Consumes one row, or returns false and consumes nothing if it needs more input.
 Result<bool> CsvReader::split_buffered_row() {
   const char* position = buffer_.data() + begin_index_;
@@ -259,10 +271,14 @@ Result<bool> CsvReader::split_buffered_row() {
   const std::string_view row(&std::as_const(buffer_)[begin_index_], std::min(position, end));
   begin_index_ += row.size();
   line_number_ = next_line_number_++;
-  if (!column_names_.empty() && has_zeroed_range(row)) {
-    return make_input_error(
-        "{}:{}: the row has a run of NUL bytes, so the file is damaged and rows may be missing",
-        name_, line_number_);
+  // A range that joins two rows into a valid one covers one delimiter for each column.
+  if (!column_names_.empty() && has_zeroed_range(row, column_names_.size())) {
+    if (has_zeroed_range(row, kSectorSize)) {
+      return make_input_error(
+          "{}:{}: the row has a run of NUL bytes, so the file is damaged and rows may be missing",
+          name_, line_number_);
+    }
+    first_zeroed_line_number_ = first_zeroed_line_number_.value_or(line_number_);
   }
   if (has_quotes) {
     unquote_fields();

@@ -131,6 +131,9 @@ class CsvStampReader final : public StampReader {
         append_carried_fields(batch);
       }
       inherit_uncertainty(batch.events.back());
+      if (std::optional<std::string> warning = reader_.get_row_warning()) {
+        get_summary().warnings.push_back(std::move(*warning));
+      }
       if (!reader_.has_line_terminator()) {
         get_summary().warnings.push_back(fmt::format("{}:{}: {}", reader_.get_name(),
                                                      reader_.get_line_number(), kTruncationHint));
