@@ -127,6 +127,9 @@ def test_archive_without_permission_is_not_replaced(
         with pytest.raises(ClusterError, match="archive-1.db"):
             write_and_read_row(directory)
         assert not any(directory.glob("*.kept-*"))
-        for path in directory.iterdir():
-            path.chmod(0o600)
+        (directory / "archive-1.db").chmod(0o600)
+        if is_changed_after_check and mode == 0o400:
+            # SQLite has opened the database, and has given its mode to the files that it created.
+            for suffix in ("-wal", "-shm"):
+                (directory / f"archive-1.db{suffix}").chmod(0o600)
         assert read_versions(directory) == [2]
