@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from patroni import psycopg
 
+from .blocking_sessions import LOCK_TIMEOUT_CODE
 from .data_directory import SCRATCH_SUFFIX, UNCOMPARED_FILE_NAME, format_term, has_data
 from .index_check import list_damaged_catalogs
 from .log_reader import LogReader
@@ -24,7 +25,7 @@ from .read_confirmation import list_read_requests, reply_to_readers
 from .row_archive import ArchiveError, open_archive
 from .row_logging import has_lost_functions
 from .standby_check import StandbyCheck, wait_for_replay
-from .table_repair import LOCK_TIMEOUT_CODE, archive_table, list_tables, repair_tables
+from .table_repair import archive_table, list_tables, repair_tables
 
 # It doubles each time that it expires.
 REPLAY_TIMEOUT_SECONDS = 60

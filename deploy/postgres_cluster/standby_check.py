@@ -11,16 +11,11 @@ from typing import Any
 
 from patroni import psycopg
 
+from .blocking_sessions import LOCK_TIMEOUT_SECONDS, rewrite_table
 from .index_check import has_unindexed_row, is_internal_error, run_damage_query
 from .private_server import POLL_INTERVAL_SECONDS, connect_database, run_query
 from .row_archive import KEY_COLUMNS, RowIdentity
-from .table_repair import (
-    LOCK_TIMEOUT_SECONDS,
-    TERMINATE_BLOCKERS,
-    list_stored_rows,
-    list_tables,
-    needs_reindex,
-)
+from .table_repair import list_stored_rows, list_tables, needs_reindex
 
 REPLAY_TIMEOUT_SECONDS = 2
 SELECT_MISSING_FILES = """
@@ -147,7 +142,6 @@ class StandbyCheck:
                 self.needs_copy = True
                 return
             logger.warning("Rewriting the primary's %s, because this standby's is damaged", table)
-            run_query(primary, TERMINATE_BLOCKERS, table)
-            run_query(primary, f"VACUUM FULL {table}")
+            rewrite_table(primary, table)
             self.rewritten_tables.add(table)
         self.rewritten_tables.discard(table)

@@ -5,38 +5,24 @@ acknowledged. This module runs inside Patroni.
 """
 
 import logging
-import time
 from typing import Any
 
 from patroni import psycopg
 
+from .blocking_sessions import (
+    LOCK_TIMEOUT_SECONDS,
+    rewrite_table,
+    run_locking_statement,
+    terminate_old_blockers,
+    wait_for_writers,
+)
 from .index_check import has_damaged_index, is_internal_error
-from .private_server import POLL_INTERVAL_SECONDS, run_query
+from .private_server import run_query
 from .row_archive import KEY_COLUMNS, TABLE, RowArchive, RowIdentity
 from .row_logging import has_lost_functions, install_triggers
 
 UNIQUE_VIOLATION_CODE = "23505"
-LOCK_TIMEOUT_CODE = "55P03"
-LOCK_TIMEOUT_SECONDS = 2
 FETCH_ROW_COUNT = 100
-# A repair that overlapped the COPY of pg_restore would insert its rows a second time.
-IS_OUTSIDE_COPY = "pid NOT IN (SELECT pid FROM pg_stat_progress_copy)"
-# A transaction that waits for its client or for a lock has logged no commit, and may never end.
-SELECT_WRITERS = f"""
-    SELECT virtualtransaction FROM pg_locks
-    WHERE relation = ANY(%s::regclass[]) AND mode = 'RowExclusiveLock' AND pid NOT IN (
-        SELECT pid FROM pg_stat_activity WHERE {IS_OUTSIDE_COPY}
-        AND (wait_event = 'ClientRead' OR wait_event_type = 'Lock'))
-"""
-# REINDEX waits for a transaction that has read the table, and for a writer whose client is lost.
-TERMINATE_BLOCKERS = f"""
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_locks USING (pid), pg_index
-    WHERE indrelid = %s::regclass AND datname = current_database() AND granted
-    AND now() - xact_start > '10 s' AND (
-        relation = indexrelid AND mode = 'AccessShareLock' AND backend_xid IS NULL
-        OR relation = indrelid AND mode = 'RowExclusiveLock' AND wait_event = 'ClientRead'
-        AND now() - state_change > '10 s' AND {IS_OUTSIDE_COPY})
-"""
 # Keeps the oldest of equal rows, which every snapshot sees. It fails if rows of one key differ.
 # Two versions of a row can share a TOAST value, which DELETE removes and heap_force_kill does not.
 MERGE_DUPLICATES_AND_REINDEX = """
@@ -131,26 +117,26 @@ def archive_table(
     return stored_rows
 
 
-def wait_for_writers(connection: Any, tables: list[str]) -> bool:
-    """A commit is in the log, and so in an archive, before its rows are visible."""
-    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-    writers = set(run_query(connection, SELECT_WRITERS, tables))
-    while writers and time.monotonic() < deadline:
-        time.sleep(POLL_INTERVAL_SECONDS)
-        writers.intersection_update(run_query(connection, SELECT_WRITERS, tables))
-    return not writers
+def rebuild_indexes(connection: Any, table: str, next_statement: str, has_conflict: bool) -> None:
+    """Runs `next_statement` in the same transaction.
 
+    With `has_conflict`, rows of one key differ. Every attempt then fails, so none ends a writer.
+    """
 
-def rebuild_indexes(connection: Any, table: str, next_statement: str) -> None:
-    """Runs `next_statement` in the same transaction."""
+    def run_statement(statement: str) -> None:
+        if has_conflict:
+            run_query(connection, statement)
+        else:
+            run_locking_statement(connection, table, statement)
+
     try:
-        run_query(connection, f"REINDEX TABLE {table}; {next_statement}")
+        run_statement(f"REINDEX TABLE {table}; {next_statement}")
     except psycopg.Error as error:
         if error.pgcode != UNIQUE_VIOLATION_CODE:
             raise
         # A repeated commit inserts a second row if the index lacks the first.
         merge = MERGE_DUPLICATES_AND_REINDEX.format(table=table, key=", ".join(KEY_COLUMNS[table]))
-        run_query(connection, f"{merge}; {next_statement}")
+        run_statement(f"{merge}; {next_statement}")
 
 
 def stage_rows(connection: Any, archive: RowArchive, identities: list[RowIdentity]) -> str:
@@ -183,14 +169,16 @@ def repair_table(
         return
     logger.warning("Repairing the primary's %s, which lacks %d rows", table, len(missing_rows))
     run_query(connection, CREATE_KILL_FUNCTION)
-    run_query(connection, TERMINATE_BLOCKERS, table)
+    terminate_old_blockers(connection, table, is_rewrite=False)
     for (_, key, digest), tuple_id in stored_rows:
         if table == TABLE and key in newest_rows and (digest is None or key not in intact_keys):
-            run_query(connection, REMOVE_DAMAGED_ROW, tuple_id, digest)
+            run_locking_statement(connection, table, REMOVE_DAMAGED_ROW, tuple_id, digest)
     insert_statement = stage_rows(connection, archive, missing_rows)
+    kept_rows = {row for row, _ in stored_rows if row.key in intact_keys and row.digest is not None}
+    has_conflict = len(kept_rows) > len(intact_keys)
     try:
         # The index may still point to a lost row. Its new file also tells readers of the repair.
-        rebuild_indexes(connection, table, insert_statement)
+        rebuild_indexes(connection, table, insert_statement, has_conflict)
     except psycopg.Error as error:
         if missing_rows and (error.pgcode == UNIQUE_VIOLATION_CODE or is_internal_error(error)):
             run_query(connection, insert_statement)
@@ -215,11 +203,11 @@ def repair_tables(connection: Any, archive: RowArchive, expected_rows: list[RowI
             if not is_internal_error(error):
                 raise
             logger.warning("Rewriting the primary's %s: %s", table, error)
-            run_query(connection, f"VACUUM FULL {table}")
+            rewrite_table(connection, table)
             repair_table(connection, table, archive, expected_rows)
     install_triggers(connection)
     for table in tables:
         if run_query(connection, SELECT_PAGES_BEYOND_END.format(table=table)):
             logger.warning("Rewriting the primary's %s, because a file is truncated", table)
-            run_query(connection, f"VACUUM FULL {table}")
+            rewrite_table(connection, table)
     return True

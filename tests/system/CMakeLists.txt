@@ -16,7 +16,7 @@ set_tests_properties(system.test_postgres_store system.test_postgres_recovery
                      system.test_postgres_comparison system.test_postgres_pages
                      system.test_postgres_archive system.test_postgres_running_primary
                      system.test_postgres_stale_pages system.test_postgres_readers
-                     system.test_postgres_standbys
+                     system.test_postgres_standbys system.test_postgres_blocking_sessions
                      system.test_check_promises system.test_search_bound
                      PROPERTIES COST 200)
 set_tests_properties(system.test_alerts system.test_daemon_storage system.test_live

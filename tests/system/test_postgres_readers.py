@@ -1,20 +1,16 @@
 """A reader of the replicated store waits or fails if the primary may have lost rows."""
 
 import contextlib
-import os
 import signal
 import sqlite3
 import subprocess
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from postgres_nodes import (
-    PSQL,
     Cluster,
     block_archives,
     find_archive,
-    get_table_path,
     record_batches,
     wait_for_batches_on_every_node,
 )
@@ -113,51 +109,3 @@ def test_standby_that_copied_the_loss_does_not_confirm_a_read(
         record_batches(tmp_path, "last", url)
         result = run_program("curlew-bench", "results", "show", "hidden", "--results", url)
     assert "the nodes have not compared the tables" in result.stderr
-
-
-SELECT_WRITERS = (
-    "SELECT pid FROM pg_locks"
-    " WHERE relation = 'curlew_batches'::regclass AND mode = 'RowExclusiveLock'"
-)
-
-
-@contextlib.contextmanager
-def start_idle_writer(cluster: Cluster, statement: str) -> Iterator[object]:
-    """Yields the result of SELECT_WRITERS."""
-    url, primary = cluster.wait_for_url(), cluster.find_primary()
-    with start_program(PSQL, f"{url}&target_session_attrs=primary", stdin=subprocess.PIPE) as psql:
-        psql.stdin.write(f"BEGIN; LOCK curlew_batches IN ROW EXCLUSIVE MODE; {statement};\n")
-        psql.stdin.flush()
-        yield wait_until(lambda: cluster.query_node(primary, SELECT_WRITERS), "the lock")
-
-
-@pytest.mark.parametrize("statement", ["SELECT 1", "SELECT pg_current_xact_id()"])
-def test_writer_with_an_unresponsive_client_blocks_no_read_or_repair(
-    cluster: Cluster, batches: set[BatchRow], tmp_path: Path, statement: str
-) -> None:
-    url, primary = cluster.wait_for_url(), cluster.find_primary()
-    with start_idle_writer(cluster, statement) as writers:
-        assert "first" in run_bench(tmp_path, "results", "list", "--results", url)
-        assert cluster.query_node(primary, SELECT_WRITERS) == writers
-        assert cluster.query_node(primary, "DELETE FROM curlew_batches")
-        wait_for_batches_on_every_node(cluster, batches)
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-store-lost-writer-blocks-rewrite.md")
-@pytest.mark.usefixtures("batches")
-def test_writer_with_an_unresponsive_client_blocks_no_rewrite(cluster: Cluster) -> None:
-    primary = cluster.find_primary()
-    assert cluster.query_node(
-        primary,
-        "INSERT INTO curlew_batches SELECT 'large', shard, sequence, is_last, checksum, 1,"
-        " (SELECT string_agg(sha512(int4send(number)), '') FROM generate_series(1, 400) number)"
-        " FROM curlew_batches",
-    )
-    ((table,),) = cluster.query_node(
-        primary, "SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'curlew_batches'"
-    )
-    path = get_table_path(cluster, primary, table)
-    with start_idle_writer(cluster, "SELECT 1"):
-        assert cluster.query_node(primary, "CHECKPOINT")
-        os.truncate(path, 0)
-        wait_until(lambda: get_table_path(cluster, primary, table) != path, "a rewrite", timeout=40)
