@@ -362,6 +362,27 @@ def test_changed_case_of_a_table_name_hides_no_batch(tmp_path: Path, name: bytes
     assert read_sqlite_batches(tmp_path / "backup.db") == batches
 
 
+def read_documented_commands(start_comment: str, end_comment: str) -> str:
+    """Returns commands of bench/docs/results.md, with the working directory in place of /backup."""
+    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+    commands = manual[manual.index(start_comment) : manual.index(end_comment)]
+    program = shlex.join(build_command("curlew-bench"))
+    return commands.replace("/backup/", "").replace("build/bin/curlew-bench", program)
+
+
+@pytest.mark.parametrize("outbox_count", [0, 2])
+def test_documented_restore_requires_a_backup_but_no_outbox(
+    tmp_path: Path, outbox_count: int
+) -> None:
+    script = read_documented_commands("# Restore:", "# PostgreSQL\n")
+    assert run_program("/bin/bash", "-ec", script, cwd=tmp_path).returncode == 2
+    batches = record_store(tmp_path, "backed-up", "results.db")
+    for index in range(outbox_count):
+        batches |= record_store(tmp_path, f"later{index}", f"curlew-outbox-{index}.db")
+    run_program("/bin/bash", "-ec", script, cwd=tmp_path).check_returncode()
+    assert read_sqlite_batches(tmp_path / "curlew-results.db") == batches
+
+
 def test_backup_and_retained_outboxes_restore_a_lost_store(tmp_path: Path) -> None:
     """Follows "Backup and restore" of bench/docs/results.md."""
     batches = record_store(tmp_path, "backed-up", "curlew-results.db")
@@ -382,10 +403,7 @@ def test_documented_deletion_of_an_outbox_keeps_batches_that_the_store_lost(tmp_
     batches = parse_acknowledgements(result.stderr)
     batches |= record_store(tmp_path, "later", "curlew-results.db")
 
-    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
-    commands = manual[manual.index("# SQLite. ") : manual.index("# Restore:")]
-    commands = commands.replace("build/bin/curlew-bench", shlex.join(build_command("curlew-bench")))
-    script = f"outbox={outbox.name}\n" + commands.replace("/backup/", "")
+    script = f"outbox={outbox.name}\n" + read_documented_commands("# SQLite. ", "# Restore:")
     run_program("/bin/bash", "-ec", script, cwd=tmp_path).check_returncode()
     assert not outbox.exists()
     assert read_sqlite_batches(tmp_path / "results.db") == batches

@@ -14,8 +14,7 @@ from postgres_nodes import (
     list_other_indexes,
     record_batches,
 )
-from programs import SOURCE_DIRECTORY, run_program, send_signal, wait_until
-from recorded_runs import run_bench
+from programs import PROGRAM_DIRECTORY, SOURCE_DIRECTORY, run_program, send_signal, wait_until
 
 # The leader's lease, and several rounds of Patroni's election.
 ELECTION_SECONDS = 40
@@ -167,7 +166,11 @@ def test_backup_restores_a_cluster_that_lost_its_disks(cluster: Cluster, tmp_pat
     assert run_backup() != 0
     restore_options = ("--no-owner", "--single-transaction", "-d", primary_url, dump_path)
     run_program(PSQL.with_name("pg_restore"), *restore_options).check_returncode()
-    run_bench(
-        tmp_path, "results", "deliver", *tmp_path.glob("curlew-outbox-*.db"), "--results", url
-    )
+    manual = (SOURCE_DIRECTORY / "bench/docs/results.md").read_text()
+    (delivery,) = re.findall(r"\$tools/pg_restore .*\n(.*)", manual)
+    (tmp_path / "no-outboxes").mkdir()
+    for directory in (tmp_path / "no-outboxes", tmp_path):
+        command = f"url='{url}'\n" + delivery.replace("/backup", str(directory))
+        command = command.replace("build/bin", str(PROGRAM_DIRECTORY))
+        run_program("/bin/bash", "-c", command, cwd=tmp_path).check_returncode()
     check_batches_survive(cluster, batches)

@@ -15,8 +15,8 @@ from postgres_nodes import (
     record_batches,
     wait_for_batches_on_every_node,
 )
-from programs import wait_until
-from recorded_runs import SELECT_BATCHES, BatchRow
+from programs import run_program, wait_until
+from recorded_runs import SELECT_BATCHES, BatchRow, record_run
 from test_postgres_pages import zero_page
 
 
@@ -141,3 +141,25 @@ def test_table_that_every_catalog_has_lost_returns(
     primary = cluster.find_primary()
     assert cluster.query_node(primary, "DELETE FROM pg_class WHERE relname = 'curlew_batches'")
     wait_until(lambda: batches == set(cluster.query_node(primary, SELECT_BATCHES)), "the table", 30)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-store-reused-key-before-repair.md"
+)
+def test_other_contents_under_the_key_of_a_lost_row_do_not_replace_it(
+    cluster: Cluster, batches: set[BatchRow], tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    directory = tmp_path / "other"
+    directory.mkdir()
+    record_run(directory, "first")
+    with block_archives(cluster):
+        cluster.query_node(primary, "DELETE FROM curlew_batches WHERE sequence = 0")
+        source_path = directory / "curlew-results.db"
+        run_program("curlew-bench", "results", "deliver", source_path, "--results", url)
+    wait_until(
+        lambda: run_program("curlew-bench", "results", "list", "--results", url).returncode == 0,
+        "a confirmed read",
+        timeout=300,
+    )
+    assert batches <= set(cluster.query_node(primary, SELECT_BATCHES))

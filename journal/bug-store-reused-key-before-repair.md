@@ -1,0 +1,10 @@
+# Another run under the same id takes the key of a lost row (open)
+
+- **Found by** the model developer who tried to [recreate a lost table](bug-store-spread-catalog-page.md).
+- **Shows as** an acknowledged batch that never returns to the table, in 3 of 3 trials with a zeroed table. The archives keep both batches.
+  It takes a primary that has lost the row, and a commit of other contents under the same run id, shard and sequence before the repair.
+  `curlew-bench` generates each id from the second and 24 random bits, so the trials set it with `synthetic_bench`.
+  By reading, a `live` shard that is restarted during the warm-up also reuses its keys.
+- **Cause.** Only the primary's table refuses different contents under a stored key, and a repair accepts any archived payload of a key.
+- **No fix was tried.** Restoring the older batch would remove the newer one, which is acknowledged too. Each commit would have to wait for a lookup in two archives.
+- **Test.** The expected failure `test_other_contents_under_the_key_of_a_lost_row_do_not_replace_it` in `tests/system/test_postgres_stale_pages.py`.
