@@ -1,7 +1,5 @@
 # A parent that ends while it finishes a rotated file leaves no end record
 
-**Status:** Open (DATA-5).
-
 **Found by:** the second model tester of the library's fixes.
 
 **Symptom:** With eight writers and `daemon()` timed near their rotation by age, 5 of 805 trials left a file without its end record.
@@ -10,8 +8,10 @@ Every call of the child succeeds and no event is lost, but each `merge` of the s
 **Cause:** `_exit` ends the parent's background thread in `try_finish_file`, between `claim_finish()` and `write_end_record()`.
 The rotating branch of `resume_finished_file` takes `kFileFinished` for a written end record.
 
-**Likely fix, untried:** After `kFileFinished`, compare the file's size with the end offset under `lock_file_end()`, and write a missing
-or partial end record. `try_finish_file` needs the same check, for a child that closes without appending.
+**Fix:** After `kFileFinished`, a process compares the shared file offset with the end offset under `lock_file_end()`, and writes a missing
+or partial end record, whether it appends or closes. The file's size would not do, because an archiver may have truncated a finished file.
 
-**Test:** `test_child_finishes_a_file_whose_parent_ended_before_the_end_record` in `test_stamp_writer_fork_races.py` is the expected
-failure. To be independent of timing, its parent enters `try_finish_file` through `close`, and `RLIMIT_FSIZE` ends it at the end record.
+**Cost:** One `lseek` for each file that another process has finished.
+
+**Test:** `test_child_finishes_a_file_whose_parent_ended_before_the_end_record` in `test_stamp_writer_fork_races.py`.
+To be independent of timing, its parent enters `try_finish_file` through `close`, and `RLIMIT_FSIZE` ends it at or inside the end record.

@@ -1,7 +1,5 @@
 # A child's second `fork` gives the first appender `EBUSY`
 
-**Status:** Open (DATA-5).
-
 **Found by:** the second model tester of the library's fixes.
 
 **Symptom:** The parent appends. Its child then forks a helper and appends before the parent's timed write, within 20 ms. In 10 of 10
@@ -10,7 +8,11 @@ appender gets the error.
 
 **Cause:** `ForkArbiter::track_processes` resets `announcement_count_` at every `fork`, which discards another process's announcement.
 
-**Likely fix, untried:** Count each process's own announcements, and advance `announcement_count_` at `fork` by only those.
-The announcement of a process that has ended without writing must not delay later children, or keep them from finishing the file.
+**Fix:** A child that has not appended keeps the count while the announcing process runs and has not written. Every other `fork` resets it
+as before, so a process that has already ended neither delays later children nor keeps them from finishing the file.
 
-**Test:** `test_first_appender_keeps_its_event_if_the_child_forks_again` in `test_stamp_writer_fork_races.py` is the expected failure.
+**Cost:** The child and its own children wait up to 1 s for that write, as after a single `fork`. If the parent then ends without writing,
+its event is lost, and a descendant that only closes the writer leaves the file without an end record, also as after a single `fork`.
+
+**Test:** `test_first_appender_keeps_its_event_if_the_child_forks_again` in `test_stamp_writer_fork_races.py`.
+`test_grandchild_finishes_a_file_whose_first_appender_has_ended` covers the reset.

@@ -56,9 +56,13 @@ class ForkArbiter {
   ~ForkArbiter() { ::munmap(shared_, sizeof *shared_); }
 
   /// Precedes fork(). Each process then holds a pipe's write end until it exits or calls exec().
-  void track_processes() {
+  /// With `is_idle_child`, this process has not appended, so a pending write keeps its priority.
+  void track_processes(bool is_idle_child) {
     forking_process_id_ = ::getpid();
-    announcement_count_ = shared_->announcement_count;
+    if (const std::uint64_t announcement_count = shared_->announcement_count;
+        !is_idle_child || !is_write_pending()) {
+      announcement_count_ = announcement_count;
+    }
     if (std::array<int, 2> ends{};
         !std::exchange(has_forked_, true) && ::pipe2(ends.data(), O_CLOEXEC) == 0) {
       pipe_read_end_ = OwnedDescriptor(ends[0]);
@@ -90,9 +94,7 @@ class ForkArbiter {
   /// be stopped, so the wait has a timeout.
   void await_announced_write() const {
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{1};
-    while (has_missed_event() && !has_missed_write() &&
-           !has_process_ended(shared_->announcing_process_id) &&
-           std::chrono::steady_clock::now() < deadline) {
+    while (is_write_pending() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
     }
   }
@@ -176,6 +178,12 @@ class ForkArbiter {
 
   [[nodiscard]] bool has_missed_write() const { return shared_->generation > (generation_ | 1); }
 
+  /// Returns whether a running process has announced an event, and none has written since.
+  [[nodiscard]] bool is_write_pending() const {
+    return has_missed_event() && !has_missed_write() &&
+           !has_process_ended(shared_->announcing_process_id);
+  }
+
   Claim advance_generation(std::uint64_t next_generation) {
     std::uint64_t actual_generation = generation_;
     if (shared_->generation.compare_exchange_strong(actual_generation, next_generation)) {
@@ -190,7 +198,7 @@ class ForkArbiter {
   }
 
   std::uint64_t generation_ = 0;          ///< The latest that this process has seen.
-  std::uint64_t announcement_count_ = 0;  ///< At the last fork().
+  std::uint64_t announcement_count_ = 0;  ///< At the last fork() without a pending write.
   std::atomic<pid_t> forking_process_id_ = 0;
   SharedState* shared_;
   bool has_forked_ = false;

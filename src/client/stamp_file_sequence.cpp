@@ -238,8 +238,8 @@ void StampFileSequence::renew_watch() {
   }
 }
 
-void StampFileSequence::prepare_fork() {
-  arbiter_.track_processes();
+void StampFileSequence::prepare_fork(bool is_idle_child) {
+  arbiter_.track_processes(is_idle_child);
   if (!is_rotating()) {
     access_monitor_.open_instance();
   }
@@ -270,6 +270,9 @@ void StampFileSequence::resume_finished_file() {
   if (is_rotating()) {
     if (!descriptor_.is_empty()) {
       write_metadata(metadata_);
+      if (seek_missing_end_record()) {
+        write_end_record();
+      }
     }
     start_file_sync();
     return;
@@ -286,6 +289,17 @@ void StampFileSequence::resume_finished_file() {
     write_end_record();
     check_error_number(EBUSY);
   }
+}
+
+bool StampFileSequence::seek_missing_end_record() {
+  bool is_missing = false;
+  check_call(private_descriptor_.run_operation([&] {
+    // The processes share the file offset, which an archiver cannot change, unlike the size.
+    const off_t offset = ::lseek(descriptor_.get_number(), 0, SEEK_CUR);
+    is_missing = offset < get_end_offset() + off_t{sizeof(StampRecord)};
+    return !is_missing || ::lseek(descriptor_.get_number(), get_end_offset(), SEEK_SET) >= 0;
+  }));
+  return is_missing;
 }
 
 bool StampFileSequence::is_end_unread() const {
@@ -414,7 +428,7 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
     close_descriptors();
     return false;
   }
-  if (claim == ForkArbiter::Claim::kGranted) {
+  if (claim == ForkArbiter::Claim::kGranted || seek_missing_end_record()) {
     if (ends_series && is_rotating()) {
       write_metadata(mark_series_end(metadata_));
     }

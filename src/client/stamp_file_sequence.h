@@ -40,7 +40,8 @@ class StampFileSequence {
   /// Must be serialized with this call and prepare_fork() of all sequences.
   void prepare_user_change();
 
-  void prepare_fork();
+  /// `is_idle_child` means that this process has inherited the writer and has not appended.
+  void prepare_fork(bool is_idle_child);
 
   /// Follows the last write before fork().
   void share_files() { is_first_write_after_fork_ = true; }
@@ -102,6 +103,9 @@ class StampFileSequence {
   void update_metadata(const StampFileMetadata& metadata);
   /// Undoes what another process wrote to end the file or the series.
   void resume_finished_file();
+  /// Returns whether another process ended or failed before it wrote the whole end record of the
+  /// open file, and if so seeks to the record. Needs the arbiter's lock_file_end().
+  [[nodiscard]] bool seek_missing_end_record();
   /// Writes the end record of the open file, if any, and starts to sync it in another thread.
   /// Returns false if another process has continued the files.
   bool try_finish_file(bool ends_series = false);

@@ -178,7 +178,7 @@ struct curlew_stamp_file {
 
   /// Needs lock_files(). Does not wait for the disk.
   void prepare_fork() {
-    files_.prepare_fork();
+    files_.prepare_fork(/*is_idle_child=*/!thread_.is_joinable());
     append_limit_ = 0;  // The next append announces itself to the child.
     if (has_buffered_events()) {
       files_.announce_append();  // Another thread has appended during fork().

@@ -8,6 +8,14 @@ import pytest
 from programs import run_program
 from test_stamp_writer import PREAMBLE, merge_event_ids
 
+# This handler precedes the library's, so the parent cannot write until it returns.
+REGISTER_HANDLER = """
+import ctypes
+libc = ctypes.CDLL(None)
+parent_handler = ctypes.CFUNCTYPE(None)(lambda: append_in_parent())
+libc.__register_atfork(None, parent_handler, None, None)
+"""
+
 
 def capture_script_output(directory: Path, script: str, expected_exit_code: int = 0) -> str:
     """A failed `script` raises no AssertionError, so it does not count as an expected failure."""
@@ -17,43 +25,37 @@ def capture_script_output(directory: Path, script: str, expected_exit_code: int 
     return result.stdout
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-parent-exit-omits-end-record.md"
-)
-def test_child_finishes_a_file_whose_parent_ended_before_the_end_record(tmp_path: Path) -> None:
-    script = """
-import resource, signal
+@pytest.mark.parametrize("max_age_s", [0, 3600])
+@pytest.mark.parametrize("written_size", [0, 10])
+@pytest.mark.parametrize("child_event_ids", [[], [2]])
+def test_child_finishes_a_file_whose_parent_ended_before_the_end_record(
+    tmp_path: Path, max_age_s: int, written_size: int, child_event_ids: list[int]
+) -> None:
+    script = f"""
+import glob, resource, signal
 writer.close()
-writer = curlew.StampWriter("feed", max_file_age_ns=3600 * 10**9)
+writer = curlew.StampWriter("feed", max_file_age_ns={max_age_s} * 10**9)
 append_event(1)
 read_descriptor, write_descriptor = os.pipe()
 if os.fork():
     # SIGXFSZ ends the parent at the write of the end record.
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    resource.setrlimit(resource.RLIMIT_FSIZE, (os.path.getsize("feed.00000000"),) * 2)
+    max_size = os.path.getsize(*glob.glob("feed*")) + {written_size}
+    resource.setrlimit(resource.RLIMIT_FSIZE, (max_size, max_size))
     writer.close()
     os._exit(0)
 os.close(write_descriptor)
 os.read(read_descriptor, 1)
-append_event(2)
+for event_id in {child_event_ids}:
+    append_event(event_id)
 writer.close()
 """
     capture_script_output(tmp_path, PREAMBLE + script, expected_exit_code=-signal.SIGXFSZ)
-    assert merge_event_ids(*tmp_path.glob("feed.*")) == ([1, 2], True)
+    assert merge_event_ids(*tmp_path.glob("feed*")) == ([1, *child_event_ids], True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-second-fork-discards-announcement.md"
-)
 def test_first_appender_keeps_its_event_if_the_child_forks_again(tmp_path: Path) -> None:
-    # This handler precedes the library's, so the parent cannot write until it returns.
-    registration = """
-import ctypes
-libc = ctypes.CDLL(None)
-parent_handler = ctypes.CFUNCTYPE(None)(lambda: append_in_parent())
-libc.__register_atfork(None, parent_handler, None, None)
-"""
     script = """
 import contextlib, pathlib
 parent_id = os.getpid()
@@ -83,5 +85,23 @@ try:
 except OSError as error:
     print(errno.errorcode[error.errno])
 """
-    close_error = capture_script_output(tmp_path, registration + PREAMBLE + script)
+    close_error = capture_script_output(tmp_path, REGISTER_HANDLER + PREAMBLE + script)
     assert (close_error, merge_event_ids(tmp_path / "stamps")) == ("", ([1, 2], True))
+
+
+def test_grandchild_finishes_a_file_whose_first_appender_has_ended(tmp_path: Path) -> None:
+    script = """
+import select
+def append_in_parent():
+    if os.getpid() == parent_id:
+        append_event(2)
+    os._exit(0)
+parent_id = os.getpid()
+for _ in range(2):
+    parent_descriptor = os.pidfd_open(os.getpid())
+    libc.fork()
+    select.select([parent_descriptor], [], [])
+writer.close()
+"""
+    capture_script_output(tmp_path, REGISTER_HANDLER + PREAMBLE + script)
+    assert merge_event_ids(tmp_path / "stamps") == ([1], True)
