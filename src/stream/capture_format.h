@@ -51,6 +51,8 @@ struct CapturedPacket {
   std::int64_t time_ns = 0;
   std::uint32_t resolution_ns = 1;
   std::uint32_t interface_index = 0;
+  /// Equal for packets of one interface and resolution, whose timestamps give their order.
+  std::uint32_t sequence_index = 0;
   std::uint32_t original_size = 0;
   std::string_view bytes;
 };

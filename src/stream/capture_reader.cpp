@@ -127,6 +127,11 @@ Result<> CaptureReader::read_file_header() {
 
 Result<std::optional<CapturedPacket>> CaptureReader::read_pcap_record() {
   CURLEW_ASSIGN_OR_RETURN(const std::string_view header, take_bytes(pcap_record_header_size_));
+  const auto captured_size = load_number<std::uint32_t>(header, 8);
+  if (captured_size == 0 && has_signature(header)) [[unlikely]] {
+    return make_packet_error(
+        "expected a packet, got the header of another pcap file; pass the files separately");
+  }
   const std::uint32_t tick_ns = timebases_[0].tick_ns;
   const auto seconds = load_number<std::uint32_t>(header, 0);
   const std::uint64_t fraction_ns = std::uint64_t{load_number<std::uint32_t>(header, 4)} * tick_ns;
@@ -138,7 +143,6 @@ Result<std::optional<CapturedPacket>> CaptureReader::read_pcap_record() {
       .time_ns = static_cast<std::int64_t>(seconds * kCaptureNsPerSecond + fraction_ns),
       .resolution_ns = tick_ns,
       .original_size = load_number<std::uint32_t>(header, 12)};
-  const auto captured_size = load_number<std::uint32_t>(header, 8);
   if (packet.original_size == 0) [[unlikely]] {
     if (seconds == 0 && fraction_ns == 0) {
       return make_packet_error("the record is all zeros, as in a file truncated by a power loss");
@@ -212,7 +216,11 @@ Result<> CaptureReader::parse_interface(std::string_view body) {
                                      : 0);
   timebase.interface_index =
       static_cast<std::uint32_t>(std::ranges::find(interfaces_, described) - interfaces_.begin());
-  if (timebase.interface_index == kMaxInterfaceCount) {
+  timebase.sequence_index = sequence_indices_
+                                .try_emplace({timebase.interface_index, timebase.ticks_per_second},
+                                             static_cast<std::uint32_t>(sequence_indices_.size()))
+                                .first->second;
+  if (timebase.sequence_index == kMaxInterfaceCount) {
     return make_packet_error(
         fmt::format("the file exceeds the limit of {} interfaces", kMaxInterfaceCount));
   }
@@ -238,6 +246,7 @@ Result<std::optional<CapturedPacket>> CaptureReader::parse_packet(PcapngBlock ty
   }
   const Timebase& timebase = timebases_[index];
   CapturedPacket packet{.interface_index = timebase.interface_index,
+                        .sequence_index = timebase.sequence_index,
                         .original_size = load_number<std::uint32_t>(body, fixed_size - 4)};
   if (type == PcapngBlock::kSimplePacket) {  // It has no timestamp and no captured size.
     const std::uint32_t snapshot_size = interfaces_[timebase.interface_index].snapshot_size;

@@ -3,10 +3,12 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/result.h"
@@ -48,6 +50,7 @@ class CaptureReader {
   /// Gives the meaning of the timestamps of one interface.
   struct Timebase {
     std::uint32_t interface_index = 0;
+    std::uint32_t sequence_index = 0;
     std::uint64_t ticks_per_second = 1'000'000;
     std::int64_t offset_seconds = 0;
     std::uint32_t tick_ns = 1000;  ///< 0 unless a tick is a whole number of nanoseconds.
@@ -83,6 +86,8 @@ class CaptureReader {
   std::size_t pcap_record_header_size_ = 0;
   std::uint64_t packet_count_ = 0;
   std::vector<CaptureInterface> interfaces_;
+  /// The key is an interface's index and its ticks per second.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, std::uint32_t> sequence_indices_;
   std::vector<Timebase> timebases_;  ///< Of the current section.
 };
 

@@ -129,7 +129,7 @@ class CaptureStampReader final : public StampReader {
                             payload);
     }
     static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
-    batch.events.back().source_index = packet.interface_index * StampedEvent::kMaxSourceCount;
+    batch.events.back().source_index = packet.sequence_index * StampedEvent::kMaxSourceCount;
     if (!event_id_column_) {
       const PacketPrefix prefix{packet.time_ns, interface_indices_[packet.interface_index],
                                 packet.original_size};

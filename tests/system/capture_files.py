@@ -36,11 +36,19 @@ class PcapngEncoder:
         self.contents += struct.pack(self.order + "I", block_type) + size + body + size
 
     def add_interface(
-        self, resolution: int = 9, offset_s: int = 0, link_type: int = ETHERNET_LINK_TYPE
+        self,
+        resolution: int = 9,
+        offset_s: int = 0,
+        link_type: int = ETHERNET_LINK_TYPE,
+        identifier: int | None = None,
     ) -> None:
-        """`resolution` is the option if_tsresol, and also names the interface."""
-        name = f"r{resolution:03}".encode()
-        fields = (link_type, 0, 1000 + resolution, 2, 4, name, 9, 1, resolution, 14, 8, offset_s, 0)
+        """`resolution` is the option if_tsresol, and the default of `identifier`.
+
+        `identifier` determines the name and the snapshot length.
+        """
+        identifier = resolution if identifier is None else identifier
+        name = f"r{identifier:03}".encode()
+        fields = (link_type, 0, 1000 + identifier, 2, 4, name, 9, 1, resolution, 14, 8, offset_s, 0)
         self.add_block(1, struct.pack(self.order + "HHI HH4s HHB3x HHq I", *fields))
 
     def add_packet(self, interface_index: int, ticks: int, frame: bytes) -> None:
