@@ -1,7 +1,6 @@
 #include "client/stamp_file_sequence.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -19,18 +18,13 @@
 #include <utility>
 
 #include "client/counter_source.h"
+#include "client/errno_check.h"
 #include "client/stamp_file_name.h"
 #include "client/time_namespace.h"
 #include "curlew/reading.h"
 
 namespace curlew {
 namespace {
-
-void check_call(bool has_succeeded) {
-  if (!has_succeeded) {
-    throw std::system_error(errno, std::generic_category());
-  }
-}
 
 /// Returns a number above that of every known file of `writer_path`. The directory may lack read
 /// permission.
@@ -59,11 +53,6 @@ StampFileMetadata describe_host() {
   std::memcpy(metadata.host_name.data(), names.nodename,
               ::strnlen(names.nodename, metadata.host_name.size()));
   return metadata;
-}
-
-void check_error_number(int error_number) {
-  errno = error_number;
-  check_call(error_number == 0);
 }
 
 /// Keeps the writers of one path from choosing their next numbers at the same time. It locks a byte
@@ -222,95 +211,12 @@ void StampFileSequence::open_file() {
   }
 }
 
-void StampFileSequence::prepare_user_change() {
-  struct stat status {};
-  if (!is_rotating() && ::geteuid() == 0 && ::fstat(descriptor_.get_number(), &status) == 0 &&
-      (status.st_mode & (S_IRGRP | S_IROTH)) != (S_IRGRP | S_IROTH)) {
-    access_monitor_.open_instance();
-    const auto lock = arbiter_.lock_file_end();
-    renew_watch();
-  }
-}
-
-void StampFileSequence::renew_watch() {
-  if (const int watch_id = access_monitor_.watch_file(descriptor_.get_number()); watch_id >= 0) {
-    arbiter_.set_watch_id(watch_id);
-  }
-}
-
-void StampFileSequence::prepare_fork(bool is_idle_child) {
-  arbiter_.track_processes(is_idle_child);
-  if (!is_rotating()) {
-    access_monitor_.open_instance();
-  }
-}
-
 void StampFileSequence::prepare_write() {
   check_descriptor();
-  const ForkArbiter::Claim claim = arbiter_.claim_write();
-  if (claim == ForkArbiter::Claim::kFileFinished) {
-    resume_finished_file();
-  }
-  errno = EBUSY;
-  check_call(claim != ForkArbiter::Claim::kDenied);
-  if (std::exchange(is_first_write_after_fork_, false) && descriptor_.is_empty()) {
-    // The other process may have marked the end of the series.
-    const auto lock = arbiter_.lock_file_end();
-    rewrite_finished_metadata(metadata_);
-  }
+  claim_files();
   if (descriptor_.is_empty()) {
     open_file();
   }
-}
-
-void StampFileSequence::resume_finished_file() {
-  const auto lock = arbiter_.lock_file_end();
-  errno = EBUSY;
-  check_call(arbiter_.claim_write() == ForkArbiter::Claim::kGranted);
-  if (is_rotating()) {
-    if (!descriptor_.is_empty()) {
-      write_metadata(metadata_);
-      if (seek_missing_end_record()) {
-        write_end_record();
-      }
-    }
-    start_file_sync();
-    return;
-  }
-  has_resumed_file_ = true;
-  check_resumed_file();
-  // An archiver that has read the end record takes its copy for complete, and deletes the file.
-  check_error_number(is_end_unread() ? 0 : EBUSY);
-  check_call(private_descriptor_.run_operation([this] {
-    return TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get_number(), get_end_offset())) == 0 &&
-           ::lseek(descriptor_.get_number(), get_end_offset(), SEEK_SET) >= 0;
-  }));
-  if (!is_end_unread()) {
-    write_end_record();
-    check_error_number(EBUSY);
-  }
-}
-
-bool StampFileSequence::seek_missing_end_record() {
-  bool is_missing = false;
-  check_call(private_descriptor_.run_operation([&] {
-    // The processes share the file offset, which an archiver cannot change, unlike the size.
-    const off_t offset = ::lseek(descriptor_.get_number(), 0, SEEK_CUR);
-    is_missing = offset < get_end_offset() + off_t{sizeof(StampRecord)};
-    return !is_missing || ::lseek(descriptor_.get_number(), get_end_offset(), SEEK_SET) >= 0;
-  }));
-  return is_missing;
-}
-
-bool StampFileSequence::is_end_unread() const {
-  return access_monitor_.is_unread(descriptor_.get_number(), arbiter_.get_watch_id());
-}
-
-void StampFileSequence::check_resumed_file() const {
-  struct stat status {};
-  errno = EBUSY;
-  check_call(!has_resumed_file_ ||
-             (::fstat(descriptor_.get_number(), &status) == 0 && status.st_nlink > 0));
 }
 
 std::uint64_t StampFileSequence::get_remaining_event_count() const {
@@ -370,16 +276,6 @@ void StampFileSequence::rotate_by_age() {
   }
   if (std::cmp_greater_equal(age.count(), options_.max_file_age_ns)) {
     try_finish_file();
-  }
-}
-
-void StampFileSequence::finish_abandoned_series() {
-  check_descriptor();
-  if (arbiter_.leave_processes() && !arbiter_.has_missed_event()) {
-    finish_series();
-  } else {
-    start_file_sync();
-    confirm_sync();
   }
 }
 

@@ -101,6 +101,8 @@ class StampFileSequence {
   void write_bytes(std::span<const std::byte> bytes);
   void write_metadata(const StampFileMetadata& metadata);
   void update_metadata(const StampFileMetadata& metadata);
+  /// Makes this process the one that continues the files. Throws EBUSY if another has written.
+  void claim_files();
   /// Undoes what another process wrote to end the file or the series.
   void resume_finished_file();
   /// Returns whether another process ended or failed before it wrote the whole end record of the
