@@ -21,7 +21,6 @@
 #include "client/errno_check.h"
 #include "client/stamp_file_name.h"
 #include "client/time_namespace.h"
-#include "curlew/reading.h"
 
 namespace curlew {
 namespace {
@@ -189,7 +188,7 @@ void StampFileSequence::open_file() {
     check_call(!descriptor_.is_empty());
   }
   event_count_ = 0;
-  max_time_ns_ = std::numeric_limits<std::int64_t>::min();
+  disorder_ = {};
   creation_time_ = std::chrono::steady_clock::now();
   creation_offset_ns_ = options_.max_file_age_ns != 0 ? read_namespace_offset_ns() : std::nullopt;
   const struct {
@@ -236,14 +235,13 @@ void StampFileSequence::write_records(std::span<const StampRecord> records, std:
     metadata.page_id =
         page_event_index <= total_event_count_ - event_count_ ? metadata.mask_page_id(page_id) : 0;
     for (const StampRecord& record : part) {
-      max_time_ns_ = std::max(max_time_ns_, record.time_ns);
-      metadata.max_disorder_ns =
-          std::max(metadata.max_disorder_ns, get_distance_ns(record.time_ns, max_time_ns_));
+      disorder_.add_time(record.time_ns);
       if (record.is_synchronized()) {
         metadata.max_distance_ns = std::max(
             {metadata.max_distance_ns, record.earliest_distance_ns, record.latest_distance_ns});
       }
     }
+    metadata.max_disorder_ns = disorder_.get_max_disorder_ns();
     update_metadata(metadata);
     write_bytes(std::as_bytes(part));
     records = records.subspan(part.size());

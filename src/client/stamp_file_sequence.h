@@ -8,6 +8,7 @@
 #include <span>
 
 #include "client/access_monitor.h"
+#include "client/disorder_tracker.h"
 #include "client/fork_arbiter.h"
 #include "client/owned_descriptor.h"
 #include "client/private_descriptor.h"
@@ -148,7 +149,7 @@ class StampFileSequence {
   OwnedDescriptor directory_descriptor_;
   PrivateDescriptor private_descriptor_;  ///< Runs every write to `descriptor_`.
   std::uint64_t event_count_ = 0;
-  std::int64_t max_time_ns_ = 0;
+  DisorderTracker disorder_;
   std::chrono::steady_clock::time_point creation_time_;
   std::optional<std::int64_t> creation_offset_ns_;  ///< Of the time namespace of `creation_time_`.
   StampFileMetadata metadata_;

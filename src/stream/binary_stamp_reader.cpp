@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "client/disorder_tracker.h"
 #include "client/stamp_file_name.h"
 #include "common/prefetch.h"
 #include "stream/stamp_file_index.h"
@@ -35,18 +36,16 @@ bool contains_timed_record(const ContentSample::ReadFunction& read_bytes) {
 std::uint64_t scan_disorder_ns(const ContentSample::ReadFunction& read_bytes) {
   std::array<StampRecord, 2048> records;
   const std::span buffer(reinterpret_cast<char*>(records.data()), sizeof records);
-  std::int64_t max_time_ns = TimeSlice::kMinNs;
-  std::uint64_t disorder_ns = 0;
+  DisorderTracker disorder;
   while (const std::size_t count = read_bytes(buffer).value_or(0) / sizeof(StampRecord)) {
     for (const StampRecord& record : std::span(records).first(count)) {
       if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
-        return disorder_ns;
+        return disorder.get_max_disorder_ns();
       }
-      max_time_ns = std::max(max_time_ns, record.time_ns);
-      disorder_ns = std::max(disorder_ns, get_distance_ns(record.time_ns, max_time_ns));
+      disorder.add_time(record.time_ns);
     }
   }
-  return disorder_ns;
+  return disorder.get_max_disorder_ns();
 }
 
 class BinaryStampReader final : public StampReader {
