@@ -12,4 +12,13 @@ seconds instead of 20 ms, and `test_fork_that_waits_for_a_sync_does_not_stop_the
 
 **Rejected:** Waiting in `flush`. That would stall a capture thread at each rotation, and leave the same interval without a flush.
 
+**Also rejected:**
+
+- `sync_file_range` after each write, to shorten the wait in the rotation. A script with the writer's system calls wrote 20 files
+  of 96 MB each way, at 48 MB/s on ext4. The final syncs fell from 25 to 62 ms to 1 to 7 ms, but the longest write rose from 7 to 99 ms,
+  which a kill would lose. A stalled sync would still stop the successor, which the test above forbids.
+- A temporary name for the successor until the sync ends. After a kill, its flushed events would be outside the series.
+
+While a sync is stalled, new events are either in a successor, which shows the rotation, or in memory, where a kill loses them.
+
 **Test:** `test_rotated_file_is_synced_before_its_successor_has_an_event` is the expected failure.
