@@ -139,9 +139,6 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
   report_.recorded_duration = span_grader_.get_recorded_duration();
   report_.initial_outage = span_grader_.get_initial_outage();
   report_.first_record_time = span_grader_.get_first_record_time();
-  if (!settings_.moved_outage.is_empty()) {
-    moved_outages_.push_back(settings_.moved_outage);
-  }
   if (const UnixTime doubt_end = contradiction_finder_.find_unknown_step_doubt_end();
       doubt_end > period.begin) {
     report_.host.defects.push_back(fmt::format(

@@ -24,9 +24,6 @@ struct AuditSettings {
   Duration tolerance = std::chrono::microseconds{100};
   /// The machine whose blocks count. The default is the one that wrote the newest block.
   std::optional<std::string> machine_id;
-  /// Dates for records without an estimate that the system clock puts outside the period. A gap at
-  /// these dates is graded kUnsynchronized.
-  Period moved_outage;
 };
 
 /// Returns the period to report, given that from the earliest to the latest record. Fails if it is

@@ -122,6 +122,22 @@ std::vector<Period> select_host_periods(std::span<const HostRecords> hosts,
   return periods;
 }
 
+/// Returns `begin`, or the earlier date that a system clock gives to a host's first outage. That
+/// date may be wrong, so it applies only if no host can pass from `begin`.
+UnixTime extend_begin_over_outages(UnixTime begin, std::span<const HostRecords> hosts,
+                                   const AuditSettings& settings) {
+  UnixTime outage_begin = begin;
+  for (const HostRecords& host : hosts) {
+    if (host.has_gap_before_estimate()) {
+      outage_begin = std::min(outage_begin, host.first_record_time);
+    } else if (host.period && host.initial_outage && host.period->begin <= begin &&
+               begin < settings.end.value_or(UnixTime::max())) {
+      return begin;
+    }
+  }
+  return outage_begin;
+}
+
 /// Returns the period from the first to the last record of any host, less the seconds in which only
 /// some hosts had started, or had written their last block. A record after an estimate counts even
 /// if it may be misdated, because it may be the only evidence that the other hosts have stopped.
@@ -148,7 +164,8 @@ std::optional<Period> find_common_period(std::span<const HostRecords> hosts,
       common.end = std::min(common.end, period.end);
     }
   }
-  return common.is_empty() ? hull : common;
+  common = common.is_empty() ? hull : common;
+  return Period{extend_begin_over_outages(common.begin, hosts, settings), common.end};
 }
 
 AuditedHost make_unrecorded_host(const std::filesystem::path& state_directory, const Period& period,

@@ -28,16 +28,6 @@ bool has_gap_or_contradiction(const AuditedHost& host) {
          host.durations.get_duration(Grade::kContradicted).count() != 0;
 }
 
-/// Returns as much of the initial outage as the system clock dates before `begin`.
-Period find_omitted_outage(const HostRecords& records, UnixTime begin) {
-  const Period outage = records.initial_outage.value_or(Period{});
-  if (records.first_record_time >= std::min(begin, outage.begin)) {
-    return {};
-  }
-  return {outage.end - std::min(outage.get_duration(), begin - records.first_record_time),
-          outage.end};
-}
-
 }  // namespace
 
 Result<AuditedHost> summarize_host(const std::filesystem::path& state_directory,
@@ -78,7 +68,8 @@ HostRecords read_host_records(const std::filesystem::path& state_directory,
   records.machine_id = host.machine_id;
   // The size limit does not explain the time that damage has removed after it.
   if (records.retained_number && records.retained_number == report->first_file_number) {
-    records.retained_begin = period.begin;
+    records.retained_begin =
+        records.has_gap_before_estimate() ? records.first_record_time : period.begin;
   }
   return records;
 }
@@ -91,13 +82,9 @@ Result<AuditedHost> summarize_period(const std::filesystem::path& state_director
   AuditSettings host_settings = settings;
   host_settings.begin = starts_late ? records.retained_begin : period.begin;
   host_settings.end = period.end;
-  if (!settings.begin) {
-    host_settings.moved_outage = find_omitted_outage(records, *host_settings.begin);
-  }
   Result<AuditedHost> host = summarize_host(state_directory, host_settings);
   if (host && host->durations.is_compliant() && records.failed_period) {
     const Period own_period = host->period.extend_over(*records.failed_period);
-    host_settings.moved_outage = {};
     host_settings.begin = settings.begin.value_or(own_period.begin);
     host_settings.end = settings.end.value_or(own_period.end);
     CURLEW_ASSIGN_OR_RETURN(AuditedHost extended_host,
@@ -114,6 +101,11 @@ Result<AuditedHost> summarize_period(const std::filesystem::path& state_director
     host->defects.push_back(
         fmt::format("not audited before {}: the older history files were deleted",
                     format_time(host->period.begin)));
+  } else if (host && !settings.begin && records.has_gap_before_estimate() &&
+             records.first_record_time < period.begin) {
+    host->defects.push_back(fmt::format(
+        "not audited before {}: only the system clock dates the unsynchronized records from {}",
+        format_time(period.begin), format_time(records.first_record_time)));
   }
   return host;
 }

@@ -26,6 +26,12 @@ struct HostRecords {
   std::optional<std::uint64_t> retained_number;
   /// The start of a history whose older files were deleted, and otherwise UnixTime::min().
   UnixTime retained_begin = UnixTime::min();
+
+  /// Returns whether a downtime, or a system clock that was behind, separates the first records
+  /// from the first estimate.
+  [[nodiscard]] bool has_gap_before_estimate() const {
+    return initial_outage && first_record_time < initial_outage->begin;
+  }
 };
 
 /// As audit_host(), with a limited number of defects and without the lists.

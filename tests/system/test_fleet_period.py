@@ -175,13 +175,33 @@ def test_stopped_host_fails_beside_a_shorter_unsynchronized_history(tmp_path: Pa
     assert run_audit(stopped, isolated)["failed_host_count"] == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-audit-moves-first-outage.md"
-)
 def test_first_outage_with_a_correct_system_clock_keeps_its_date(tmp_path: Path) -> None:
     host = write_files(tmp_path / "host", make_outage(0, 100, 0), make_blocks(200, 300))
     (report,) = run_audit(host)["hosts"]
     assert report["gap_ns"] == pytest.approx(100 * SECOND_NS, abs=SECOND_NS)
+
+
+def test_period_can_end_with_the_first_outage(tmp_path: Path) -> None:
+    host = write_files(tmp_path / "host", make_outage(0, 100, 0), make_blocks(200, 300))
+    (report,) = run_audit("--to=2027-01-15T08:01:30Z", host)["hosts"]
+    assert report["unsynchronized_ns"] == report["duration_ns"] == 90 * SECOND_NS
+
+
+def test_first_outage_of_every_host_keeps_its_date(tmp_path: Path) -> None:
+    hosts = [
+        write_files(tmp_path / name, make_outage(0, 100, 0), make_blocks(200, 300))
+        for name in ("first", "second")
+    ]
+    assert run_audit(*hosts)["duration_ns"] == 300 * SECOND_NS
+
+
+def test_downtime_after_an_outage_before_the_fleet_period_is_a_gap(tmp_path: Path) -> None:
+    healthy = write_files(tmp_path / "healthy", make_blocks(100, 300))
+    host = write_files(tmp_path / "host", make_outage(0, 100, 0), make_blocks(200, 300))
+    healthy_report, report = run_audit(healthy, host)["hosts"]
+    assert healthy_report["within_tolerance"] == 1
+    assert report["gap_ns"] == 100 * SECOND_NS
+    assert "unsynchronized records from 2027-01-15T08:00:00" in report["defects"][0]
 
 
 def test_earlier_unsynchronized_history_does_not_extend_the_end(tmp_path: Path) -> None:
