@@ -44,6 +44,13 @@ bool may_hold_leap_second(const Period& period) {
   return get_month(period.begin - kMargin) != get_month(period.end + kMargin);
 }
 
+/// Returns whether the page of `block` may have answered between `end_counter` and `block`.
+bool may_follow_lost_answers(const HistoryBlock& block, CounterTicks end_counter) {
+  return block.spans.empty() ? block.end_counter > end_counter
+                             : block.spans.front().begin_counter > end_counter &&
+                                   !block.spans.front().is_start_of_page();
+}
+
 }  // namespace
 
 void ContradictionFinder::restore_checkpoints(const HistoryCheckpoints& checkpoints) {
@@ -60,6 +67,7 @@ void ContradictionFinder::restore_run(const StepCheckpoint& checkpoint) {
     return;
   }
   follows_checkpoint_ = true;
+  restored_holdover_begin_ = checkpoint.holdover_begin;
   run_key_ = checkpoint.run_key;
   end_counter_ = checkpoint.end_counter;
   last_answering_segment_ = compared_segment_ = checkpoint.last_answering_segment;
@@ -93,6 +101,11 @@ void ContradictionFinder::restore_contradictions(const StepCheckpoint& checkpoin
     }
   }
   std::vector<Period> overlaps;
+  if (checkpoint.overflow_doubt_end) {
+    overflow_doubt_end_ = std::max(overflow_doubt_end_, checkpoint.overflow_doubt_end);
+    overlaps.push_back({kMinTime, *checkpoint.overflow_doubt_end});
+  }
+  declaration_tracker_.restore_uses(checkpoint.declaration_uses);
   for (const DeclarationDisproof& disproof : checkpoint.disproofs) {
     declaration_tracker_.apply_disproof(disproof, overlaps);
   }
@@ -107,6 +120,9 @@ StepCheckpoint ContradictionFinder::make_checkpoint() const {
       entry->second.visit_periods([&](const Period& period) { periods[index].push_back(period); });
     }
   }
+  const std::optional<UnixTime> holdover_begin =
+      follows_checkpoint_ ? restored_holdover_begin_ : holdover_tracker_.get_holdover_begin();
+  const UnixTime last_answer_end = last_answer_period_ ? last_answer_period_->end : kMinTime;
   return {run_key_,
           end_counter_,
           steps_,
@@ -119,7 +135,10 @@ StepCheckpoint ContradictionFinder::make_checkpoint() const {
           last_answer_period_,
           machine_id_,
           std::move(periods),
-          declaration_tracker_.get_disproofs()};
+          declaration_tracker_.get_disproofs(),
+          declaration_tracker_.list_uses_since(holdover_begin.value_or(last_answer_end)),
+          holdover_begin,
+          overflow_doubt_end_};
 }
 
 bool ContradictionFinder::has_all_steps(const StepCheckpoint& checkpoint) const {
@@ -236,6 +255,7 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
     was_behind_served_time_ = false;
     contradicted_segment_.reset();
     last_fresh_time_.reset();
+    restored_holdover_begin_.reset();
     max_fresh_ticks_ = 0;
   }
 }
@@ -252,6 +272,13 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   }
   update_run(block, transition);
   holdover_tracker_.start_block(block, transition);
+  if (const auto holdover_begin = std::exchange(restored_holdover_begin_, std::nullopt)) {
+    holdover_tracker_.restore_holdover_begin(*holdover_begin);
+  }
+  if (transition == BlockTransition::kFirstBlock && has_unknown_steps(steps_) &&
+      may_follow_lost_answers(block, end_counter_)) {
+    declaration_tracker_.mark_lost_blocks();
+  }
   const Period block_period = dater_.visit_records(
       block,
       [this](const ServedSpan& span) {
@@ -285,7 +312,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
 void ContradictionFinder::check_declarations(const HistoryBlock& block, BlockTransition transition,
                                              const Period& period) {
   const std::vector<Period> overlaps = declaration_tracker_.add_block(block, transition, period);
-  if (!declaration_tracker_.has_use()) {
+  if (!declaration_tracker_.has_use() && !overflow_doubt_end_) {
     return;
   }
   PeriodSet& contradicted_periods = periods_by_cause_[FailureCause::kFalseDeclarations];

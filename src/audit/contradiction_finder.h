@@ -55,7 +55,7 @@ class ContradictionFinder {
 
  private:
   void restore_run(const StepCheckpoint& checkpoint);
-  /// Adds the periods and disproofs of `checkpoint`.
+  /// Adds the periods, declarations and disproofs of `checkpoint`.
   void restore_contradictions(const StepCheckpoint& checkpoint);
   /// Returns whether no step of the added blocks is unknown, and they had each that `checkpoint`
   /// has.
@@ -102,6 +102,10 @@ class ContradictionFinder {
   std::vector<HistoryDiscontinuity> discontinuities_;
   /// Whether no block has been added since restore_run().
   bool follows_checkpoint_ = false;
+  /// That of the last checkpoint, until a block of its run is added.
+  std::optional<UnixTime> restored_holdover_begin_;
+  /// The latest of any checkpoint.
+  std::optional<UnixTime> overflow_doubt_end_;
   std::string machine_id_;
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;

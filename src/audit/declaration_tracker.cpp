@@ -74,13 +74,14 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
       return is_same_declaration(previous, server);
     };
     // A disproof starts a block, and is written with the block before it. In the first block of a
-    // history it is therefore older than every answer.
+    // history it is therefore older than every answer, or a checkpoint has its uses.
     if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
       if (block_count_ == 1) {
-        record_disproof(make_disproof(server, period.end));
+        apply_disproof(make_disproof(server, period.end), overlaps);
       }
-      if (block_count_ == 1 || std::ranges::any_of(previous_servers, is_same)) {
+      if ((block_count_ == 1 && !follows_lost_blocks_) ||
+          std::ranges::any_of(previous_servers, is_same)) {
         continue;
       }
     }
@@ -100,8 +101,8 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
 
 std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Period& period,
                                            std::uint32_t liar_count) {
-  auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const Use& candidate) {
-    return candidate.last_block_number + 1 == block_count_ && candidate.liar_count == liar_count &&
+  auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const DeclarationUse& candidate) {
+    return candidate.last_block_number == block_count_ - 1 && candidate.liar_count == liar_count &&
            is_same_declaration(candidate.server, server);
   });
   const bool is_new = use == uses_.rend();
@@ -112,8 +113,9 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Per
   if (is_new || use->server.address != server.address || use->server.name != server.name ||
       use->server.group != server.group) {
     use->server = server;
-    if (!server.address.empty()) {
-      use->addresses.insert(server.address);
+    if (!server.address.empty() && !std::ranges::binary_search(use->addresses, server.address)) {
+      use->addresses.insert(std::ranges::lower_bound(use->addresses, server.address),
+                            server.address);
     }
   }
   use->period = use->period.extend_over(period);
@@ -124,7 +126,7 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Per
 bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
                                                const HistoryBlock& block, const Period& period,
                                                std::vector<Period>& overlaps) {
-  const Use& use = uses_[interrupted.use_index];
+  const DeclarationUse& use = uses_[interrupted.use_index];
   const auto keeps_declaration = [&use](const ServerRecord& candidate) {
     const MinDelays& delays = candidate.declarations.min_delays;
     return is_same_path(candidate, use.server) &&
@@ -137,7 +139,7 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
     return true;
   }
   const auto server = std::ranges::find_if(block.servers, [&use](const ServerRecord& candidate) {
-    return use.addresses.contains(candidate.address) ||
+    return std::ranges::binary_search(use.addresses, candidate.address) ||
            (candidate.address.empty() && candidate.name == use.server.name);
   });
   // The host itself checks a declaration that is still configured.
@@ -159,13 +161,9 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
 void DeclarationTracker::add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
                                       std::vector<Period>& overlaps) {
   const ServerRecord& server = uses_[use_index].server;
-  const std::set<std::string>& addresses = uses_[use_index].addresses;
-  const DeclarationDisproof disproof{server.name,
-                                     server.group,
-                                     {addresses.begin(), addresses.end()},
-                                     get_declared_round_trip(server),
-                                     round_trip,
-                                     last_block_end_};
+  const DeclarationDisproof disproof{
+      server.name, server.group,   uses_[use_index].addresses, get_declared_round_trip(server),
+      round_trip,  last_block_end_};
   record_disproof(disproof);
   mark_uses(disproof, UnixTime::max(), overlaps);
 }
@@ -174,6 +172,19 @@ void DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof,
                                         std::vector<Period>& overlaps) {
   record_disproof(disproof);
   mark_uses(disproof, disproof.time, overlaps);
+}
+
+std::vector<DeclarationUse> DeclarationTracker::list_uses_since(UnixTime time) const {
+  std::vector<DeclarationUse> uses = uses_;
+  std::erase_if(uses,
+                [time](const DeclarationUse& use) { return use.period.end + kLiarWindow < time; });
+  return uses;
+}
+
+void DeclarationTracker::restore_uses(const std::vector<DeclarationUse>& uses) {
+  for (const DeclarationUse& use : uses) {
+    uses_.emplace_back(use).last_block_number.reset();
+  }
 }
 
 void DeclarationTracker::record_disproof(DeclarationDisproof disproof) {
@@ -196,7 +207,7 @@ void DeclarationTracker::mark_uses(const DeclarationDisproof& disproof, UnixTime
   const std::vector<std::string>& addresses = disproof.addresses;
   PeriodSet& liar_periods =
       liar_periods_[{disproof.group, disproof.group.empty() ? disproof.server_name : ""}];
-  for (const Use& use : uses_) {
+  for (const DeclarationUse& use : uses_) {
     // A name that an operator has given to another address has another path.
     const bool has_same_path =
         addresses.empty() || use.addresses.empty()

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,6 +21,18 @@ struct DeclarationDisproof {
   Duration declared_round_trip{};
   std::optional<Duration> round_trip;
   UnixTime time;
+};
+
+/// Consecutive blocks with one declaration.
+struct DeclarationUse {
+  /// A checkpoint stores only its name and its declared delays.
+  ServerRecord server;
+  Period period;
+  std::uint32_t liar_count = 0;
+  /// Unset in a use from a checkpoint, which no block extends.
+  std::optional<std::uint64_t> last_block_number;
+  /// Every known address that the server had meanwhile, in ascending order.
+  std::vector<std::string> addresses;
 };
 
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
@@ -45,19 +56,18 @@ class DeclarationTracker {
   /// Returns one element for each disproved declaration, the most recent last.
   [[nodiscard]] const std::vector<DeclarationDisproof>& get_disproofs() const { return disproofs_; }
 
+  /// Returns the uses whose disproof can contradict an answer at or after `time`.
+  [[nodiscard]] std::vector<DeclarationUse> list_uses_since(UnixTime time) const;
+
+  /// Adds the `uses` of a checkpoint. Call before apply_disproof() with its disproofs.
+  void restore_uses(const std::vector<DeclarationUse>& uses);
+
+  /// Call before the first block if it follows lost blocks, which may have ended with a disproof.
+  void mark_lost_blocks() { follows_lost_blocks_ = true; }
+
   [[nodiscard]] bool has_use() const { return !uses_.empty(); }
 
  private:
-  /// Consecutive blocks with one declaration.
-  struct Use {
-    ServerRecord server;
-    Period period;
-    std::uint32_t liar_count = 0;
-    std::uint64_t last_block_number = 0;
-    /// Every known address that the server had meanwhile.
-    std::set<std::string> addresses;
-  };
-
   /// A use that was in effect when the records were interrupted.
   struct InterruptedUse {
     std::size_t use_index = 0;
@@ -83,11 +93,12 @@ class DeclarationTracker {
                      std::vector<Period>& overlaps) const;
 
   std::uint64_t block_count_ = 0;
+  bool follows_lost_blocks_ = false;
   bool is_last_block_continued_ = false;
   CounterTicks last_end_counter_ = 0;
   UnixTime last_block_end_;
   std::vector<DeclarationDisproof> disproofs_;
-  std::vector<Use> uses_;
+  std::vector<DeclarationUse> uses_;
   std::vector<InterruptedUse> interrupted_uses_;
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;

@@ -27,6 +27,14 @@ class HoldoverTracker {
   /// Returns the holdovers that ended in the current block or are still open, in ascending order.
   [[nodiscard]] std::span<const Period> get_block_holdovers() const { return holdovers_; }
 
+  /// Returns the start of the open holdover, or of one that the next span would open.
+  [[nodiscard]] std::optional<UnixTime> get_holdover_begin() const {
+    return is_holdover_open_ ? holdovers_.back().begin : quorum_time_;
+  }
+
+  /// Call after start_block(), with get_holdover_begin() of the deleted blocks before that block.
+  void restore_holdover_begin(UnixTime begin) { quorum_time_ = begin; }
+
   /// Extends the period of the current block over the recovered answers that precede it. No status
   /// describes those, so the blocks up to the restarted daemon's first quorum also apply to them.
   [[nodiscard]] Period include_recovered_answers(const Period& block_period) const {

@@ -7,11 +7,12 @@
 #include "client/segment_builder.h"
 #include "common/checksum.h"
 #include "common/field_codec.h"
+#include "estimator/bound/fault_model.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::uint32_t kCheckpointVersion = 3;
+constexpr std::uint32_t kCheckpointVersion = 4;
 
 struct CheckpointFormat : FixedWidthFormat {
   using ElementCount = std::uint32_t;
@@ -57,6 +58,12 @@ void visit_fields(MaybeConst<DeclarationDisproof> auto& disproof, auto& visitor)
           disproof.round_trip, disproof.time);
 }
 
+void visit_fields(MaybeConst<DeclarationUse> auto& use, auto& visitor) {
+  auto& delays = use.server.declarations.min_delays;
+  visitor(use.server.name, use.addresses, delays.forward, delays.reverse, use.period,
+          use.liar_count);
+}
+
 void visit_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto& visitor) {
   visitor(checkpoint.run_key.boot_id, checkpoint.run_key.source_name, checkpoint.run_key.run_id,
           checkpoint.end_counter, checkpoint.steps, checkpoint.last_answering_segment,
@@ -72,6 +79,36 @@ void visit_version_2_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto vi
 void visit_version_3_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto visitor) {
   visitor(checkpoint.contradicted_periods[1], checkpoint.contradicted_periods[2],
           checkpoint.disproofs);
+}
+
+void visit_version_4_fields(MaybeConst<StepCheckpoint> auto& checkpoint, auto visitor) {
+  visitor(checkpoint.declaration_uses, checkpoint.holdover_begin, checkpoint.overflow_doubt_end);
+}
+
+/// Removes the first `entries` beyond the size limit, and raises `doubt_end` over the answers that
+/// they can contradict.
+template <typename Entry>
+void limit_declarations(std::vector<Entry>& entries, const auto& get_end_time,
+                        std::optional<UnixTime>& doubt_end) {
+  const auto first_kept = entries.end() - static_cast<std::ptrdiff_t>(std::min(
+                                              entries.size(), CheckpointFormat::kMaxElementCount));
+  for (auto entry = entries.begin(); entry != first_kept; ++entry) {
+    doubt_end = std::max(doubt_end.value_or(UnixTime::min()), get_end_time(*entry) + kLiarWindow);
+  }
+  entries.erase(entries.begin(), first_kept);
+  for (Entry& entry : entries) {
+    if (entry.addresses.size() > CheckpointFormat::kMaxElementCount) {
+      entry.addresses.clear();  // It then applies to every address of its server name.
+    }
+  }
+}
+
+/// Returns whether no sum with a time or a delay of `use` overflows.
+bool is_valid_use(const DeclarationUse& use) {
+  const MinDelays& delays = use.server.declarations.min_delays;
+  std::int64_t sum_ns = 0;
+  return !__builtin_add_overflow(delays.forward.count(), delays.reverse.count(), &sum_ns) &&
+         use.period.end <= UnixTime::max() - kLiarWindow;
 }
 
 /// Returns whether no difference with a time of `checkpoint` overflows.
@@ -106,20 +143,17 @@ Bytes encode_step_checkpoint(StepCheckpoint checkpoint) {
       periods.erase(periods.begin(), first_kept);
     }
   }
-  if (auto& disproofs = checkpoint.disproofs;
-      disproofs.size() > CheckpointFormat::kMaxElementCount) {
-    disproofs.erase(disproofs.begin(), disproofs.end() - CheckpointFormat::kMaxElementCount);
-  }
-  for (DeclarationDisproof& disproof : checkpoint.disproofs) {
-    if (disproof.addresses.size() > CheckpointFormat::kMaxElementCount) {
-      disproof.addresses.clear();  // It then applies to every address of `server_name`.
-    }
-  }
+  limit_declarations(checkpoint.disproofs, std::mem_fn(&DeclarationDisproof::time),
+                     checkpoint.overflow_doubt_end);
+  limit_declarations(
+      checkpoint.declaration_uses, [](const DeclarationUse& use) { return use.period.end; },
+      checkpoint.overflow_doubt_end);
   Bytes bytes;
   ByteWriter writer(bytes);
   FieldEncoder<CheckpointFormat>{writer}(kCheckpointVersion, checkpoint);
   visit_version_2_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
   visit_version_3_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
+  visit_version_4_fields(checkpoint, FieldEncoder<CheckpointFormat>{writer});
   writer.write_number(compute_crc32(bytes));
   return bytes;
 }
@@ -139,6 +173,10 @@ std::optional<StepCheckpoint> decode_step_checkpoint(ByteView bytes) {
   }
   if (version >= 3) {
     visit_version_3_fields(checkpoint, FieldDecoder<CheckpointFormat>{reader});
+  }
+  if (version >= 4) {
+    visit_version_4_fields(checkpoint, FieldDecoder<CheckpointFormat>{reader});
+    reader.require_valid(std::ranges::all_of(checkpoint.declaration_uses, is_valid_use));
   }
   const ByteView checked_bytes = bytes.first(bytes.size() - reader.get_remaining_size());
   reader.require_valid(reader.read_number<std::uint32_t>() == compute_crc32(checked_bytes));

@@ -67,6 +67,13 @@ struct StepCheckpoint {
   /// Version 2 ends after the first element.
   std::array<std::vector<Period>, kCheckpointCauses.size()> contradicted_periods;
   std::vector<DeclarationDisproof> disproofs;
+  /// The uses on which later answers can rest. Version 3 ends before this member.
+  std::vector<DeclarationUse> declaration_uses;
+  /// HoldoverTracker::get_holdover_begin() in the run `run_key`.
+  std::optional<UnixTime> holdover_begin;
+  /// Replaces the `disproofs` and `declaration_uses` that exceeded the size limit: all answers
+  /// before this time are contradicted.
+  std::optional<UnixTime> overflow_doubt_end;
 };
 
 /// A block before which files were deleted or lost.

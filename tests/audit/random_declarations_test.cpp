@@ -80,6 +80,32 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
     run_for(kDurations[random_() % kDurations.size()]);
   }
 
+  /// Returns how many wrong answers in the retained blocks are not contradicted after a checkpoint
+  /// has replaced the first blocks, for the worst number of deleted blocks.
+  std::ptrdiff_t count_passed_answers_after_deletions() {
+    std::ptrdiff_t max_count = 0;
+    StepCheckpoint checkpoint;
+    for (auto block = blocks.begin(); block + 1 != blocks.end(); ++block) {
+      ContradictionFinder summary_finder;
+      summary_finder.restore_checkpoints({checkpoint});
+      summary_finder.add_block(*block, {});
+      checkpoint = summary_finder.make_checkpoint();
+      summary_finder.add_block(block[1], {});
+      checkpoint.disproofs = summary_finder.make_checkpoint().disproofs;
+      checkpoint = decode_step_checkpoint(encode_step_checkpoint(checkpoint)).value();
+
+      ContradictionFinder finder;
+      finder.restore_checkpoints({checkpoint});
+      std::for_each(block + 1, blocks.end(),
+                    [&finder](const HistoryBlock& retained) { finder.add_block(retained, {}); });
+      max_count =
+          std::max(max_count, std::ranges::count_if(wrong_times, [&](UnixTime time) {
+                     return time > block->system_time + 1ms && !finder.is_contradicted(time);
+                   }));
+    }
+    return max_count;
+  }
+
  protected:
   std::bitset<6> declared_servers_;
 
@@ -109,6 +135,7 @@ TEST_P(RandomDeclarationsTest, DisproofContradictsEveryWrongAnswer) {
   apply_declarations(0x3f);
   run_for(1min);
   audit_wrong_answers();
+  EXPECT_EQ(count_passed_answers_after_deletions(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDeclarationsTest,

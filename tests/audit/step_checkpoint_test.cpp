@@ -10,6 +10,7 @@
 #include "audit/history_order.h"
 #include "audit/host_records.h"
 #include "audit/late_evidence_fixture.h"
+#include "audit/retention_marker.h"
 #include "common/checksum.h"
 #include "support/known_failure.h"
 #include "support/temporary_directory.h"
@@ -164,6 +165,19 @@ class StepCheckpointTest : public LateEvidenceTest {
     for (int deletion_count = 0; deletion_count < 5; ++deletion_count) {
       EXPECT_TRUE(is_wrong_period_contradicted()) << deletion_count;
       expire_file();
+    }
+  }
+
+  /// Disproves false declarations, and audits after each call of `delete_file`.
+  void expect_no_wrong_answer_to_pass(const auto& delete_file) {
+    record_false_declarations();
+    set_one_way_delay(100us);
+    run_for(30s);
+    store_blocks();
+    for (std::size_t number = 1; number < blocks.size() - 1; ++number) {
+      delete_file(number);
+      EXPECT_EQ(audit_period({wrong_times.front(), wrong_times.back()}, Grade::kProved).count(), 0)
+          << number;
     }
   }
 
@@ -572,6 +586,55 @@ TEST_F(StepCheckpointTest, DeletedRebootThatLostADisproofContradictsRestoredFile
   expect_contradiction_after_restore(restored_count);
 }
 
+TEST_F(StepCheckpointTest, DeletionAfterADisproofPassesNoWrongAnswer) {
+  expect_no_wrong_answer_to_pass([this](std::size_t /*number*/) { expire_file(); });
+}
+
+TEST_F(StepCheckpointTest, ArchivalAfterADisproofPassesNoWrongAnswer) {
+  expect_no_wrong_answer_to_pass([this](std::size_t number) { remove_files(number, number); });
+}
+
+TEST_F(StepCheckpointTest, DeletedDisproofDoesNotContradictLaterAnswers) {
+  record_false_declarations();
+  set_one_way_delay(100us);
+  run_for(1min);
+  const Period period{true_time, true_time + 5min};
+  run_for(5min);
+  store_blocks();
+  for (std::size_t number = 1; number < blocks.size() - 1; ++number) {
+    expire_file();
+    EXPECT_EQ(audit_period(period, Grade::kContradicted), 0s) << number;
+  }
+  EXPECT_GT(audit_period(period, Grade::kProved), 0s);
+  EXPECT_THAT(read_checkpoints(history_directory).initial_checkpoint.declaration_uses,
+              testing::IsEmpty());
+}
+
+TEST_F(StepCheckpointTest, DisproofsBeyondTheSizeLimitStillContradictRestoredFiles) {
+  record_false_declarations();
+  wrong_period = {true_time - 90s, true_time - 80s};
+  const std::size_t restored_count = blocks.size() - 2;
+  blocks[restored_count - 1].is_continued = false;
+  set_one_way_delay(100us);
+  run_for(1min);
+  declare_delays(0us);
+  reboot_host();
+  set_one_way_delay(150us);
+  run_for(5min);
+  store_blocks();
+  expire_files(blocks.size() - 5);
+  StepCheckpoint checkpoint = read_checkpoints(history_directory).initial_checkpoint;
+  for (int index = 0; index < 1024; ++index) {
+    checkpoint.disproofs.push_back(
+        {.server_name = std::to_string(index), .time = true_time - 1min});
+  }
+  ASSERT_TRUE(write_retention_marker(get_marker_path(), encode_step_checkpoint(checkpoint)));
+  expire_file();
+  restore_files(1, restored_count);
+  EXPECT_TRUE(is_wrong_period_contradicted());
+  EXPECT_EQ(audit_period({true_time - 11s, true_time - 1s}, Grade::kProved), 10s);
+}
+
 TEST_F(StepCheckpointTest, FailedWriteOfACheckpointIsRetried) {
   record_undone_step();
   store_blocks();
@@ -602,15 +665,24 @@ TEST_F(StepCheckpointTest, ExitBeforeTheCreationOfAFileSkipsNoNumber) {
   EXPECT_TRUE(std::filesystem::exists(path));
 }
 
-TEST(StepCheckpointFormatTest, Version2IsReadable) {
+/// `omitted_size` is the size of the empty fields that `version` lacks.
+void expect_readable_version(std::uint8_t version, std::size_t omitted_size) {
   StepCheckpoint checkpoint;
   checkpoint.steps = {{.size_ns = -5}};
   checkpoint.machine_id = "machine";
   Bytes bytes = encode_step_checkpoint(checkpoint);
-  bytes.front() = 2;
-  bytes.resize(bytes.size() - 4 * sizeof(std::uint32_t));  // Three empty lists and the checksum.
+  bytes.front() = version;
+  bytes.resize(bytes.size() - omitted_size - sizeof(std::uint32_t));
   ByteWriter(bytes).write_number(compute_crc32(bytes));
   EXPECT_EQ(decode_step_checkpoint(bytes).value().machine_id, "machine");
+}
+
+TEST(StepCheckpointFormatTest, Version3IsReadable) {
+  expect_readable_version(3, sizeof(std::uint32_t) + 2);  // One list and two optionals.
+}
+
+TEST(StepCheckpointFormatTest, Version2IsReadable) {
+  expect_readable_version(2, 4 * sizeof(std::uint32_t) + 2);  // Four lists and two optionals.
 }
 
 TEST(StepCheckpointFormatTest, Version1IsReadable) {
