@@ -54,6 +54,9 @@ class ContradictionFinder {
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
+  static constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
+
+  // Defined in contradiction_finder_checkpoints.cpp.
   void restore_run(const StepCheckpoint& checkpoint);
   /// Adds the periods, declarations and disproofs of `checkpoint`.
   void restore_contradictions(const StepCheckpoint& checkpoint);
@@ -62,12 +65,15 @@ class ContradictionFinder {
   [[nodiscard]] bool has_all_steps(const StepCheckpoint& checkpoint) const;
   /// Finds the steps between the last block and `checkpoint` that `checkpoint` does not explain.
   void check_missing_blocks(const StepCheckpoint& checkpoint);
+  /// Skips the missing blocks that directly precede `block`.
+  void apply_discontinuities(const HistoryBlock& block);
+  /// Gives the holdover and declaration trackers what is known of missing blocks before `block`.
+  void restore_trackers(const HistoryBlock& block, BlockTransition transition);
+
   /// Adds a step that undoes no other. The answers before it end at `previous_end`.
   void push_step(TimeStep step, UnixTime previous_end);
   /// Keeps later steps from undoing the open steps forward, or from ending any current doubt.
   void close_forward_steps();
-  /// Skips the missing blocks that directly precede `block`.
-  void apply_discontinuities(const HistoryBlock& block);
   /// Resets the state of the machine or of the run if `block` does not continue it.
   void update_run(const HistoryBlock& block, BlockTransition transition);
   void add_span(const ServedSpan& span);
