@@ -19,4 +19,7 @@ Wrong answers after a step forward likewise match a freeze. A rule that passed A
 B fails anyway, so the exit code is the same. The auditing machine's clock could exclude dates in the future, but one that is behind would pass a stopped host.
 `--from` and `--to` avoid it.
 
+The expected failure `test_outage_fails_only_its_host[200-150]` and the passing `test_host_that_stopped_last_fails_beside_a_later_outage` are these two
+fleets with other durations, and require opposite verdicts for A.
+
 **Test:** `test_contradicted_answers_fail_only_their_host`, `test_step_back_fails_only_its_host`, and the expected failures marked `MISDATED_END` in `test_fleet_period.py`.
