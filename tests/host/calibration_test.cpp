@@ -67,6 +67,21 @@ TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
   EXPECT_EQ(decode_calibration(bytes).value(), calibration);
 }
 
+TEST(CalibrationTest, ReadsTheVersion5FixtureWithEveryFlag) {
+  Calibration expected = make_calibration(7);
+  expected.format_version = 5;
+  expected.is_contradicted = expected.has_accurate_system_clock = expected.is_untraceable = true;
+  expected.leap_state.direction = 0;
+  expected.has_final_denial = true;
+  ServerIdentity& identity = expected.servers[0].identity;
+  identity.former_addresses = {"192.0.2.3:123", "192.0.2.4:123"};
+  identity.omitted_addresses = {"192.0.2.4:123"};
+  expected.servers[1].identity.lookup.reverse_aliases = {"192.0.2.5:123", "192.0.2.6:123"};
+  expected.servers[2].holdover_evidence.baseline =
+      HeaderBaseline{UnixTime{1'814'399'001s}, 0x2'c000'0201, {31us, 25us}, 19us, {4, 5, 32, 128}};
+  EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v5")).value(), expected);
+}
+
 TEST(CalibrationTest, ReadsTheVersion4Fixture) {
   Calibration expected = make_calibration(7);
   expected.format_version = 4;
