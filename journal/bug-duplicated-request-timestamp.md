@@ -30,7 +30,7 @@ after. With every request mirrored in a 3 ms detour, `route_floors = true` answe
 ## Cost
 
 The host's own egress queue and the server's now count as network delay. On loopback of a busy machine, the median of nine lowest round trips rose from 4.6 us to 5.7 us.
-With two liars, 600 us round trips and a standing queue in the host's own device, 65% to 95% of the reads were answered, in place of all.
+With two liars, 600 us round trips and a standing queue in the host's own device, 65% to 95% of the reads were answered, in place of all. The loss without liars was [at a cold start](bug-cold-start-bound-expires.md).
 A server that replies twice can widen the
 bound to that of about 5 s earlier, once in 1,024 requests.
 

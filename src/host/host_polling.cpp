@@ -139,6 +139,10 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
        continuous_exchange->min_delays != exchange.min_delays)) [[unlikely]] {
     poll_scheduler.record_disagreement(server_index, now);
   }
+  if (timekeeper.is_uncalibrated_answer_expiring() &&
+      settings.get_min_poll_interval() <= PollScheduler::kShortRoundDuration) [[unlikely]] {
+    poll_scheduler.request_short_round();
+  }
   server.poller.add_exchange(measurement.request_index, *continuous_exchange,
                              timekeeper.get_published_estimate());
   return true;

@@ -27,6 +27,28 @@ class PollingTest : public HostFixture {
   }
 };
 
+using ColdStartPollingTest = HostFixture;
+
+TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWhileTheRateIsUnknown) {
+  set_one_way_delay(800us);
+  start_host();
+  ASSERT_LT(run_until_answer(), 1s);
+  for (int step = 0; step < 1500; ++step) {
+    run_for(10ms);
+    ASSERT_TRUE(read_clock().has_time()) << step;
+  }
+  run_for(585s);
+  EXPECT_NEAR(servers[0].request_count, 606, 8);  // With trial pairs.
+}
+
+TEST_F(ColdStartPollingTest, FixedRateHasNoShortRounds) {
+  settings.min_poll_interval = settings.poll_interval;
+  set_one_way_delay(800us);
+  start_host();
+  run_for(10s);
+  EXPECT_LE(servers[0].request_count, 5 + 8);
+}
+
 TEST_F(PollingTest, KissCodesLeaveTheFixedRateOfOtherServersUnchanged) {
   settings.min_poll_interval = settings.poll_interval;
   host->reconfigure(settings, read_counter());

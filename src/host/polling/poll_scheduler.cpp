@@ -137,6 +137,11 @@ void PollScheduler::start_round() {
     round_duration =
         poll_interval_ + std::min(schedule_lead_, poll_interval_ / kCompensationDivisor);
   }
+  if (std::exchange(needs_short_round_, false) && round_duration > kShortRoundDuration &&
+      poll_interval_ > kShortRoundDuration) {
+    round_duration = kShortRoundDuration;
+    is_burst_round_ = true;
+  }
   schedule_lead_ += poll_interval_ - round_duration;
   slot_duration_ = round_duration / server_count_;
   remaining_slot_count_ = server_count_;

@@ -27,6 +27,8 @@ struct DuePoll {
 /// next set_plan().
 class PollScheduler {
  public:
+  static constexpr Duration kShortRoundDuration = std::chrono::milliseconds{320};
+
   PollScheduler(std::size_t server_count, Duration poll_interval, std::uint64_t seed,
                 CounterTime now);
 
@@ -61,6 +63,9 @@ class PollScheduler {
   /// `now` may have any value.
   void start_burst(CounterTime now);
 
+  /// Limits the next round to kShortRoundDuration. Longer rounds compensate it, as after a burst.
+  void request_short_round() { needs_short_round_ = true; }
+
  private:
   void schedule_extra_poll(std::size_t server_index, CounterTime now);
   [[nodiscard]] std::size_t get_slot_server_index() const;
@@ -82,6 +87,7 @@ class PollScheduler {
   /// How far the schedule is ahead of one round per poll interval.
   Duration schedule_lead_{};
   bool is_burst_round_ = false;
+  bool needs_short_round_ = false;
   Duration slot_duration_{};
   /// Position of a poll in its slot, from 0 to 1: a random walk.
   double slot_phase_ = 0;
