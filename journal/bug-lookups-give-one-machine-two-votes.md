@@ -50,3 +50,7 @@ reply after an NTS redirect is dropped.
 
 `VoteSeparationTest` (random names, lookups and failovers), `ServerIdentitiesTest`, `ServerVotesTest.RenumberedLiarIsPolledTwiceAndHasOneVote`,
 `tests/system/test_server_names.py`, and `test_entries_redirected_to_one_server_have_one_vote`.
+
+The finder's reproduction of the third row has no `pool = true`, so its control gets no time. A second model developer confirmed that this is necessary: one machine with those three
+addresses gives the same lookups, and would have all three votes. With the key added, and answers required in both cases, three runs polled three members and had no miss.
+Release 0.4.0 missed in all 490,320 intervals. `DualStackPoolUsesTheFamilyOfItsListedMembers` requires the same three members.

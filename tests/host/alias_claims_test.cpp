@@ -124,6 +124,36 @@ TEST_F(AliasClaimsTest, WithdrawnRecordOfTheOtherFamilyDoesNotJoinVotes) {
   EXPECT_KNOWN_FAILURE(has_separate_vote(1), "journal/bug-partial-lookup-separates-two-names.md");
 }
 
+TEST_F(AliasClaimsTest, OmittedAddressOfAReverseNameJoinsVotesUntilTheLookupIsStable) {
+  const auto set_reverse_name = [this](const std::vector<std::string>& aliases) {
+    set_claims({{}, "", {}, aliases, aliases, true});
+  };
+  std::ignore = identities.set_lookup(1, {{"1", "common"}});
+  set_reverse_name({"0", "common"});
+  ASSERT_FALSE(has_separate_vote(1));
+  std::ignore = identities.set_lookup(1, {{"1"}});
+  EXPECT_FALSE(has_separate_vote(1));
+  set_reverse_name({"0"});
+  EXPECT_FALSE(has_separate_vote(1));
+  restart_host({});
+  EXPECT_EQ(count_polled_votes(), kServerCount - 1);
+  std::ignore = identities.set_lookup(1, {.addresses = {"1"}, .is_stable = true});
+  EXPECT_EQ(count_polled_votes(), kServerCount);
+}
+
+TEST_F(AliasClaimsTest, OmittedAddressOfAReverseNameLeavesAQuorum) {
+  const std::vector<std::string> aliases{"0", "common"};
+  for (ServerIdentity& server : std::span(configuration).subspan(1, 4)) {
+    server.lookup.addresses.emplace_back("common");
+  }
+  identities = {{}, 0};
+  restart_host({{}, "", {}, aliases, aliases, true});
+  for (std::size_t index = 1; index <= 4; ++index) {
+    std::ignore = identities.set_lookup(index, {{std::to_string(index)}});
+  }
+  EXPECT_EQ(count_polled_votes(), kServerCount);
+}
+
 /// The parameter is whether the name's IPv6 address precedes its IPv4 address.
 class AddressOrderTest : public AliasClaimsTest, public testing::WithParamInterface<bool> {};
 

@@ -125,7 +125,8 @@ bool has_many_addresses(const ServerIdentity& server) {
 }
 
 /// Returns a former address of both names whose family one of them lacks, as after a failed A or
-/// AAAA query, or that both have omitted. Returns an empty string if there is none.
+/// AAAA query, or that both have omitted; or an address that one has omitted and the other's
+/// reverse name has. Returns an empty string if there is none.
 std::string find_common_unresolved_address(const ServerIdentity& left,
                                            const ServerIdentity& right) {
   Addresses addresses =
@@ -135,7 +136,9 @@ std::string find_common_unresolved_address(const ServerIdentity& left,
            !(contains_address(left.omitted_addresses, address) &&
              contains_address(right.omitted_addresses, address));
   });
-  return find_common_address(addresses, right.former_addresses);
+  return std::max({find_common_address(addresses, right.former_addresses),
+                   find_common_address(left.omitted_addresses, right.lookup.reverse_aliases),
+                   find_common_address(right.omitted_addresses, left.lookup.reverse_aliases)});
 }
 
 /// Removes each of the `omitted_addresses` that would join so many votes that no quorum remains.
@@ -149,7 +152,8 @@ void forget_withdrawn_addresses(std::span<ServerIdentity> servers,
       if (servers[index].lookup.has_address(address)) {
         return false;
       }
-      unrelated[index] = !contains_address(servers[index].omitted_addresses, address);
+      unrelated[index] = !contains_address(servers[index].omitted_addresses, address) &&
+                         !contains_address(servers[index].lookup.reverse_aliases, address);
     }
     return configured_votes.count_votes(unrelated) < configured_votes.liar_count;
   };
