@@ -12,7 +12,7 @@ never [restarted the interleaved sequence, or rolled back a duplicated request](
 unsynchronized header, which cannot become a measurement. A duplicate supplies no cookie, ends no silence and confirms no redirect. A packet
 without a valid authenticator is treated as before.
 
-**Cost:** A rejected packet is authenticated up to three times. Whoever can replay authentic packets can now cause what a duplicating network causes without NTS:
+**Cost:** A rejected packet is also authenticated with the previous keys. Whoever can replay authentic packets can now cause what a duplicating network causes without NTS:
 basic mode, and a rollback of up to 5 s once in 1,024 requests. Both only widen the bound.
 
 **Test:** `NtsDuplicateTest`, `NtsClientTest.ReplayedReplyDoesNotEndASilenceOrAddCookies` and `InterleavedModeTest.DuplicateCountsOnlyWithAValidMac`.

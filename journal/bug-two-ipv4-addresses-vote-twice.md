@@ -47,6 +47,3 @@ The expected failure is `TwoIpv4EntriesThatOnlyARedirectRelatesHaveOneVote`. `Re
 
 Joining the two entries that an excluded entry names was built, and passes that test. It was not kept: one lying key server then joins two honest votes of a correct
 configuration, which widens the bound against promise 2. `ClaimsOfOneEntryCostAtMostOneVote` and three other tests of liars' claims failed.
-
-The name in a redirect is resolved only at key establishment, so an address that it gains relates no entry until new keys, after at most 28 days. No fix was tried:
-the saved session lacks the name.

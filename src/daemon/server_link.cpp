@@ -105,6 +105,9 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
     // Only an authentic reply counts, so a key server cannot claim another server's address.
     if (address_ && nts_client_->is_last_reply_valid()) {
       has_new_redirect_ |= lookup_.set_redirect(*address_, *nts_client_->get_session());
+      if (lookup_.take_redirect_move()) {
+        nts_client_->request_renewal();
+      }
     }
     if (has_new_redirect_) {
       return std::nullopt;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "host/identity/server_addresses.h"
 #include "platform/udp/udp_socket.h"
 
 namespace curlew {
@@ -26,6 +27,7 @@ ServerLookup::ServerLookup(const ServerConfig& config, const Resolver& resolver,
 void ServerLookup::start_lookup() {
   is_refreshed_ = false;
   post_lookup();
+  start_redirect_lookup();
 }
 
 bool ServerLookup::refresh_lookup(SteadyTime now, Duration interval) {
@@ -37,6 +39,7 @@ bool ServerLookup::refresh_lookup(SteadyTime now, Duration interval) {
   refresh_interval_ = std::min<Duration>(interval, now - *std::exchange(last_refresh_time_, now));
   is_refreshed_ = true;
   post_lookup();
+  start_redirect_lookup();
   return true;
 }
 
@@ -73,14 +76,43 @@ void ServerLookup::start_alias_lookup() {
   is_alias_lookup_pending_ = posted.has_value();
 }
 
+void ServerLookup::start_redirect_lookup() {
+  if (is_redirect_lookup_pending_ || !redirect_name_) {
+    return;
+  }
+  const Result<> posted = worker_.post_task([this, name = *redirect_name_] {
+    completions_.post_completion([this, name, addresses = resolver_.resolve_name(name.get_name())] {
+      is_redirect_lookup_pending_ = false;
+      if (addresses && redirect_name_ && redirect_name_->is_same_redirect(name)) {
+        redirect_name_->record_lookup(*addresses);
+      }
+    });
+  });
+  is_redirect_lookup_pending_ = posted.has_value();
+}
+
+void ServerLookup::set_redirect_name(const NtsSession& session) {
+  const std::string& host = session.ntp_host;
+  // The addresses that a pool gains are other machines.
+  if (is_pool_ || host.empty() || host == name_.host || parse_socket_address(host, name_.port)) {
+    redirect_name_.reset();
+  } else if (RedirectName name(host, session.ntp_address);
+             !redirect_name_ || !redirect_name_->is_same_redirect(name)) {
+    redirect_name_ = std::move(name);
+    start_redirect_lookup();
+  }
+}
+
 bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSession& session) {
+  set_redirect_name(session);
   const SocketAddress& target = session.ntp_address;
   std::vector<std::string> addresses;
   std::vector<std::string> other_family_addresses;
   if (target != polled_address) {
     addresses.push_back(target.to_string());
   }
-  for (const std::string& alias : session.ntp_aliases) {
+  for (const std::string& alias : join_addresses(
+           session.ntp_aliases, redirect_name_ ? redirect_name_->get_aliases() : Addresses{})) {
     if (is_ipv6_address(alias) != (target.get_family() == AF_INET6)) {
       other_family_addresses.push_back(alias);
     } else if (!is_pool_) {

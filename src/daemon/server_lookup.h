@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/log.h"
+#include "daemon/redirect_name.h"
 #include "host/identity/server_identity.h"
 #include "nts/session.h"
 #include "platform/udp/socket_address.h"
@@ -52,13 +53,17 @@ class ServerLookup {
   void start_alias_lookup();
 
   [[nodiscard]] bool is_pool() const { return is_pool_; }
-  [[nodiscard]] bool is_pending() const { return is_lookup_pending_ || is_alias_lookup_pending_; }
+  [[nodiscard]] bool is_pending() const {
+    return is_lookup_pending_ || is_alias_lookup_pending_ || is_redirect_lookup_pending_;
+  }
   [[nodiscard]] bool is_alias_pending() const { return is_alias_lookup_pending_; }
 
   [[nodiscard]] const LookupResult& get_result() const { return result_; }
   /// Records where NTS key establishment with `polled_address` sends the requests. Returns whether
-  /// that changed.
+  /// that or its aliases changed. Each later lookup also resolves the name in the redirect.
   bool set_redirect(const SocketAddress& polled_address, const NtsSession& session);
+  /// Returns, once, whether that name has left the address to which the requests go.
+  [[nodiscard]] bool take_redirect_move() { return redirect_name_ && redirect_name_->take_move(); }
 
   [[nodiscard]] const std::string& get_error() const { return error_.get_error(); }
   void clear_error() { error_.record_result({}); }
@@ -66,6 +71,8 @@ class ServerLookup {
 
  private:
   void post_lookup();
+  void set_redirect_name(const NtsSession& session);
+  void start_redirect_lookup();
   void finish_lookup(Result<std::vector<SocketAddress>> addresses);
   /// Returns whether a pool's preferred family is silent or has lost its routes, while `preferred`,
   /// the first address of a new result, has a route.
@@ -88,6 +95,7 @@ class ServerLookup {
   /// In the family of the redirect's target, and in the other.
   std::vector<std::string> redirect_addresses_;
   std::vector<std::string> other_family_redirect_addresses_;
+  std::optional<RedirectName> redirect_name_;
   std::optional<SteadyTime> last_refresh_time_;
   Duration refresh_interval_{};
   /// Covered by successive lookups that refresh_lookup() started, and that changed nothing.
@@ -95,6 +103,7 @@ class ServerLookup {
   bool is_refreshed_ = false;
   bool is_lookup_pending_ = false;
   bool is_alias_lookup_pending_ = false;
+  bool is_redirect_lookup_pending_ = false;
   ErrorTracker error_;
   /// One for each server, so that a slow name does not delay the others.
   Worker worker_;

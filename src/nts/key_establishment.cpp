@@ -72,6 +72,7 @@ Result<> select_ntp_address(const KeyResponse& response, const SocketAddress& co
   address.set_port(response.ntp_port.value_or(address.get_port()));
   std::vector candidates{address};
   if (response.ntp_host) {
+    session.ntp_host = *response.ntp_host;
     CURLEW_ASSIGN_OR_RETURN(candidates,
                             resolve_until({*response.ntp_host, address.get_port()}, deadline));
   }

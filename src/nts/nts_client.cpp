@@ -67,10 +67,12 @@ Bytes NtsClient::protect_request(ByteView request) {
 }
 
 std::optional<Bytes> NtsClient::verify_reply(ByteView reply) {
+  is_current_session_duplicate_ = false;
   if (!protector_) {
     return std::nullopt;
   }
-  auto [verdict, plain_packet] = protector_->verify_reply(reply);
+  auto [verdict, plain_packet, is_duplicate_reply] = protector_->verify_reply(reply);
+  is_current_session_duplicate_ = is_duplicate_reply;
   const std::optional<NtpHeader> header = decode_header(plain_packet);
   if (!header) {
     const bool is_nak = verdict == PacketProtector::Verdict::kNak;
@@ -131,7 +133,7 @@ ByteView NtsClient::unwrap_reply(ByteView reply) {
 }
 
 bool NtsClient::is_duplicate(ByteView reply) {
-  return (protector_ && protector_->is_duplicate(reply)) ||
+  return is_current_session_duplicate_ ||
          (previous_protector_ && previous_protector_->is_duplicate(reply));
 }
 
@@ -139,6 +141,12 @@ void NtsClient::discard_session() {
   if (protector_) {
     previous_protector_ = std::exchange(protector_, std::nullopt);
     ++session_count_;
+  }
+}
+
+void NtsClient::request_renewal() {
+  if (protector_) {
+    protector_->set_renewal_time(UnixTime{});
   }
 }
 

@@ -50,6 +50,8 @@ class NtsClient {
 
   /// The next request establishes new keys, which resolves the redirect again.
   void discard_session();
+  /// Does the same after the next valid reply, but keeps the old keys until it succeeds.
+  void request_renewal();
 
   /// Returns nullptr before the first key establishment.
   [[nodiscard]] const NtsSession* get_session() const;
@@ -63,6 +65,7 @@ class NtsClient {
   /// A lost or forged packet is no reason to report an error.
   static constexpr std::uint64_t kMinUnansweredCount = 3;
 
+  /// Call it after verify_reply(), with the same `reply`.
   [[nodiscard]] bool is_duplicate(ByteView reply);
   void start_key_establishment(SteadyTime now);
   void finish_key_establishment();
@@ -72,6 +75,8 @@ class NtsClient {
   std::optional<PacketProtector> protector_;
   /// Only recognizes the duplicates that arrive after a change of keys.
   std::optional<PacketProtector> previous_protector_;
+  /// Of the reply that verify_reply() got last.
+  bool is_current_session_duplicate_ = false;
   bool needs_new_keys_ = false;
   std::uint64_t session_count_ = 0;
   std::uint64_t unanswered_count_ = 0;

@@ -43,7 +43,7 @@ PacketProtector::Reply PacketProtector::verify_reply(ByteView reply) {
   const std::optional<NtpHeader> header = decode_header(reply);
   const std::optional<std::size_t> age = find_request_age(fields.unique_id, /*is_answered=*/false);
   if (!header || !age) {
-    return {};
+    return {.is_duplicate = is_duplicate(fields)};
   }
   if (header->stratum == 0 && header->reference_id == make_reference_id("NTSN")) {
     return {Verdict::kNak};
@@ -66,7 +66,10 @@ PacketProtector::Reply PacketProtector::verify_reply(ByteView reply) {
 }
 
 bool PacketProtector::is_duplicate(ByteView reply) {
-  const NtsFields fields = reply_cipher_.open_packet(reply);
+  return is_duplicate(reply_cipher_.open_packet(reply));
+}
+
+bool PacketProtector::is_duplicate(const NtsFields& fields) {
   return fields.is_authentic && find_request_age(fields.unique_id, /*is_answered=*/true);
 }
 

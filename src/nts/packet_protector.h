@@ -24,6 +24,8 @@ class PacketProtector {
     Verdict verdict = Verdict::kRejected;
     /// Has at least an NTP header if the reply is authentic, and is empty otherwise.
     Bytes plain_packet;
+    /// The result of is_duplicate() for a rejected reply.
+    bool is_duplicate = false;
   };
 
   explicit PacketProtector(NtsSession session);
@@ -49,6 +51,7 @@ class PacketProtector {
     bool is_answered = false;
   };
 
+  [[nodiscard]] bool is_duplicate(const NtsFields& fields);
   /// Returns how many requests were sent after the one that has `unique_id` and `is_answered`.
   [[nodiscard]] std::optional<std::size_t> find_request_age(ByteView unique_id, bool is_answered);
   [[nodiscard]] Request& get_request(std::size_t age);

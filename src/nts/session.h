@@ -43,6 +43,8 @@ struct NtsSession {
   std::vector<std::string> ntp_aliases;
   /// False in a session from a file of version 1, which lacks `ntp_aliases`.
   bool has_known_aliases = true;
+  /// The host that the key server named, if any. Files before version 3 lack it.
+  std::string ntp_host;
 
   bool operator==(const NtsSession&) const = default;
 };

@@ -13,7 +13,7 @@ namespace curlew {
 namespace {
 
 constexpr std::uint32_t kSessionFileMagic = 0x544E'5743;  // "CWNT"
-constexpr std::uint32_t kSessionFileVersion = 2;
+constexpr std::uint32_t kSessionFileVersion = 3;
 constexpr std::size_t kMaxSessionFileSize = std::size_t{16} << 20;
 
 struct SessionFormat : FixedWidthFormat {
@@ -56,7 +56,8 @@ Bytes encode_session_file(const SessionFile& file) {
   FieldEncoder<SessionFormat>{writer}(kSessionFileMagic, kSessionFileVersion, file.known_past_time,
                                       file.sessions);
   for (const SavedSession& saved : file.sessions) {
-    FieldEncoder<SessionFormat>{writer}(saved.session.has_known_aliases, saved.session.ntp_aliases);
+    FieldEncoder<SessionFormat>{writer}(saved.session.has_known_aliases, saved.session.ntp_aliases,
+                                        saved.session.ntp_host);
   }
   writer.write_number(compute_crc32(bytes));
   return bytes;
@@ -78,6 +79,9 @@ Result<SessionFile> decode_session_file(ByteView bytes) {
     if (version >= 2) {
       FieldDecoder<SessionFormat>{reader}(saved.session.has_known_aliases,
                                           saved.session.ntp_aliases);
+    }
+    if (version >= 3) {
+      FieldDecoder<SessionFormat>{reader}(saved.session.ntp_host);
     }
   }
   const ByteView body = bytes.first(bytes.size() - reader.get_remaining_size());

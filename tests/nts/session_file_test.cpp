@@ -36,6 +36,9 @@ TEST(SessionFileTest, RejectsEachDamagedOrTruncatedFile) {
 TEST(SessionFileTest, KeepsTheAliasesOfARedirect) {
   SessionFile file = example_file;
   file.sessions.front().session.ntp_aliases = {"[2001:db8::1]:123"};
+  EXPECT_EQ(decode_session_file(read_fixture("nts/fixtures/sessions-v2")).value(), file);
+  file.sessions.front().session.ntp_host = "time.example";
+  EXPECT_EQ(decode_session_file(read_fixture("nts/fixtures/sessions-v3")).value(), file);
   EXPECT_EQ(decode_session_file(encode_session_file(file)).value(), file);
 }
 

@@ -1,8 +1,9 @@
 """A machine's IPv4 and IPv6 addresses have one vote, and different machines have their own."""
 
 import contextlib
+import signal
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -141,6 +142,47 @@ def check_redirect_counts_while_the_key_server_does_not_resolve(directory: Path)
         assert find_shared_votes(host) == [True, True, False]
 
 
+@contextlib.contextmanager
+def save_redirected_session(directory: Path) -> Iterator[Host]:
+    """Yields a stopped host. No lookup has shown yet that its first two entries are one chronyd."""
+    set_up_network(directory, "127.0.0.2 time.invalid\n")
+    authority = CertificateAuthority(directory / "authority.pem")
+    directives = authority.issue_certificate(directory / "server.pem", ("127.0.0.1",))
+    directives += ["bindaddress 0.0.0.0", "allow", "ntsntpserver time.invalid"]
+    with start_nts_servers(directives) as (server,), ScriptedServer() as other:
+        settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
+        settings += server.format_table()
+        host = Host(directory, [f"127.0.0.3:{server.port}", other.address], settings)
+        assert find_shared_votes(host) == [False] * 3
+        yield host
+
+
+def has_shared_vote(host: Host) -> bool:
+    return "shares a vote" in host.run_control("sources", "--json").stdout
+
+
+def check_redirect_name_gains_a_listed_address(directory: Path) -> None:
+    with save_redirected_session(directory) as host:
+        (directory / "hosts").write_text("127.0.0.2 time.invalid\n127.0.0.3 time.invalid\n")
+        with host.start_daemon():
+            wait_until(lambda: has_shared_vote(host), "a shared vote")
+
+
+def check_redirect_name_moves_to_a_listed_address(directory: Path) -> None:
+    with save_redirected_session(directory) as host:
+        (directory / "hosts").write_text("127.0.0.3 time.invalid\n")
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            # Each reload is one lookup, and 30 of them renew the keys.
+            for reload_count in range(1, 61):
+                daemon.send_signal(signal.SIGHUP)
+                host.wait_for_status(reload_count=reload_count)
+                if has_shared_vote(host):
+                    break
+            assert reload_count > 20
+            wait_until(lambda: has_shared_vote(host), "a shared vote")
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -150,6 +192,8 @@ def check_redirect_counts_while_the_key_server_does_not_resolve(directory: Path)
         check_redirect_to_the_ipv6_address_of_a_listed_server,
         check_restart_resolves_a_conflicting_redirect_again,
         check_redirect_counts_while_the_key_server_does_not_resolve,
+        check_redirect_name_gains_a_listed_address,
+        check_redirect_name_moves_to_a_listed_address,
     ],
 )
 def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:
