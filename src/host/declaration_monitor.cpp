@@ -40,6 +40,12 @@ Interval<Duration> get_true_elapsed(const Bound& bound, CounterTime begin, Count
 
 }  // namespace
 
+bool DeclarationMonitor::Path::is_cleared_by_new_server() const {
+  return is_residence_suspicion && !short_round_trip_counter &&
+         !is_recent(first_counter, last_counter) &&
+         min_round_trip <= min_delays.forward + min_delays.reverse + kMaxConfirmedExcess;
+}
+
 DeclarationMonitor::DeclarationMonitor(EstimatorSettings settings)
     : settings_(std::move(settings)), paths_(settings_.server_count) {}
 
@@ -66,12 +72,13 @@ void DeclarationMonitor::restore_states(const DeclarationMonitor& earlier) {
 }
 
 void DeclarationMonitor::restore_state(std::size_t server_index, const MinDelays& min_delays,
-                                       DeclarationState state) {
+                                       DeclarationState state, bool is_residence_suspicion) {
   Path& path = paths_[server_index];
   if (path.min_delays != min_delays) {
     path = {.min_delays = min_delays};
   }
   path.state = state;
+  path.is_residence_suspicion = is_residence_suspicion;
   has_declaration_ |= min_delays != MinDelays{};
 }
 
@@ -87,12 +94,17 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   start_counter_ = start_counter_.value_or(now);
   const Duration round_trip = get_max_round_trip(exchange);
   const bool has_conflict = compare_with_bound(exchange, round_trip);
+  if (has_conflict) {
+    clear_residence_suspicion(path);
+  }
   path.server_error = get_max_honest_error(exchange);
+  path.first_counter = path.first_counter.value_or(now);
   path.last_counter = exchange.counter_send;
   if (path.state == DeclarationState::kDisproved) {
     return DeclarationAction::kNone;
   }
   if (round_trip < path.min_delays.forward + path.min_delays.reverse) [[unlikely]] {
+    path.is_residence_suspicion |= path.state == DeclarationState::kTrusted && !has_conflict;
     return handle_short_round_trip(exchange);
   }
   path.min_round_trip = std::min(path.min_round_trip, round_trip);
@@ -159,6 +171,7 @@ void DeclarationMonitor::handle_contradiction(CounterTime now) {
   const bool is_jump = exceeds_liar_count(
       [&](std::size_t index) { return is_recent(paths_[index].jump_counter, now); });
   for (Path& path : paths_) {
+    clear_residence_suspicion(path);
     if (!is_jump && path.state == DeclarationState::kTrusted && path.min_delays != MinDelays{}) {
       set_state(path, DeclarationState::kSuspect);
     }
@@ -217,10 +230,11 @@ void DeclarationMonitor::review_suspect_paths(std::span<const SourceDiagnostics>
         *sources[index].latest - *sources[index].earliest - 2 * path.server_error;
     if (is_disproof && is_excluded(index)) {
       set_state(path, DeclarationState::kDisproved);
-    } else if (common.get_width() <= kMaxConfirmingWidth &&
-               path_width - kMaxConfirmedExcess <= path.min_round_trip &&
-               !is_recent(path.short_round_trip_counter, path.last_counter) &&
-               is_confirmed(*declared_intervals[index])) {
+    } else if ((!needs_proof && !is_excluded(index) && path.is_cleared_by_new_server()) ||
+               (common.get_width() <= kMaxConfirmingWidth &&
+                path_width - kMaxConfirmedExcess <= path.min_round_trip &&
+                !is_recent(path.short_round_trip_counter, path.last_counter) &&
+                is_confirmed(*declared_intervals[index]))) {
       set_state(path, DeclarationState::kTrusted);
     }
   }
@@ -248,7 +262,14 @@ void DeclarationMonitor::set_state(Path& path, DeclarationState state) {
   if (state == DeclarationState::kDisproved) {
     path.disproof_counter = path.last_counter;
   }
+  if (state != DeclarationState::kSuspect) {
+    clear_residence_suspicion(path);
+  }
   has_state_change_ |= std::exchange(path.state, state) != state;
+}
+
+void DeclarationMonitor::clear_residence_suspicion(Path& path) {
+  has_state_change_ |= std::exchange(path.is_residence_suspicion, false);
 }
 
 }  // namespace curlew

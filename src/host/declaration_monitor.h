@@ -39,7 +39,8 @@ class DeclarationMonitor {
   void restore_states(const DeclarationMonitor& earlier);
 
   /// Sets a state that an earlier monitor found for `min_delays`.
-  void restore_state(std::size_t server_index, const MinDelays& min_delays, DeclarationState state);
+  void restore_state(std::size_t server_index, const MinDelays& min_delays, DeclarationState state,
+                     bool is_residence_suspicion = false);
 
   /// `bound` must rest on causal limits alone.
   void record_proved_bound(const Bound& bound) { proved_bound_ = bound; }
@@ -64,6 +65,11 @@ class DeclarationMonitor {
     return paths_[server_index].state;
   }
 
+  /// Returns whether a server's residence times are the only evidence against the declaration.
+  [[nodiscard]] bool is_residence_suspicion(std::size_t server_index) const {
+    return paths_[server_index].is_residence_suspicion;
+  }
+
   [[nodiscard]] bool is_ignored(std::size_t server_index, const MinDelays& min_delays) const {
     const Path& path = paths_[server_index];
     return path.state != DeclarationState::kTrusted && path.min_delays == min_delays;
@@ -79,8 +85,14 @@ class DeclarationMonitor {
 
  private:
   struct Path {
+    /// Returns whether the suspicion is from an earlier server's residence times, and this server's
+    /// round trips have matched the declaration for kLiarWindow.
+    [[nodiscard]] bool is_cleared_by_new_server() const;
+
     MinDelays min_delays;
     DeclarationState state = DeclarationState::kTrusted;
+    bool is_residence_suspicion = false;
+    std::optional<CounterTime> first_counter;
     CounterTime last_counter;
     /// Of the last exchange.
     Duration server_error{};
@@ -107,6 +119,7 @@ class DeclarationMonitor {
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
   void set_state(Path& path, DeclarationState state);
+  void clear_residence_suspicion(Path& path);
   /// Returns whether `predicate` holds for the server indexes of more votes than may lie.
   [[nodiscard]] bool exceeds_liar_count(const auto& predicate) const;
 

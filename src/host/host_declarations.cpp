@@ -12,15 +12,17 @@ namespace curlew {
 void Host::State::restore_declarations() {
   for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
     const ServerState& server = servers.get_server(index);
-    timekeeper.get_declaration_monitor().restore_state(index, server.settings.min_delays,
-                                                       server.declaration_state);
+    timekeeper.get_declaration_monitor().restore_state(
+        index, server.settings.min_delays, server.declaration_state, server.is_residence_suspicion);
   }
 }
 
 void Host::State::record_declarations() {
   for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
-    servers.get_server(index).declaration_state =
-        timekeeper.get_declaration_monitor().get_state(index);
+    ServerState& server = servers.get_server(index);
+    const DeclarationMonitor& monitor = timekeeper.get_declaration_monitor();
+    server.declaration_state = monitor.get_state(index);
+    server.is_residence_suspicion = monitor.is_residence_suspicion(index);
   }
   record_distrust();
   save_scheduler.request_early_save();

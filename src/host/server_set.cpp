@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "host/identity/server_addresses.h"
+
 namespace curlew {
 namespace {
 
@@ -127,6 +129,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     }
     if (settings.poll_interval != poll_interval_) {
       server.backoff = {settings.poll_interval, index};
+      server.former_backoffs.clear();
       server.poller.reset_path();
     }
     // The only way for an operator to say that a server's state is its new normal one.
@@ -135,6 +138,7 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
     }
     server.settings = server_settings;
     server.declaration_state = DeclarationState::kTrusted;
+    server.is_residence_suspicion = false;
     server.poller.set_max_request_count(settings.get_max_request_count());
     server.exchange_count_at_reload = server.exchange_count;
   }
@@ -187,6 +191,9 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
     server.is_duplicate = identity.is_duplicate;
     server.is_path_confirmed = identity.path_address == identity.address;
     restore_disproof(server);
+    std::erase_if(server.former_backoffs, [&identity](const auto& entry) {
+      return !contains_address(get_related_addresses(identity), entry.first);
+    });
   }
   // The servers may confirm a restored suspect declaration, and a later call must not undo that.
   for (SavedServer& saved : saved_servers_) {
@@ -197,12 +204,26 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
   }
 }
 
+void ServerSet::replace_backoff(std::size_t server_index, const ServerIdentity& identity) {
+  ServerState& server = servers_[server_index];
+  // A restored denial could delay the next request by 1,024 s.
+  if (server.backoff.has_rate_limit() && !server.backoff.is_denied()) {
+    server.former_backoffs.insert_or_assign(server.address, server.backoff);
+  }
+  const auto former = std::ranges::find_if(server.former_backoffs, [&identity](const auto& entry) {
+    return identity.has_machine_address(entry.first);
+  });
+  server.backoff = former != server.former_backoffs.end()
+                       ? server.former_backoffs.extract(former).mapped()
+                       : RequestBackoff{poll_interval_, server_index};
+}
+
 void ServerSet::set_address(std::size_t server_index, const ServerIdentity& identity) {
   ServerState& server = servers_[server_index];
   server.association.discard_requests();
   // A machine's rate limit holds for all of its addresses.
   if (!identity.has_machine_address(server.address)) {
-    server.backoff = {poll_interval_, server_index};
+    replace_backoff(server_index, identity);
   }
   server.poller.reset_path();
   save_error_limit(server);

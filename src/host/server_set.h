@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ struct ServerState {
   /// Of `settings.min_delays`. It is a copy of the timekeeper's, which outlasts reloads and
   /// restarts.
   DeclarationState declaration_state = DeclarationState::kTrusted;
+  /// A copy of DeclarationMonitor::is_residence_suspicion(), which outlasts a change of the path.
+  bool is_residence_suspicion = false;
   ClientAssociation association;
   ServerSettings settings;
   /// Of the last measurement, after `error_limit`.
@@ -62,6 +65,8 @@ struct ServerState {
   std::optional<std::uint64_t> exchange_count_at_reload;
   /// In use; empty until the name resolves.
   std::string address;
+  /// The rate limits of the name's former addresses, to which a rotating lookup may return.
+  std::map<std::string, RequestBackoff> former_backoffs;
 };
 
 /// Tracks which servers may be polled, and why the others may not.
@@ -130,6 +135,7 @@ class ServerSet {
   void save_error_limit(const ServerState& server);
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void restore_disproof(ServerState& server) const;
+  void replace_backoff(std::size_t server_index, const ServerIdentity& identity);
   void set_address(std::size_t server_index, const ServerIdentity& identity);
 
   std::vector<ServerState> servers_;

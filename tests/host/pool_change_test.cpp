@@ -152,23 +152,89 @@ TEST_F(PoolLiarTest, RenamedEntryDoesNotTakeThePathOfAnUnknownRedirect) {
   EXPECT_TRUE(read_clock().has_time());
 }
 
-using PoolDeclarationTest = HostFixture;
+/// No server is near enough to confirm the pool's declaration.
+class PoolDeclarationTest : public HostFixture {
+ protected:
+  void SetUp() override {
+    ServerSettings& pool = settings.servers[0];
+    pool.address = pool.name;
+    pool.is_pool = true;
+    pool.lookup.addresses = {"192.0.2.1:123", "192.0.2.2:123"};
+    pool.min_delays = {400us, 400us};
+    set_one_way_delay(400us);
+    synchronize_host();
+  }
 
-TEST_F(PoolDeclarationTest, NewMemberStartsWithATrustedDeclaration) {
-  ServerSettings& pool = settings.servers[0];
-  pool.address = pool.name;
-  pool.is_pool = true;
-  pool.lookup.addresses = {"192.0.2.1:123", "192.0.2.2:123"};
-  pool.min_delays = {400us, 400us};
-  set_one_way_delay(400us);
-  synchronize_host();
-  servers[0].modify_reading = [](ReferenceReading& reading) { reading.transmit += 30us; };
-  run_for(10s);
-  ASSERT_EQ(get_status().servers[0].declaration_state, DeclarationState::kSuspect);
-  servers[0].modify_reading = nullptr;
-  host->select_next_address(0, read_counter());
+  [[nodiscard]] DeclarationState get_pool_state() const {
+    return get_status().servers[0].declaration_state;
+  }
+
+  void shift_timestamps_briefly(Duration receive_error, Duration transmit_error) {
+    servers[0].modify_reading = [=](ReferenceReading& reading) {
+      reading.receive += receive_error;
+      reading.transmit += transmit_error;
+    };
+    run_for(10s);
+    ASSERT_EQ(get_pool_state(), DeclarationState::kSuspect);
+    servers[0].modify_reading = nullptr;
+  }
+
+  DeclarationState get_state_after_failover() {
+    host->select_next_address(0, read_counter());
+    run_for(170s);
+    EXPECT_EQ(get_pool_state(), DeclarationState::kSuspect);
+    run_for(130s);
+    return get_pool_state();
+  }
+};
+
+TEST_F(PoolDeclarationTest, NewMemberEndsASuspicionFromResidenceTimes) {
+  shift_timestamps_briefly(0us, 30us);
+  EXPECT_EQ(get_state_after_failover(), DeclarationState::kTrusted);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kDeclarationDisproved));
+}
+
+TEST_F(PoolDeclarationTest, MemberFromANewLookupEndsTheSuspicion) {
+  shift_timestamps_briefly(0us, 30us);
   run_for(5min);
-  EXPECT_KNOWN_FAILURE(get_status().servers[0].declaration_state == DeclarationState::kTrusted,
+  ASSERT_EQ(get_pool_state(), DeclarationState::kSuspect);
+  host->set_server_lookup(0, {{"192.0.2.3:123"}}, read_counter());
+  run_for(5min);
+  EXPECT_EQ(get_pool_state(), DeclarationState::kTrusted);
+}
+
+TEST_F(PoolDeclarationTest, ShortRoundTripOfTheNewMemberKeepsTheSuspicion) {
+  shift_timestamps_briefly(0us, 30us);
+  host->select_next_address(0, read_counter());
+  shift_timestamps_briefly(0us, 30us);
+  run_for(5min);
+  EXPECT_EQ(get_pool_state(), DeclarationState::kSuspect);
+}
+
+TEST_F(PoolDeclarationTest, NewMemberBehindAQueueKeepsTheSuspicion) {
+  shift_timestamps_briefly(0us, 30us);
+  servers[0].reverse_delay += 100us;
+  EXPECT_EQ(get_state_after_failover(), DeclarationState::kSuspect);
+}
+
+TEST_F(PoolDeclarationTest, ChangedAsymmetryKeepsTheSuspicion) {
+  shift_timestamps_briefly(0us, 30us);
+  servers[0].forward_delay = 100us;
+  servers[0].reverse_delay = 700us;
+  // This narrows the bound enough to show the change, but not enough to confirm a declaration.
+  for (const Duration delay : {200us, 400us}) {
+    for (TestServer& server : std::span(servers).subspan(1)) {
+      server.forward_delay = server.reverse_delay = delay;
+    }
+    run_for(10min);
+  }
+  EXPECT_EQ(get_state_after_failover(), DeclarationState::kSuspect);
+}
+
+TEST_F(PoolDeclarationTest, NewMemberEndsASuspicionFromAnOffset) {
+  shift_timestamps_briefly(600us, 600us);
+  const DeclarationState state = get_state_after_failover();
+  EXPECT_KNOWN_FAILURE(state == DeclarationState::kTrusted,
                        "journal/bug-pool-member-inherits-suspicion.md");
 }
 

@@ -261,6 +261,33 @@ TEST_F(ServerVotesTest, DenialBelongsToTheMachine) {
   EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kAccepted);
 }
 
+TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfTheNamesAddresses) {
+  list_machines("0");
+  start_host();
+  machines[0].modify_reading = [](ReferenceReading& reading) {
+    reading.stratum = 0;
+    reading.reference_id = make_reference_id("RATE");
+  };
+  const auto count_requests_during_rotation = [this] {
+    for (int minute = 0; minute < 10; ++minute) {
+      host->set_server_lookup(0, {{fmt::format("0.{}", minute % 2)}}, read_counter());
+      run_for(1min);
+    }
+    return std::exchange(machines[0].request_count, 0);
+  };
+  count_requests_during_rotation();
+  EXPECT_LE(count_requests_during_rotation(), 10);
+
+  host->set_server_lookup(0, {{"1.0"}}, read_counter());
+  run_for(3s);
+  EXPECT_GE(machines[1].request_count, 2);
+  EXPECT_EQ(get_status().servers[0].poll_interval, settings.poll_interval);
+
+  host->set_server_lookup(0, {.addresses = {"1.0"}, .is_stable = true}, read_counter());
+  host->set_server_lookup(0, {{"0.0"}}, read_counter());
+  EXPECT_EQ(get_status().servers[0].poll_interval, settings.poll_interval);
+}
+
 TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
   list_machines("012");
   synchronize_host();

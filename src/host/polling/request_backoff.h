@@ -25,6 +25,7 @@ class RequestBackoff {
   [[nodiscard]] Duration get_min_interval() const { return min_interval_; }
   /// Whether the server has denied access, or keeps sending RATE codes at a longer interval.
   [[nodiscard]] bool is_refused() const { return is_denied_ || consecutive_kiss_count_ > 1; }
+  [[nodiscard]] bool is_denied() const { return is_denied_; }
   /// Whether the server has limited this host within about a day.
   [[nodiscard]] bool has_rate_limit() const { return is_denied_ || limit_count_ != 0; }
 
