@@ -9,3 +9,7 @@
 
 The first version also counted the segment of an inserted leap second, so a crash just after one lost a carried bound. The model tester
 of the core found that; `CrashJustAfterAnInsertedSecondKeepsACarriedBound` in `tests/host/leap_second_test.cpp` covers it.
+
+The finder's reproduction requires that no save follows the contradiction, and the daemon now saves within a second of one. A second model developer
+confirmed that this save must stay: only the calibration carries a contradiction across a reboot, after which a bound needs the full quorum. The reproduction was repeated
+with the same assertions while saves failed, as in the test. Three runs had no wrong answer; release 0.4.0 had 727,680 in 738,080 reads.
