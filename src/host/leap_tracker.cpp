@@ -29,6 +29,11 @@ UnixTime find_month_end(UnixTime time) {
   return std::chrono::sys_days{(date.year() / date.month() + std::chrono::months{1}) / 1};
 }
 
+UnixTime find_previous_month_end(UnixTime month_end) {
+  // This interval is longer than one month and shorter than two.
+  return find_month_end(month_end - std::chrono::days{32});
+}
+
 /// Liars can put the estimate of a wide bound in any month.
 bool has_known_date(const Estimate& estimate) {
   return estimate.bound.latest - estimate.bound.earliest <= kSecond;
@@ -50,6 +55,20 @@ std::optional<UnixTime> find_recent_month_start(UnixTime time) {
 }
 
 }  // namespace
+
+void LeapTracker::reset_votes(const VoteTable& vote_table) {
+  for (std::size_t index = 0; index < votes_.size(); ++index) {
+    if (announcing_servers_[index]) {
+      std::erase_if(discarded_announcements_, [&](const Vote& announcement) {
+        return votes_[index].counter - announcement.counter > kLiarWindow;
+      });
+      discarded_announcements_.push_back(votes_[index]);
+    }
+  }
+  vote_table_ = vote_table;
+  voting_servers_.reset();
+  announcing_servers_.reset();
+}
 
 std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int leap_direction) {
   const UnixTime month_end =
@@ -88,7 +107,9 @@ bool LeapTracker::update_state(const Estimate& estimate, CounterTime now) {
   }
   // Replies from after a month end say nothing about its leap second.
   if (!has_expired(estimate.bound)) {
+    const int previous_direction = state_.direction;
     apply_votes(estimate, now);
+    needs_save_ = needs_save_ || state_.direction != previous_direction;
   }
   if (!has_expired(estimate.bound)) {
     return true;
@@ -104,9 +125,32 @@ bool LeapTracker::has_final_denial() const {
          state_.leap_time == find_month_end(finally_denied_month_end_);
 }
 
-void LeapTracker::restore_final_denial() {
-  // This interval is longer than one month and shorter than two.
-  finally_denied_month_end_ = find_month_end(state_.leap_time - std::chrono::days{32});
+void LeapTracker::restore_decision(UnixTime saved_time, Interval<UnixTime> page_period,
+                                   bool is_final_denial) {
+  if (state_.leap_time == UnixTime{}) {
+    return;
+  }
+  const bool is_denial = state_.direction == 0;
+  const UnixTime month_end =
+      is_denial ? find_previous_month_end(state_.leap_time) : state_.leap_time;
+  const UnixTime midnight = month_end + state_.offset;
+  // Only a denial lets a segment cross midnight.
+  const bool is_unconfirmed =
+      is_denial ? saved_time < midnight + kDriftMargin && page_period.high <= midnight
+                : page_period.low < midnight && midnight < page_period.high;
+  if (is_unconfirmed) {
+    state_ = {.offset = state_.offset, .leap_time = month_end};
+  } else if (is_final_denial) {
+    finally_denied_month_end_ = month_end;
+  }
+}
+
+void LeapTracker::restore_dispute(Interval<UnixTime> page_period, CounterTime now) {
+  const UnixTime month_end = find_month_end(page_period.low - state_.offset);
+  const UnixTime midnight = month_end + state_.offset;
+  if (page_period.low >= midnight - kDenialPeriod && page_period.high <= midnight) {
+    discarded_announcements_.push_back({.counter = now, .leap_time = month_end});
+  }
 }
 
 void LeapTracker::forget_month_end() {
@@ -168,14 +212,18 @@ void LeapTracker::apply_votes(const Estimate& estimate, CounterTime now) {
 }
 
 std::optional<UnixTime> LeapTracker::find_disputed_time(UnixTime time, CounterTime now) const {
-  if (state_.direction != 0 || announcing_servers_.none()) {
+  if (state_.direction != 0 || (announcing_servers_.none() && discarded_announcements_.empty())) {
     return std::nullopt;
   }
   const UnixTime month_end = find_month_end(time - state_.offset);
   const auto is_announced = [&](int direction) {
     return count_votes({.leap_time = month_end, .direction = direction}, now) > 0;
   };
-  if (month_end == finally_denied_month_end_ || !(is_announced(1) || is_announced(-1))) {
+  const bool was_announced = std::ranges::any_of(discarded_announcements_, [&](const Vote& vote) {
+    return vote.leap_time == month_end && std::chrono::abs(now - vote.counter) <= kLiarWindow;
+  });
+  if (month_end == finally_denied_month_end_ ||
+      !(was_announced || is_announced(1) || is_announced(-1))) {
     return std::nullopt;
   }
   return LeapState{.offset = state_.offset, .leap_time = month_end}.get_expiry_time();

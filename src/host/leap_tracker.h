@@ -4,8 +4,10 @@
 #include <cstddef>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "estimator/bound/fault_model.h"
+#include "estimator/bound/interval.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
 #include "host/calibration.h"
@@ -19,12 +21,8 @@ class LeapTracker {
   LeapTracker(VoteTable vote_table, const LeapState& state)
       : vote_table_(std::move(vote_table)), state_(state) {}
 
-  /// Discards the votes, because the server indexes have changed.
-  void reset_votes(const VoteTable& vote_table) {
-    vote_table_ = vote_table;
-    voting_servers_.reset();
-    announcing_servers_.reset();
-  }
+  /// Discards the votes, because the server indexes have changed. A dispute remains.
+  void reset_votes(const VoteTable& vote_table);
 
   /// Records the server's announcement: `leap_direction` as in LeapState. Returns the offset that
   /// moves the server times of `exchange` from UTC to the continuous scale, or std::nullopt if a
@@ -37,9 +35,13 @@ class LeapTracker {
 
   /// Whether the month end before `get_state().leap_time` has a quorum of final denials.
   [[nodiscard]] bool has_final_denial() const;
-  /// Call if has_final_denial() held when the state was saved, in this counter run.
-  void restore_final_denial();
-  /// Returns whether a denial has become final since the last call.
+  /// Call with a restored bound. Votes after `saved_time` may have reversed the saved decision, so
+  /// its month end becomes undecided unless `page_period`, the continuous times of the page's
+  /// newest segment, agrees with it. `is_final_denial` is the saved has_final_denial().
+  void restore_decision(UnixTime saved_time, Interval<UnixTime> page_period, bool is_final_denial);
+  /// Assumes an announcement if `page_period` starts while denials count, and ends in that month.
+  void restore_dispute(Interval<UnixTime> page_period, CounterTime now);
+  /// Returns whether a denial has become final, or the direction has changed, since the last call.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
 
   /// Call when the estimator has discarded its time, which can then cross no month end.
@@ -89,6 +91,8 @@ class LeapTracker {
   std::optional<CounterTime> first_undated_counter_;
   /// No announcement without a quorum overrides the denial of this month end.
   UnixTime finally_denied_month_end_;
+  /// Announcements from before a restart or reset_votes(). They dispute, but join no quorum.
+  std::vector<Vote> discarded_announcements_;
   bool needs_save_ = false;
   /// The servers that have replied, and those whose latest reply announces a leap second.
   ServerMask voting_servers_;

@@ -6,6 +6,22 @@
 #include "common/duration_text.h"
 
 namespace curlew {
+namespace {
+
+/// Returns the times that `segment` serves, plus `offset`.
+Interval<UnixTime> get_served_period(const Segment& segment, Duration offset) {
+  const SegmentStart end =
+      find_successor_start(segment, segment.start_counter + segment.span_ticks);
+  return {UnixTime{Duration{segment.start_time_ns} + offset},
+          UnixTime{Duration{end.min_time_ns} + offset}};
+}
+
+UnixTime extrapolate_time(const Estimate& estimate, CounterTime counter) {
+  const Duration age = counter - estimate.bound.counter;
+  return estimate.time + age - round_to_duration(to_seconds(age) * estimate.rate.ppb);
+}
+
+}  // namespace
 
 Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, VoteTable votes,
                        const StateIndexes& state_indexes, PageWriter& page_writer,
@@ -35,14 +51,18 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
       rate && has_restored_estimator_) {
     resumed_rate_.emplace(*rate, now_);
   }
+  const Interval<UnixTime> page_period =
+      get_served_period(publisher_.get_segment(), leap_tracker_.get_state().offset);
+  leap_tracker_.restore_dispute(page_period, now_);
   if (!has_restored_estimator_ || !plan.is_same_counter_run) {
     leap_tracker_.forget_month_end();
   } else if (is_saved_bound_superseded(plan.calibration->saved_counter)) {
     discard_bound();
   } else {
     has_restored_bound_ = has_bound();
-    if (plan.calibration->has_final_denial) {
-      leap_tracker_.restore_final_denial();
+    if (const std::optional<Estimate> estimate = estimator_->update_estimate(now_)) {
+      leap_tracker_.restore_decision(extrapolate_time(*estimate, plan.calibration->saved_counter),
+                                     page_period, plan.calibration->has_final_denial);
     }
   }
 
@@ -79,6 +99,16 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
   }
   const Reading reading = publisher_.predict_reading(now_ticks_);
   const std::optional<Estimate> estimate = estimator_->update_estimate(now_);
+  // Even an expired segment shows a leap second that the saved state lacks.
+  constexpr Duration kMinLeapDifference = std::chrono::milliseconds{500};
+  if (const Segment& segment = publisher_.get_segment(); estimate && segment.span_ticks != 0) {
+    const UnixTime expected_time = leap_tracker_.to_utc(
+        extrapolate_time(*estimate, scale_.to_counter_time(segment.start_counter)));
+    if (std::chrono::abs(UnixTime{Duration{segment.target_time_ns}} - expected_time) >
+        kMinLeapDifference) {
+      return true;
+    }
+  }
   // The reading is for a later counter value if the segment has not started yet.
   const Duration lead = scale_.to_counter_time(reading.counter) - now_;
   return estimate && reading.has_time() &&
