@@ -95,6 +95,21 @@ void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTim
   poll_scheduler.set_plan(poll.server_index, server.get_poll_plan(), counter_time);
 }
 
+Duration Host::State::get_poll_interval(std::size_t server_index) {
+  return std::max(
+      servers.get_poll_interval(servers.get_server(server_index)),
+      settings.poll_interval * (poll_scheduler.get_plan(server_index).is_halved ? 2 : 1));
+}
+
+void Host::State::add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag) {
+  timekeeper.add_leap_vote(
+      {.server_index = server_index,
+       .counter_send = timekeeper.get_scale().to_counter_time(flag.counter_send),
+       .server_receive = flag.server_receive,
+       .direction = get_leap_direction(flag.leap),
+       .poll_interval = get_poll_interval(server_index)});
+}
+
 bool Host::State::add_measurement(std::size_t server_index, const Measurement& measurement,
                                   CounterTime now) {
   ServerState& server = servers.get_server(server_index);
@@ -103,9 +118,6 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
   if (server.error_limit.take_evidence_change()) [[unlikely]] {
     record_distrust();
   }
-  const Duration poll_interval =
-      std::max(servers.get_poll_interval(server),
-               settings.poll_interval * (poll_scheduler.get_plan(server_index).is_halved ? 2 : 1));
   const CounterScale& scale = timekeeper.get_scale();
   const Exchange exchange{.server_index = server_index,
                           .counter_send = scale.to_counter_time(measurement.counter_send),
@@ -114,7 +126,7 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
                           .counter_receive = scale.to_counter_time(measurement.counter_receive),
                           .root_distance = *server.root_distance,
                           .min_delays = server.settings.min_delays,
-                          .poll_interval = poll_interval};
+                          .poll_interval = get_poll_interval(server_index)};
   // A reply that waited in the socket during a long pause is too old to vote.
   if (now - exchange.counter_send > kLiarWindow) {
     return false;
@@ -166,6 +178,10 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
     state.save_scheduler.request_early_save();
   }
   state.servers.reject_timing_loop(server_index, reply, counter_time);
+  if (reply.status == ReplyStatus::kMeasured ||
+      (reply.status == ReplyStatus::kDeferred && !reply.measurement.is_fed_by_curlew)) {
+    state.add_leap_vote(server_index, reply.measurement.reply_flag);
+  }
   if (reply.status == ReplyStatus::kMeasured) {
     if (state.add_measurement(server_index, reply.measurement, counter_time)) {
       ++state.progress.exchange_count;

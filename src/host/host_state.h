@@ -56,6 +56,8 @@ struct Host::State {
 
   // Defined in host_polling.cpp.
   void send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time);
+  [[nodiscard]] Duration get_poll_interval(std::size_t server_index);
+  void add_leap_vote(std::size_t server_index, const ReplyLeapFlag& flag);
   /// Returns false if the timekeeper drops the measurement.
   bool add_measurement(std::size_t server_index, const Measurement& measurement, CounterTime now);
 

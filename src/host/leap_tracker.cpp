@@ -34,6 +34,15 @@ UnixTime find_previous_month_end(UnixTime month_end) {
   return find_month_end(month_end - std::chrono::days{32});
 }
 
+/// Returns the midnight for which a flag at `server_time` announces a leap second.
+std::optional<UnixTime> find_announced_time(UnixTime server_time, int direction) {
+  if (direction == 0) {
+    return std::nullopt;
+  }
+  const UnixTime month_end = find_month_end(server_time);
+  return month_end - server_time <= kAnnouncementPeriod ? std::optional{month_end} : std::nullopt;
+}
+
 /// Liars can put the estimate of a wide bound in any month.
 bool has_known_date(const Estimate& estimate) {
   return estimate.bound.latest - estimate.bound.earliest <= kSecond;
@@ -70,23 +79,25 @@ void LeapTracker::reset_votes(const VoteTable& vote_table) {
   announcing_servers_.reset();
 }
 
+void LeapTracker::add_vote(const LeapReport& report) {
+  const std::optional<UnixTime> leap_time =
+      find_announced_time(report.server_receive, report.direction);
+  announcing_servers_[report.server_index] = leap_time.has_value();
+  voting_servers_[report.server_index] = true;
+  votes_[report.server_index] = {.counter = report.counter_send,
+                                 .leap_time = leap_time.value_or(UnixTime{}),
+                                 .direction = leap_time ? report.direction : 0,
+                                 .poll_interval = report.poll_interval};
+}
+
 std::optional<Duration> LeapTracker::add_exchange(const Exchange& exchange, int leap_direction) {
-  const UnixTime month_end =
-      leap_direction == 0 ? UnixTime{} : find_month_end(exchange.server_receive);
-  const bool is_announcing =
-      leap_direction != 0 && month_end - exchange.server_receive <= kAnnouncementPeriod;
-  announcing_servers_[exchange.server_index] = is_announcing;
-  voting_servers_[exchange.server_index] = true;
-  Vote& vote = votes_[exchange.server_index];
-  vote.counter = exchange.counter_receive;
-  vote.leap_time = is_announcing ? month_end : UnixTime{};
-  vote.direction = is_announcing ? leap_direction : 0;
-  vote.poll_interval = exchange.poll_interval;
+  const std::optional<UnixTime> announced_time =
+      find_announced_time(exchange.server_receive, leap_direction);
   // A server may be about to repeat this second, with or without a flag, unless a quorum denied it.
   const std::optional<UnixTime> month_start = find_recent_month_start(exchange.server_receive);
   if (exchange.counter_send < min_counter_send_ ||
       (month_start && state_.leap_time <= *month_start) ||
-      (is_announcing && is_ambiguous(exchange, month_end)) ||
+      (announced_time && is_ambiguous(exchange, *announced_time)) ||
       (state_.direction != 0 && is_ambiguous(exchange, state_.leap_time))) {
     return std::nullopt;
   }

@@ -15,6 +15,15 @@
 
 namespace curlew {
 
+/// What one reply says about a leap second. `direction` is as in LeapState.
+struct LeapReport {
+  std::size_t server_index = 0;
+  CounterTime counter_send;
+  UnixTime server_receive;
+  int direction = 0;
+  Duration poll_interval{};
+};
+
 /// Votes on leap second announcements, and converts between UTC and the continuous time scale.
 class LeapTracker {
  public:
@@ -24,9 +33,12 @@ class LeapTracker {
   /// Discards the votes, because the server indexes have changed. A dispute remains.
   void reset_votes(const VoteTable& vote_table);
 
-  /// Records the server's announcement: `leap_direction` as in LeapState. Returns the offset that
-  /// moves the server times of `exchange` from UTC to the continuous scale, or std::nullopt if a
-  /// leap second makes them ambiguous.
+  /// Replaces the vote of the report's server.
+  void add_vote(const LeapReport& report);
+
+  /// Returns the offset that moves the server times of `exchange` from UTC to the continuous scale,
+  /// or std::nullopt if a leap second makes them ambiguous. `leap_direction` is the flag of that
+  /// exchange, as in LeapState.
   [[nodiscard]] std::optional<Duration> add_exchange(const Exchange& exchange, int leap_direction);
 
   /// Adopts, denies or completes a leap second. Returns false if `estimate` has reached a month end

@@ -50,6 +50,10 @@ class ReplayHost {
   void add_exchange(const Exchange& exchange) {
     if (duplicate_filters_[exchange.server_index].admit_exchange(exchange)) {
       run_until(exchange.counter_receive);
+      timekeeper_->add_leap_vote({.server_index = exchange.server_index,
+                                  .counter_send = exchange.counter_send,
+                                  .server_receive = exchange.server_receive,
+                                  .poll_interval = exchange.poll_interval});
       timekeeper_->add_exchange(exchange, 0);
     }
   }

@@ -37,6 +37,9 @@ class Timekeeper {
     return true;
   }
 
+  /// Call for each valid reply, before add_exchange() for the exchange that it completes.
+  void add_leap_vote(const LeapReport& report);
+
   /// `exchange` has UTC server times and the declared minimum delays, and `leap_direction` is as in
   /// LeapState. Returns the exchange as the estimator got it, or std::nullopt if it is dropped
   /// because a value is out of range or ambiguous.

@@ -15,17 +15,24 @@ constexpr Duration kIgnoredNarrowing = std::chrono::seconds{1};
 
 }  // namespace
 
+void Timekeeper::add_leap_vote(const LeapReport& report) {
+  if (report.counter_send > now_ || report.counter_send < now_ - kLiarWindow) {
+    return;
+  }
+  const bool had_announcement = leap_tracker_.has_announcement(report.server_index);
+  leap_tracker_.add_vote(report);
+  if (!had_announcement && leap_tracker_.has_announcement(report.server_index) &&
+      (published_estimate_ || now_ >= exchange_deadline_)) [[unlikely]] {
+    // The leap second may precede the next regular update.
+    schedule_update({});
+  }
+}
+
 std::optional<Exchange> Timekeeper::add_exchange(const Exchange& exchange, int leap_direction) {
   if (!exchange.is_in_range() || exchange.counter_receive > now_) {
     return std::nullopt;
   }
-  const bool had_announcement = leap_tracker_.has_announcement(exchange.server_index);
   const std::optional<Duration> offset = leap_tracker_.add_exchange(exchange, leap_direction);
-  if (!had_announcement && leap_tracker_.has_announcement(exchange.server_index) &&
-      published_estimate_) [[unlikely]] {
-    // The leap second may precede the next regular update.
-    schedule_update({});
-  }
   if (!offset) {
     return std::nullopt;
   }

@@ -201,6 +201,7 @@ ReplyStatus ClientAssociation::measure_reply(ByteView bytes, std::uint64_t count
                  .stratum = header->stratum,
                  .request_index = request->index,
                  .answered_request_index = request->index};
+  measurement.reply_flag = {measurement.counter_send, measurement.server_receive, header->leap};
   read_root_distance(*header, trailer->fine_root_field, measurement);
   if (header->receive == 0 || header->transmit == 0 || counter_receive < measurement.counter_send) {
     return ReplyStatus::kInvalidTimestamp;

@@ -27,6 +27,13 @@ struct AssociationSettings {
   bool operator==(const AssociationSettings&) const = default;
 };
 
+/// A reply's leap indicator, and the times of its request.
+struct ReplyLeapFlag {
+  std::uint64_t counter_send = 0;
+  UnixTime server_receive;
+  LeapIndicator leap = LeapIndicator::kNone;
+};
+
 /// One completed exchange. Counter values are in the caller's ticks. Server times are UTC, from
 /// 1970 to 2106. counter_send <= counter_receive, and an association's counter_receive never
 /// decreases until discard_requests().
@@ -54,11 +61,14 @@ struct Measurement {
   std::uint64_t request_index = 0;
   /// That of the request which the reply answers. In interleaved mode it is a later one.
   std::uint64_t answered_request_index = 0;
+  /// Of the exchange of `answered_request_index`.
+  ReplyLeapFlag reply_flag;
 };
 
 struct ReplyResult {
   ReplyStatus status = ReplyStatus::kMalformed;
-  /// Valid if `status` is kMeasured. Its `answered_request_index` is also valid for kDeferred.
+  /// Valid if `status` is kMeasured. For kDeferred, it is the reply's own exchange, with an invalid
+  /// `server_transmit`.
   Measurement measurement;
 };
 

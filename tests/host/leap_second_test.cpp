@@ -459,6 +459,38 @@ INSTANTIATE_TEST_SUITE_P(IntervalsAndStarts, FalseAnnouncementTest,
                          testing::Combine(testing::Values(1s, 4s, 16s),
                                           testing::Values(19s, 4s, 1500ms, 500ms)));
 
+/// The parameter moves the polls by that many seconds.
+class InterleavedLeapFlagTest : public LeapSecondTest, public testing::WithParamInterface<int> {
+ protected:
+  /// Ends 20 s before midnight.
+  void SetUp() override {
+    settings.poll_interval = 16s;
+    settings.min_poll_interval = 16s;
+    for (auto& server : settings.servers) {
+      server.association.use_interleaved_mode = true;
+    }
+    set_one_way_delay(10us);
+    reboot_machine(kMidnight - 5min - std::chrono::seconds{GetParam()} - true_time);
+    synchronize_host();
+    run_for(kMidnight - 20s - true_time);
+  }
+};
+
+TEST_P(InterleavedLeapFlagTest, FalseAnnouncersCostNoAnswer) {
+  servers[0].modify_reading = servers[1].modify_reading = announce_insertion;
+  expect_undisturbed_service(0, 0);
+}
+
+TEST_P(InterleavedLeapFlagTest, FirstReplyWithTheFlagAnnouncesTheLeapSecond) {
+  run_for(6s);
+  leap_second = {.leap_time = kMidnight, .direction = 1};
+  run_for(13s);
+  EXPECT_EQ(get_status().pending_leap_time, kMidnight);
+  expect_undisturbed_service(49, 51);
+}
+
+INSTANTIATE_TEST_SUITE_P(PollPhases, InterleavedLeapFlagTest, testing::Range(0, 16, 4));
+
 /// The parameter moves the periodic saves by that many seconds.
 class FinalDenialTest : public LeapSecondTest, public testing::WithParamInterface<int> {};
 
