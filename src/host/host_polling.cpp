@@ -83,7 +83,7 @@ void update_traceability(ServerSet& servers, const VoteTable& votes, std::size_t
 void Host::State::send_request(const DuePoll& poll, CounterTicks now, CounterTime counter_time) {
   ServerState& server = servers.get_server(poll.server_index);
   if (servers.admit_request(poll.server_index, poll.kind, counter_time)) {
-    if (poll.is_urgent) {
+    if (poll.is_urgent || has_gained_or_lost_estimate()) {
       server.association.skip_interleaved_mode();
     }
     const NtpPacket request = server.association.make_request(now, nonce_source);
@@ -154,6 +154,10 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
   if (timekeeper.is_uncalibrated_answer_expiring() &&
       settings.get_min_poll_interval() <= PollScheduler::kShortRoundDuration) [[unlikely]] {
     poll_scheduler.request_short_round();
+  }
+  if (has_gained_or_lost_estimate()) [[unlikely]] {
+    had_estimate = !had_estimate;
+    poll_scheduler.request_acquisition_burst(now);
   }
   server.poller.add_exchange(measurement.request_index, *continuous_exchange,
                              timekeeper.get_published_estimate());

@@ -20,6 +20,11 @@ constexpr std::int64_t kCompensationDivisor = 10;
 constexpr double kMaxPhaseStep = 0.02;
 /// A pause of this many poll intervals has saved more requests than a burst adds.
 constexpr std::int64_t kBurstPauseIntervalCount = 8;
+/// Up to this poll interval, regular polls acquire a lasting bound within seconds.
+constexpr Duration kMaxAcquisitionPollInterval = std::chrono::seconds{1};
+/// A schedule that is this many poll intervals ahead gets no acquisition burst, so that repeated
+/// contradictions do not raise the mean request rate.
+constexpr std::int64_t kMaxLeadIntervalCount = 32;
 
 }  // namespace
 
@@ -115,6 +120,14 @@ void PollScheduler::start_burst(CounterTime now) {
   burst_round_duration_ = kFirstBurstRoundDuration;
   start_round();
   schedule_slot(now);
+}
+
+void PollScheduler::request_acquisition_burst(CounterTime now) {
+  if (poll_interval_ > kMaxAcquisitionPollInterval &&
+      burst_round_duration_ > kMaxAcquisitionPollInterval &&
+      schedule_lead_ < kMaxLeadIntervalCount * poll_interval_) {
+    start_burst(now);
+  }
 }
 
 void PollScheduler::schedule_extra_poll(std::size_t server_index, CounterTime now) {

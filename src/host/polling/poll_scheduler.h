@@ -63,6 +63,10 @@ class PollScheduler {
   /// `now` may have any value.
   void start_burst(CounterTime now);
 
+  /// Starts a burst if `poll_interval` is too long for the rate limits to converge, unless one has
+  /// just started or several are not compensated yet.
+  void request_acquisition_burst(CounterTime now);
+
   /// Limits the next round to kShortRoundDuration. Longer rounds compensate it, as after a burst.
   void request_short_round() { needs_short_round_ = true; }
 
