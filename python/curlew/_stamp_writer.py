@@ -7,6 +7,7 @@ import threading
 import weakref
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from types import ModuleType
 from typing import Self
 
 from curlew._clock import Stamp
@@ -62,6 +63,7 @@ class StampWriter:
         check_unsigned("event_id", event_id)
         c_stamp = None if stamp is None else encode_stamp(stamp)
         install_pool_result_hook()
+        register_exit_flusher()
         with self._lock.get_lock():
             self._check_result(library.curlew_append_stamp(self._handle, c_stamp, event_id))
 
@@ -147,6 +149,32 @@ def register_exit_handler(_process_id: int) -> None:
 atexit.register(ExitHandler())
 
 
+class ExitFlusher:
+    """Flushes when atexit releases this object, even if it was registered too late for a call.
+
+    On newer Python versions, a forked multiprocessing worker releases the inherited exit handlers
+    at its start, and runs its own between threading._shutdown() and os._exit().
+    """
+
+    def __init__(self) -> None:
+        self._process_id = os.getpid()
+
+    def __call__(self) -> None:
+        """atexit requires a callable."""
+
+    def __del__(self) -> None:
+        if self._process_id == os.getpid():
+            flush_writers()
+        else:
+            register_exit_flusher.cache_clear()
+
+
+@functools.cache
+def register_exit_flusher() -> None:
+    if not sys.is_finalizing():
+        atexit.register(ExitFlusher())
+
+
 class FlushingLock:
     """Flushes before it acquires `lock`, which all workers of a pool and terminate() need."""
 
@@ -191,14 +219,22 @@ def defer_pool_result_hook() -> None:
     process_class.run = install_hook_and_run_target
 
 
-def join_threads_and_flush() -> None:
-    try:
-        join_threads()
-    finally:
-        flush_writers()
+def install_flush_hook(module: ModuleType, function_name: str) -> None:
+    """Makes each later call of the function end with flush_writers()."""
+    function = getattr(module, function_name)
+
+    def call_and_flush() -> None:
+        try:
+            function()
+        finally:
+            flush_writers()
+
+    setattr(module, function_name, call_and_flush)
 
 
-# A multiprocessing worker calls threading._shutdown() and then os._exit(). The exit handlers of
-# both modules run before the worker's threads have ended.
-join_threads = threading._shutdown  # type: ignore[attr-defined]
-threading._shutdown = join_threads_and_flush  # type: ignore[attr-defined]
+# A multiprocessing worker calls threading._shutdown(), _flush_std_streams() and os._exit(). On
+# Python 3.11, the exit handlers of both modules run before the worker's threads have ended.
+install_flush_hook(threading, "_shutdown")
+if getattr(sys.modules.get("multiprocessing.process"), "_parent_process", None):
+    # This worker's main thread may already be inside threading._shutdown().
+    install_flush_hook(sys.modules["multiprocessing.util"], "_flush_std_streams")
