@@ -34,8 +34,11 @@ class StampWriter {
 
   /// close_file() reports every error again, so it is enough to check that.
   std::error_code append_stamp(const std::optional<Stamp>& stamp, std::uint64_t event_id) noexcept {
-    return {curlew_append_stamp(file_.get(), stamp ? &*stamp : nullptr, event_id),
-            std::generic_category()};
+    const int error_number = curlew_append_stamp(file_.get(), stamp ? &*stamp : nullptr, event_id);
+    if (error_number != 0 && !file_ && earlier_error_number_ == 0) {
+      earlier_error_number_ = error_number;
+    }
+    return {error_number, std::generic_category()};
   }
 
   /// Is no cancellation point.
@@ -57,7 +60,9 @@ class StampWriter {
  private:
   std::unique_ptr<curlew_stamp_file, int (*)(curlew_stamp_file*)> file_{nullptr,
                                                                         curlew_close_stamp_file};
-  int earlier_error_number_ = 0;  ///< Of the first file that create_file() failed to close.
+  /// The first error that `file_` does not record: of a close in create_file(), or of an append
+  /// without a file.
+  int earlier_error_number_ = 0;
 };
 
 }  // namespace curlew

@@ -84,6 +84,19 @@ TEST_F(StampWriterTest, KeepsAnExistingFileAndRemembersAFailure) {
   EXPECT_EQ(merge_directory(), "10,5,15,10,a.stamps,0\n");
 }
 
+TEST_F(StampWriterTest, CloseReportsAnAppendWithoutAFile) {
+  ASSERT_FALSE(writer.create_file(path));
+  EXPECT_EQ(writer.create_file(path), std::errc::file_exists);
+  EXPECT_EQ(writer.append_stamp(std::nullopt, 1), std::errc::bad_file_descriptor);
+  ASSERT_FALSE(writer.create_file(directory.get_path() / "b.stamps"));
+  EXPECT_EQ(writer.close_file(), std::errc::bad_file_descriptor);
+
+  // A retry before the next append loses no event.
+  EXPECT_EQ(writer.create_file(path), std::errc::file_exists);
+  ASSERT_FALSE(writer.create_file(directory.get_path() / "c.stamps"));
+  EXPECT_FALSE(writer.close_file());
+}
+
 TEST_F(StampWriterTest, ReportsEachRefusedEventToTheCallerAndTheMerge) {
   ASSERT_FALSE(writer.create_file(path, {.buffer_event_count = 3, .refuses_when_full = true}));
   std::uint64_t accepted_count = 0;
