@@ -114,7 +114,13 @@ class CsvStampReader final : public StampReader {
     for (const std::size_t index : uncertain_columns_) {
       const std::string_view text = trim_whitespace(reader_.get_fields()[index]);
       event.is_uncertain |= !text.empty() && text != "0" && !equals_ignoring_case(text, "false");
+      event.is_uncertain |= text.empty() && is_unterminated_field(index);
     }
+  }
+
+  /// Returns whether the input ends in the current row's field at `index`.
+  [[nodiscard]] bool is_unterminated_field(std::size_t index) const {
+    return !reader_.has_line_terminator() && index + 1 == reader_.get_fields().size();
   }
 
   Result<bool> read_rows(EventBatch& batch, std::size_t byte_count) {
@@ -157,6 +163,14 @@ class CsvStampReader final : public StampReader {
       CURLEW_ASSIGN_OR_RETURN(stamp.time_ns, reader_.parse_integer(stamp_columns_[0]));
       CURLEW_ASSIGN_OR_RETURN(stamp.earliest_ns, reader_.parse_integer(stamp_columns_[1]));
       CURLEW_ASSIGN_OR_RETURN(stamp.latest_ns, reader_.parse_integer(stamp_columns_[2]));
+    }
+    // A prefix of earliest_ns passes the interval check, so the value is complete only if one more
+    // digit would make it exceed time_ns.
+    if (is_unterminated_field(stamp_columns_[1]) && stamp.earliest_ns > 0 &&
+        stamp.earliest_ns <= stamp.time_ns / 10) {
+      return reader_.make_field_error(
+          stamp_columns_[1],
+          fmt::format("{} has fewer digits than time_ns {}", stamp.earliest_ns, stamp.time_ns));
     }
     if (!append_synchronized(batch, stamp, payload)) {
       return reader_.make_field_error(stamp_columns_[0], describe_rejection(stamp));
