@@ -87,8 +87,11 @@ Result<> BatchRestamper::convert_part(std::span<const RestampValue> values, Part
                                                              time.following_ns)) {
                   return Reading{.status = ClockStatus::kUnknown};
                 }
-                return restamper.convert_system_time(UnixTime{Duration{time.value}},
-                                                     time.resolution_ns, cursor);
+                const Reading reading = restamper.convert_system_time(
+                    UnixTime{Duration{time.value}}, time.resolution_ns, cursor);
+                return time.boot_id_hash == 0 || time.boot_id_hash == cursor.boot_id_hash
+                           ? reading
+                           : Reading{.status = ClockStatus::kUnknown};
               });
   part.slew_warning = restamper.get_slew_warning();
   return {};

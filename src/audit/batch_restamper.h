@@ -15,12 +15,14 @@ namespace curlew {
 struct RestampValue {
   std::int64_t value = 0;
   std::uint32_t resolution_ns = 1;
-  /// The remaining fields are for a packet.
+  /// The next three fields are for a packet.
   std::uint32_t interface_index = 0;
   /// The result of CaptureProgress::add_packet().
   std::int64_t preceding_ns = 0;
   /// The result of CaptureReversals::find_following_time().
   std::int64_t following_ns = INT64_MAX;
+  /// Unless it is 0, a system time converts only in the boot with this hash_boot_id().
+  std::size_t boot_id_hash = 0;
 };
 
 /// Converts values in any order, in parallel and in bounded memory, however much history lies

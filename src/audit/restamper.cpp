@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "audit/boot_id_text.h"
+
 namespace curlew {
 namespace {
 
@@ -154,6 +156,7 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
       boots_.back().identity.source_name != identity.source_name) {
     boots_.push_back({identity, SystemClockMap(identity.nominal_ticks_per_second),
                       Restamper(0, std::numeric_limits<CounterTicks>::max())});
+    boots_.back().id_hash = hash_boot_id(identity.boot_id);
     if (max_slew_ppm_) {
       boots_.back().clock_map.declare_max_slew(*max_slew_ppm_);
     }
@@ -187,6 +190,7 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
       !interval->contains(time_ns)) {
     cursor = {&boot->clock_map, resolution_ns,
               boot->clock_map.find_interval(time_ns, resolution_ns)};
+    cursor.boot_id_hash = boot->id_hash;
     if (interval && boot->run_indexes_by_sample_time.contains(interval->end_time_ns)) {
       cursor.run_index = boot->run_indexes_by_sample_time.at(interval->end_time_ns);
     }
@@ -211,6 +215,18 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
     needs_declared_slew = true;
   }
   return reading;
+}
+
+std::vector<std::int64_t> SystemTimeRestamper::list_sample_times(std::int64_t max_time_ns) const {
+  std::vector<std::int64_t> times_ns;
+  for (const Boot& boot : boots_) {
+    for (const auto& [time_ns, run_index] : boot.run_indexes_by_sample_time) {
+      if (time_ns <= max_time_ns) {
+        times_ns.push_back(time_ns);
+      }
+    }
+  }
+  return times_ns;
 }
 
 std::optional<std::string_view> SystemTimeRestamper::get_slew_warning() const {

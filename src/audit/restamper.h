@@ -105,6 +105,7 @@ class SystemTimeRestamper {
     Restamper::Cursor counter_cursor;
     /// Of the run that recorded the last sample of `interval`.
     std::optional<std::size_t> run_index;
+    std::size_t boot_id_hash = 0;  ///< The hash_boot_id() of the boot of `clock_map`.
   };
 
   /// Keeps in memory only the history near the system times from `min_time` to `max_time`.
@@ -129,6 +130,9 @@ class SystemTimeRestamper {
   [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns,
                                             Cursor& cursor) const;
 
+  /// Returns the system times of the loaded clock samples up to `max_time_ns`, in any order.
+  [[nodiscard]] std::vector<std::int64_t> list_sample_times(std::int64_t max_time_ns) const;
+
   /// Returns advice for the user if a conversion so far had no answer because of the margin for
   /// slews.
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;
@@ -139,6 +143,7 @@ class SystemTimeRestamper {
     SystemClockMap clock_map;
     Restamper restamper;
     std::unordered_map<std::int64_t, std::size_t> run_indexes_by_sample_time;
+    std::size_t id_hash = 0;
   };
 
   ValueRange range_;

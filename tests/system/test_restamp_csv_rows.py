@@ -4,12 +4,13 @@ import csv
 from pathlib import Path
 
 import pytest
-from history_files import Block, write_history
+from history_files import EPOCH_NS, SECOND_NS, Block, write_history
 from programs import run_program
 
 COUNTER = "40000000000"
 BOOT_ID = "0123abcd-0000-4000-8000-000000000001"
 OTHER_BOOT_ID = "0123abcd-0000-4000-8000-000000000002"
+UNRECORDED_BOOT_ID = "0123abcd-0000-4000-8000-000000000003"
 
 
 def restamp_text(
@@ -54,6 +55,7 @@ def test_keeps_an_unterminated_field_of_variable_width_with_a_warning(tmp_path: 
         ([OTHER_BOOT_ID, BOOT_ID], ["--boot-id", BOOT_ID], 1, [False, True]),
         ([BOOT_ID.upper(), BOOT_ID.replace("-", "")], [], 0, [True, True]),
         (["7", ""], [], 0, [True, True]),
+        (["", BOOT_ID, OTHER_BOOT_ID[:-1]], [], 1, [False, True, False]),
     ],
 )
 def test_converts_no_row_of_another_boot(
@@ -68,6 +70,33 @@ def test_converts_no_row_of_another_boot(
     exit_code, rows, _ = restamp_text(tmp_path, text, *options)
     assert [row["time_ns"] != "" for row in rows] == expected_conversions
     assert exit_code == expected_exit_code
+
+
+@pytest.mark.parametrize(
+    ("boot_ids", "options", "expected_conversions"),
+    [
+        ([BOOT_ID, OTHER_BOOT_ID.upper()], [], [True, True]),
+        ([OTHER_BOOT_ID, OTHER_BOOT_ID], [], [False, True]),
+        ([UNRECORDED_BOOT_ID] * 2, [], [False, False]),
+        ([UNRECORDED_BOOT_ID], ["--boot-id", BOOT_ID], [True]),
+        ([BOOT_ID, OTHER_BOOT_ID], ["--boot-id", OTHER_BOOT_ID], [False, True]),
+        ([OTHER_BOOT_ID, BOOT_ID], ["--boot-id", BOOT_ID], [False, False]),
+        ([BOOT_ID, ""], [], [True, False]),
+        (["7", ""], [], [True, True]),
+    ],
+)
+def test_converts_a_system_time_only_in_its_boot(
+    tmp_path: Path, boot_ids: list[str], options: list[str], expected_conversions: list[bool]
+) -> None:
+    write_history(tmp_path, Block(0, 100, boot_id=BOOT_ID), Block(500, 600, boot_id=OTHER_BOOT_ID))
+    text = "boot_id,system_time_ns\n" + "".join(
+        f"{boot_id},{EPOCH_NS + (40 + 500 * index) * SECOND_NS}\n"
+        for index, boot_id in enumerate(boot_ids)
+    )
+    exit_code, rows, messages = restamp_text(tmp_path, text, "--max-slew-ppm=10", *options)
+    assert [row["time_ns"] != "" for row in rows] == expected_conversions
+    assert exit_code == (0 if all(expected_conversions) else 1)
+    assert exit_code == 0 or "their boot_id" in messages
 
 
 @pytest.mark.parametrize("is_recorded_boot", [False, True])

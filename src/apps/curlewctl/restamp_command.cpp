@@ -45,12 +45,6 @@ Result<BatchRestamper> read_input_and_history(
 
 Result<> print_counters(const RestampTable& table, BatchRestamper& restamper) {
   CURLEW_ASSIGN_OR_RETURN(const std::size_t unknown_count, table.print_rows(restamper));
-  if (const auto& alias = table.get_boot_id_alias()) {
-    fmt::print(stderr,
-               "warning: --boot-id overrides the input's boot_id {}; the times are valid only if "
-               "that is the ID of a container in the selected boot\n",
-               *alias);
-  }
   if (table.get_other_boot_row_count() != 0) {
     return make_failure(
         "{} of {} counter values are unknown, of which {} have another boot_id than {}; "
@@ -76,8 +70,12 @@ Result<> print_system_times(const RestampTable& table, BatchRestamper& restamper
     return make_failure(
         "{} of {} system times have no unique record in the history: they are from the last 10 s, "
         "the system clock was stepped, curlewd 0.2.0 or later was not running, or curlewctl audit "
-        "grades them as contradicted",
-        unknown_count, table.get_row_count());
+        "grades them as contradicted{}",
+        unknown_count, table.get_row_count(),
+        table.has_kernel_boot_id()
+            ? "; or their boot_id is not that of the record: use the history of their host, or "
+              "--boot-id for a container with its own ID"
+            : "");
   }
   return {};
 }
@@ -127,6 +125,12 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
       read_input_and_history(options, has_counters ? ValueKind::kCounter : ValueKind::kSystemTime,
                              file.is_reopenable() && !selects_boot, read_table));
   const Result<> printed = (has_counters ? print_counters : print_system_times)(*table, restamper);
+  if (const auto& alias = table->get_boot_id_alias()) {
+    fmt::print(stderr,
+               "warning: --boot-id overrides the input's boot_id {}; the times are valid only if "
+               "that is the ID of a container in the selected boot\n",
+               *alias);
+  }
   const Result<>& truncation = table->get_truncation_error();
   if (!printed && !truncation) {
     return make_failure("{}; {}", printed.error().message, truncation.error().message);

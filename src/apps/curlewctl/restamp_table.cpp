@@ -111,7 +111,7 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
   if (boot_id) {
     table.boot_id_ = normalize_boot_id(*boot_id);
   }
-  const bool has_boot_column = value_column == "counter" && reader.has_column(kBootIdColumn);
+  const bool has_boot_column = reader.has_column(kBootIdColumn);
   CURLEW_ASSIGN_OR_RETURN(const std::size_t boot_index, has_boot_column
                                                             ? reader.find_column(kBootIdColumn)
                                                             : Result<std::size_t>{});
@@ -136,29 +136,32 @@ Result<RestampTable> RestampTable::read_csv(CsvReader& reader, std::string_view 
     for (const std::size_t index : carried_indexes) {
       append_csv_field(text += ',', reader.get_fields()[index]);
     }
-    if (has_boot_column) {
-      table.add_boot_field(reader.get_fields()[boot_index]);
-    }
-    table.add_row({value}, text += row_suffix);
+    const std::size_t boot_id_hash =
+        has_boot_column
+            ? table.add_boot_field(reader.get_fields()[boot_index], value_column == "counter")
+            : 0;
+    table.add_row({.value = value, .boot_id_hash = boot_id_hash}, text += row_suffix);
   }
 }
 
-void RestampTable::add_boot_field(std::string_view field) {
+std::size_t RestampTable::add_boot_field(std::string_view field, bool selects_first_boot) {
   constexpr std::size_t kBootIdDigitCount = 32;
   const std::string row_boot_id = normalize_boot_id(field);
   // An application may have its own numbering under the same column name.
   const bool is_kernel_id = row_boot_id.size() == kBootIdDigitCount;
-  if (is_kernel_id && !boot_id_) {
+  has_kernel_boot_id_ |= is_kernel_id;
+  if (is_kernel_id && selects_first_boot && !boot_id_) {
     boot_id_ = row_boot_id;
   }
-  const bool is_other_boot = is_kernel_id && boot_id_ != row_boot_id;
-  if (other_boot_flags_.empty() && is_other_boot) {
+  const bool is_other_boot = !is_kernel_id || (boot_id_ && boot_id_ != row_boot_id);
+  if (other_boot_flags_.empty() && is_kernel_id && is_other_boot) {
     boot_id_alias_ = row_boot_id;
   } else if (boot_id_alias_ != row_boot_id) {
     boot_id_alias_.reset();
   }
   other_boot_flags_.push_back(is_other_boot ? 1 : 0);
   other_boot_row_count_ += is_other_boot ? 1 : 0;
+  return is_kernel_id && !boot_id_ ? hash_boot_id(field) : 0;
 }
 
 void RestampTable::add_row(RestampValue value, std::string_view carried_fields) {

@@ -23,8 +23,8 @@ class RestampTable {
   explicit RestampTable(std::string carried_header) : carried_header_(std::move(carried_header)) {}
 
   /// Reads all rows, and carries every column except a value column named "counter". Leaves out a
-  /// truncated last row. `boot_id` is the boot whose counter values convert; the default is the
-  /// first one that a row names.
+  /// truncated last row. `boot_id` is the boot whose values convert. The default is each row's own
+  /// for system times, and the first one that a row names for counter values.
   [[nodiscard]] static Result<RestampTable> read_csv(CsvReader& reader,
                                                      std::string_view value_column,
                                                      const std::optional<std::string>& boot_id);
@@ -43,9 +43,12 @@ class RestampTable {
   [[nodiscard]] const std::optional<std::string>& get_boot_id_alias() const {
     return boot_id_alias_;
   }
-  /// Returns the number of rows that name another boot than get_boot_id() or its alias.
+  /// Returns whether the `boot_id` column has an ID in the kernel's format.
+  [[nodiscard]] bool has_kernel_boot_id() const { return has_kernel_boot_id_; }
+  /// Returns the number of rows of such a column that lack a complete ID, or name another boot than
+  /// get_boot_id() or its alias.
   [[nodiscard]] std::size_t get_other_boot_row_count() const {
-    return boot_id_alias_ ? 0 : other_boot_row_count_;
+    return boot_id_alias_ || !has_kernel_boot_id_ ? 0 : other_boot_row_count_;
   }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   /// Returns up to BatchRestamper::kBatchLength values.
@@ -56,12 +59,13 @@ class RestampTable {
   std::size_t format_rows(std::size_t first_index, std::span<const RestampValue> values,
                           std::span<const Reading> readings, std::string& text) const;
 
-  /// Records the `boot_id` field of the next row.
-  void add_boot_field(std::string_view field);
+  /// Records the `boot_id` field of the next row, and returns its RestampValue::boot_id_hash.
+  std::size_t add_boot_field(std::string_view field, bool selects_first_boot);
 
   std::string carried_header_;
   std::optional<std::string> boot_id_;
   std::optional<std::string> boot_id_alias_;
+  bool has_kernel_boot_id_ = false;
   std::size_t other_boot_row_count_ = 0;
   SpillVector<char> other_boot_flags_;  ///< One for each row, or empty without a `boot_id` column.
   Result<> truncation_error_;
