@@ -52,6 +52,9 @@ class CaptureStampReader final : public StampReader {
             window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
         cursor = {};
       }
+      if (packet_count_ == 0) [[unlikely]] {
+        CURLEW_RETURN_IF_ERROR(initialize_correction(packet.time_ns, *window));
+      }
       append_packet(batch, packet, *window, cursor);
       next_packet_ = read_packet();
     }
@@ -139,9 +142,21 @@ class CaptureStampReader final : public StampReader {
     }
   }
 
+  /// A rotated file can start after the last time that converts.
+  Result<> initialize_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
+    SystemTimeRestamper::Cursor cursor;
+    if (!window.convert_system_time(system_time_ns, 1, cursor).has_time() &&
+        !find_next_correction(system_time_ns, window)) {
+      CURLEW_ASSIGN_OR_RETURN(correction_ns_,
+                              history_.find_last_correction(system_time_ns, window));
+    }
+    return {};
+  }
+
   /// A packet without a bounded time is sorted by the system clock's error at the end of the gap,
   /// so that the packets after the gap do not precede it. If there is no end, the last error stays.
-  void find_next_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
+  /// Returns whether there is one.
+  bool find_next_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
     constexpr std::int64_t kToleranceNs = 100'000;
     constexpr std::int64_t kRetryIntervalNs = 1'000'000'000;
     const std::int64_t max_distance_ns = catalog_.get_window_duration().count();
@@ -156,7 +171,7 @@ class CaptureStampReader final : public StampReader {
     for (; !try_distance(high_ns); high_ns += high_ns / 4) {
       if (high_ns > max_distance_ns) {
         correction_end_ns_ = system_time_ns + kRetryIntervalNs;
-        return;
+        return false;
       }
     }
     for (std::int64_t low_ns = 0; high_ns - low_ns > kToleranceNs;) {
@@ -164,6 +179,7 @@ class CaptureStampReader final : public StampReader {
       (try_distance(middle_ns) ? high_ns : low_ns) = middle_ns;
     }
     correction_end_ns_ = system_time_ns + high_ns;
+    return true;
   }
 
   void add_warnings() {

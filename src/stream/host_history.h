@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -44,6 +45,11 @@ class HostHistory {
   [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
                                                                   Duration duration);
 
+  /// Returns true time minus system time at the last clock sample up to `time_ns` that converts, or
+  /// 0 without one. `window` contains `time_ns`. May load earlier windows.
+  [[nodiscard]] Result<std::int64_t> find_last_correction(std::int64_t time_ns,
+                                                          const Window& window);
+
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return state_directory_;
   }
@@ -62,6 +68,9 @@ class HostHistory {
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
   std::optional<IndexedHistory> history_;
   bool has_reported_defects_ = false;
+  std::mutex correction_mutex_;  ///< Guards `corrections_ns_`. Acquired before `mutex_`.
+  /// The last correction before a window, by its `first_ns`.
+  std::map<std::int64_t, std::int64_t> corrections_ns_;
 };
 
 }  // namespace curlew

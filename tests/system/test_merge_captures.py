@@ -333,3 +333,16 @@ def test_packet_that_a_power_loss_tore_is_omitted(tmp_path: Path) -> None:
     durable_size = len(encode_pcap([packet])) + 4
     (tmp_path / "feed").write_bytes(encode_pcap([packet, packet])[:durable_size] + bytes(512))
     assert list_uncertain_flags(tmp_path, "feed") == "0"
+
+
+@pytest.mark.parametrize("true_ms", [20_000, 3_600_000, 400 * 86_400_000])
+def test_rotated_file_after_the_history_has_the_last_correction(
+    fleet_directory: Path, true_ms: int
+) -> None:
+    times_ms = {"b/series.pcap": 18_500, "b/series.pcap1": true_ms, "b/series.pcap2": true_ms + 1}
+    for name, time_ms in times_ms.items():
+        (fleet_directory / name).write_bytes(encode_pcap([make_packet("b", time_ms)]))
+    run_merge(fleet_directory, *times_ms, "-o", "all.pcapng").check_returncode()
+    packets = read_fields(fleet_directory / "all.pcapng", "frame.time_epoch")
+    times_ns = [parse_epoch_ns(time) - EPOCH_NS for (time,) in packets]
+    assert times_ns == pytest.approx([ms * MILLISECOND_NS for ms in times_ms.values()], abs=1000)
