@@ -19,12 +19,14 @@ from typing import Any, NoReturn
 
 import patroni.dcs
 import patroni.ha
+import patroni.postgresql.config
 from patroni import psycopg
 from patroni.__main__ import main as run_patroni
 from patroni.dcs import etcd3
 from patroni.postgresql.postmaster import PostmasterProcess
 from patroni.version import __version__ as patroni_version
 
+from .configuration_files import AtomicConfigWriter, ConfigurationRetry
 from .data_directory import (
     DAMAGE_FILE_NAME,
     UNREADABLE_FILE_NAME,
@@ -208,6 +210,7 @@ class FencedHa(patroni.ha.Ha):
 
     def __init__(self, daemon: Any) -> None:
         super().__init__(daemon)
+        self.configuration_retry = ConfigurationRetry(self.state_handler)
         self.commit_gate = self.state_handler.sync_handler = CommitGate(self.state_handler)
         self.data_directory = Path(self.state_handler.data_dir)
         self.offline_demotion_lock = threading.Lock()
@@ -303,6 +306,7 @@ class FencedHa(patroni.ha.Ha):
             # `self.cluster` may predate the replay.
             sync_state = self.dcs.get_cluster(force=True).sync
             self.dcs.has_unverified_log = sync_state.matches(self.state_handler.name)
+        self.configuration_retry.repeat_failed_write()
         self.standby_repair.batch_rescue.start_check(self.cluster.leader)
         leader = self.cluster.leader
         if leader and not self.has_lock(False) and (cause := self.find_cause_to_copy(leader)):
@@ -416,6 +420,7 @@ def main() -> None:
         sys.exit(os.EX_CONFIG)
     patroni.dcs.get_dcs = create_dcs
     patroni.ha.Ha = FencedHa
+    patroni.postgresql.config.ConfigWriter = AtomicConfigWriter
     run_patroni()
 
 

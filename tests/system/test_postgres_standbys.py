@@ -1,10 +1,11 @@
-"""A standby of the replicated store has a damaged page, or a reader of its archive."""
+"""A standby of the replicated store has a damaged page or a reader of its archive, or is lost."""
 
 import contextlib
 import importlib
 import json
 import signal
 import sqlite3
+import time
 from pathlib import Path
 from types import ModuleType
 from unittest.mock import Mock
@@ -12,6 +13,7 @@ from unittest.mock import Mock
 import pytest
 from postgres_cluster.node import TOOLS_DIRECTORY
 from postgres_nodes import (
+    PATRONI_CYCLE_SECONDS,
     SCRIPT,
     Cluster,
     check_batches_survive,
@@ -71,6 +73,28 @@ def test_reader_of_an_archive_does_not_block_a_failover(cluster: Cluster, tmp_pa
         cluster.expire_leader_lease(primary, third)
         record_batches(tmp_path, "third", url)
         assert reader.in_transaction
+
+
+@pytest.mark.usefixtures("batches")
+def test_change_of_standby_survives_a_failed_write_of_the_configuration(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    url, primary = cluster.wait_for_url(), cluster.find_primary()
+    standby = cluster.find_standby("sync")
+    (patroni_id,) = cluster.find_patroni_ids([primary])
+    owner = Path(f"/proc/{patroni_id}").stat()
+
+    def limit_file_size(limit: str) -> None:
+        command = ("/usr/bin/prlimit", f"--pid={patroni_id}", f"--fsize={limit}:")
+        run_program(*command, user=owner.st_uid, group=owner.st_gid).check_returncode()
+
+    limit_file_size("0")
+    cluster.kill_node(standby)
+    time.sleep(2 * PATRONI_CYCLE_SECONDS)  # Patroni cannot log the failure either.
+    limit_file_size("unlimited")
+    assert cluster.query_node(primary, "SELECT pg_reload_conf()")
+    assert cluster.query_node(primary, "SHOW synchronous_standby_names") not in ([], [("",)])
+    record_batches(tmp_path, "second", url)
 
 
 # The pages fail the read of a table, an earlier query of the check, and the connection.
