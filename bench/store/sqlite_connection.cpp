@@ -6,6 +6,7 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <optional>
 
 namespace curlew {
@@ -16,6 +17,11 @@ constexpr int kBusyTimeoutMilliseconds = 3000;
 
 /// Each repetition of a read follows a change of the files by a writer.
 constexpr int kMaxReadAttemptCount = 100;
+
+/// The default of SQLite's automatic checkpoint.
+constexpr int kCheckpointFrameCount = 1000;
+
+constexpr std::size_t kLogChunkBytes = 1 << 20;
 
 tl::unexpected<Error> convert_exception(const SQLite::Exception& exception) {
   switch (exception.getErrorCode()) {
@@ -82,6 +88,40 @@ constexpr const char* kSqliteTableLookupStatement =
 /// Without this, SQLite reads nothing from a file that is shorter than its header says.
 constexpr const char* kPermitTruncatedFile = "PRAGMA writable_schema = ON";
 
+/// Writes each byte of `path` again, and synchronizes it. Returns false with `errno` set.
+bool rewrite_file(const char* path) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path, "r+e"), std::fclose);
+  if (!file) {
+    return false;
+  }
+  const int descriptor = fileno(file.get());
+  std::vector<char> chunk(kLogChunkBytes);
+  ssize_t size = 0;
+  for (off_t offset = 0; (size = pread(descriptor, chunk.data(), chunk.size(), offset)) > 0;
+       offset += size) {
+    if (std::fwrite(chunk.data(), static_cast<std::size_t>(size), 1, file.get()) != 1) {
+      return false;
+    }
+  }
+  return size == 0 && std::fflush(file.get()) == 0 && fdatasync(descriptor) == 0;
+}
+
+/// Replaces the automatic checkpoint with one that copies the whole log or nothing. SQLite neither
+/// synchronizes nor repeats a partial one, so a failed writeback would lose its pages.
+int checkpoint_whole_log(void* /*context*/, sqlite3* database, const char* name, int frame_count) {
+  if (frame_count >= kCheckpointFrameCount) {
+    const auto interrupt_checkpoint = [](void* connection, int /*call_count*/) {
+      sqlite3_interrupt(static_cast<sqlite3*>(connection));
+      return 0;
+    };
+    sqlite3_busy_handler(database, interrupt_checkpoint, database);
+    // After a failure the log keeps every frame, and the next commit tries again.
+    sqlite3_wal_checkpoint_v2(database, name, SQLITE_CHECKPOINT_FULL, nullptr, nullptr);
+    sqlite3_busy_timeout(database, kBusyTimeoutMilliseconds);
+  }
+  return SQLITE_OK;
+}
+
 class SqliteConnection final : public SqlConnection {
  public:
   // The "./" prefix makes ":memory:" and "file:..." ordinary file names. A reader also asks for
@@ -90,7 +130,8 @@ class SqliteConnection final : public SqlConnection {
       : database_(
             ("." / path).string(),
             SQLite::OPEN_READWRITE | (access == StoreAccess::kWrite ? SQLite::OPEN_CREATE : 0),
-            kBusyTimeoutMilliseconds) {
+            kBusyTimeoutMilliseconds),
+        is_writable_reader_(access == StoreAccess::kRead) {
     if (access == StoreAccess::kRead) {
       database_.exec(kPermitTruncatedFile);
     }
@@ -99,6 +140,9 @@ class SqliteConnection final : public SqlConnection {
     database_.exec("PRAGMA synchronous = EXTRA");
     if (access == StoreAccess::kWrite) {
       database_.exec("PRAGMA journal_mode = WAL");
+      database_.exec("PRAGMA schema_version");  // Opens the log of a new database.
+      rewrite_log();
+      sqlite3_wal_hook(database_.getHandle(), checkpoint_whole_log, nullptr);
     }
   }
 
@@ -107,6 +151,18 @@ class SqliteConnection final : public SqlConnection {
       : database_(read_only_uri, SQLite::OPEN_READONLY | SQLite::OPEN_URI) {
     database_.exec(kPermitTruncatedFile);
     database_.exec("PRAGMA locking_mode = EXCLUSIVE");
+  }
+
+  /// The last connection copies the log into the database, which is atomic only if the log is
+  /// durable. If the rewrite's fsync fails, so does SQLite's, and it then keeps the log.
+  ~SqliteConnection() override {
+    try {
+      if (is_writable_reader_) {
+        rewrite_log("PRAGMA busy_timeout = 0; PRAGMA locking_mode = EXCLUSIVE; BEGIN IMMEDIATE");
+      }
+    } catch (const SQLite::Exception&) {
+      // SQLITE_BUSY means that this connection is not the last.
+    }
   }
 
   const char* get_table_lookup_statement() const override { return kSqliteTableLookupStatement; }
@@ -133,7 +189,26 @@ class SqliteConnection final : public SqlConnection {
   }
 
  private:
+  /// Linux marks the pages of a failed fsync as clean, and SQLite's recovery accepts their frames
+  /// from the page cache. On the disk, the log would end before them and before every later commit.
+  /// Only the first connection recovers, so one rewrite covers the lifetime of this connection.
+  void rewrite_log(const char* lock_statement = "BEGIN IMMEDIATE") {
+    const char* path = sqlite3_filename_wal(sqlite3_db_filename(database_.getHandle(), "main"));
+    std::error_code error;
+    if (std::filesystem::is_empty(path, error) || error == std::errc::no_such_file_or_directory) {
+      return;
+    }
+    database_.exec(lock_statement);
+    if (!rewrite_file(path)) {
+      throw SQLite::Exception(
+          "cannot rewrite the write-ahead log: " + std::generic_category().message(errno),
+          SQLITE_IOERR);
+    }
+    database_.exec("ROLLBACK");
+  }
+
   SQLite::Database database_;
+  bool is_writable_reader_ = false;
 };
 
 /// A reader without write permission may be unable to take a lock, so that a writer can change the

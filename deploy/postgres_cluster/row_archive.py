@@ -34,6 +34,7 @@ FILE_SUFFIXES = ("", "-wal", "-shm", "-journal")
 # SQLite treats a file as read-only if this byte of its header exceeds MAX_WRITE_VERSION.
 WRITE_VERSION_OFFSET = 18
 MAX_WRITE_VERSION = 2
+LOG_CHUNK_BYTES = 1 << 20
 # The transaction_id of a committed row. PostgreSQL assigns it to no transaction.
 COMMITTED_ID = 0
 # Existing files must have exactly this text, including its whitespace.
@@ -114,7 +115,7 @@ class RowArchive:
             finally:
                 self.inode = read_inode(self.path)
             stack.callback(self.database.close)
-            prepare_table(self.database)
+            prepare_table(self.database, self.path)
             stack.pop_all()
 
     def retry_while_locked(self, operation: Callable[[], object]) -> None:
@@ -188,14 +189,37 @@ class RowArchive:
         raise DamagedArchiveError(f"the entry of {identity.key} is unreadable")
 
 
-def prepare_table(database: sqlite3.Connection) -> None:
+def rewrite_log(path: Path) -> None:
+    """Makes the log of the database `path` durable. The caller must hold the write lock.
+
+    Linux marks the pages of a failed fsync as clean, and SQLite's recovery accepts their frames
+    from the page cache. On the disk, the log would end before them and before every later commit.
+    """
+    log_path = Path(f"{path.resolve()}-wal")
+    try:
+        with contextlib.suppress(FileNotFoundError), log_path.open("r+b") as log:
+            while chunk := log.read(LOG_CHUNK_BYTES):
+                log.seek(-len(chunk), os.SEEK_CUR)
+                log.write(chunk)
+            log.flush()
+            if log.tell() > 0:
+                os.fdatasync(log)
+    except OSError as error:
+        raise ArchiveError(f"cannot rewrite {log_path}: {error}") from error
+
+
+def prepare_table(database: sqlite3.Connection, path: Path) -> None:
     """Creates the table, or verifies its definition, which has no checksum."""
     database.text_factory = bytes
     try:
         database.execute("PRAGMA synchronous = EXTRA")
         # With a rollback journal, any reader of the file would block each commit.
         database.execute("PRAGMA journal_mode = WAL")
+        # SQLite neither synchronizes nor repeats a partial checkpoint, so a failed writeback would
+        # lose its pages. The last connection to close copies the whole log.
+        database.execute("PRAGMA wal_autocheckpoint = 0")
         database.execute("BEGIN IMMEDIATE")
+        rewrite_log(path)
         database.execute(f"CREATE TABLE IF NOT EXISTS {TABLE_DEFINITION}")
         database.commit()
     except UnicodeDecodeError as error:  # SQLite's error message quotes the damaged text.
