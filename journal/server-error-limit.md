@@ -22,6 +22,8 @@ names its own clock, or moves to a higher stratum with a distance near zero, is 
 | For the shortest time between updates | Rejected: one lost reply shortens the next measured interval |
 | **Up to the lowest of the last four peaks, from the second on, and at most 1 ms** | It takes four holdovers without a regular update between them to raise it |
 
+A server whose root distance is constant between updates has no regular peaks, so [its growth is not free](bug-third-holdover-keeps-max-error.md).
+
 A constant root distance is no sign of health by itself: a server that is first seen in holdover has one too, for 15 s if it
 grows at 1 ppm in steps of 15.26 us. With 400 us advertised and `max_error = "5us"`, 5 us was used after 2.1 s. The reference
 timestamp shows that holdover in the first reply, so its age beyond 128 s now costs 15 ppm, up to the advertised value. The limit

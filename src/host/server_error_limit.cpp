@@ -74,14 +74,18 @@ Duration ServerErrorLimit::apply_max_error(const Measurement& measurement, Durat
     recorded_reply_ = {measurement.server_receive, measurement.counter_receive};
     record_distance(measurement, distance, has_reference, baseline);
   }
-  first_counter_ = first_counter_.value_or(now);
+  const FirstReply first = first_reply_.value_or(FirstReply{now, measurement.server_receive});
+  first_reply_ = first;
+  // A pause of the host lengthens the first duration, and a step of the server the second.
+  const Duration observed_duration =
+      std::min(now - first.counter, abs(measurement.server_receive - first.server_receive));
 
   // `max_error` replaces the root distance at which the server has shown that it is healthy.
   Duration replaced_distance{};
   if (healthy_distance_ && has_reference && get_source(measurement) == baseline.source) {
     replaced_distance = get_healthy_peak();
   } else if (!healthy_distance_ && !evidence_.has_varied &&
-             now - *first_counter_ >= kMinConstantDuration) {
+             observed_duration >= kMinConstantDuration) {
     replaced_distance = distance;
   }
   // A root distance can stay constant in holdover, so the reference timestamp counts in every case.
@@ -144,6 +148,7 @@ Duration ServerErrorLimit::record_reference(const Measurement& measurement,
     auto& ages_s = baseline.max_reference_ages_s;
     *std::shift_left(ages_s.begin(), ages_s.end(), 1) = max_age_s;
     accounted_age_s_ = 0;
+    finish_reference_interval(series_[get_resolution_index(measurement)]);
   }
   const std::int32_t overdue_s =
       measurement.reference_age_s -
@@ -154,10 +159,22 @@ Duration ServerErrorLimit::record_reference(const Measurement& measurement,
   return round_to_duration(std::max(overdue_s, 0) * kDispersionRate.ppb);
 }
 
+void ServerErrorLimit::finish_reference_interval(Series& series) {
+  if (series.range && series.range->get_width() <= kRootDistanceResolution) {
+    constant_update_count_ = update_count_;
+  }
+  if (series.last_distance) {
+    series.range = {*series.last_distance, *series.last_distance};
+  }
+}
+
 void ServerErrorLimit::record_distance(const Measurement& measurement, Duration distance,
                                        bool has_reference, HeaderBaseline& baseline) {
   Series& series = series_[get_resolution_index(measurement)];
   const Duration last_distance = std::exchange(series.last_distance, distance).value_or(distance);
+  if (series.range) {
+    series.range = {std::min(series.range->low, distance), std::max(series.range->high, distance)};
+  }
   if (distance < last_distance) {
     accounted_age_s_ = 0;
   } else if (distance > last_distance && !is_reference_overdue_) {
@@ -194,10 +211,14 @@ Duration ServerErrorLimit::get_healthy_peak() const {
     return *healthy_distance_;
   }
   const std::size_t count = std::min(update_count_, kPeakCount);
+  const Duration min_fall = std::ranges::min(std::span(falls_).first(count));
+  // If the root distance is constant between updates, a fall beyond its rounding ends a holdover.
+  if (constant_update_count_ && update_count_ - *constant_update_count_ < kPeakCount &&
+      min_fall > 2 * kRootDistanceResolution) {
+    return *healthy_distance_;
+  }
   // Growth that no update takes back, as on a more distant source, is an error of the server.
-  const Duration max_growth =
-      std::min(std::ranges::min(std::span(falls_).first(count)) + kRootDistanceResolution,
-               kMaxHealthyGrowth);
+  const Duration max_growth = std::min(min_fall + kRootDistanceResolution, kMaxHealthyGrowth);
   return std::clamp(std::ranges::min(std::span(peaks_).first(count)), *healthy_distance_,
                     *healthy_distance_ + max_growth);
 }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/units.h"
+#include "estimator/bound/interval.h"
 #include "host/holdover_evidence.h"
 #include "ntp/client_association.h"
 
@@ -53,6 +54,13 @@ class ServerErrorLimit {
   struct Series {
     std::optional<Duration> last_distance;
     Duration last_increase{};
+    /// Of the root distances since the last update of the reference timestamp.
+    std::optional<Interval<Duration>> range;
+  };
+
+  struct FirstReply {
+    CounterTime counter;
+    UnixTime server_receive;
   };
 
   /// Orders later replies against one whose root distance was recorded.
@@ -72,6 +80,8 @@ class ServerErrorLimit {
                        HeaderBaseline& baseline);
   /// Returns the error that a missing or overdue reference timestamp adds to `max_error`.
   [[nodiscard]] Duration record_reference(const Measurement& measurement, HeaderBaseline& baseline);
+  /// Call at each update of the reference timestamp.
+  void finish_reference_interval(Series& series);
   /// Returns the highest root distance of the healthy server. Requires `healthy_distance_`.
   [[nodiscard]] Duration get_healthy_peak() const;
 
@@ -86,12 +96,14 @@ class ServerErrorLimit {
   std::array<Duration, kPeakCount> peaks_{};
   std::array<Duration, kPeakCount> falls_{};
   std::size_t update_count_ = 0;
+  /// `update_count_` when the root distance was last constant between two reference timestamps.
+  std::optional<std::size_t> constant_update_count_;
   /// The reference timestamp at its last update.
   std::optional<UnixTime> reference_time_;
   /// The part of that timestamp's age for which growth of the root distance accounts.
   std::int32_t accounted_age_s_ = 0;
   bool is_reference_overdue_ = false;
-  std::optional<CounterTime> first_counter_;
+  std::optional<FirstReply> first_reply_;
   RecordedReply recorded_reply_;
   bool has_new_evidence_ = false;
 };

@@ -76,6 +76,12 @@ TEST_F(ServerErrorLimitTest, ConstantDistanceIsReplacedUntilItGrows) {
   EXPECT_THAT(limit_errors({9ms, 9ms, 9ms, 9ms, 10ms}), ElementsAre(9ms, 9ms, 9ms, 5us, 10ms));
 }
 
+TEST_F(ServerErrorLimitTest, PauseOfTheHostDoesNotShowAConstantDistance) {
+  EXPECT_EQ(limit_error(9ms), 9ms);
+  now += 10s;
+  EXPECT_THAT(limit_errors({9ms, 9ms, 9ms}), ElementsAre(9ms, 9ms, 5us));
+}
+
 TEST_F(ServerErrorLimitTest, OldReferenceTimestampShowsAHoldoverWithConstantDistance) {
   reply.reference_age_s = 3'600;
   EXPECT_THAT(limit_errors({400us, 400us, 400us, 400us, 400us}), Each(400us));
@@ -263,6 +269,29 @@ TEST_P(ConstantDistanceTest, SourceThatChangesDuringARestartShowsAHoldover) {
 TEST_P(ConstantDistanceTest, DistanceThatGrowsDuringARestartShowsAHoldover) {
   restart_limit();
   EXPECT_GE(repeat_distance(415us, 10), 20us);
+}
+
+TEST_P(ConstantDistanceTest, GrowthCountsInEveryHoldover) {
+  const ServerErrorLimit healthy_limit = limit;
+  for (const bool is_reference_stopped : {false, true}) {
+    for (const Duration step : {4us, 15us}) {
+      limit = healthy_limit;
+      for (int holdover_index = 0; holdover_index < 6; ++holdover_index) {
+        for (int age_s = 1; age_s <= 80; ++age_s) {
+          reply.reference_age_s = is_reference_stopped ? age_s : 0;
+          ASSERT_GE(limit_error(400us + age_s * step), 5us + age_s * step) << holdover_index;
+        }
+        reply.reference_age_s = 0;
+        EXPECT_EQ(repeat_distance(400us, 10), 5us);
+      }
+    }
+  }
+}
+
+TEST_P(ConstantDistanceTest, GrowthCountsAfterAHoldoverThatEndsInTwoSteps) {
+  limit_errors({600us, 800us, 600us});
+  EXPECT_EQ(repeat_distance(400us, 10), 5us);
+  EXPECT_THAT(limit_errors({450us, 500us}), ElementsAre(55us, 105us));
 }
 
 TEST_P(ConstantDistanceTest, RestartKeepsTheLowestDistance) {
