@@ -240,11 +240,16 @@ ReplyStatus ClientAssociation::advance_interleaved_state(const Request& request,
   if (!completed || completed->is_reported || completed->server_receive != request.origin) {
     return ReplyStatus::kDeferred;
   }
+  // The server may have left orphan mode, which the root distance of this reply would hide.
+  if (measurement.stratum != completed->measurement.stratum) {
+    return ReplyStatus::kDeferred;
+  }
   // Of the four timestamps, only server_transmit comes from this reply.
   measurement.counter_send = completed->measurement.counter_send;
   measurement.server_receive = completed->measurement.server_receive;
   measurement.counter_receive = completed->measurement.counter_receive;
   measurement.request_index = completed->measurement.request_index;
+  measurement.reference_id = completed->measurement.reference_id;
   measurement.reference_age_s = completed->measurement.reference_age_s;
   measurement.has_reference_timestamp &= completed->measurement.has_reference_timestamp;
   measurement.leap = completed->measurement.leap;

@@ -207,6 +207,26 @@ TEST_F(InterleavedModeTest, ReferenceAgeIsThatOfTheCompletedExchange) {
   }
 }
 
+TEST_F(InterleavedModeTest, ReferenceIdIsThatOfTheCompletedExchange) {
+  enter_interleaved_mode();
+  const std::uint32_t old_id = poll_server().measurement.reference_id;
+  for (const std::uint32_t expected_id : {old_id, make_reference_id("NEW")}) {
+    const NtpPacket reply =
+        edit_packet(answer_and_timestamp(make_request()),
+                    [](NtpHeader& header) { header.reference_id = make_reference_id("NEW"); });
+    EXPECT_EQ(deliver_reply(reply).measurement.reference_id, expected_id);
+  }
+}
+
+TEST_F(InterleavedModeTest, ReplyDoesNotCompleteAnExchangeOfAnotherStratum) {
+  enter_interleaved_mode();
+  for (const ReplyStatus expected_status : {kDeferred, kMeasured}) {
+    const NtpPacket reply = edit_packet(answer_and_timestamp(make_request()),
+                                        [](NtpHeader& header) { ++header.stratum; });
+    EXPECT_EQ(deliver_reply(reply).status, expected_status);
+  }
+}
+
 TEST(InterleavedTableTest, FirstKernelTimestampOfAReplyCounts) {
   InterleavedTable table(16);
   const NtpTimestamp receive = table.insert_reply(100, 200);
