@@ -168,6 +168,23 @@ TEST(StaggeredBoundTest, SlowPollsKeepTheAnswers) {
   EXPECT_EQ(network.run_for(1h), 0);
 }
 
+TEST(StaggeredBoundTest, LowerLiarCountKeepsTheLifetimeOfSlowPolls) {
+  EstimatorSettings settings{.server_count = 6};
+  BoundDriver network(settings);
+  network.poll_interval = 16s;
+  StaggeredBound bound(settings, network.counter, Duration{});
+  for (int second = 0; second < 1'800; ++second) {
+    network.run_second([&](const Exchange& exchange) { EXPECT_TRUE(bound.add_exchange(exchange)); },
+                       [&] { EXPECT_TRUE(bound.update_limits(network.counter)); });
+  }
+  ASSERT_TRUE(bound.update_limits(network.counter));
+  const CounterTime expected_start = bound.get_served_start();
+  settings.tolerated_liars = 1;
+  bound.reconfigure(settings, {0, 1, 2, 3, 4, 5});
+  ASSERT_TRUE(bound.update_limits(network.counter));
+  EXPECT_EQ(bound.get_served_start(), expected_start);
+}
+
 TEST(StaggeredBoundTest, RejectsSavedGenerationsThatAreOutOfOrder) {
   const auto is_valid = [](Duration start, Duration next_start, Duration next_counter) {
     const BoundSnapshot first{.counter = CounterTime{100s}};

@@ -33,7 +33,7 @@ class CausalBound {
 
   /// Forgets the server's exchanges, but not that they shifted or contradicted each other.
   void reset_source(std::size_t server_index) {
-    sources_[server_index] = CausalSource(sources_[server_index].save_source(get_counter()));
+    sources_[server_index].discard_exchanges(get_counter());
   }
 
   /// See CausalSource::copy_record(). `other` has the same servers.

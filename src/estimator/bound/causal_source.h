@@ -28,6 +28,12 @@ class CausalSource {
 
   void discard_limits() { limits_ = {}; }
 
+  /// Keeps only the result of save_source(), and the poll interval, which sets the lifetime of the
+  /// generations.
+  void discard_exchanges(CounterTime counter) {
+    poll_interval_ = std::exchange(*this, CausalSource(save_source(counter))).poll_interval_;
+  }
+
   void widen_limits(const Interval<Duration>& shifts) {
     limits_.normalized = limits_.normalized.advance_by(shifts);
   }
