@@ -1,7 +1,7 @@
 # Retained hidden drift ends carried answers
 
 - **Found by** the model tester of the carried interval's fixes, on real daemons.
-- **Status.** Open. No fix was tried. Commits e56654d and 00c24d0 caused it, and stay because they remove [wrong answers](bug-step-offsets-fast-drift.md).
+- **Status.** Open. Two attempts failed. Commits e56654d and 00c24d0 caused it, and stay because they remove [wrong answers](bug-step-offsets-fast-drift.md).
 - **Symptom.** Each case has `route_floors = true`, six honest servers and a 3 ms detour of the requests. No answer was wrong. The causes come from reading the code.
 
 | Case | Now | Before | Probable cause |
@@ -13,3 +13,12 @@
 | 5. Crashes 12 s apart | 20 cost 42 s of answers with 40 us jitter; 5 leave 56% of declared bounds within 50 us | 0; 84% | Each start has unreliable levels and a new initial slope, while `hidden_us` is saved. |
 
 The expected failures are in `tests/system/test_carried_availability.py`. Cases 1 and 2 have no test.
+
+[The second fix of the wrong answers](bug-step-offsets-fast-drift.md#the-second-fix) made case 3 worse: with 40 us jitter, about 68% of four traces is answered instead of 86%.
+
+Tried on top of that fix, and not kept:
+
+- **Retaining only the net movement since the jump,** instead of adding each block's rise. Case 3 rose from 68% to 70%, and cases 1 and 2 gained at most 1.2 points.
+  Four of ten remaining misses grew, by up to 33 us.
+- **The first slope after a restart over the whole block.** The interval between the lowest delays is then unknown and counts as a fifth of a block, so each crash
+  charges five times the rise. Case 5 went from 86% to 99.8% answered, but one of 1,800 directed traces with crashes became wrong, by 5 us.

@@ -10,7 +10,7 @@
 - **Fix.** After a jump, the counted levels rule out nothing until the delays stop moving toward the end (`RampTracker`). Meanwhile the hidden movement grows by the slope
   between the lowest delays, measured at their own times. A restart begins in that state, with the largest slope that the width of the path's limits permits. The format is unchanged.
 - **Test.** `*-fast-drift.json`, `drain-cancels-one-block-of-drift.json` and `restart-during-hidden-drift.json` in `scenarios/regressions/search`.
-- **Open.** A drain of less than four times the noise is no jump. The misses behind a new noisy queue, with and without restarts, have not been traced to a rule.
+- **Open.** After [the second fix](#the-second-fix), rare misses of up to about 20 us remain, most with restarts. Both served rows have them.
   A restart still loses the slopes of the last two blocks, and an unfinished [return to the counted level](bug-drift-undoes-drain-behind-detour.md).
   Expected failure: `test_step_during_hidden_drift_leaves_no_wrong_carried_end` in `tests/system/test_search_bound.py`.
 
@@ -48,3 +48,34 @@ Tried and not kept:
 - **A counted step charges the oscillator's largest growth.** It removed one miss, and declared `route-flaps` fell to 90%.
 - **The oscillator's largest slope in every block with a jump or a queue.** It left one miss in the 2,000, and lost the declared 50 us bound in 6% of `reroute`.
 - **Keeping hidden movement while a delay returns toward its level,** and charging a step with the earlier ramp. Without the fix, that took two families from 17 wrong traces to 11.
+
+## The second fix
+
+The remaining misses had six causes. Each test is in `scenarios/regressions/search`. No margin changed.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| One queued block of the opposite direction ruled out the fall that earlier blocks showed | Its lowest delay of about a minute limits the hidden movement | `queued-block-undoes-hidden-drift` |
+| Drift rose from a low delay that had not counted | The rise is measured from that delay | `drift-rises-from-uncounted-level` |
+| An empty block zeroed the ramp's slope | The ramp continues | `outage-during-hidden-drift` |
+| Two adjacent lowest delays showed no slope | The time added to their interval has the largest slope | `adjacent-minima-hide-drift` |
+| A jump away from the end erased the slope of two blocks | The slope outlasts it | `opposite-jump-interrupts-drift` |
+| Silent paths won the vote on one part of the slope's error, and the others that on the other part | A silent path's outvoted part counts in the second vote | `silent-paths-outvote-drift` |
+
+On 3,000 new directed traces, with crashes and outages, wrong ones fall from 20 to 3, and the largest miss from 545 us to under 2 us.
+One of the three, under 1 us, was right before. None is wrong in 300 plain and 300 `--fabric` seeds from 8100000, declared or not.
+
+| Cost: within 50 us (%) | Before | After |
+| --- | --- | --- |
+| `storm` (24 hosts after), `reroute`, `reroute-colluders` | 99.999, 100, 100 | The same |
+| `storm-realistic` | 99.94 | 99.84 |
+| `tuned-site-`, `idle-wakeups-`, `default-site-` and `tcp-sawtooth-reroute-step` | 99.3, 81.2, 79.0, 83.5 | 98.9, 73.4, 76.5, 83.4 |
+| Recorded, 4 oscillators: a 2 ms TCP queue; a detour with TCP in the other direction | 69.2; 39.4 | 49.0; 39.4 |
+| Declared bounds of `reroute`, `reroute-colluders` and `route-flaps` | 99.58, 99.49, 97.2 | 99.15, 99.04, 96.5 |
+
+Tried and not kept:
+
+- **A slope that outlasts every block that does not limit the hidden movement.** It removed 2 of 35 misses, which the fix removes too.
+- **The ramp's fastest slope for the age of the lowest delay, and its measured slope between blocks.** Each removed two of the last six misses of the tuning seeds.
+  The first cost 0.2 points of declared `reroute`, and the second failed `ErrorThatTheProofIncludesCountsOnce`.
+- **The outvoted part of every path,** or a vote on the sum of both parts. Both failed that test.

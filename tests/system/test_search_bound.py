@@ -105,7 +105,11 @@ def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str)
 )
 @pytest.mark.parametrize(
     "scenario_name",
-    ["small-drain-offsets-drift", "noisy-queue-hides-fast-drift", "restart-in-queue-hides-drift"],
+    [
+        "flaps-and-restarts-hide-drift",
+        "restart-after-drain-hides-drift",
+        "restart-after-new-queue-hides-drift",
+    ],
 )
 def test_step_during_hidden_drift_leaves_no_wrong_carried_end(scenario_name: str) -> None:
     check_open_bug_scenario(scenario_name)

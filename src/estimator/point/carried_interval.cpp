@@ -55,8 +55,12 @@ void CarriedInterval::add_blocks(std::span<const PathHistory> histories,
   }
   slope_error_ppm_ =
       votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].grown_ppm; });
-  constant_error_ppm_ =
-      votes_.find_honest_limit([&](std::size_t index) { return slope_errors[index].constant_ppm; });
+  // A silent path shows no ramp, so the part of its grown error that was outvoted counts here.
+  constant_error_ppm_ = votes_.find_honest_limit([&](std::size_t index) {
+    const double outvoted_ppm = select_max(0.0, slope_errors[index].grown_ppm - slope_error_ppm_);
+    return slope_errors[index].constant_ppm +
+           (histories[index].get_open_block().is_empty() ? outvoted_ppm : 0);
+  });
   // The clock may have been corrected by nothing, or by twice as much, at the time of a proof.
   for (const std::size_t end : kDirections) {
     vote_on_limit(histories, end,

@@ -184,7 +184,7 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
   double confirmed_share = unresolved_ppm == kInfinity || may_have_stepped ? 0 : 1;
   double max_error_ppm = 0;
   double max_ramp_ppm = 0;
-  const bool has_jump = get_jump_us(movements) > 0;
+  const bool hides_ramp = get_jump_us(movements) > 0 || block.is_empty();
   for (const std::size_t end : kDirections) {
     const double error_ppm = slope_changes_ppm[end] +
                              kOppositeSlopeShare * slope_changes_ppm[1 - end] + slope_error_ppm_ +
@@ -193,11 +193,11 @@ SlopeErrors CarriedPath::add_block(const RecentBlock& block, MinDelays min_delay
     const Drift drift{error_ppm + first_error_ppm_, age_s, server_correction_us,
                       get_unchecked_drift_us(end, error_ppm, step)};
     Side& side = sides_[end];
-    // A jump hides a ramp, but does not end it.
-    const double earlier_ramp_ppm = has_jump ? side.ramp_slope_ppm : 0;
+    // A jump or an empty block hides a ramp, but does not end it.
+    const double earlier_ramp_ppm = hides_ramp ? side.ramp_slope_ppm : 0;
     confirmed_share = select_min(confirmed_share, move_end(end, movements, drift, step));
     const double ramp_ppm = get_ramp_slope_ppm(end, movements, side.hidden_us, step);
-    side.ramp_slope_ppm = select_max(side.ramp_slope_ppm, has_jump ? 0 : ramp_ppm);
+    side.ramp_slope_ppm = select_max(side.ramp_slope_ppm, hides_ramp ? 0 : ramp_ppm);
     max_ramp_ppm =
         select_max(max_ramp_ppm, select_max(ramp_ppm, earlier_ramp_ppm) - drift.slope_error_ppm);
   }
@@ -249,10 +249,12 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   const double growth_ppm = select_max(std::sqrt(2 * curvature_ppm_per_s * side.hidden_us),
                                        has_recent_jump ? side.ramp_slope_ppm : 0);
   const double growth_us = step.elapsed_s * (growth_ppm + curvature_ppm_per_s * step.elapsed_s / 2);
-  side.ramp_slope_ppm =
-      select_min(growth_ppm + curvature_ppm_per_s * step.elapsed_s, step.max_slope_error_ppm);
-  if (jump_us == 0) {
-    side.ramp_slope_ppm = select_min(side.ramp_slope_ppm, measured_ppm);
+  if (max_hidden_us != kInfinity) {
+    side.ramp_slope_ppm =
+        select_min(growth_ppm + curvature_ppm_per_s * step.elapsed_s, step.max_slope_error_ppm);
+    if (jump_us == 0) {
+      side.ramp_slope_ppm = select_min(side.ramp_slope_ppm, measured_ppm);
+    }
   }
 
   double shown_us = change_us < kMinRouteStepUs
@@ -269,11 +271,15 @@ double CarriedPath::move_end(std::size_t end, const std::array<DelayMovement, 2>
   // lags behind a new queue, so the block after a jump may be near the level by chance.
   const double retained_us =
       has_reliable_levels ? 0 : side.hidden_us - shown_us + measured_ppm * step.elapsed_s;
+  // A queue only adds delay, so the lowest recent delay may be the route's level: the own direction
+  // may have drifted up from it, and a higher delay of the opposite one does not undo its fall.
+  const double uncounted_us = select_max(own.noise_us + own.residual_us - own.min_residual_us,
+                                         opposite.noise_us - opposite.min_residual_us);
   const double unresolved_us =
-      std::max({max_hidden_us, jump_us, opposite.residual_us, retained_us});
+      std::max({max_hidden_us, jump_us, opposite.residual_us, retained_us, uncounted_us});
   side.shown_us += drift.unchecked_us + shown_us;
   side.hidden_us = max_hidden_us == kInfinity
-                       ? possible_us
+                       ? possible_us + side.ramp_slope_ppm * step.elapsed_s
                        : clamp_number(possible_us + growth_us - shown_us, 0,
                                       unresolved_us + ramp_ppm * drift.age_s);
   side.server_error_us = select_max(side.server_error_us, server_error_us_);

@@ -116,8 +116,8 @@ class CarriedPath {
     double server_limit_us = kInfinity;
     /// How far the latest delay is below the level that `minima` has counted. It is not saved.
     double uncounted_decrease_us = 0;
-    /// How fast true time may be moving toward this end, for a next block whose delays jump. It is
-    /// not saved, and the width of the limits then gives the slope.
+    /// How fast true time may be moving toward this end, for a next block that is empty or has a
+    /// jump. It is not saved, and the width of the limits then gives the slope.
     double ramp_slope_ppm = kInfinity;
     RampTracker ramp_tracker;
     /// The time of the latest block's lowest delay. It is not saved.

@@ -78,6 +78,8 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     counted_us_ = previous_us_ = value_us;
     return {};
   }
+  std::shift_right(residuals_us_.begin(), residuals_us_.end(), 1);
+  residuals_us_.front() = previous_us_ - counted_us_;
   const double undone_us = measure_return(value_us);
   const double noise_us = noise_us_ + kMinDelayNoiseUs;
   const double max_noise_us = kMaxNoiseRatio * noise_us;
@@ -89,6 +91,9 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
     change_us = is_step ? value_us - counted_us_ : run_us_;
     counted_us_ += change_us;
     run_us_ = 0;
+    for (double& residual_us : residuals_us_) {
+      residual_us -= select_min(0.0, change_us);
+    }
   }
 
   const double increase_us = value_us - std::exchange(previous_us_, value_us);
@@ -103,6 +108,7 @@ DelayMovement ChangeFilter::add_value(double value_us, double elapsed_s, bool ha
                    -max_slope_change_ppm, max_slope_change_ppm);
   return {.change_us = change_us,
           .residual_us = value_us - counted_us_,
+          .min_residual_us = select_min(value_us - counted_us_, std::ranges::min(residuals_us_)),
           .noise_us = noise_us_ + kMinDelayNoiseUs,
           .slope_ppm = slope_ppm_,
           .max_noise_us = max_noise_us,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "estimator/point/sample.h"
 
 namespace curlew::point {
@@ -10,6 +12,8 @@ struct DelayMovement {
   double change_us = 0;
   /// The part of the value that has not yet counted.
   double residual_us = 0;
+  /// The lowest residual of about the last minute, as far as it has not counted since.
+  double min_residual_us = 0;
   /// Mean change from one value to the next.
   double noise_us = kInfinity;
   /// Slope over the latest few values.
@@ -59,6 +63,8 @@ class ChangeFilter {
   /// has not been reported. They are not saved.
   int return_value_count_ = 0;
   double return_us_ = 0;
+  /// Of the values of about a minute before `previous_us_`, the newest first. They are not saved.
+  std::array<double, 8> residuals_us_{};
 };
 
 }  // namespace curlew::point
