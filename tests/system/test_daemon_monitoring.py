@@ -10,7 +10,7 @@ from pathlib import Path
 
 from chrony import start_chronyd, write_feed_settings
 from curlew_daemon import Host, start_local_servers
-from programs import run_program, start_program, wait_until
+from programs import SOURCE_DIRECTORY, run_program, start_program, wait_until
 from prometheus import ALERT_RULES, run_promtool
 from scripted_server import get_addresses, start_scripted_servers
 
@@ -109,3 +109,9 @@ def test_chronyd_follows_the_sock_output(tmp_path: Path) -> None:
                 offset_s, _, direction, *_ = chronyd.query_fields("tracking")["System time"].split()
                 host.wait_for_status(output_errors=[])
     assert abs(float(offset_s) - 0.25) < 0.005 and direction == "slow"
+
+
+def test_exporter_unit_restarts_after_any_signal() -> None:
+    # Restart=on-failure takes a termination by SIGHUP for a clean exit.
+    unit = (SOURCE_DIRECTORY / "packaging/systemd/curlew-metrics.service.in").read_text()
+    assert re.findall("^Restart=(.*)", unit, re.M) == ["always"]
