@@ -207,3 +207,33 @@ for descriptor in descriptors:
 """
     result = run_program(*PYTHON, "-c", script)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-recent-timestamp-too-old.md"
+)
+def test_recent_timestamp_converts_after_a_daemon_start(curlew: ModuleType, tmp_path: Path) -> None:
+    with start_local_servers(6) as addresses:
+        host = Host(tmp_path, addresses, 'poll_interval = "125ms"')
+        with host.start_daemon():
+            host.wait_for_sync()
+            converter = curlew.SystemTimeConverter(curlew.Clock(host.runtime_directory))
+            system_time_ns = time.time_ns()
+            converter.convert_system_time(system_time_ns)  # Takes a sample after the timestamp.
+            time.sleep(8)
+            assert curlew.Status.TOO_OLD not in converter.convert_system_times([system_time_ns])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-pause-widens-declared-slew.md"
+)
+def test_declared_slew_limits_the_margin_after_a_pause(
+    curlew: ModuleType, runtime_directory: Path
+) -> None:
+    converter = curlew.SystemTimeConverter(curlew.Clock(runtime_directory))
+    converter.declare_max_slew(10)
+    time.sleep(2.5)
+    system_time_ns = time.time_ns()
+    time.sleep(0.02)  # The kernel's slew limit then exceeds the maximum bound.
+    (result,) = converter.convert_system_times([system_time_ns])
+    assert not isinstance(result, curlew.Status), result.name
