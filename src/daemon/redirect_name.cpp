@@ -20,6 +20,7 @@ void RedirectName::record_lookup(const std::vector<SocketAddress>& addresses) {
   const bool is_unchanged = std::exchange(last_addresses_, texts) == texts;
   if (std::erase(texts, target_.to_string()) != 0) {
     aliases_ = std::move(texts);
+    has_known_aliases_ = true;
     moved_lookup_count_ = 0;
   } else {
     moved_lookup_count_ = is_unchanged ? moved_lookup_count_ + 1 : 1;

@@ -26,6 +26,8 @@ class RedirectName {
 
   /// Returns the other addresses of the latest lookup that had the target, sorted.
   [[nodiscard]] const std::vector<std::string>& get_aliases() const { return aliases_; }
+  /// Returns whether any lookup has had the target.
+  [[nodiscard]] bool has_known_aliases() const { return has_known_aliases_; }
   /// Returns, once, whether kMinMovedLookupCount equal lookups in a row have replaced the target.
   [[nodiscard]] bool take_move();
 
@@ -35,6 +37,7 @@ class RedirectName {
   std::vector<std::string> aliases_;
   std::vector<std::string> last_addresses_;
   int moved_lookup_count_ = 0;
+  bool has_known_aliases_ = false;
 };
 
 }  // namespace curlew

@@ -85,6 +85,8 @@ void ServerLookup::start_redirect_lookup() {
       is_redirect_lookup_pending_ = false;
       if (addresses && redirect_name_ && redirect_name_->is_same_redirect(name)) {
         redirect_name_->record_lookup(*addresses);
+        // An excluded server gets no reply that would call set_redirect().
+        update_redirect_addresses();
       }
     });
   });
@@ -105,28 +107,33 @@ void ServerLookup::set_redirect_name(const NtsSession& session) {
 
 bool ServerLookup::set_redirect(const SocketAddress& polled_address, const NtsSession& session) {
   set_redirect_name(session);
-  const SocketAddress& target = session.ntp_address;
+  redirect_target_ = session.ntp_address;
+  is_redirected_ = session.ntp_address != polled_address;
+  session_aliases_ = session.ntp_aliases;
+  return update_redirect_addresses();
+}
+
+bool ServerLookup::update_redirect_addresses() {
   std::vector<std::string> addresses;
   std::vector<std::string> other_family_addresses;
-  if (target != polled_address) {
-    addresses.push_back(target.to_string());
+  if (is_redirected_) {
+    addresses.push_back(redirect_target_.to_string());
   }
   for (const std::string& alias : join_addresses(
-           session.ntp_aliases, redirect_name_ ? redirect_name_->get_aliases() : Addresses{})) {
-    if (is_ipv6_address(alias) != (target.get_family() == AF_INET6)) {
+           session_aliases_, redirect_name_ ? redirect_name_->get_aliases() : Addresses{})) {
+    if (is_ipv6_address(alias) != (redirect_target_.get_family() == AF_INET6)) {
       other_family_addresses.push_back(alias);
     } else if (!is_pool_) {
       addresses.push_back(alias);
     }
   }
-  if (!std::exchange(is_redirect_pending_, false) && addresses == redirect_addresses_ &&
-      other_family_addresses == other_family_redirect_addresses_) {
-    return false;
-  }
+  const bool has_changed = std::exchange(is_redirect_pending_, false) ||
+                           addresses != redirect_addresses_ ||
+                           other_family_addresses != other_family_redirect_addresses_;
   redirect_addresses_ = std::move(addresses);
   other_family_redirect_addresses_ = std::move(other_family_addresses);
   update_possible_aliases();
-  return true;
+  return has_changed;
 }
 
 void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addresses) {
@@ -163,6 +170,7 @@ void ServerLookup::set_reverse_addresses(const std::vector<SocketAddress>& addre
 
 void ServerLookup::update_possible_aliases() {
   result_.is_redirect_pending = is_redirect_pending_;
+  result_.has_redirect_lookup = redirect_name_ && redirect_name_->has_known_aliases();
   std::vector<std::string> other_family_aliases = other_family_redirect_addresses_;
   std::ranges::copy(reverse_addresses_, std::back_inserter(other_family_aliases));
   if (redirect_addresses_ != result_.possible_aliases ||

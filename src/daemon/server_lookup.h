@@ -73,6 +73,8 @@ class ServerLookup {
   void post_lookup();
   void set_redirect_name(const NtsSession& session);
   void start_redirect_lookup();
+  /// Returns whether the redirect's target or aliases changed.
+  bool update_redirect_addresses();
   void finish_lookup(Result<std::vector<SocketAddress>> addresses);
   /// Returns whether a pool's preferred family is silent or has lost its routes, while `preferred`,
   /// the first address of a new result, has a route.
@@ -92,6 +94,10 @@ class ServerLookup {
   LookupResult result_;
   /// The IPv4 addresses of the name that the only address maps back to, unless they are one alias.
   std::vector<std::string> reverse_addresses_;
+  /// From the last call of set_redirect().
+  SocketAddress redirect_target_;
+  bool is_redirected_ = false;
+  std::vector<std::string> session_aliases_;
   /// In the family of the redirect's target, and in the other.
   std::vector<std::string> redirect_addresses_;
   std::vector<std::string> other_family_redirect_addresses_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_failure.h"
+
 namespace curlew {
 namespace {
 
@@ -35,6 +37,12 @@ TEST_F(RedirectNameTest, LastingReplacementOfTheTargetIsOneMove) {
   record_lookups({"192.0.2.2"});
   EXPECT_TRUE(name_.take_move());
   EXPECT_FALSE(name_.take_move());
+}
+
+TEST_F(RedirectNameTest, RenumberedTargetGivesAnAliasOrNewKeysAtOnce) {
+  record_lookups({"192.0.2.2"});
+  EXPECT_KNOWN_FAILURE(!name_.get_aliases().empty() || name_.take_move(),
+                       "journal/bug-renumbered-nts-target-votes-twice.md");
 }
 
 TEST_F(RedirectNameTest, FailedQueriesAndRotationsAreNoMove) {

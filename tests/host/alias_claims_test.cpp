@@ -154,6 +154,13 @@ TEST_F(AliasClaimsTest, OmittedAddressOfAReverseNameLeavesAQuorum) {
   EXPECT_EQ(count_polled_votes(), kServerCount);
 }
 
+TEST_F(AliasClaimsTest, CorrectedRedirectLookupEndsTheExclusion) {
+  set_claims({.possible_aliases = {"1", "2"}, .has_redirect_lookup = true});
+  ASSERT_TRUE(is_excluded());
+  set_claims({.has_redirect_lookup = true});
+  EXPECT_KNOWN_FAILURE(!is_excluded(), "journal/bug-wrong-redirect-lookup-outlasts-correction.md");
+}
+
 /// The parameter is whether the name's IPv6 address precedes its IPv4 address.
 class AddressOrderTest : public AliasClaimsTest, public testing::WithParamInterface<bool> {};
 

@@ -41,6 +41,18 @@ TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWhileTheRateIsUnknown) {
   EXPECT_NEAR(servers[0].request_count, 606, 8);  // With trial pairs.
 }
 
+TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWithInterleavedServers) {
+  for (ServerSettings& server : settings.servers) {
+    server.association.use_interleaved_mode = true;
+  }
+  set_one_way_delay(750us);
+  start_host();
+  ASSERT_LT(run_until_answer(), 1s);
+  unanswered_probe_count = 0;
+  run_for(15s);
+  EXPECT_KNOWN_FAILURE(unanswered_probe_count == 0, "journal/bug-cold-start-bound-expires.md");
+}
+
 TEST_F(ColdStartPollingTest, FixedRateHasNoShortRounds) {
   settings.min_poll_interval = settings.poll_interval;
   set_one_way_delay(800us);

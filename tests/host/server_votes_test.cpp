@@ -6,6 +6,7 @@
 #include <set>
 
 #include "host/world/host_fixture.h"
+#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -124,6 +125,37 @@ TEST_P(WithdrawnRecordTest, JoinsVotesOnlyIfAQuorumRemains) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NameCounts, WithdrawnRecordTest, testing::Values(3, 4, 5, 6));
+
+TEST_F(ServerVotesTest, TwoWithdrawnRecordsLeaveAQuorum) {
+  list_machines("012345");
+  for (std::size_t index = 0; index < 6; ++index) {
+    settings.servers[index].lookup.addresses.emplace_back(index < 3 ? "6.0" : "7.0");
+  }
+  start_host();
+  for (std::size_t index = 0; index < 6; ++index) {
+    host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
+  }
+  run_for(10s);
+  EXPECT_KNOWN_FAILURE(read_clock().has_time(),
+                       "journal/bug-two-withdrawn-records-leave-no-quorum.md");
+}
+
+TEST_F(ServerVotesTest, RedirectNamesThatLoseACommonAddressSeparateAtOnce) {
+  list_machines("012345");
+  synchronize_host();
+  const auto count_votes_after_lookups = [this](LookupResult lookup) {
+    for (std::size_t index = 0; index < 6; ++index) {
+      lookup.addresses = {fmt::format("{}.0", index)};
+      host->set_server_lookup(index, lookup, read_counter());
+    }
+    run_for(10s);
+    return get_status().vote_count;
+  };
+  ASSERT_EQ(count_votes_after_lookups({.possible_aliases = {"7.0"}}), 1U);
+  EXPECT_EQ(count_votes_after_lookups({}), 1U);
+  EXPECT_EQ(count_votes_after_lookups({.has_redirect_lookup = true}), 6U);
+  EXPECT_TRUE(read_clock().has_time());
+}
 
 /// The parameter is the number of machines that are listed by name and by IPv4 address.
 class FailedAQueryTest : public ServerVotesTest, public testing::WithParamInterface<std::size_t> {};
@@ -261,13 +293,15 @@ TEST_F(ServerVotesTest, DenialBelongsToTheMachine) {
   EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kAccepted);
 }
 
+void set_rate_code(ReferenceReading& reading) {
+  reading.stratum = 0;
+  reading.reference_id = make_reference_id("RATE");
+}
+
 TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfTheNamesAddresses) {
   list_machines("0");
   start_host();
-  machines[0].modify_reading = [](ReferenceReading& reading) {
-    reading.stratum = 0;
-    reading.reference_id = make_reference_id("RATE");
-  };
+  machines[0].modify_reading = set_rate_code;
   const auto count_requests_during_rotation = [this] {
     for (int minute = 0; minute < 10; ++minute) {
       host->set_server_lookup(0, {{fmt::format("0.{}", minute % 2)}}, read_counter());
@@ -286,6 +320,20 @@ TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfTheNamesAddresses) {
   host->set_server_lookup(0, {.addresses = {"1.0"}, .is_stable = true}, read_counter());
   host->set_server_lookup(0, {{"0.0"}}, read_counter());
   EXPECT_EQ(get_status().servers[0].poll_interval, settings.poll_interval);
+}
+
+TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfAPoolsMembers) {
+  list_machines("0");
+  settings.servers[0].is_pool = true;
+  start_host();
+  machines[0].modify_reading = set_rate_code;
+  run_for(5min);
+  ASSERT_GT(get_status().servers[0].poll_interval, settings.poll_interval);
+  for (const char* const address : {"1.0", "0.0"}) {
+    host->set_server_lookup(0, {{address}}, read_counter());
+  }
+  EXPECT_KNOWN_FAILURE(get_status().servers[0].poll_interval > settings.poll_interval,
+                       "journal/bug-rotating-pool-forgets-rate-limit.md");
 }
 
 TEST_F(ServerVotesTest, DeadServersBecomeSilent) {

@@ -2,7 +2,9 @@
 
 import contextlib
 import signal
+import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -152,8 +154,9 @@ def save_redirected_session(directory: Path) -> Iterator[Host]:
     with start_nts_servers(directives) as (server,), ScriptedServer() as other:
         settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
         settings += server.format_table()
-        host = Host(directory, [f"127.0.0.3:{server.port}", other.address], settings)
-        assert find_shared_votes(host) == [False] * 3
+        addresses = [f"127.0.0.3:{server.port}", other.address, f"127.0.0.4:{server.port}"]
+        host = Host(directory, addresses, settings)
+        assert find_shared_votes(host) == [False] * 4
         yield host
 
 
@@ -183,6 +186,21 @@ def check_redirect_name_moves_to_a_listed_address(directory: Path) -> None:
             wait_until(lambda: has_shared_vote(host), "a shared vote")
 
 
+def check_reload_ends_exclusion_after_corrected_redirect_lookup(directory: Path) -> None:
+    def is_excluded() -> bool:
+        return "several other servers" in host.run_control("sources", "--json").stdout
+
+    with save_redirected_session(directory) as host:
+        records = [f"127.0.0.{number} time.invalid\n" for number in (2, 3, 4)]
+        (directory / "hosts").write_text("".join(records))
+        with host.start_daemon() as daemon:
+            wait_until(is_excluded, "an exclusion")
+            (directory / "hosts").write_text(records[0])
+            daemon.send_signal(signal.SIGHUP)
+            host.wait_for_status(reload_count=1)
+            wait_until(lambda: not is_excluded(), "the end of the exclusion")
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -194,7 +212,35 @@ def check_redirect_name_moves_to_a_listed_address(directory: Path) -> None:
         check_redirect_counts_while_the_key_server_does_not_resolve,
         check_redirect_name_gains_a_listed_address,
         check_redirect_name_moves_to_a_listed_address,
+        check_reload_ends_exclusion_after_corrected_redirect_lookup,
     ],
 )
 def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:
     run_in_network_namespace(check, tmp_path, NETWORK, "--mount")
+
+
+def record_replies_with_silent_first_target(directory: Path) -> None:
+    """Writes the NTS entry's number of measurements to the file `reply_count`."""
+    with save_redirected_session(directory) as host, socket.socket(type=socket.SOCK_DGRAM) as sink:
+        (directory / "hosts").write_text("127.0.0.2 time.invalid\n127.0.0.5 time.invalid\n")
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            sources = host.query_json("sources")["sources"]
+        port = int(sources[1]["name"].rpartition(":")[2])
+        # A specific address takes precedence over chronyd's wildcard address.
+        sink.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sink.bind(("127.0.0.2", port))
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            time.sleep(25)  # Keys are renewed after 10 s without a reply.
+            reply_count = host.query_json("sources")["sources"][0]["reply_counts"]["measured"]
+    (directory / "reply_count").write_text(str(reply_count))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bug-nts-redirect-uses-first-address.md"
+)
+def test_redirect_fails_over_to_its_second_address(tmp_path: Path) -> None:
+    run_in_network_namespace(record_replies_with_silent_first_target, tmp_path, NETWORK, "--mount")
+    if int((tmp_path / "reply_count").read_text()) == 0:
+        raise TimeoutError("no reply from the redirect's second address")

@@ -73,7 +73,8 @@ void inherit_lookup(ServerIdentity& server, const ServerIdentity& predecessor, S
         (lookup.alias->empty() && awaits_reverse_lookup(earlier.alias.value_or(""), lookup))) {
       lookup.alias = earlier.alias;
     }
-    if (lookup.possible_aliases.empty() && !lookup.is_stable && !server.is_pool_name) {
+    if (lookup.possible_aliases.empty() && !lookup.has_redirect_lookup && !lookup.is_stable &&
+        !server.is_pool_name) {
       lookup.possible_aliases = earlier.possible_aliases;
     }
     if (lookup.other_family_aliases.empty() && !lookup.is_stable) {

@@ -51,6 +51,9 @@ struct LookupResult {
   /// Whether the server is an NTS pool whose first reply has yet to give `possible_aliases`.
   /// Calibrations do not store it.
   bool is_redirect_pending = false;
+  /// Whether this process has resolved the name in the NTS redirect, so that an empty
+  /// `possible_aliases` means none instead of unknown. Calibrations do not store it.
+  bool has_redirect_lookup = false;
 
   [[nodiscard]] bool has_address(const std::string& address) const {
     return std::ranges::find(addresses, address) != addresses.end();

@@ -1,0 +1,9 @@
+# Two withdrawn records together leave no quorum
+
+**Open.** No answer is wrong.
+
+- **Found by** the model tester of lookups.
+- **Showed as** a host that stayed unsynchronized until a restart, after two groups of three names each lost a common record. The records expire after an hour.
+- **Cause.** `forget_withdrawn_addresses` checks the quorum for each address alone.
+- **Not tried.** Forgetting both records, which would give six votes to two machines with three names each.
+- **Test.** The expected failure is `ServerVotesTest.TwoWithdrawnRecordsLeaveAQuorum`.
