@@ -22,6 +22,10 @@ SCRIPT = SOURCE_DIRECTORY / "deploy" / "postgres-cluster.sh"
 PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
 ETCDCTL = SOURCE_DIRECTORY / "build/tools/usr/bin/etcdctl"
 ETCD_CLIENT_PORT_OFFSET = 2
+SELECT_CHECK_SESSIONS = (
+    "SELECT pid FROM pg_stat_activity"
+    " WHERE (datname, usename) = ('curlew', 'postgres') AND pid <> pg_backend_pid()"
+)
 NODE_INDEXES = range(3)
 PORTS_PER_NODE = 4
 PATRONI_CYCLE_SECONDS = 2
@@ -263,14 +267,13 @@ def find_archive(cluster: Cluster, index: int) -> Path:
 def block_archives(cluster: Cluster, indexes: Iterable[int] = NODE_INDEXES) -> Iterator[None]:
     """No node of `indexes` archives or repairs a row meanwhile, as between two of its checks."""
     primary = cluster.find_primary()
-    statement = "SELECT pid FROM pg_stat_activity WHERE (datname, usename) = ('curlew', 'postgres')"
     with contextlib.ExitStack() as stack:
         for index in indexes:
             database = sqlite3.connect(find_archive(cluster, index), timeout=60)
             stack.enter_context(contextlib.closing(database)).execute("BEGIN EXCLUSIVE")
-        sessions = set(cluster.query_node(primary, statement))
+        sessions = set(cluster.query_node(primary, SELECT_CHECK_SESSIONS))
         wait_until(
-            lambda: sessions.isdisjoint(cluster.query_node(primary, statement)),
+            lambda: sessions.isdisjoint(cluster.query_node(primary, SELECT_CHECK_SESSIONS)),
             "the end of the running checks",
         )
         yield

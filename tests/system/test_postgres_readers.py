@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from postgres_nodes import (
+    SELECT_CHECK_SESSIONS,
     Cluster,
     block_archives,
     find_archive,
@@ -89,6 +90,10 @@ def test_standby_that_copied_the_loss_does_not_confirm_a_read(
     standby, third = cluster.find_standby("sync"), cluster.find_standby("async")
     third_ids = cluster.find_patroni_ids([third])
     send_signal(third_ids, signal.SIGSTOP)  # It would archive the rows of the primary's table.
+    # A session of the paused Patroni would never end, and block_archives waits for that.
+    cluster.query_node(
+        primary, f"SELECT pg_terminate_backend(pid) FROM ({SELECT_CHECK_SESSIONS}) AS sessions"
+    )
     statement = "SELECT pid FROM pg_stat_replication WHERE sync_state = 'async'"
     send_signal({int(row[0]) for row in cluster.query_node(primary, statement)}, signal.SIGSTOP)
     record_run(tmp_path, "hidden", "--results", url)
