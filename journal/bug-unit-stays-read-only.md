@@ -6,4 +6,4 @@
 - **Cause.** The unit's mount namespace copies the mount's read-only flag at the start, and a remount does not propagate.
 - **Fix.** None was tried. An exit on `EROFS` would renew the namespace, but would also restart the daemon repeatedly on a disk that is
   still read-only, and discard its unwritten history. Run `systemctl restart curlewd` after the repair.
-- **Test.** None. CI runs no systemd.
+- **Test.** The expected failure `test_daemon_saves_or_exits_if_only_its_namespace_is_read_only` builds such a namespace without systemd.

@@ -15,7 +15,7 @@ from pathlib import Path
 import curlew
 import pytest
 from curlew_daemon import Host, start_local_servers
-from namespaces import requires_mount_namespace
+from namespaces import requires_mount_namespace, wrap_in_mounts
 from programs import build_command, pause_processes, run_program, start_program, wait_until
 from scripted_server import get_addresses, start_scripted_servers
 
@@ -459,3 +459,19 @@ def test_history_waits_for_a_state_directory_that_cannot_be_locked(
     result = run_program("curlewctl", *arguments, input=f"counter\n{counter}\n")
     assert result.returncode == 0, result.stderr
     assert "unknown" not in result.stdout
+
+
+@requires_mount_namespace
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="journal/bug-unit-stays-read-only.md")
+def test_daemon_saves_or_exits_if_only_its_namespace_is_read_only(host: Host) -> None:
+    """A unit has such a namespace after a remount, and an exit would give it a new one."""
+    directory = host.state_directory
+    directory.mkdir()
+    command = build_command("curlewd", "--config", host.config_path)
+    with start_program(*wrap_in_mounts({directory: directory}, command)) as daemon:
+        host.wait_for_sync()
+        wait_until(
+            lambda: (directory / "calibration").exists() or daemon.poll() is not None,
+            "a save or an exit",
+            timeout=20,
+        )
