@@ -37,6 +37,25 @@ class DisproofScopeTest : public LateEvidenceTest {
     servers[index].forward_delay -= 50us;
     servers[index].reverse_delay -= 50us;
   }
+
+  /// Disproves two declarations twice. The reload in between appends `name_suffix` to their names.
+  void disprove_two_servers_twice(std::string_view name_suffix) {
+    set_one_way_delay(150us);
+    declare_delays(145us);
+    record_audited_minute();
+    shorten_route(0);
+    shorten_route(1);
+    run_for(20s);
+    for (ServerSettings& server : std::span(settings.servers).first(2)) {
+      server.name += name_suffix;
+      server.min_delays = {95us, 95us};
+    }
+    host->reconfigure(settings, read_counter());
+    run_for(20s);
+    shorten_route(0);
+    shorten_route(1);
+    run_for(1min);
+  }
 };
 
 TEST_F(DisproofScopeTest, NearerAddressesWithUnchangedDeclarationsKeepEarlierAnswers) {
@@ -125,6 +144,18 @@ TEST_F(DisproofScopeTest, TwoDrainedQueuesAfterAnOldDisproofContradictEarlierAns
   }
   run_for(1min);
   EXPECT_EQ(audit_minute(Grade::kContradicted), 1min);
+}
+
+TEST_F(DisproofScopeTest, RepeatedDisproofsOfTwoServersKeepEarlierAnswers) {
+  disprove_two_servers_twice("");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+}
+
+TEST_F(DisproofScopeTest, RepeatedDisproofsOfTwoRenamedServersKeepEarlierAnswers) {
+  disprove_two_servers_twice("-renamed");
+  EXPECT_EQ(audit_minute(Grade::kProved) + audit_minute(Grade::kContradicted), 1min);
+  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
+                       "journal/bug-audit-counts-renamed-server-twice.md");
 }
 
 }  // namespace
