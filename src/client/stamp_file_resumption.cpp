@@ -63,6 +63,9 @@ void StampFileSequence::resume_finished_file() {
   }
   has_resumed_file_ = true;
   check_resumed_file();
+  if (seek_missing_end_record()) {
+    return;  // The file was never complete. The next record overwrites a partial end record.
+  }
   // An archiver that has read the end record takes its copy for complete, and deletes the file.
   check_error_number(is_end_unread() ? 0 : EBUSY);
   check_call(private_descriptor_.run_operation([this] {

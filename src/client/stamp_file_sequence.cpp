@@ -328,6 +328,8 @@ bool StampFileSequence::try_finish_file(bool ends_series) {
     }
     renew_watch();
     write_end_record();
+  } else if (ends_series && is_rotating()) {
+    rewrite_finished_metadata(mark_series_end(metadata_));
   }
   lock.reset();
   start_file_sync();  // Another process that has finished the file may not have synced it.

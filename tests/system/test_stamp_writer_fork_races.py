@@ -105,3 +105,45 @@ writer.close()
 """
     capture_script_output(tmp_path, REGISTER_HANDLER + PREAMBLE + script)
     assert merge_event_ids(tmp_path / "stamps") == ([1], True)
+
+
+def test_child_continues_a_file_whose_parent_was_killed_before_its_watch(tmp_path: Path) -> None:
+    script = """
+import select
+parent_descriptor = os.pidfd_open(os.getpid())
+if os.fork() == 0:
+    select.select([parent_descriptor], [], [])
+    append_event(2)
+writer.close()
+"""
+    # Without -f, strace kills only the parent, after its close has claimed the file's end.
+    result = run_program(
+        *("/usr/bin/strace", "-o", "/dev/null", "--inject=inotify_add_watch:signal=SIGKILL"),
+        *(sys.executable, "-Bc", PREAMBLE + script),
+        cwd=tmp_path,
+        timeout=60,
+    )
+    assert (result.returncode, result.stderr) == (-signal.SIGKILL, "")
+    assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
+
+
+def test_idle_child_ends_a_series_that_its_parent_rotated(tmp_path: Path) -> None:
+    script = """
+import pathlib, select
+writer.close()
+writer = curlew.StampWriter("feed", max_file_age_ns=10**9)
+(path,) = pathlib.Path().glob("feed*")
+finished_size = path.stat().st_size + 2 * 24  # One event and the end record.
+append_event(1)
+parent_descriptor = os.pidfd_open(os.getpid())
+if os.fork():
+    while path.stat().st_size < finished_size:
+        time.sleep(0.01)
+    os._exit(0)
+select.select([parent_descriptor], [], [])
+writer.close()
+"""
+    capture_script_output(tmp_path, PREAMBLE + script)
+    result = run_program("curlewctl", "merge", *tmp_path.glob("feed*"))
+    assert result.returncode == 0
+    assert "still running" not in result.stderr
