@@ -18,3 +18,4 @@
   A daemon without an estimate holds a dispute of its inherited segment in memory only, until 1.1 s before midnight.
 - **Tests.** In `tests/host/leap_second_test.cpp`, those with `Unsaved` in their names, `AdoptionIsSavedAtOnce` and `ExpiredPageSupersedesABoundFromBeforeTheLeapSecond`.
   Without the fix, 19 of their 23 cases fail; those of the lost page pass.
+- **Open.** A model developer reproduced the second limit in virtual time: after a second crash, the inherited page answers 1 s wrong past midnight. It has no fix and no expected failure.

@@ -22,3 +22,6 @@ Tried on top of that fix, and not kept:
   Four of ten remaining misses grew, by up to 33 us.
 - **The first slope after a restart over the whole block.** The interval between the lowest delays is then unknown and counts as a fifth of a block, so each crash
   charges five times the rise. Case 5 went from 86% to 99.8% answered, but one of 1,800 directed traces with crashes became wrong, by 5 us.
+
+The model tester of bb169040 found more cases, which have no test. An outage of 45 to 90 s in a detour cost 3 to 36 s of answers on 12 of 20 daemons, and on 10 before that commit.
+In one replayed trace each, the commit lowered the answered share from 92% to 45% with five servers silent for 60 s, and from 94% to 77% with a 1 ms reply queue.
