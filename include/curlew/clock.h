@@ -41,6 +41,8 @@ struct LastAnswer {
 };
 [[gnu::tls_model("initial-exec")]] extern CURLEW_EXPORT __thread LastAnswer thread_last_answer;
 
+struct RecordedSpan;
+
 /// Reads the time that curlewd publishes. Any number of threads may use one Clock, and it stays
 /// valid across fork(). It holds no file descriptor.
 ///
@@ -91,6 +93,10 @@ class CURLEW_EXPORT Clock {
 
   /// Looks for the page file now, with system calls, and returns the outcome.
   PageState attach_page() const;
+
+  /// Internal. As the function of that name in client/recorded_span.h, on the current page.
+  [[nodiscard, gnu::visibility("hidden")]] RecordedSpan find_recorded_span(
+      std::uint64_t counter) const noexcept;
 
  protected:
   /// The common case of now(). Returns false, with `stamp` unspecified, if it needs read().

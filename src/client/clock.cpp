@@ -12,6 +12,7 @@
 #include "client/counter_source.h"
 #include "client/page_reader.h"
 #include "client/read_only_mapping.h"
+#include "client/recorded_span.h"
 #include "client/segment_builder.h"
 
 namespace curlew {
@@ -301,6 +302,22 @@ Reading Clock::convert_counter(std::uint64_t counter) const noexcept {
   };
   const Reading reading = convert();
   return reading.has_time() || !retry_attachment() ? reading : convert();
+}
+
+RecordedSpan Clock::find_recorded_span(std::uint64_t counter) const noexcept {
+  const auto find_span = [&] {
+    const ClockPage& page = get_attachments().get_usable_page();
+    if (&page != &kExpiredPage) {
+      return curlew::find_recorded_span(page, counter);
+    }
+    // A later daemon cannot end the intervals of an orphaned page.
+    RecordedSpan span =
+        curlew::find_recorded_span(get_attachments().get_current()->get_page(), counter);
+    span.max_evidence = TimeEvidence::kEstimate;
+    return span;
+  };
+  const RecordedSpan span = find_span();
+  return span.evaluate_counter(counter).has_answer() || !retry_attachment() ? span : find_span();
 }
 
 std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,

@@ -13,6 +13,18 @@ inline constexpr std::chrono::milliseconds kDeletionCheckInterval{5};
 /// last answer from a deleted file, which orders answers that are each within 1 ms of true time.
 inline constexpr std::chrono::milliseconds kNewPageDelay = 2 * kDeletionCheckInterval;
 
+/// Calls `visit` with a pointer to each member of Segment.
+template <typename Visit>
+void visit_segment_fields(const Visit& visit) {
+  const auto visit_each = [&](auto... fields) { (visit(fields), ...); };
+  visit_each(&Segment::start_counter, &Segment::span_ticks, &Segment::slew_ticks,
+             &Segment::start_time_ns, &Segment::slew_slope, &Segment::target_time_ns,
+             &Segment::target_slope, &Segment::earliest_ns, &Segment::earliest_slope,
+             &Segment::latest_ns, &Segment::latest_slope, &Segment::curvature,
+             &Segment::fresh_ticks, &Segment::rate_ppb, &Segment::rate_bound_ppb,
+             &Segment::rate_bound_ppb_per_tick, &Segment::flags, &Segment::checksum);
+}
+
 /// The segment that applies to a counter value.
 struct SegmentRange {
   const Segment* segment = nullptr;  ///< Null if the ring no longer holds it.

@@ -8,6 +8,7 @@
 
 #include "client/clock_sample.h"
 #include "client/counter_description.h"
+#include "client/page_reader.h"
 #include "client/publication.h"
 #include "client/segment_builder.h"
 #include "curlew/clock_page.h"
@@ -198,15 +199,7 @@ class BasicPageWriter {
 
   void prepare_successor(const Segment& segment) {
     Segment& slot = page_->segments[(get_sequence() + 1) % kSegmentRingSize];
-    const auto store_fields = [&](auto... fields) {
-      (Memory::store(slot.*fields, segment.*fields), ...);
-    };
-    store_fields(&Segment::start_counter, &Segment::span_ticks, &Segment::slew_ticks,
-                 &Segment::start_time_ns, &Segment::slew_slope, &Segment::target_time_ns,
-                 &Segment::target_slope, &Segment::earliest_ns, &Segment::earliest_slope,
-                 &Segment::latest_ns, &Segment::latest_slope, &Segment::curvature,
-                 &Segment::fresh_ticks, &Segment::rate_ppb, &Segment::rate_bound_ppb,
-                 &Segment::rate_bound_ppb_per_tick, &Segment::flags, &Segment::checksum);
+    visit_segment_fields([&](auto field) { Memory::store(slot.*field, segment.*field); });
   }
 
   void commit_successor() { Memory::store(page_->head, 2 * (get_sequence() + 1)); }

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "client/recorded_time.h"
+#include "curlew/clock_page.h"
+
+namespace curlew {
+
+/// A copy of the segment that gives the recorded times of a range of past counter values.
+struct RecordedSpan {
+  /// Starts after the range if the range is backdated. Has no estimate if the page has none.
+  Segment segment;
+  std::uint64_t begin_counter = 0;
+  std::uint64_t tick_count = 0;
+  /// Stronger evidence of `segment` does not apply to the range.
+  TimeEvidence max_evidence = TimeEvidence::kAnswer;
+
+  /// Valid only for a `counter` that had passed when the span was copied.
+  [[nodiscard]] bool contains(std::uint64_t counter) const {
+    return counter - begin_counter < tick_count;
+  }
+
+  [[nodiscard]] RecordedTime evaluate_counter(std::uint64_t counter) const {
+    if (max_evidence == TimeEvidence::kAnswer) [[likely]] {
+      return evaluate_recorded_time(segment, counter);
+    }
+    const RecordedTime time = evaluate_wide_time(segment, counter);
+    return time.evidence < max_evidence
+               ? RecordedTime{.evidence = max_evidence, .time_ns = time.time_ns}
+               : time;
+  }
+};
+
+/// Returns a span that contains the past value `counter`. If the ring has no estimate for it, the
+/// span has the next later one. Never waits for the page's writer.
+[[nodiscard]] RecordedSpan find_recorded_span(const ClockPage& page, std::uint64_t counter);
+
+/// Has an answer exactly where convert_past_counter() has one, and then the same.
+[[nodiscard]] inline RecordedTime find_recorded_time(const ClockPage& page, std::uint64_t counter) {
+  return find_recorded_span(page, counter).evaluate_counter(counter);
+}
+
+/// Evaluates each of the past `counters` into `times`, which is at least as long. Calls
+/// `find_span(counter)` once for each run of counter values in one span.
+template <typename FindSpan>
+void find_recorded_times(const FindSpan& find_span, std::span<const std::uint64_t> counters,
+                         std::span<RecordedTime> times) {
+  RecordedSpan span;
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    if (!span.contains(counters[index])) [[unlikely]] {
+      span = find_span(counters[index]);
+    }
+    times[index] = span.evaluate_counter(counters[index]);
+  }
+}
+
+}  // namespace curlew
