@@ -58,8 +58,9 @@ struct EstimatorSettings {
   }
 };
 
-/// The format version of the calibration file, which includes the estimator's state.
-inline constexpr std::uint32_t kCalibrationVersion = 5;
+/// The format version of the calibration file. Only a new layout of the estimator's state needs a
+/// new version, because the other fields have tags.
+inline constexpr std::uint32_t kCalibrationVersion = 6;
 
 /// How saved state relates to the running host.
 struct RestoreContext {
@@ -127,6 +128,9 @@ class Estimator {
   /// Loads the output of save_state() into a new estimator. Returns false, with the estimator
   /// unchanged, if the state is malformed. A malformed bound is only omitted.
   [[nodiscard]] virtual bool restore_state(ByteReader& reader, const RestoreContext& context) = 0;
+
+  /// Resumes a new estimator from `rate` alone. Returns false, with no effect, if it cannot.
+  [[nodiscard]] virtual bool restore_rate(Rate /*rate*/) { return false; }
 
   [[nodiscard]] virtual EstimatorDiagnostics get_diagnostics(CounterTime now) const = 0;
 

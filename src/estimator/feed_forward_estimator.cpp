@@ -103,6 +103,8 @@ class FeedForwardEstimator final : public Estimator {
     return true;
   }
 
+  bool restore_rate(Rate rate) override { return point_estimator_.restore_rate(rate); }
+
   EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
     EstimatorDiagnostics diagnostics = bound_estimator_.get_diagnostics(now);
     point_estimator_.extend_diagnostics(diagnostics);

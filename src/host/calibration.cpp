@@ -5,50 +5,47 @@
 #include <utility>
 
 #include "common/checksum.h"
-#include "common/field_codec.h"
+#include "common/tagged_codec.h"
 #include "estimator/exchange.h"
-#include "host/counter_scale.h"
+#include "host/positional_calibration.h"
 
 namespace curlew {
 
-void visit_fields(MaybeConst<OscillatorEnvelope> auto& envelope, auto& visitor) {
-  visitor(envelope.max_nominal_error, envelope.max_baseline_deviation,
-          envelope.rate_change_limit_ppb_per_s);
-}
-
-/// The fields of version 2.
-void visit_declared_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
-  visitor(server.identity.name, server.identity.path_address, server.healthy_root_distance,
-          server.min_delays.forward, server.min_delays.reverse, server.max_error,
-          server.declaration_state);
-}
-
-/// The fields of version 3.
-void visit_identity_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
-  visit_declared_fields(server, visitor);
+void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   auto& identity = server.identity;
-  visitor(identity.configured_address, identity.source_address, identity.group,
-          identity.lookup.addresses, identity.lookup.alias, identity.address, identity.vote_index,
-          identity.is_duplicate);
+  visitor(1, identity.name);
+  visitor(2, identity.configured_address);
+  visitor(3, identity.source_address);
+  visitor(4, identity.group);
+  visitor(5, identity.address);
+  visitor(6, identity.path_address);
+  visitor(7, identity.vote_index);
+  visitor(8, identity.is_duplicate);
+  visitor(9, server.min_delays.forward);
+  visitor(10, server.min_delays.reverse);
+  visitor(11, server.max_error);
+  visitor(12, server.declaration_state);
+  visitor(13, identity.lookup.addresses);
+  visitor(14, identity.lookup.alias);
+  visitor(15, identity.lookup.possible_aliases);
+  visitor(16, identity.lookup.other_family_aliases);
+  visitor(17, identity.lookup.reverse_aliases);
+  visitor(18, identity.former_addresses);
+  visitor(19, identity.omitted_addresses);
+  visitor(20, server.healthy_root_distance);
+  visitor(21, server.holdover_evidence.referenced_reply);
+  visitor(22, server.holdover_evidence.has_varied);
+  visitor(23, server.holdover_evidence.baseline);
 }
 
-void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
-  visitor(reply.time, reply.root_distance, reply.stratum, reply.excess_distance);
-}
-
-void visit_fields(MaybeConst<HeaderBaseline> auto& baseline, auto& visitor) {
-  visitor(baseline.time, baseline.source, baseline.first_distances[0], baseline.first_distances[1],
-          baseline.lowest_distance);
-  for (auto& age_s : baseline.max_reference_ages_s) {
-    visitor(age_s);
-  }
-}
-
-void visit_fields(MaybeConst<SavedServer> auto& server, auto& visitor) {
-  visit_identity_fields(server, visitor);
-  visitor(server.holdover_evidence.referenced_reply, server.holdover_evidence.has_varied,
-          server.identity.former_addresses, server.identity.lookup.possible_aliases,
-          server.identity.lookup.other_family_aliases);
+/// The fields that the header lacks.
+void visit_tagged_fields(MaybeConst<Calibration> auto& calibration, auto&& visitor) {
+  visitor(1, calibration.counter_identity);
+  visitor(2, calibration.estimator_rate);
+  visitor(3, calibration.servers);
+  visitor(4, calibration.tolerated_liar_count);
+  visitor(5, calibration.envelope);
+  visitor(6, calibration.disputed_jump);
 }
 
 namespace {
@@ -58,16 +55,9 @@ constexpr std::uint8_t kHasRateFlag = 1;
 constexpr std::uint8_t kHasAnchorFlag = 2;
 constexpr std::uint8_t kContradictedFlag = 4;
 constexpr std::uint8_t kAccurateSystemClockFlag = 8;
-constexpr std::uint8_t kHasReverseAliasesFlag = 16;
 constexpr std::uint8_t kUntraceableBoundFlag = 32;
-constexpr std::uint8_t kHasOmittedAddressesFlag = 64;
-constexpr std::uint8_t kHasHeaderBaselinesFlag = 128;
 /// Replaces a leap direction of 0 if `has_final_denial` is set.
 constexpr std::int16_t kFinalDenialCode = 2;
-
-struct SavedServerFormat : FixedWidthFormat {
-  static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
-};
 
 void write_time(ByteWriter& writer, auto time) {
   writer.write_number(time.time_since_epoch().count());
@@ -90,30 +80,18 @@ Time read_time(ByteReader& reader) {
   return Time{Duration{nanoseconds}};
 }
 
-SavedServer read_server(ByteReader& reader, std::uint32_t version, std::size_t index) {
-  SavedServer server;
-  ServerIdentity& identity = server.identity;
-  FieldDecoder<SavedServerFormat> decoder{reader};
-  if (version >= 4) {
-    decoder(server);
-  } else if (version == 3) {
-    visit_identity_fields(server, decoder);
-  } else {
-    version == 1 ? decoder(identity.name) : visit_declared_fields(server, decoder);
-    identity.address = identity.path_address;
-    identity.lookup.addresses.assign(identity.address.empty() ? 0 : 1, identity.address);
-    identity.vote_index = static_cast<std::uint8_t>(index);
-  }
-  reader.require_valid(server.healthy_root_distance.value_or(Duration{}) >= Duration{} &&
-                       identity.vote_index < kMaxServerCount);
-  const ReferencedReply reply =
-      server.holdover_evidence.referenced_reply.value_or(ReferencedReply{});
-  reader.require_valid(
-      Exchange{.server_receive = reply.time, .root_distance = reply.root_distance}.is_in_range() &&
-      reply.excess_distance >= Duration{} && reply.excess_distance <= reply.root_distance);
-  return server;
+bool is_valid_server(const SavedServer& server) {
+  const HoldoverEvidence& evidence = server.holdover_evidence;
+  const ReferencedReply reply = evidence.referenced_reply.value_or(ReferencedReply{});
+  return server.identity.vote_index < kMaxServerCount &&
+         server.healthy_root_distance.value_or(Duration{}) >= Duration{} &&
+         Exchange{.server_receive = reply.time, .root_distance = reply.root_distance}
+             .is_in_range() &&
+         reply.excess_distance >= Duration{} && reply.excess_distance <= reply.root_distance &&
+         (!evidence.baseline || evidence.baseline->lowest_distance >= Duration{});
 }
 
+/// The header has the same layout in every version.
 Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   Calibration calibration{.format_version = version};
   calibration.sequence = reader.read_number<std::uint64_t>();
@@ -138,38 +116,15 @@ Calibration read_fields(ByteReader& reader, std::uint32_t version) {
   calibration.is_contradicted = (flags & kContradictedFlag) != 0;
   calibration.is_untraceable = (flags & kUntraceableBoundFlag) != 0;
   calibration.has_accurate_system_clock = (flags & kAccurateSystemClockFlag) != 0;
-  calibration.servers.resize(reader.read_number<std::uint8_t>());
-  reader.require_valid(calibration.servers.size() <= kMaxServerCount);
-  for (std::size_t index = 0; index < calibration.servers.size(); ++index) {
-    calibration.servers[index] = read_server(reader, version, index);
-  }
-  if (version == 1) {
-    calibration.tolerated_liar_count =
-        static_cast<std::uint8_t>(get_tolerated_liar_count(calibration.servers.size()));
+  if (version <= kLastPositionalCalibrationVersion) {
+    read_positional_fields(reader, flags, calibration);
   } else {
-    FieldDecoder{reader}(calibration.tolerated_liar_count, calibration.envelope);
+    reader.require_valid(TaggedDecoder::decode_message(reader.read_sized_bytes(), calibration));
   }
-  FieldDecoder{reader}(calibration.counter_identity);
-  if (version >= 4) {
-    calibration.disputed_jump = read_time<Duration>(reader);
-  }
-  if ((flags & kHasReverseAliasesFlag) != 0) {
-    for (SavedServer& server : calibration.servers) {
-      FieldDecoder{reader}(server.identity.lookup.reverse_aliases);
-    }
-  }
-  if ((flags & kHasOmittedAddressesFlag) != 0) {
-    for (SavedServer& server : calibration.servers) {
-      FieldDecoder{reader}(server.identity.omitted_addresses);
-    }
-  }
-  if ((flags & kHasHeaderBaselinesFlag) != 0) {
-    for (SavedServer& server : calibration.servers) {
-      std::optional<HeaderBaseline>& baseline = server.holdover_evidence.baseline;
-      FieldDecoder{reader}(baseline);
-      reader.require_valid(!baseline || baseline->lowest_distance >= Duration{});
-    }
-  }
+  reader.require_valid(calibration.disputed_jump >= Duration{} &&
+                       calibration.disputed_jump < kTimestampLimit &&
+                       calibration.servers.size() <= kMaxServerCount &&
+                       std::ranges::all_of(calibration.servers, is_valid_server));
   const ByteView state = reader.read_sized_bytes();
   calibration.estimator_state.assign(state.begin(), state.end());
   return calibration;
@@ -181,15 +136,6 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
   output.clear();
   ByteWriter writer(output);
   const TimeAnchor anchor = calibration.anchor.value_or(TimeAnchor{});
-  const bool has_reverse_aliases = std::ranges::any_of(
-      calibration.servers,
-      [](const SavedServer& server) { return !server.identity.lookup.reverse_aliases.empty(); });
-  const bool has_omitted_addresses = std::ranges::any_of(
-      calibration.servers,
-      [](const SavedServer& server) { return !server.identity.omitted_addresses.empty(); });
-  const bool has_header_baselines = std::ranges::any_of(
-      calibration.servers,
-      [](const SavedServer& server) { return server.holdover_evidence.baseline.has_value(); });
   writer.write_number(kMagic);
   writer.write_number(kCalibrationVersion);
   writer.write_number(calibration.sequence);
@@ -209,28 +155,8 @@ void encode_calibration(const Calibration& calibration, Bytes& output, const Est
       (calibration.rate ? kHasRateFlag : 0) | (calibration.anchor ? kHasAnchorFlag : 0) |
       (calibration.is_contradicted ? kContradictedFlag : 0) |
       (calibration.is_untraceable ? kUntraceableBoundFlag : 0) |
-      (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0) |
-      (has_reverse_aliases ? kHasReverseAliasesFlag : 0) |
-      (has_omitted_addresses ? kHasOmittedAddressesFlag : 0) |
-      (has_header_baselines ? kHasHeaderBaselinesFlag : 0)));
-  FieldEncoder{writer}(calibration.servers, calibration.tolerated_liar_count, calibration.envelope,
-                       calibration.counter_identity);
-  writer.write_number(calibration.disputed_jump.count());
-  if (has_reverse_aliases) {
-    for (const SavedServer& server : calibration.servers) {
-      FieldEncoder{writer}(server.identity.lookup.reverse_aliases);
-    }
-  }
-  if (has_omitted_addresses) {
-    for (const SavedServer& server : calibration.servers) {
-      FieldEncoder{writer}(server.identity.omitted_addresses);
-    }
-  }
-  if (has_header_baselines) {
-    for (const SavedServer& server : calibration.servers) {
-      FieldEncoder{writer}(server.holdover_evidence.baseline);
-    }
-  }
+      (calibration.has_accurate_system_clock ? kAccurateSystemClockFlag : 0)));
+  writer.write_string(TaggedEncoder::encode_message(calibration));
   if (estimator != nullptr) {
     append_sized_state(*estimator, output);
   } else {
@@ -250,9 +176,8 @@ Result<Calibration> decode_calibration(ByteView bytes) {
     return make_input_error("checksum mismatch: the file is corrupt or truncated");
   }
   const auto version = reader.read_number<std::uint32_t>();
-  if (version == 0 || version > kCalibrationVersion) {
-    return make_input_error("unsupported format version {}; expected 1 to {}", version,
-                            kCalibrationVersion);
+  if (version == 0) {
+    return make_input_error("the format version must be at least 1, got 0");
   }
   Calibration calibration = read_fields(reader, version);
   if (reader.has_failed() || reader.get_remaining_size() != kChecksumSize) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/byte_stream.h"
+#include "common/field_codec.h"
 #include "common/result.h"
 #include "common/units.h"
 #include "estimator/estimator.h"
@@ -19,6 +20,11 @@ namespace curlew {
 
 /// Far above the size of a calibration with kMaxServerCount servers.
 inline constexpr std::size_t kMaxCalibrationSize = std::size_t{4} << 20;
+
+void visit_fields(MaybeConst<OscillatorEnvelope> auto& envelope, auto& visitor) {
+  visitor(envelope.max_nominal_error, envelope.max_baseline_deviation,
+          envelope.rate_change_limit_ppb_per_s);
+}
 
 /// Relates the estimator's continuous time scale to UTC.
 struct LeapState {
@@ -75,6 +81,9 @@ struct Calibration {
   std::optional<OscillatorEnvelope> envelope;
   /// The local rate at the time of the save, for reports.
   std::optional<Rate> rate;
+  /// The same rate, relative to the nominal frequency of `counter_identity`. A release that cannot
+  /// read `estimator_state` resumes from it. Unset before version 6.
+  std::optional<Rate> estimator_rate;
   /// The last answer, which is the reference for jumps.
   std::optional<TimeAnchor> anchor;
   /// After a reboot, no time at or below this value of the continuous scale is served.
@@ -105,7 +114,8 @@ struct Calibration {
 void encode_calibration(const Calibration& calibration, Bytes& output,
                         const Estimator* estimator = nullptr);
 
-/// Accepts any bytes. The error message names the cause and has no location.
+/// Accepts any bytes, and the versions of later releases. The error message names the cause and has
+/// no location.
 [[nodiscard]] Result<Calibration> decode_calibration(ByteView bytes);
 
 }  // namespace curlew

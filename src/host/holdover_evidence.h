@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/field_codec.h"
 #include "common/units.h"
 
 namespace curlew {
@@ -78,5 +79,17 @@ struct HoldoverEvidence {
 
   bool operator==(const HoldoverEvidence&) const = default;
 };
+
+void visit_fields(MaybeConst<ReferencedReply> auto& reply, auto& visitor) {
+  visitor(reply.time, reply.root_distance, reply.stratum, reply.excess_distance);
+}
+
+void visit_fields(MaybeConst<HeaderBaseline> auto& baseline, auto& visitor) {
+  visitor(baseline.time, baseline.source, baseline.first_distances[0], baseline.first_distances[1],
+          baseline.lowest_distance);
+  for (auto& age_s : baseline.max_reference_ages_s) {
+    visitor(age_s);
+  }
+}
 
 }  // namespace curlew

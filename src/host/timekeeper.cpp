@@ -21,6 +21,19 @@ UnixTime extrapolate_time(const Estimate& estimate, CounterTime counter) {
   return estimate.time + age - round_to_duration(to_seconds(age) * estimate.rate.ppb);
 }
 
+/// Falls back to the saved rate if the state is malformed, or has a later release's layout.
+bool restore_estimator(Estimator& estimator, const ResumePlan& plan,
+                       const StateIndexes& state_indexes, CounterTime now) {
+  const Calibration& calibration = *plan.calibration;
+  ByteReader reader(calibration.estimator_state);
+  return (calibration.format_version <= kCalibrationVersion &&
+          estimator.restore_state(reader, {.is_same_boot = plan.is_same_counter_run,
+                                           .now = now,
+                                           .saved_server_indexes = state_indexes,
+                                           .format_version = calibration.format_version})) ||
+         (calibration.estimator_rate && estimator.restore_rate(*calibration.estimator_rate));
+}
+
 }  // namespace
 
 Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, VoteTable votes,
@@ -40,12 +53,7 @@ Timekeeper::Timekeeper(const HostSettings& settings, const ResumePlan& plan, Vot
                     plan.calibration != nullptr ? plan.calibration->leap_state : LeapState{}) {
   create_estimator(settings);
   if (plan.calibration != nullptr && plan.is_same_oscillator) {
-    ByteReader reader(plan.calibration->estimator_state);
-    has_restored_estimator_ =
-        estimator_->restore_state(reader, {.is_same_boot = plan.is_same_counter_run,
-                                           .now = now_,
-                                           .saved_server_indexes = state_indexes,
-                                           .format_version = plan.calibration->format_version});
+    has_restored_estimator_ = restore_estimator(*estimator_, plan, state_indexes, now_);
   }
   if (const std::optional<Rate> rate = estimator_->get_diagnostics(now_).local_rate;
       rate && has_restored_estimator_) {
@@ -146,11 +154,12 @@ void Timekeeper::update_calibration(Calibration& calibration) {
   // Finds a contradiction from which the estimator recovered within one update.
   check_contradictions(diagnostics);
   calibration.saved_counter = now_;
-  calibration.rate.reset();
+  calibration.rate = calibration.estimator_rate = std::nullopt;
   // The decoder rejects a rate that is not finite, and the ceiling would be lost with it.
   if (diagnostics.local_rate &&
       std::isfinite(publisher_.to_page_rate(*diagnostics.local_rate).ppb)) {
     calibration.rate = publisher_.to_page_rate(*diagnostics.local_rate);
+    calibration.estimator_rate = diagnostics.local_rate;
   }
   jump_guard_.save_state(calibration, now_);
   calibration.leap_state = leap_tracker_.get_state();

@@ -131,12 +131,12 @@ TEST(CalibrationTest, RejectsEveryTruncationAndBitFlip) {
   }
 }
 
-TEST(CalibrationTest, NamesAnUnsupportedVersion) {
+TEST(CalibrationTest, RejectsVersionZero) {
   Bytes bytes = encode_example(7);
-  bytes[8] = 6;
+  bytes[8] = 0;
   bytes.resize(bytes.size() - 4);
   ByteWriter(bytes).write_number(compute_crc32(bytes));
-  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version 6"));
+  EXPECT_THAT(decode_calibration(bytes).error().message, HasSubstr("version must be at least 1"));
 }
 
 TEST(CalibrationStoreTest, KeepsThePreviousGeneration) {

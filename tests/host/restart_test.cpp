@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/machine_id.h"
 #include "host/world/host_fixture.h"
 #include "support/fixture_file.h"
@@ -228,6 +229,48 @@ TEST_F(RestartTest, RebootWithAnotherTrueFrequencyLeavesTheSavedRateWithinSecond
     ASSERT_NEAR(read_clock().rate_ppb, counter_rate_ppb, 1'000) << second;
     run_for(1s);
   }
+}
+
+/// Returns `bytes` as a later release could write them: with another version, a field that has an
+/// unknown tag, and an estimator state in another layout.
+Bytes convert_to_later_version(ByteView bytes) {
+  constexpr std::size_t kVersionOffset = 8;
+  constexpr std::size_t kHeaderSize = 81;
+  ByteReader reader(bytes);
+  Bytes converted;
+  ByteWriter writer(converted);
+  writer.write_bytes(reader.read_bytes(kHeaderSize));
+  converted[kVersionOffset] = kCalibrationVersion + 1;
+  // Tag 1000, with the three bytes "new".
+  writer.write_string("\xc2\x3e\x03new" + reader.read_string());
+  writer.write_string("an unknown layout");
+  writer.write_number(compute_crc32(converted));
+  return converted;
+}
+
+TEST_F(RestartTest, CalibrationOfALaterReleaseGivesTheRateAndTheCeiling) {
+  kill_host();
+  const Bytes bytes = convert_to_later_version(disk.get_image().at("calibration"));
+  const Calibration saved = decode_calibration(disk.get_image().at("calibration")).value();
+  EXPECT_EQ(decode_calibration(bytes).value().leap_state, saved.leap_state);
+  disk.restore_image({{"calibration", bytes}});
+  reboot_machine(saved.ceiling - 200ms - true_time);
+  start_host();
+  EXPECT_NEAR(to_seconds(run_until_answer()), 0.2, 0.01);
+  EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
+  for (int second = 0; second < 60; ++second) {
+    ASSERT_NEAR(read_clock().rate_ppb, saved.rate.value().ppb, 250) << second;
+    run_for(1s);
+  }
+  EXPECT_TRUE(alarms.empty());
+}
+
+TEST_F(RestartTest, CalibrationOfALaterReleaseKeepsTheAnswersInOneBoot) {
+  kill_host();
+  disk.restore_image(
+      {{"calibration", convert_to_later_version(disk.get_image().at("calibration"))}});
+  expect_resumed_rate();
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 TEST_F(RestartTest, KeepsTheRateWhenTheServerListChanges) {

@@ -54,6 +54,8 @@ class PointEstimator {
 
   /// The estimator must be discarded if `reader` has failed afterwards.
   void restore_state(ByteReader& reader, const RestoreContext& context);
+  /// As Estimator::restore_rate().
+  [[nodiscard]] bool restore_rate(Rate rate);
 
   /// Adds the rates, and the verdicts of the vote on the offset, to the bound's `diagnostics`.
   void extend_diagnostics(EstimatorDiagnostics& diagnostics) const;

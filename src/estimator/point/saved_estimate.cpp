@@ -132,6 +132,18 @@ void PointEstimator::restore_first_exchanges(ByteReader& reader, const RestoreCo
   unfitted_count_ = first_exchanges_.size();
 }
 
+bool PointEstimator::restore_rate(Rate rate) {
+  const double slope_ppm = to_slope_ppm(rate);
+  if (!is_supported_slope(slope_ppm)) {
+    return false;
+  }
+  origin_ = Origin{};
+  clock_ = LocalClock(*parameters_, votes_, clock_.get_paths(), {.slope_ppm = slope_ppm},
+                      kSavedSlopeErrorPpm);
+  set_rate({slope_ppm, 1e-3 * rate_error_.ppb});
+  return true;
+}
+
 void PointEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
   FieldDecoder<SavedEstimateFormat> decoder(reader);
   bool has_origin = false;
