@@ -87,6 +87,10 @@ class Estimator {
   /// bound may be wider than the limit for answers; the page reader applies that limit.
   [[nodiscard]] virtual std::optional<Estimate> update_estimate(CounterTime now) = 0;
 
+  /// Returns the proved bound of the last update_estimate() as it is without any `min_delay` or
+  /// `max_error`, or std::nullopt if time is not bounded then.
+  [[nodiscard]] virtual std::optional<Bound> find_undeclared_bound() { return std::nullopt; }
+
   /// Whether the exchanges since the last update_estimate() move an end of the proved bound inward
   /// by more than that end's margin. Cheap enough for the packet path.
   [[nodiscard]] virtual bool can_narrow_bound(Duration /*earliest_margin*/,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "common/units.h"
 
@@ -20,6 +21,22 @@ struct MinDelays {
   bool operator==(const MinDelays&) const = default;
 };
 
+/// What one reply says about the accuracy of its server.
+struct AdvertisedError {
+  /// The server's error without any declaration. It allows for the resolution of the wire format.
+  Duration root_distance{};
+  /// The age of the reference timestamp; unset if the reply has none.
+  std::optional<std::int32_t> reference_age_s;
+  std::uint32_t reference_id = 0;
+  std::uint8_t stratum = 0;
+  /// Whether `reference_id` names the server's own free-running clock.
+  bool is_local_reference = false;
+  /// Whether `root_distance` includes the error of a Curlew host, which no declaration describes.
+  bool is_fed_by_curlew = false;
+
+  bool operator==(const AdvertisedError&) const = default;
+};
+
 /// One request and its reply. Server times are on a continuous scale: the caller removes leap
 /// seconds. The caller guarantees that all four timestamps are in [0, kTimestampLimit), that
 /// counter_send <= counter_receive, and that root_distance is in [0, 16 s). Within these ranges a
@@ -35,6 +52,9 @@ struct Exchange {
   MinDelays min_delays;
   /// The scheduled time between this server's polls; zero if it is unknown, as in a trace.
   Duration poll_interval{};
+  /// The reply's own claim, from which `max_error` gave `root_distance`. If it is unset,
+  /// `root_distance` rests on no declaration.
+  std::optional<AdvertisedError> advertised_error;
 
   /// Returns whether the timestamps and `root_distance` are in the ranges above.
   [[nodiscard]] bool is_in_range() const {

@@ -10,22 +10,6 @@
 
 namespace curlew {
 
-/// What one reply says about the accuracy of its server.
-struct AdvertisedError {
-  /// The server's error without any declaration. It allows for the resolution of the wire format.
-  Duration root_distance{};
-  /// The age of the reference timestamp; unset if the reply has none.
-  std::optional<std::int32_t> reference_age_s;
-  std::uint32_t reference_id = 0;
-  std::uint8_t stratum = 0;
-  /// Whether `reference_id` names the server's own free-running clock.
-  bool is_local_reference = false;
-  /// Whether `root_distance` includes the error of a Curlew host, which no declaration describes.
-  bool is_fed_by_curlew = false;
-
-  bool operator==(const AdvertisedError&) const = default;
-};
-
 /// The operator's declaration of what a server advertises while its `max_error` holds.
 struct HealthyState {
   /// The highest root distance between two updates from the reference.

@@ -166,6 +166,7 @@ class Timekeeper {
   void create_estimator(const HostSettings& settings);
   void check_declaration(Exchange& exchange);
   void review_declarations();
+  void report_undeclared_bound();
   void handle_contradiction();
   void update_page();
   void handle_missing_estimate();

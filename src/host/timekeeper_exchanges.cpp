@@ -110,6 +110,22 @@ void Timekeeper::review_declarations() {
   }
 }
 
+void Timekeeper::report_undeclared_bound() {
+  if (!observer_.needs_undeclared_bound()) {
+    return;
+  }
+  std::optional<UndeclaredBound> report;
+  if (const std::optional<Bound> bound = estimator_->find_undeclared_bound()) {
+    report = {.counter = now_ticks_,
+              .earliest = leap_tracker_.to_utc(bound->earliest),
+              .latest = leap_tracker_.to_utc(bound->earliest) + (bound->latest - bound->earliest),
+              .min_rate = publisher_.to_page_rate(bound->min_rate),
+              .max_rate = publisher_.to_page_rate(bound->max_rate),
+              .rate_change_limit_ppb_per_s = bound->rate_change_limit_ppb_per_s};
+  }
+  observer_.handle_undeclared_bound(report);
+}
+
 /// Returns whether an update would narrow an end near the target enough to be worth a segment.
 bool Timekeeper::is_page_needlessly_wide() const {
   if (!published_estimate_) {

@@ -100,6 +100,7 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
   if (!is_redundant) {
+    report_undeclared_bound();
     publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
   }
 
