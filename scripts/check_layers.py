@@ -12,6 +12,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
 RESTRICTED_MODULES: dict[str, set[str]] = {
     "curlew": set(),
     "client": {"curlew"},
+    "stamp_format": {"curlew"},
+    "stamp_writer": {"curlew", "client", "stamp_format"},
     "estimator": {"common"},
     "ntp": {"common"},
     "host": {"common", "curlew", "client", "estimator", "ntp"},

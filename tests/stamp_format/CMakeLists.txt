@@ -1,0 +1,1 @@
+curlew_add_test(stamp_format_test curlew_stamp_format)
