@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "host/trace_writer.h"
 
@@ -14,7 +15,8 @@ namespace {
 /// A trace covers one run of the counter, so an earlier one moves to the first unused PATH.N.
 Result<FileDescriptor> create_trace_file(const std::filesystem::path& path) {
   std::error_code error;
-  if (std::filesystem::is_regular_file(std::filesystem::symlink_status(path, error))) {
+  if (std::filesystem::is_regular_file(std::filesystem::symlink_status(path, error)) &&
+      !std::filesystem::is_empty(path, error)) {
     std::filesystem::path backup_path = path;
     for (int number = 1; std::filesystem::exists(backup_path, error); ++number) {
       backup_path = fmt::format("{}.{}", path.string(), number);
@@ -64,23 +66,31 @@ void TraceOutput::flush_rows() {
               [this, rows = std::exchange(rows_, {})] { return write_rows(rows); });
 }
 
-Result<> TraceOutput::write_rows(std::string rows) {
-  if (!file_.is_open()) {
+Result<> TraceOutput::write_rows(const std::string& rows) {
+  // A log rotation renames or truncates the file.
+  if (!is_descriptor_at_path(file_, path_)) {
     CURLEW_ASSIGN_OR_RETURN(file_, create_trace_file(path_));
+    file_size_ = 0;
   }
+  std::string text;
   if (file_size_ == 0) {
-    std::string header;
-    append_trace_header(header);
-    rows.insert(0, header);
+    append_trace_header(text);
   }
-  Result<> result = write_all(file_, view_as_bytes(rows), path_);
-  if (result) {
-    file_size_ += rows.size();
-  } else {
-    // A partial row would make the whole trace invalid.
-    std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(file_size_));
+  text += rows;
+  Result<> result = write_all(file_, view_as_bytes(text), path_);
+  // This check follows the write, so that a truncation cannot fall between them. A pipe gives -1.
+  const off_t size = ::lseek(file_.get(), 0, SEEK_END);
+  const bool is_truncated =
+      size >= 0 && std::cmp_less(size, file_size_ + (result ? text.size() : 0));
+  if (result && !is_truncated) {
+    file_size_ += text.size();
+    return result;
   }
-  return result;
+  // A partial row or a missing header would make the whole trace invalid.
+  const bool had_header = file_size_ != 0;
+  file_size_ = is_truncated ? 0 : file_size_;
+  std::ignore = ::ftruncate(file_.get(), static_cast<off_t>(file_size_));
+  return result && had_header ? write_rows(rows) : result;
 }
 
 }  // namespace curlew

@@ -21,7 +21,7 @@ class TraceOutput final : public Output {
 
  private:
   void flush_rows();
-  [[nodiscard]] Result<> write_rows(std::string rows);
+  [[nodiscard]] Result<> write_rows(const std::string& rows);
 
   const DaemonConfig& config_;
   /// A copy for the worker, because a reload assigns `config_`.

@@ -172,3 +172,22 @@ def test_each_run_leaves_a_replayable_trace(host: Host, tmp_path: Path) -> None:
             assert daemon.wait(60) == 0
     for name in ("trace.csv", "trace.csv.1"):
         assert ",synchronized," in host.run_control("replay", tmp_path / name).stdout
+
+
+@pytest.mark.parametrize("method", ["truncate", "rename", "rename_and_create"])
+def test_trace_is_replayable_after_a_rotation(host: Host, tmp_path: Path, method: str) -> None:
+    path = tmp_path / "trace.csv"
+
+    def is_replayable() -> bool:
+        return ",synchronized," in host.run_control("replay", path).stdout
+
+    with host.start_daemon():
+        wait_until(is_replayable, "a replayable trace")
+        if method == "truncate":
+            path.write_bytes(b"")
+        else:
+            path.rename(tmp_path / "rotated.csv")
+        if method == "rename_and_create":
+            path.touch()
+        wait_until(is_replayable, "a replayable trace after the rotation")
+    assert not (tmp_path / "trace.csv.1").exists()
