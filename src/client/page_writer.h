@@ -10,6 +10,7 @@
 #include "client/counter_description.h"
 #include "client/page_reader.h"
 #include "client/publication.h"
+#include "client/recorded_time.h"
 #include "client/segment_builder.h"
 #include "curlew/clock_page.h"
 
@@ -61,26 +62,32 @@ class BasicPageWriter {
     });
   }
 
-  /// Stops answering. Adds no segment if the newest is already unsynchronized.
+  /// Ends the answers and the wide interval, and continues the estimate. Adds no segment if the
+  /// newest has neither.
   const Segment& publish_unsynchronized() {
-    if (get_newest_segment().span_ticks == 0 &&
-        !is_counter_before(read_ticks_(), page_->publish_counter)) {
-      return get_newest_segment();
+    const Segment& newest = get_newest_segment();
+    if (newest.span_ticks == 0 && !has_wide_interval(newest) && !has_counter_gone_back()) {
+      return newest;
     }
     return replace_segment(false, build_unsynchronized_segment);
   }
 
-  /// Stops answering after a backward jump of the counter. Readers may have had answers up to
-  /// `max_counter`, a value from before the jump, so no later answer is below those.
-  const Segment& end_counter_run(std::uint64_t max_counter) {
-    const std::int64_t served_time_ns = find_served_time(max_counter);
-    if (get_newest_segment().span_ticks == 0) {
-      return publish_unsynchronized();
+  /// Also ends the estimate, because the counter has missed or gained an unknown time. No later
+  /// answer is below `served_time_ns`.
+  const Segment& end_estimate(std::int64_t served_time_ns = -kMaxTimeNs) {
+    if (!has_estimate(get_newest_segment()) && !has_counter_gone_back()) {
+      return get_newest_segment();
     }
     return replace_segment(false, [served_time_ns](const SegmentStart& start) {
       return build_unsynchronized_segment(
           {.counter = start.counter, .min_time_ns = std::max(start.min_time_ns, served_time_ns)});
     });
+  }
+
+  /// Ends the estimate after a backward jump of the counter. Readers may have had answers up to
+  /// `max_counter`, a value from before the jump, so no later answer is below those.
+  const Segment& end_counter_run(std::uint64_t max_counter) {
+    return end_estimate(find_served_time(max_counter));
   }
 
   /// Stops answering, and allows the next publication to go below the times already served. Call it
@@ -104,6 +111,13 @@ class BasicPageWriter {
     return page_->get_segment(get_sequence());
   }
 
+  /// Returns the latest time that the page has served up to `max_counter`.
+  [[nodiscard]] std::int64_t find_served_time(std::uint64_t max_counter) const {
+    const Segment& last = get_newest_segment();
+    const bool has_started = !is_counter_before(max_counter, last.start_counter);
+    return find_successor_start(last, has_started ? max_counter : last.start_counter).min_time_ns;
+  }
+
   /// Returns the newest readable segment of this counter that satisfies `predicate`, or nullptr.
   template <typename Predicate>
   [[nodiscard]] const Segment* find_newest_segment(const Predicate& predicate) const {
@@ -121,16 +135,13 @@ class BasicPageWriter {
     return counter_.ticks_per_second / 1000;
   }
 
+  [[nodiscard]] bool has_counter_gone_back() const {
+    return is_counter_before(read_ticks_(), page_->publish_counter);
+  }
+
   [[nodiscard]] bool is_intact() const {
     return page_->magic == kClockPageMagic && page_->version == kClockPageVersion &&
            get_newest_segment().checksum == compute_segment_checksum(get_newest_segment());
-  }
-
-  /// Returns the latest time that the page has served up to `max_counter`.
-  [[nodiscard]] std::int64_t find_served_time(std::uint64_t max_counter) const {
-    const Segment& last = get_newest_segment();
-    const bool has_started = !is_counter_before(max_counter, last.start_counter);
-    return find_successor_start(last, has_started ? max_counter : last.start_counter).min_time_ns;
   }
 
   template <typename Build>

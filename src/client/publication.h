@@ -20,6 +20,9 @@ struct Publication {
   double rate_change_limit_ppb_per_s = 0;
   std::uint64_t fresh_until_counter = 0;  ///< Later answers have the status holdover.
   bool route_compensated = false;
+  /// How far the proved limits on time and rate may lie outside the ones above, on either side.
+  std::int64_t proof_margin_ns = 0;
+  double proof_margin_ppb = 0;
   bool is_untraceable = false;
   /// +1 if a second is inserted before the midnight `leap_time_ns`, -1 if one is deleted. While it
   /// is nonzero, the times above continue the scale from before the leap. A segment ends where its

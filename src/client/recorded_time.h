@@ -104,7 +104,10 @@ struct UnsharedMemory {
     return extrapolate_estimate(segment, counter);
   }
   if (segment.span_ticks != 0) {
-    return evaluate_time<UnsharedMemory>(segment, ticks);
+    // A refused backward jump can hold the served time for hours, which would date no event.
+    const bool is_refused = segment.slew_slope == 0 && !has_wide_interval(segment);
+    return is_refused ? extrapolate_estimate(segment, counter)
+                      : evaluate_time<UnsharedMemory>(segment, ticks);
   }
   // `start_time_ns` is the last answer's time here, so the slew is defined by its end.
   return static_cast<std::int64_t>(

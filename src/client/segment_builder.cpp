@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "client/recorded_time.h"
 #include "curlew/clock_page.h"
 
 namespace curlew {
@@ -21,6 +22,11 @@ constexpr double kMaxSlewDurationNs = 16e6;
 // Far beyond any oscillator; they keep every fixed-point field below 2^52.
 constexpr double kMaxRatePpb = 5e7;
 constexpr double kMaxRateChangePpbPerS = 5e5;
+
+// Within these limits, get_wide_curvature() covers the higher-order terms of a wide interval.
+constexpr double kMaxWideRateChange = 1.0 / 256;
+constexpr double kMaxProofMarginPpb = 2e6;
+constexpr std::int64_t kMaxProofMarginNs = std::int64_t{1} << 50;
 
 /// A limit on elapsed time in nanoseconds: slope * ticks + curvature * ticks^2.
 struct Parabola {
@@ -58,28 +64,135 @@ bool is_valid(const Publication& input) {
          0 <= input.expiry_time_ns && input.expiry_time_ns < kMaxTimeNs;
 }
 
-void end_segment_at(std::int64_t time_ns, const Parabola& latest, Segment& segment) {
-  segment.span_ticks =
-      segment.latest_ns < time_ns
-          ? std::min(segment.span_ticks, latest.find_ticks(time_ns - segment.latest_ns))
-          : 0;
+/// Returns the ticks until `latest`, which starts at `latest_ns`, reaches `time_ns`.
+std::uint64_t find_ticks_until(std::int64_t time_ns, std::int64_t latest_ns,
+                               const Parabola& latest) {
+  return latest_ns < time_ns ? latest.find_ticks(time_ns - latest_ns) : 0;
 }
 
-/// Ends `segment` before the leap, or moves it to the time scale after the leap.
-void apply_leap_second(const Publication& input, const Parabola& latest, Segment& segment) {
-  const std::int64_t leap_start_ns = input.leap_time_ns - (input.leap_seconds < 0 ? kSecondNs : 0);
+std::int64_t get_leap_start_ns(const Publication& input) {
+  return input.leap_time_ns - (input.leap_seconds < 0 ? kSecondNs : 0);
+}
+
+/// Moves `segment` to the time scale after the leap.
+void apply_leap_second(const Publication& input, Segment& segment) {
+  for (std::int64_t* time_ns :
+       {&segment.target_time_ns, &segment.earliest_ns, &segment.latest_ns}) {
+    *time_ns -= input.leap_seconds * kSecondNs;
+  }
+}
+
+/// Ends the answers of `segment` at the expiry and before the leap, or moves it past the leap.
+void limit_answers(const Publication& input, const Parabola& latest, Segment& segment) {
+  const auto end_at = [&](std::int64_t time_ns) {
+    segment.span_ticks =
+        std::min(segment.span_ticks, find_ticks_until(time_ns, segment.latest_ns, latest));
+  };
+  if (input.expiry_time_ns != 0) {
+    end_at(input.expiry_time_ns);
+  }
+  if (input.leap_seconds == 0) {
+    return;
+  }
+  const std::int64_t leap_start_ns = get_leap_start_ns(input);
   if (segment.latest_ns < leap_start_ns) {
-    end_segment_at(leap_start_ns, latest, segment);
+    end_at(leap_start_ns);
     return;
   }
   if (input.leap_seconds < 0 && segment.earliest_ns < leap_start_ns) {
     segment.span_ticks = 0;
   }
-  for (std::int64_t* time_ns :
-       {&segment.target_time_ns, &segment.earliest_ns, &segment.latest_ns}) {
-    *time_ns -= input.leap_seconds * kSecondNs;
-  }
+  apply_leap_second(input, segment);
   segment.start_time_ns = std::max(segment.start_time_ns, input.leap_time_ns);
+}
+
+/// Returns the flags of the proved interval around `lines`, which is on the time scale before the
+/// leap and starts `age` ticks after `input`. `change_per_tick` limits the rate's relative change.
+std::uint32_t encode_wide_extension(const Publication& input, const Segment& lines, double age,
+                                    double change_per_tick) {
+  if (!(0 <= input.proof_margin_ppb && input.proof_margin_ppb <= kMaxProofMarginPpb) ||
+      input.proof_margin_ns < 0 || input.proof_margin_ns > kMaxProofMarginNs) {
+    return 0;
+  }
+  WideExtension extension;
+  if (input.proof_margin_ns != 0 || input.proof_margin_ppb != 0) {
+    // A slope is the inverse of a rate. The factor covers that for each valid rate.
+    const double slope_margin =
+        1.25e-9 * input.proof_margin_ppb * static_cast<double>(lines.latest_slope);
+    extension = WideExtension::decode_flags(WideExtension{
+        .margin_ns = static_cast<std::uint64_t>(
+            input.proof_margin_ns + std::llrint(slope_margin * age / kFixedPointOne) + 1),
+        .slope_margin = static_cast<std::uint64_t>(slope_margin) + 1}
+                                                .encode_flags());
+  }
+  const auto margin_ns = static_cast<std::int64_t>(extension.margin_ns);
+  const std::int64_t latest_ns = lines.latest_ns + margin_ns;
+  // A served time beyond the interval is a backward jump of the servers, which is refused.
+  if (lines.start_time_ns > latest_ns + kMaxBoundNs + (input.leap_seconds < 0 ? kSecondNs : 0)) {
+    return 0;
+  }
+  extension.span_ticks =
+      change_per_tick * (age + kMaxSpanTicks) <= kMaxWideRateChange
+          ? kMaxSpanTicks
+          : static_cast<std::int64_t>(std::max(kMaxWideRateChange / change_per_tick - age, 0.0));
+  const auto end_at = [&](std::int64_t time_ns) {
+    const Parabola latest{
+        static_cast<double>(lines.latest_slope + extension.slope_margin) / kFixedPointOne,
+        static_cast<double>(get_wide_curvature(lines)) / (kFixedPointOne * kFixedPointOne)};
+    extension.span_ticks =
+        std::min(extension.span_ticks, find_ticks_until(time_ns, latest_ns, latest));
+  };
+  if (input.expiry_time_ns != 0) {
+    end_at(input.expiry_time_ns);
+  }
+  if (input.leap_seconds != 0 && lines.earliest_ns - margin_ns < get_leap_start_ns(input)) {
+    end_at(get_leap_start_ns(input));
+  }
+  return extension.span_ticks != 0 ? extension.encode_flags() : 0;
+}
+
+double get_slew_duration_ns(double distance_ns) {
+  return std::min(distance_ns * kSlewDurationFactor, kMaxSlewDurationNs);
+}
+
+std::uint64_t to_slew_ticks(double duration_ns, double ticks_per_ns) {
+  return static_cast<std::int64_t>(std::min<double>(duration_ns * ticks_per_ns + 1, kMaxSpanTicks));
+}
+
+/// Returns the slope, rounded down, that gains `correction_ns` on the estimate's line in the slew.
+std::uint64_t find_slew_slope(std::int64_t correction_ns, const Segment& segment) {
+  const auto rise_ns =
+      static_cast<double>(evaluate_line(correction_ns, segment.target_slope, segment.slew_ticks));
+  return to_fixed_point(rise_ns * (1 - 0x1p-50) / static_cast<double>(segment.slew_ticks));
+}
+
+/// Returns the previous estimate at `start`, or the lowest time if there is none.
+std::int64_t get_previous_estimate_ns(const SegmentStart& start) {
+  return start.estimate_source != nullptr ? evaluate_estimate(*start.estimate_source, start.counter)
+                                          : -kMaxTimeNs;
+}
+
+/// Completes `segment`, which has an estimate and no answers. Its estimate starts no lower than
+/// `min_time_ns`, and no lower than the previous estimate if a slew can make up the difference.
+Segment finish_estimate_segment(const SegmentStart& start, std::int64_t min_time_ns,
+                                Segment segment) {
+  const double ticks_per_ns = kFixedPointOne / static_cast<double>(segment.target_slope);
+  const std::int64_t previous_ns = get_previous_estimate_ns(start);
+  if (min_time_ns > segment.target_time_ns) {
+    segment.slew_ticks =
+        to_slew_ticks(static_cast<double>(min_time_ns - segment.target_time_ns), ticks_per_ns);
+  } else if (previous_ns > segment.target_time_ns &&
+             previous_ns <= segment.target_time_ns + kMaxBoundNs) {
+    const std::int64_t correction_ns = segment.target_time_ns - previous_ns;
+    segment.slew_ticks =
+        to_slew_ticks(get_slew_duration_ns(static_cast<double>(-correction_ns)), ticks_per_ns);
+    segment.slew_slope = find_slew_slope(correction_ns, segment);
+  }
+  segment.start_time_ns = start.min_time_ns;
+  segment.fresh_ticks = 0;
+  segment.flags = (segment.flags & ~kRouteCompensatedFlag) | kEstimateFlag;
+  segment.checksum = compute_segment_checksum(segment);
+  return segment;
 }
 
 /// Connects `segment.start_time_ns`, the latest time served, to the estimate's line.
@@ -94,33 +207,39 @@ void plan_slew(bool is_continuous, double ticks_per_ns, Segment& segment) {
   // A time that is too far ahead to be served stands still until the estimate reaches it.
   const bool is_held =
       correction_ns < 0 && segment.start_time_ns - segment.earliest_ns > kMaxBoundNs;
-  const double duration_ns =
-      is_held ? distance_ns + 2 : std::min(distance_ns * kSlewDurationFactor, kMaxSlewDurationNs);
   segment.slew_ticks =
-      static_cast<std::int64_t>(std::min<double>(duration_ns * ticks_per_ns + 1, kMaxSpanTicks));
+      to_slew_ticks(is_held ? distance_ns + 2 : get_slew_duration_ns(distance_ns), ticks_per_ns);
   if (!is_held) {
-    const auto rise_ns =
-        static_cast<double>(evaluate_line(correction_ns, segment.target_slope, segment.slew_ticks));
-    // Rounded down, so that the slew ends at or below the estimate's line.
-    segment.slew_slope =
-        to_fixed_point(rise_ns * (1 - 0x1p-50) / static_cast<double>(segment.slew_ticks));
+    segment.slew_slope = find_slew_slope(correction_ns, segment);
   }
 }
 
 }  // namespace
 
 SegmentStart find_successor_start(const Segment& previous, std::uint64_t counter) {
+  const Segment* estimate_source = has_estimate(previous) ? &previous : nullptr;
   if (previous.span_ticks == 0) {
-    return {.counter = counter, .min_time_ns = previous.start_time_ns};
+    return {.counter = counter,
+            .min_time_ns = previous.start_time_ns,
+            .estimate_source = estimate_source};
   }
   const std::uint64_t ticks = counter - previous.start_counter;
   return {.counter = counter,
           .min_time_ns = evaluate_time(previous, std::min(ticks, previous.span_ticks - 1)),
-          .is_continuous = ticks < previous.span_ticks};
+          .is_continuous = ticks < previous.span_ticks,
+          .estimate_source = estimate_source};
 }
 
 Segment build_unsynchronized_segment(const SegmentStart& start) {
   Segment segment{.start_counter = start.counter, .start_time_ns = start.min_time_ns};
+  if (const Segment* source = start.estimate_source; source != nullptr) {
+    segment.target_time_ns = extrapolate_estimate(*source, start.counter);
+    segment.target_slope = source->target_slope;
+    segment.rate_ppb = source->rate_ppb;
+    if (-kMaxTimeNs < segment.target_time_ns && segment.target_time_ns < kMaxTimeNs) {
+      return finish_estimate_segment(start, -kMaxTimeNs, segment);
+    }
+  }
   segment.checksum = compute_segment_checksum(segment);
   return segment;
 }
@@ -139,16 +258,18 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
   const double max_slope = get_slope(publication.min_rate_ppb);
 
   // The second-order term of elapsed time when the rate changes at its limit. The factor covers
-  // the higher orders until the term reaches kMaxBoundNs.
+  // the higher orders until the term reaches kMaxBoundNs, and at least until the start.
   const double change_per_ns = publication.rate_change_limit_ppb_per_s * 1e-18;
-  const double higher_order_factor = 1 + 2 * std::sqrt(2 * kMaxBoundNs * change_per_ns);
+  const double initial_change = change_per_ns * max_slope * age;
+  if (initial_change > kMaxWideRateChange) {
+    return build_unsynchronized_segment(start);
+  }
+  const double higher_order_factor =
+      1 + 2 * std::max(std::sqrt(2 * kMaxBoundNs * change_per_ns), initial_change);
   const double change_per_tick = change_per_ns * max_slope * higher_order_factor;
   const double curvature = change_per_tick * max_slope * max_slope / (2 * nominal_ns_per_tick);
   const Parabola earliest{get_slope(publication.max_rate_ppb), -curvature};
   const Parabola latest{max_slope, curvature};
-  if (latest.get_rise(age) - earliest.get_rise(age) > 2 * kMaxBoundNs) {
-    return build_unsynchronized_segment(start);
-  }
 
   // The added constants make up for the truncations here and in evaluate_stamp().
   Segment segment{
@@ -174,19 +295,29 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
       .flags = (publication.route_compensated ? kRouteCompensatedFlag : 0) |
                (publication.is_untraceable ? kUntraceableFlag : 0)};
 
-  const std::int64_t spare_width_ns = 2 * kMaxBoundNs - (segment.latest_ns - segment.earliest_ns);
-  if (spare_width_ns > 0) {
+  segment.flags |= encode_wide_extension(publication, segment, age, change_per_tick);
+  Segment wide_segment = segment;
+
+  if (segment.latest_ns < segment.earliest_ns + 2 * kMaxBoundNs) {
     const Parabola width{latest.slope - earliest.slope, 2 * curvature};
-    segment.span_ticks = width.move_origin(age).find_ticks(spare_width_ns);
+    segment.span_ticks = width.move_origin(age).find_ticks(
+        2 * kMaxBoundNs - (segment.latest_ns - segment.earliest_ns));
   }
-  if (publication.expiry_time_ns != 0) {
-    end_segment_at(publication.expiry_time_ns, latest.move_origin(age), segment);
-  }
-  if (publication.leap_seconds != 0) {
-    apply_leap_second(publication, latest.move_origin(age), segment);
-  }
+  limit_answers(publication, latest.move_origin(age), segment);
   if (segment.span_ticks == 0) {
-    return build_unsynchronized_segment(start);
+    const bool is_past_leap = publication.leap_seconds != 0 &&
+                              wide_segment.target_time_ns >= get_leap_start_ns(publication);
+    if (is_past_leap) {
+      apply_leap_second(publication, wide_segment);
+    }
+    return finish_estimate_segment(start, is_past_leap ? publication.leap_time_ns : -kMaxTimeNs,
+                                   wide_segment);
+  }
+  // Resumed answers continue the recorded estimates, unless that would cost an answer.
+  if (const std::int64_t previous_ns = get_previous_estimate_ns(start);
+      previous_ns > segment.target_time_ns &&
+      previous_ns <= std::min(segment.latest_ns, segment.earliest_ns + kMaxBoundNs)) {
+    segment.start_time_ns = std::max(segment.start_time_ns, previous_ns);
   }
   plan_slew(start.is_continuous, 1 / slope, segment);
   segment.checksum = compute_segment_checksum(segment);

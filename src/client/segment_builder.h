@@ -15,16 +15,21 @@ struct SegmentStart {
   std::uint64_t counter = 0;
   std::int64_t min_time_ns = -kMaxTimeNs;  ///< No later time has been served.
   bool is_continuous = false;              ///< The predecessor spans `counter`.
+  /// The predecessor, if its estimate holds at `counter`.
+  const Segment* estimate_source = nullptr;
 };
 
 /// Returns the start of a successor of `previous` at `counter`, which is not before its start.
+/// The result refers to `previous`.
 [[nodiscard]] SegmentStart find_successor_start(const Segment& previous, std::uint64_t counter);
 
-/// Returns a segment that has no answer and remembers `start.min_time_ns`.
+/// Returns a segment that has no answer and no interval. It remembers `start.min_time_ns`, and
+/// continues the estimate of `start.estimate_source`.
 [[nodiscard]] Segment build_unsynchronized_segment(const SegmentStart& start);
 
 /// Returns a segment that slews from `start` to the estimate and whose limits are rounded outward.
-/// It is unsynchronized if `publication` is inconsistent, not finite or already too wide.
+/// If they are too wide for an answer, it has only the estimate and the wide interval. If
+/// `publication` is inconsistent or not finite, it is build_unsynchronized_segment().
 [[nodiscard]] Segment build_segment(const SegmentStart& start, const Publication& publication,
                                     double nominal_ns_per_tick);
 

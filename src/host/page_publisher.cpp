@@ -1,5 +1,7 @@
 #include "host/page_publisher.h"
 
+#include <algorithm>
+
 namespace curlew {
 
 // libcurlew cannot include common/units.h, so it has its own limit.
@@ -18,11 +20,19 @@ PagePublisher::PagePublisher(PageWriter& page_writer, HostObserver& observer, Co
 
 void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& leap_state,
                                      CounterTicks now) {
+  constexpr Duration kLeapDuration = std::chrono::seconds{1};
   const auto to_page_time = [&leap_state](UnixTime time) {
     return (time - leap_state.offset).time_since_epoch().count();
   };
   const Bound& bound = estimate.bound;
   const std::optional<UnixTime> expiry_time = leap_state.get_expiry_time();
+  const Bound& proved = estimate.proved_bound;
+  Duration proof_margin =
+      std::max({bound.earliest - proved.earliest, proved.latest - bound.latest, Duration::zero()});
+  // Without a known date, the bound may have crossed a month end with a leap second.
+  if (leap_state.leap_time == UnixTime{} && proved.latest - proved.earliest > kLeapDuration) {
+    proof_margin += kLeapDuration;
+  }
   page_writer_.publish(
       {.counter = now,
        .time_ns = to_page_time(estimate.time),
@@ -36,6 +46,9 @@ void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& 
                                   ? now - 1
                                   : now + scale_.to_ticks(bound.fresh_until - bound.counter),
        .route_compensated = bound.route_compensated,
+       .proof_margin_ns = proof_margin.count(),
+       .proof_margin_ppb = std::max({bound.min_rate.ppb - proved.min_rate.ppb,
+                                     proved.max_rate.ppb - bound.max_rate.ppb, 0.0}),
        .is_untraceable = is_untraceable_,
        .leap_seconds = leap_state.direction,
        .leap_time_ns = leap_state.leap_time.time_since_epoch().count(),
@@ -45,6 +58,11 @@ void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& 
 
 void PagePublisher::publish_unsynchronized() {
   page_writer_.publish_unsynchronized();
+  report_new_segment();
+}
+
+void PagePublisher::end_estimate() {
+  page_writer_.end_estimate();
   report_new_segment();
 }
 
@@ -63,6 +81,17 @@ Reading PagePublisher::predict_reading(CounterTicks now, Duration delay) const {
   const CounterTicks counter = now + scale_.to_ticks(delay);
   return evaluate_segment(
       segment, is_counter_before(counter, segment.start_counter) ? segment.start_counter : counter);
+}
+
+RecordedTime PagePublisher::predict_wide_time(CounterTicks now) const {
+  const Segment& segment = get_segment();
+  const CounterTicks counter =
+      is_counter_before(now, segment.start_counter) ? segment.start_counter : now;
+  RecordedTime time = evaluate_wide_time(segment, counter);
+  for (std::int64_t* time_ns : {&time.time_ns, &time.earliest_ns, &time.latest_ns}) {
+    *time_ns -= scale_.to_counter_time(counter - now).time_since_epoch().count();
+  }
+  return time;
 }
 
 void PagePublisher::report_new_segment() {

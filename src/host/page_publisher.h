@@ -23,8 +23,9 @@ class PagePublisher {
 
   /// `estimate` is on the continuous scale, and applies at `now`.
   void publish_estimate(const Estimate& estimate, const LeapState& leap_state, CounterTicks now);
-  void publish_unsynchronized();
   /// As the functions of PageWriter with the same names.
+  void publish_unsynchronized();
+  void end_estimate();
   void end_counter_run(CounterTicks max_counter);
   void forget_served_time();
 
@@ -47,6 +48,10 @@ class PagePublisher {
 
   /// Returns the newest segment's answer `delay` after `now`, or at its start if that is later.
   [[nodiscard]] Reading predict_reading(CounterTicks now, Duration delay = {}) const;
+
+  /// Returns the newest segment's estimate and proved interval at `now`, or at its start if that is
+  /// later, moved back to `now` at the nominal rate.
+  [[nodiscard]] RecordedTime predict_wide_time(CounterTicks now) const;
 
   /// Converts from the estimator's nominal frequency to the page's.
   [[nodiscard]] Rate to_page_rate(Rate rate) const {

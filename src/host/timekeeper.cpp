@@ -93,23 +93,23 @@ void Timekeeper::discard_bound() {
 }
 
 /// The page is newer than any file. It shows a contradiction or a suspend that followed the save,
-/// by a segment without an answer or by another time. A new page starts with such a segment. The
+/// by a segment without an interval or by another time. A new page starts with such a segment. The
 /// segments that wait for an announced leap second do not count.
 bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
   const Segment* interruption = publisher_.find_newest_segment([this](const Segment& segment) {
     const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
-    return !answers_at_start(segment) &&
+    return !answers_at_start(segment) && !has_wide_interval(segment) &&
            !(leap_start && std::chrono::abs(get_start_time(segment) - *leap_start) <= kWaitMargin);
   });
   if (interruption != nullptr &&
       scale_.to_counter_time(interruption->start_counter) > saved_counter) {
     return true;
   }
-  const Reading reading = publisher_.predict_reading(now_ticks_);
   const std::optional<Estimate> estimate = estimator_->update_estimate(now_);
   // Even an expired segment shows a leap second that the saved state lacks.
   constexpr Duration kMinLeapDifference = std::chrono::milliseconds{500};
-  if (const Segment& segment = publisher_.get_segment(); estimate && segment.span_ticks != 0) {
+  if (const Segment& segment = publisher_.get_segment();
+      estimate && (segment.span_ticks != 0 || has_wide_interval(segment))) {
     const UnixTime expected_time = leap_tracker_.to_utc(
         extrapolate_time(*estimate, scale_.to_counter_time(segment.start_counter)));
     if (std::chrono::abs(UnixTime{Duration{segment.target_time_ns}} - expected_time) >
@@ -117,13 +117,11 @@ bool Timekeeper::is_saved_bound_superseded(CounterTime saved_counter) {
       return true;
     }
   }
-  // The reading is for a later counter value if the segment has not started yet.
-  const Duration lead = scale_.to_counter_time(reading.counter) - now_;
-  return estimate && reading.has_time() &&
-         (UnixTime{Duration{reading.latest_ns}} <
-              leap_tracker_.to_utc(estimate->bound.earliest) + lead ||
-          UnixTime{Duration{reading.earliest_ns}} >
-              leap_tracker_.to_utc(estimate->bound.latest) + lead);
+  const RecordedTime page_time = publisher_.predict_wide_time(now_ticks_);
+  return estimate && page_time.has_interval() &&
+         (UnixTime{Duration{page_time.latest_ns}} <
+              leap_tracker_.to_utc(estimate->bound.earliest) ||
+          UnixTime{Duration{page_time.earliest_ns}} > leap_tracker_.to_utc(estimate->bound.latest));
 }
 
 void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,

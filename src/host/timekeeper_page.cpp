@@ -11,6 +11,15 @@ namespace {
 constexpr Duration kUpdateInterval = std::chrono::milliseconds{900};
 /// A shorter interval would leave too little margin for a late timer.
 constexpr Duration kMinUpdateInterval = std::chrono::milliseconds{100};
+/// Without exchanges, a wide interval is renewed this often. The estimator's limits grow more
+/// slowly than those of a segment.
+constexpr Duration kWideUpdateTimeout = std::chrono::seconds{10};
+
+/// Returns whether `page_time` has an interval that includes `earliest` and `latest`.
+bool includes_limits(const RecordedTime& page_time, UnixTime earliest, UnixTime latest) {
+  return page_time.has_interval() && UnixTime{Duration{page_time.earliest_ns}} <= earliest &&
+         latest <= UnixTime{Duration{page_time.latest_ns}};
+}
 
 }  // namespace
 
@@ -91,11 +100,14 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (!published_estimate_) {
     acquisition_end_ = now_ + kAcquisitionDuration;
   }
-  // Segments that are too wide to answer differ only for the history.
+  // Without answers, a narrower interval can wait for the next regular update.
   const bool is_redundant =
       now_ >= acquisition_end_ && !has_inherited_segment_ && !can_answer_after(estimate, {}) &&
       published_estimate_ && !can_answer_after(*published_estimate_, {}) && !has_answer() &&
-      now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval;
+      now_ < scale_.to_counter_time(publisher_.get_segment().start_counter) + kUpdateInterval &&
+      includes_limits(publisher_.predict_wide_time(now_ticks_),
+                      leap_tracker_.to_utc(estimate.proved_bound.earliest),
+                      leap_tracker_.to_utc(estimate.proved_bound.latest));
   published_estimate_ = estimate;
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
@@ -107,7 +119,13 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   if (estimate.bound.fresh_until < now_ && now_ >= acquisition_end_) {
     alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
   }
+  // A segment ends at a leap second, and its successor must be published after that.
+  if (const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
+      leap_start && estimate.bound.earliest <= *leap_start) {
+    schedule_update(*leap_start - estimate.bound.earliest + kWaitMargin);
+  }
   if (publisher_.get_segment().span_ticks == 0) {
+    schedule_update(kWideUpdateTimeout);
     return;
   }
   record_segment(publisher_.get_segment());
@@ -115,11 +133,6 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
     first_published_rate_ = publisher_.to_page_rate(estimate.rate);
   }
   schedule_update(kUpdateTimeout);
-  // A segment ends at a leap second, and its successor must be published after that.
-  if (const std::optional<UnixTime> leap_start = leap_tracker_.get_leap_start();
-      leap_start && estimate.bound.earliest <= *leap_start) {
-    schedule_update(*leap_start - estimate.bound.earliest + kWaitMargin);
-  }
 
   const bool has_lasting_answer =
       publisher_.predict_reading(now_ticks_, 2 * kUpdateTimeout).has_time();
@@ -150,7 +163,11 @@ void Timekeeper::withhold_time(ServiceLimit limit) {
   has_inherited_segment_ = false;
   withdrawal_deadline_.reset();
   disagreeing_servers_.reset();
-  publisher_.publish_unsynchronized();
+  if (limit == ServiceLimit::kCommitWait) {
+    publisher_.end_estimate();
+  } else {
+    publisher_.publish_unsynchronized();
+  }
 }
 
 void Timekeeper::schedule_update(Duration delay) {

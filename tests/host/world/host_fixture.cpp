@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/page_reader.h"
+#include "client/recorded_span.h"
 
 namespace curlew {
 namespace {
@@ -109,14 +110,20 @@ void HostFixture::set_one_way_delay(Duration delay) {
 
 Reading HostFixture::read_clock() {
   const Reading reading = read_page_at(*page, read_counter());
-  if (!reading.has_time()) {
-    return reading;
+  if (reading.has_time()) {
+    EXPECT_GE(reading.time_ns, std::exchange(last_served_time_ns, reading.time_ns));
   }
-  EXPECT_GE(reading.time_ns, std::exchange(last_served_time_ns, reading.time_ns));
-  if (expected_error) {
+  const auto expect_true_time = [this](const auto& interval) {
     const std::int64_t expected_ns = (get_utc() + *expected_error).time_since_epoch().count();
-    EXPECT_LE(reading.earliest_ns, expected_ns);
-    EXPECT_GE(reading.latest_ns, expected_ns);
+    EXPECT_LE(interval.earliest_ns, expected_ns);
+    EXPECT_GE(interval.latest_ns, expected_ns);
+  };
+  if (expected_error && reading.has_time()) {
+    expect_true_time(reading);
+  } else if (const RecordedTime time = find_recorded_time(*page, reading.counter);
+             expected_error && time.evidence == TimeEvidence::kWideInterval &&
+             !was_alarm_raised(AlarmKind::kOperatorConsent)) {
+    expect_true_time(time);
   }
   return reading;
 }

@@ -1,0 +1,222 @@
+// The estimate and the proved interval that a page gives where it has no answer.
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "client/page_reader.h"
+#include "client/recorded_span.h"
+#include "support/test_page.h"
+
+namespace curlew {
+namespace {
+
+constexpr std::int64_t kOneSecondNs = 1'000'000'000;
+
+/// A page on a 1 GHz counter whose true time is kTestEpochNs plus its value.
+class WideIntervalTest : public testing::Test {
+ protected:
+  /// Returns a number below `limit` whose logarithm is uniform.
+  std::int64_t draw_magnitude(double limit) {
+    return static_cast<std::int64_t>(std::pow(limit, draw_uniform(0, 1))) - 1;
+  }
+  double draw_uniform(double low, double high) {
+    return std::uniform_real_distribution(low, high)(random);
+  }
+
+  [[nodiscard]] std::int64_t get_true_time_ns() const { return kTestEpochNs + now; }
+
+  [[nodiscard]] Publication make_publication(std::int64_t half_width_ns,
+                                             std::int64_t error_ns = 0) const {
+    Publication publication = make_test_publication(now, get_true_time_ns(), error_ns);
+    publication.earliest_ns = get_true_time_ns() - half_width_ns;
+    publication.latest_ns = get_true_time_ns() + half_width_ns;
+    return publication;
+  }
+
+  [[nodiscard]] RecordedTime record_time() const { return find_recorded_time(*page, now); }
+
+  std::mt19937_64 random{20270110};
+  std::int64_t now = kOneSecondNs;
+  std::unique_ptr<ClockPage> page = std::make_unique<ClockPage>();
+  PageWriter writer{*page, {}, [this] { return now; }};
+};
+
+/// Solves nominal_ns = (1 + rate) * t + change * t^2 / 2.
+long double solve_elapsed_ns(long double nominal_ns, double rate_ppb, double change_ppb_per_s) {
+  const long double speed = 1 + rate_ppb * 1e-9L;
+  return 2 * nominal_ns /
+         (speed + std::sqrt(speed * speed + 2e-18L * change_ppb_per_s * nominal_ns));
+}
+
+TEST_F(WideIntervalTest, IncludesEveryTimeThatTheProofAllows) {
+  int interval_count = 0;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const double ns_per_tick = 1e9 / draw_uniform(2e7, 5e9);
+    const double rate_ppb = draw_uniform(-500'000, 500'000);
+    const bool is_carried = trial % 2 == 0;
+    const Publication input{
+        .counter = random(),
+        .time_ns = kTestEpochNs,
+        .earliest_ns = kTestEpochNs - draw_magnitude(1e12),
+        .latest_ns = kTestEpochNs + draw_magnitude(1e12),
+        .rate_ppb = rate_ppb,
+        .min_rate_ppb = rate_ppb - static_cast<double>(draw_magnitude(5e5)),
+        .max_rate_ppb = rate_ppb + static_cast<double>(draw_magnitude(5e5)),
+        .rate_change_limit_ppb_per_s = static_cast<double>(draw_magnitude(5e5)),
+        .route_compensated = is_carried,
+        .proof_margin_ns = is_carried ? draw_magnitude(1e10) : 0,
+        .proof_margin_ppb = is_carried ? static_cast<double>(draw_magnitude(2e6)) : 0};
+    const std::uint64_t start = input.counter + draw_magnitude(1e10);
+    const std::uint64_t counter = start + draw_magnitude(2e14);
+    const RecordedTime time =
+        evaluate_wide_time(build_segment({.counter = start}, input, ns_per_tick), counter);
+    const long double nominal_ns = static_cast<long double>(counter - input.counter) * ns_per_tick;
+    const double change = input.rate_change_limit_ppb_per_s;
+    if (!time.has_interval()) {
+      ASSERT_TRUE(change * nominal_ns > 3.5e15L || counter - start > kMaxSpanTicks / 100 * 99);
+      continue;
+    }
+    ++interval_count;
+    ASSERT_LE(std::abs(time.time_ns - kTestEpochNs - solve_elapsed_ns(nominal_ns, rate_ppb, 0)),
+              2 + nominal_ns * 1e-13L);
+    const long double earliest =
+        input.earliest_ns - kTestEpochNs - input.proof_margin_ns +
+        solve_elapsed_ns(nominal_ns, input.max_rate_ppb + input.proof_margin_ppb, change);
+    const long double latest =
+        input.latest_ns - kTestEpochNs + input.proof_margin_ns +
+        solve_elapsed_ns(nominal_ns, input.min_rate_ppb - input.proof_margin_ppb, -change);
+    ASSERT_LE(time.earliest_ns - kTestEpochNs, earliest) << "trial " << trial;
+    ASSERT_GE(time.latest_ns - kTestEpochNs, latest) << "trial " << trial;
+    ASSERT_LE(time.latest_ns - time.earliest_ns,
+              (is_carried ? 2.6 : 1.03) * (latest - earliest) + 12 + nominal_ns * 1e-12L)
+        << "trial " << trial;
+  }
+  EXPECT_GT(interval_count, 170'000);
+}
+
+TEST_F(WideIntervalTest, RecordedTimesAreMonotonicAndMatchTheAnswers) {
+  std::int64_t previous_ns = 0;
+  int wide_count = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    if (step % 20 == 0) {
+      writer.publish(make_publication(random() % 2 == 0 ? 300'000 : 3'000'000,
+                                      static_cast<std::int64_t>(random() % 400'000) - 200'000));
+    } else if (random() % 100 == 0) {
+      writer.publish_unsynchronized();
+    }
+    now += draw_magnitude(1e8);
+    const RecordedTime time = record_time();
+    const Reading reading = read_page_at(*page, now);
+    ASSERT_EQ(time.has_answer(), reading.has_time());
+    if (reading.has_time()) {
+      ASSERT_EQ(reading.get_stamp(), (Stamp{time.time_ns, time.earliest_ns, time.latest_ns}));
+    }
+    if (time.has_interval()) {
+      ASSERT_LE(time.earliest_ns, get_true_time_ns());
+      ASSERT_GE(time.latest_ns, get_true_time_ns());
+    }
+    wide_count += time.evidence == TimeEvidence::kWideInterval ? 1 : 0;
+    ASSERT_GE(time.time_ns, std::exchange(previous_ns, time.time_ns)) << "step " << step;
+  }
+  EXPECT_GT(wide_count, 50'000);
+}
+
+TEST_F(WideIntervalTest, WrongWideEstimateDoesNotDelayLaterAnswers) {
+  writer.publish(make_publication(10 * kOneSecondNs, 5 * kOneSecondNs));
+  now += kOneSecondNs;
+  writer.publish(make_publication(100'000));
+  EXPECT_NEAR(static_cast<double>(read_page_at(*page, now).time_ns - get_true_time_ns()), 0, 2);
+}
+
+TEST_F(WideIntervalTest, EstimateOutlastsTheIntervalButNotTheCounter) {
+  writer.publish(make_publication(3'000'000, 7000));
+  EXPECT_EQ(record_time().evidence, TimeEvidence::kWideInterval);
+  now += kOneSecondNs;
+  writer.publish_unsynchronized();
+  now += 30 * 86'400 * kOneSecondNs;
+  EXPECT_EQ(record_time(), (RecordedTime{.evidence = TimeEvidence::kEstimate,
+                                         .time_ns = get_true_time_ns() + 7000}));
+  writer.end_estimate();
+  EXPECT_EQ(record_time(), RecordedTime{});
+}
+
+TEST_F(WideIntervalTest, CounterWithoutAnEstimateIsBackdatedFromTheNextOne) {
+  const std::int64_t early_counter = now;
+  EXPECT_FALSE(record_time().has_estimate());
+  now += 100 * kOneSecondNs;
+  writer.publish(make_publication(3'000'000, 7000));
+  now += kOneSecondNs;
+  writer.publish(make_publication(100'000));
+  for (const std::int64_t counter : {early_counter, early_counter - 1000}) {
+    EXPECT_EQ(find_recorded_time(*page, counter),
+              (RecordedTime{.evidence = TimeEvidence::kBackdated,
+                            .time_ns = kTestEpochNs + counter + 7000}));
+  }
+}
+
+TEST_F(WideIntervalTest, BatchEqualsSingleEvaluations) {
+  std::vector<std::uint64_t> counters;
+  for (int step = 0; step < 10'000; ++step) {
+    if (step % 1000 == 900) {
+      writer.end_estimate();
+    } else if (step % 100 == 0) {
+      writer.publish(make_publication(draw_magnitude(1e9)));
+    }
+    counters.push_back(now += draw_magnitude(1e8));
+  }
+  std::shuffle(counters.begin() + 9000, counters.end(), random);
+  std::vector<RecordedTime> times(counters.size());
+  find_recorded_times([&](std::uint64_t counter) { return find_recorded_span(*page, counter); },
+                      counters, times);
+  for (std::size_t index = 0; index < counters.size(); ++index) {
+    ASSERT_EQ(times[index], find_recorded_time(*page, counters[index])) << index;
+  }
+}
+
+TEST_F(WideIntervalTest, UnfinishedCommitEndsOnlyTheAnswers) {
+  writer.publish(make_publication(100'000));
+  page->segments[(writer.get_sequence() + 1) % kSegmentRingSize].start_counter = now + 1000;
+  ++page->head;
+  EXPECT_EQ(record_time().evidence, TimeEvidence::kAnswer);
+  now += 1000;
+  EXPECT_EQ(record_time().evidence, TimeEvidence::kWideInterval);
+}
+
+TEST_F(WideIntervalTest, IntervalEndsBeforeAnUndecidedOrAnnouncedLeapSecond) {
+  for (const std::int64_t half_width_ns : {100'000, 3'000'000}) {
+    for (const int direction : {-1, 0, 1}) {
+      Publication publication = make_publication(half_width_ns);
+      const std::int64_t midnight_ns = get_true_time_ns() + 600 * kOneSecondNs;
+      publication.leap_seconds = direction;
+      publication.leap_time_ns = midnight_ns;
+      publication.expiry_time_ns = direction == 0 ? midnight_ns - kOneSecondNs : 0;
+      writer.publish(publication);
+      now += 597 * kOneSecondNs;
+      EXPECT_EQ(record_time().evidence, TimeEvidence::kWideInterval);
+      for (int step = 0; step < 5000; ++step, now += 1'000'000) {
+        ASSERT_LE(record_time().latest_ns, midnight_ns - (direction > 0 ? 0 : kOneSecondNs));
+      }
+      EXPECT_EQ(record_time().evidence, TimeEvidence::kEstimate);
+    }
+  }
+}
+
+TEST_F(WideIntervalTest, EstimateStandsAtMidnightThroughAnInsertedSecond) {
+  Publication publication = make_publication(3'000'000);
+  publication.leap_seconds = 1;
+  publication.leap_time_ns = get_true_time_ns() - 10'000'000;
+  writer.publish(publication);
+  now += kOneSecondNs / 2;
+  EXPECT_LE(get_distance_ns(publication.leap_time_ns, record_time().time_ns), 1U);
+  EXPECT_EQ(record_time().latest_ns, record_time().time_ns);
+  EXPECT_LT(record_time().earliest_ns, get_true_time_ns() - kOneSecondNs);
+  now += kOneSecondNs;
+  EXPECT_EQ(record_time().time_ns, get_true_time_ns() - kOneSecondNs);
+}
+
+}  // namespace
+}  // namespace curlew
