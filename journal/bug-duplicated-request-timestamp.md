@@ -41,11 +41,13 @@ started the check that follows a changed setting, which widened the bound to a q
 The model tester of the core then found that the whole shift of the proved end was added to the carried one. A copy that took the direct route in a 3 ms detour thus ended
 the answers until the detour did. A carried end now moves no further than the proofs since that request have narrowed it (`DirectCopyTest`, `CarriedRetractionTest`).
 
-## Open
+## Copies that are never noticed
 
-With `hardware_timestamps`, or netfilter's `dup`, a copy is unknown until its duplicate arrives, and forever if every original is lost after its timestamp. The
-host then sees the same packets and timestamps as on a single link with a shorter delay. Only giving up NIC transmit timestamps would close that.
+With NIC timestamps, a copy is unknown until its duplicate arrives, and forever if every original is lost after its timestamp. The
+host then sees the same packets and timestamps as on a single link with a shorter delay. The daemon therefore takes NIC transmit timestamps only where
+the operator declares `single_link = true`. Without it, the host's send latency stays in the bound: 100 us in the mock, typically 5 to 20 us.
+A false declaration is a limit. So is netfilter's `dup` with every original lost, whose copy leads the software timestamp by the time to send it.
 
 Tests: `test_packet_copies.py`, `DuplicatedRequestTest`, `RequestCopyTest`, `CopyBesideLiarsTest`,
 `InterleavedModeTest.DuplicatedReplyIsNotCompletedWithTheServersTimestamp` and `InterleavedTableTest.FirstKernelTimestampOfAReplyCounts`.
-Expected failure: `RequestCopyTest.EveryTimestampedOriginalIsLost`.
+`test_transmit_timestamps_need_a_declared_single_link` tests the default, and `UnnoticedCopiesMissByAtMostTheirQueueUntilTheyEnd` the limit.

@@ -1,4 +1,4 @@
-# A NIC clock step that is undone within an exchange moves a timestamp (open)
+# A NIC clock step that is undone within an exchange moves a timestamp (open without `virtual_clock`)
 
 This was on record. No host can observe it, because these two exchanges give the same inputs. In the first, the NIC's
 clock is stepped back by 100 us after the daemon's first read, a reply arrives at 500 us, and the clock is stepped
@@ -12,6 +12,19 @@ half of the exchanges keep their excess latency, and that the first exchange gai
 
 What remains is a step in an exchange whose true latency is below that median, and the error is at most the difference. A limit at the lowest
 latency would only shrink that, and would lose most of the gain under interrupt coalescing. Distrusting a clock after a visible step does not
-help, because the next read is too late to show a small one. The only full fix is to leave `hardware_timestamps` unset, which is the default.
+help, because the next read is too late to show a small one.
+
+## A private virtual clock
+
+`virtual_clock` binds the sockets to a PTP virtual clock (`SOF_TIMESTAMPING_BIND_PHC`) and reads that clock, which no adjustment of another
+program reaches. `test_virtual_clock_keeps_undone_steps_out_of_the_answers` steps the mock's physical clock around every arrival.
+
+The plan was for `enable-nic` to create that clock by default. The kernel's source rules that out:
+
+- Once a virtual clock exists, `ptp_clock_freerun` makes adjustments of the physical clock fail with `EBUSY`, unless the driver has a second, free-running counter.
+  Creating one would stop a running ptp4l, which the manual permits on the same NIC.
+- `sock_timestamping_bind_phc` needs a socket that is bound to one device, and one clock. That excludes bonds, and hosts that reach their servers through several interfaces.
+
+So the operator creates and names the clock. With a shared physical clock, the bug remains.
 
 Test: `HostLatencyLimitTest`. Expected failure: `NicClockMapTest.StepThatIsUndoneWithinAnExchange`.

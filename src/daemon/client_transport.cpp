@@ -71,7 +71,9 @@ class KernelTransport final : public ClientTransport {
     SendBatch& send_batch = get_transport_buffers().requests;
     send_batch.add_datagram(
         bytes, server_address_,
-        {.request_timestamp = true, .request_hardware_timestamp = timestamper != nullptr});
+        {.request_timestamp = true,
+         .request_hardware_timestamp =
+             timestamper != nullptr && timestamper->get_settings().is_single_link});
     if (timestamper != nullptr) {
       request.hardware_time.reset();
       request.nic_readings_before_send = timestamper->read_clocks(clocks_);
@@ -118,7 +120,7 @@ class KernelTransport final : public ClientTransport {
       return HardwareTimestamper::locate_timestamp(timestamp, request.nic_readings_before_send);
     };
     const std::optional<CounterRange> arrival = locate_timestamp(datagram.hardware_time);
-    if (arrival && !request.hardware_time) {
+    if (arrival && !request.hardware_time && timestamper.get_settings().is_single_link) {
       timestamper.wait_for_timestamp(get_descriptor(), [&] {
         read_transmit_timestamps();
         return request.hardware_time.has_value();
@@ -171,11 +173,13 @@ Result<std::unique_ptr<ClientTransport>> open_kernel_transport(const SocketAddre
                                                                const TransportOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(UdpSocket socket,
                           UdpSocket::open_connected_socket(
-                              server_address,
-                              {.use_kernel_timestamps = true,
-                               .use_hardware_timestamps = clocks.hardware_timestamper != nullptr,
-                               .dscp = options.dscp},
+                              server_address, {.use_kernel_timestamps = true, .dscp = options.dscp},
                               options.source_address));
+  if (clocks.hardware_timestamper) {
+    // The software timestamps remain after a failure, which scan_nics() reports.
+    std::ignore = socket.enable_hardware_timestamps(
+        get_virtual_clock(clocks.hardware_timestamper->get_settings()));
+  }
   return std::make_unique<KernelTransport>(std::move(socket), server_address, std::move(clocks));
 }
 

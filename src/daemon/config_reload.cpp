@@ -13,7 +13,9 @@ Result<DaemonConfig> reload_config(const ConfigLoader& load_config, const Daemon
       {"log_level", config.log_level != current.log_level},
       {"trace_file", config.trace_file != current.trace_file},
       {"chrony_socket", config.chrony_socket != current.chrony_socket},
-      {"hardware_timestamps", config.hardware_timestamps != current.hardware_timestamps},
+      {"hardware_timestamps", config.nics.interface_names != current.nics.interface_names},
+      {"single_link", config.nics.is_single_link != current.nics.is_single_link},
+      {"virtual_clock", config.nics.virtual_clock_index != current.nics.virtual_clock_index},
       {"history", config.history.is_enabled != current.history.is_enabled ||
                       config.history.max_byte_count != current.history.max_byte_count},
   });

@@ -41,10 +41,10 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
       clocks_{.read_counter = [this] { return page_.counter.read_ticks(); },
               .ticks_per_second = static_cast<double>(scale_.get_ticks_per_second()),
               .get_max_slew_ppm = [this] { return config_.max_slew_ppm; },
-              .hardware_timestamper =
-                  config_.hardware_timestamps.empty()
-                      ? nullptr
-                      : std::make_shared<HardwareTimestamper>(scale_.get_ticks_per_second())},
+              .hardware_timestamper = config_.nics.interface_names.empty()
+                                          ? nullptr
+                                          : std::make_shared<HardwareTimestamper>(
+                                                config_.nics, scale_.get_ticks_per_second())},
       page_writer_(page_.get_page(), page_.description, clocks_.read_counter,
                    detect_startup_jump()),
       storage_(config_.state_directory,
@@ -207,8 +207,8 @@ void Daemon::add_outputs() {
                                                        page_writer_, log_, storage_, completions_));
   }
   if (clocks_.hardware_timestamper) {
-    outputs_.push_back(std::make_unique<NicMonitor>(
-        config_.hardware_timestamps, clocks_.hardware_timestamper, log_, completions_));
+    outputs_.push_back(
+        std::make_unique<NicMonitor>(clocks_.hardware_timestamper, log_, completions_));
   }
   if (!config_.trace_file.empty()) {
     outputs_.push_back(std::make_unique<TraceOutput>(config_, scale_, log_, completions_));

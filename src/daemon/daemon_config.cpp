@@ -15,6 +15,7 @@
 #include "daemon/config_files.h"
 #include "host/identity/server_identities.h"
 #include "ntp/key_file.h"
+#include "platform/nic_clock.h"
 #include "platform/udp/udp_socket.h"
 
 namespace curlew {
@@ -167,6 +168,8 @@ class ConfigReader {
           static_cast<std::uint32_t>(std::ceil(value.get_number(0, kMaxSlewPpm)));
     }
     read_hardware_timestamps(root.find_key("hardware_timestamps"));
+    config_.nics.is_single_link = root.find_key("single_link").get_boolean(false);
+    read_virtual_clock(root.find_key("virtual_clock"));
     config_.use_route_floors = root.find_key("route_floors").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =
@@ -237,7 +240,20 @@ class ConfigReader {
         value.report_error(
             fmt::format("must be the name of a network interface, of 1 to {} bytes", IFNAMSIZ - 1));
       }
-      config_.hardware_timestamps.push_back(name);
+      config_.nics.interface_names.push_back(name);
+    }
+  }
+
+  void read_virtual_clock(const TomlValue& value) {
+    if (!value.is_present()) {
+      return;
+    }
+    config_.nics.virtual_clock_index = parse_clock_path(value.get_string());
+    if (!config_.nics.virtual_clock_index) {
+      value.report_error("must be a path such as \"/dev/ptp1\"");
+    } else if (config_.nics.interface_names.size() != 1) {
+      value.report_error(fmt::format("needs exactly 1 interface in hardware_timestamps, got {}",
+                                     config_.nics.interface_names.size()));
     }
   }
 

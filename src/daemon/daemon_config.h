@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "curlew/clock_page.h"
+#include "daemon/nic_settings.h"
 #include "estimator/estimator.h"
 #include "ntp/client_association.h"
 #include "nts/key_establishment.h"
@@ -66,8 +67,7 @@ struct DaemonConfig {
   std::uint8_t dscp = 0;
   /// The operator's limit on slews of the system clock.
   std::optional<std::uint32_t> max_slew_ppm;
-  /// The names of the interfaces whose NICs' timestamps are used.
-  std::vector<std::string> hardware_timestamps;
+  NicSettings nics;
   OscillatorEnvelope envelope;
   /// See EstimatorSettings::use_route_floors.
   bool use_route_floors = false;

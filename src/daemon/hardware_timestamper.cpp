@@ -14,8 +14,13 @@ constexpr Duration kTransmitTimestampTimeout = 1ms;
 /// A NIC that loses its transmit timestamps then blocks the daemon for at most 1% of the time.
 constexpr Duration kWaitBackoff = 100ms;
 
-Result<TimestampingNic> open_nic(const std::string& name) {
-  CURLEW_ASSIGN_OR_RETURN(const NicDescription description, describe_nic(name));
+Result<TimestampingNic> open_nic(const std::string& name, const NicSettings& settings) {
+  CURLEW_ASSIGN_OR_RETURN(const NicDescription description,
+                          describe_nic(name, settings.virtual_clock_index));
+  if (settings.virtual_clock_index) {
+    CURLEW_ASSIGN_OR_RETURN(const UdpSocket socket, UdpSocket::open_socket(AF_INET));
+    CURLEW_RETURN_IF_ERROR(socket.enable_hardware_timestamps(get_virtual_clock(settings)));
+  }
   Result<NicClock> clock = NicClock::open_device(description.clock_path);
   if (!clock) {
     return make_failure("{}: {}", name, clock.error().message);
@@ -28,10 +33,17 @@ Result<TimestampingNic> open_nic(const std::string& name) {
 
 }  // namespace
 
-NicScan scan_nics(const std::vector<std::string>& names) {
+std::optional<VirtualClock> get_virtual_clock(const NicSettings& settings) {
+  if (!settings.virtual_clock_index) {
+    return std::nullopt;
+  }
+  return VirtualClock{settings.interface_names.front(), *settings.virtual_clock_index};
+}
+
+NicScan scan_nics(const NicSettings& settings) {
   NicScan scan;
-  for (const std::string& name : list_physical_interfaces(names)) {
-    Result<TimestampingNic> nic = open_nic(name);
+  for (const std::string& name : list_physical_interfaces(settings.interface_names)) {
+    Result<TimestampingNic> nic = open_nic(name, settings);
     if (!nic) {
       scan.errors.push_back(nic.error().message);
       continue;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/nic_settings.h"
 #include "daemon/timestamp_conversion.h"
 #include "host/nic_clock_map.h"
 #include "platform/nic_clock.h"
@@ -25,8 +26,10 @@ struct NicScan {
   std::vector<std::string> errors;
 };
 
-/// Opens the clocks of the physical interfaces of `names`. It may block.
-[[nodiscard]] NicScan scan_nics(const std::vector<std::string>& names);
+/// Opens the clocks of the physical interfaces of `settings`. It may block.
+[[nodiscard]] NicScan scan_nics(const NicSettings& settings);
+
+[[nodiscard]] std::optional<VirtualClock> get_virtual_clock(const NicSettings& settings);
 
 /// Narrows the software timestamps of exchanges with those of the NICs. One thread uses it for all
 /// of its transports.
@@ -38,7 +41,11 @@ class HardwareTimestamper {
   using Readings = std::vector<std::pair<std::weak_ptr<const Port>, ClockReading>>;
 
   /// `ticks_per_second` is the counter's nominal frequency.
-  explicit HardwareTimestamper(double ticks_per_second) : ticks_per_second_(ticks_per_second) {}
+  HardwareTimestamper(NicSettings settings, double ticks_per_second)
+      : settings_(std::move(settings)), ticks_per_second_(ticks_per_second) {}
+
+  /// Thread-safe.
+  [[nodiscard]] const NicSettings& get_settings() const { return settings_; }
 
   /// Keeps what it has learned about the clocks that are unchanged.
   void set_nics(std::vector<TimestampingNic> nics);
@@ -64,6 +71,7 @@ class HardwareTimestamper {
     NicClockMap map;
   };
 
+  NicSettings settings_;
   double ticks_per_second_;
   std::vector<std::shared_ptr<Port>> ports_;
   HostLatencyLimit latency_limit_;

@@ -9,11 +9,9 @@ constexpr Duration kNicScanInterval = std::chrono::seconds{5};
 
 }  // namespace
 
-NicMonitor::NicMonitor(std::vector<std::string> interface_names,
-                       std::shared_ptr<HardwareTimestamper> timestamper, Log& log,
+NicMonitor::NicMonitor(std::shared_ptr<HardwareTimestamper> timestamper, Log& log,
                        CompletionQueue& completions)
     : Output(log, "hardware_timestamps"),
-      interface_names_(std::move(interface_names)),
       timestamper_(std::move(timestamper)),
       completions_(completions) {
   start_scan();
@@ -28,8 +26,10 @@ void NicMonitor::handle_status(const HostStatus& /*status*/, CounterTicks /*now*
 void NicMonitor::start_scan() {
   next_scan_time_ = std::chrono::steady_clock::now() + kNicScanInterval;
   const Result<> posted = worker_.post_task([this] {
-    completions_.post_completion([this, scan = std::make_shared<NicScan>(
-                                            scan_nics(interface_names_))] { finish_scan(*scan); });
+    completions_.post_completion(
+        [this, scan = std::make_shared<NicScan>(scan_nics(timestamper_->get_settings()))] {
+          finish_scan(*scan);
+        });
   });
   if (!posted) {
     record_result(posted);

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <string>
-#include <vector>
 
 #include "daemon/hardware_timestamper.h"
 #include "daemon/output.h"
@@ -14,8 +12,7 @@ namespace curlew {
 class NicMonitor final : public Output {
  public:
   /// Starts the first scan.
-  NicMonitor(std::vector<std::string> interface_names,
-             std::shared_ptr<HardwareTimestamper> timestamper, Log& log,
+  NicMonitor(std::shared_ptr<HardwareTimestamper> timestamper, Log& log,
              CompletionQueue& completions);
 
   void handle_status(const HostStatus& status, CounterTicks now) override;
@@ -25,7 +22,6 @@ class NicMonitor final : public Output {
   void start_scan();
   void finish_scan(NicScan& scan);
 
-  std::vector<std::string> interface_names_;
   std::shared_ptr<HardwareTimestamper> timestamper_;
   CompletionQueue& completions_;
   SteadyTime next_scan_time_;

@@ -10,6 +10,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <charconv>
 
 namespace curlew {
 namespace {
@@ -105,7 +106,19 @@ std::vector<std::string> list_physical_interfaces(const std::vector<std::string>
   return physical_names;
 }
 
-Result<NicDescription> describe_nic(const std::string& name) {
+std::filesystem::path get_clock_path(int clock_index) {
+  return fmt::format("/dev/ptp{}", clock_index);
+}
+
+std::optional<int> parse_clock_path(const std::string& path) {
+  int index = 0;
+  const std::size_t digit_offset = std::min(path.find_first_of("0123456789"), path.size());
+  std::from_chars(path.data() + digit_offset, path.data() + path.size(), index);
+  return get_clock_path(index).string() == path ? std::optional{index} : std::nullopt;
+}
+
+Result<NicDescription> describe_nic(const std::string& name,
+                                    std::optional<int> virtual_clock_index) {
   const std::optional<ifreq> index = control_interface(name, SIOCGIFINDEX);
   if (!index) {
     return make_errno_failure("{}: cannot find the interface", name);
@@ -114,7 +127,7 @@ Result<NicDescription> describe_nic(const std::string& name) {
   hwtstamp_config config{};
   const bool is_known = control_interface(name, SIOCGHWTSTAMP, &config).has_value();
   return NicDescription{.interface_index = index->ifr_ifindex,
-                        .clock_path = fmt::format("/dev/ptp{}", info.phc_index),
+                        .clock_path = get_clock_path(virtual_clock_index.value_or(info.phc_index)),
                         .is_transmit_enabled = !is_known || config.tx_type != HWTSTAMP_TX_OFF,
                         .is_receive_enabled = !is_known || includes_ntp(config.rx_filter)};
 }

@@ -16,6 +16,12 @@ namespace curlew {
     const std::vector<std::string>& names,
     const std::filesystem::path& sysfs_directory = "/sys/class/net");
 
+/// Returns /dev/ptpN for the index N.
+[[nodiscard]] std::filesystem::path get_clock_path(int clock_index);
+
+/// The inverse of get_clock_path().
+[[nodiscard]] std::optional<int> parse_clock_path(const std::string& path);
+
 /// An interface that can timestamp packets with its own clock.
 struct NicDescription {
   int interface_index = 0;
@@ -28,7 +34,9 @@ struct NicDescription {
 };
 
 /// Needs no privilege, but may block on the kernel's lock of the network configuration.
-[[nodiscard]] Result<NicDescription> describe_nic(const std::string& name);
+/// `virtual_clock_index` replaces the NIC's own clock.
+[[nodiscard]] Result<NicDescription> describe_nic(const std::string& name,
+                                                  std::optional<int> virtual_clock_index = {});
 
 /// Turns on the timestamps that NTP needs, and keeps those that a PTP daemon uses. Needs
 /// CAP_NET_ADMIN unless they are on already.

@@ -92,7 +92,7 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
   EXPECT_EQ(config.min_poll_interval, 10ms);
   EXPECT_EQ(config.dscp, 46);
   EXPECT_EQ(config.max_slew_ppm, 83'334U);
-  EXPECT_EQ(config.hardware_timestamps, (std::vector<std::string>{"bond0.7", "eth2"}));
+  EXPECT_EQ(config.nics.interface_names, (std::vector<std::string>{"bond0.7", "eth2"}));
   EXPECT_EQ(config.servers.at(0).min_delays, (MinDelays{20us, 20us}));
   EXPECT_EQ(config.servers.at(0).max_error, 1us);
   EXPECT_EQ(config.servers.at(1).min_delays, (MinDelays{0us, 170us}));
@@ -118,6 +118,8 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
       {"max_slew_ppm = -1\n" + server, "1: max_slew_ppm: .*150000"},
       {"hardware_timestamps = true\n" + server, "1: hardware_timestamps: .*array"},
       {"hardware_timestamps = ['../x']\n" + server, "1: hardware_timestamps.*interface"},
+      {"virtual_clock = '/dev/ptp01'\n" + server, "1: virtual_clock: .*/dev/ptp1"},
+      {"virtual_clock = '/dev/ptp1'\n" + server, "1: virtual_clock: .*1 interface.*got 0"},
       {"dscp = 64\n" + server, "1: dscp: .*63"},
       {server + "min_delay = '1us'\nmin_forward_delay = '2us'", "4: .*conflicts with min_delay"},
       {server + "min_delay = '2s'", "3: .*min_delay: .*1s"},

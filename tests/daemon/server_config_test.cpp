@@ -143,7 +143,7 @@ TEST_F(ServerConfigTest, FileThatTwoPatternsMatchIsReadOnce) {
   const Result<DaemonConfig> config =
       load_text("include = ['conf.d/rack', 'conf.d/*']\nserver = [{address = '127.0.0.1'}]");
   ASSERT_TRUE(config) << config.error().message;
-  EXPECT_THAT(config->hardware_timestamps, testing::ElementsAre("absent0"));
+  EXPECT_THAT(config->nics.interface_names, testing::ElementsAre("absent0"));
 }
 
 TEST_F(ServerConfigTest, PathsOfTwoFilesAreEqualIfTheyNameOneFile) {

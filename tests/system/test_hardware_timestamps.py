@@ -22,14 +22,15 @@ from programs import BUILD_DIRECTORY, run_program, wait_until
 # The mock's latency between a software timestamp and the wire.
 HOST_LATENCY_NS = 100_000
 HWTSTAMP_FILTER_ALL, HWTSTAMP_FILTER_PTP_V2_EVENT = 1, 12
-SETTINGS = 'hardware_timestamps = ["mock0", "mock1"]\npoll_interval = "100ms"\n'
+UNDECLARED_SETTINGS = 'hardware_timestamps = ["mock0", "mock1"]\npoll_interval = "100ms"\n'
+SETTINGS = UNDECLARED_SETTINGS + "single_link = true\n"
 
 
 @pytest.fixture
 def mock_directory(tmp_path: Path) -> Path:
     directory = tmp_path / "mock"
     directory.mkdir()
-    for name in ("ptp100", "ptp101"):
+    for name in ("ptp100", "ptp101", "ptp102"):
         (directory / name).touch(0o600)
     return directory
 
@@ -121,6 +122,48 @@ def test_daemon_uses_hardware_timestamps_once_the_nic_is_enabled(
             wait_until(lambda: row in host.run_control("status").stdout, "the row of timestamps")
             metrics = host.run_control("metrics").stdout
             assert re.search(r'hardware_timestamps_total\{.*"receive".*\} [1-9]', metrics)
+
+
+def test_transmit_timestamps_need_a_declared_single_link(
+    tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
+) -> None:
+    host = Host(tmp_path, addresses[:1], UNDECLARED_SETTINGS)
+    run_nic_command(host, mock_environment, "enable-nic").check_returncode()
+    with host.start_daemon(env=mock_environment):
+        host.read_checked_time()
+        wait_until(lambda: get_uses(host)[0]["receive_count"] >= 20, "receive timestamps")
+        assert get_uses(host)[0]["transmit_count"] == 0
+        result = run_nic_command(host, mock_environment, "check-nic")
+    assert (result.returncode, "single_link" in result.stdout) == (0, True)
+
+
+def test_virtual_clock_keeps_undone_steps_out_of_the_answers(
+    tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
+) -> None:
+    settings = SETTINGS.replace(', "mock1"', "") + 'virtual_clock = "/dev/ptp102"\n'
+    host = Host(tmp_path, addresses, settings + "tolerated_liars = 0\n")
+    run_nic_command(host, mock_environment, "enable-nic").check_returncode()
+    with (
+        host.start_daemon(env={**mock_environment, "CURLEW_NIC_MOCK_UNDONE_STEPS": "1"}),
+        start_checked_readers(host.runtime_directory, 1) as readers,
+    ):
+        wait_for_counts(host, 30)
+        wait_for_narrow_bound(host)
+        readers.wait_for_answers()
+        readers.check_totals()
+        assert host.query_json("status")["contradiction_count"] == 0
+
+
+def test_clock_of_another_interface_gives_software_timestamps(
+    tmp_path: Path, mock_environment: dict[str, str], addresses: list[str]
+) -> None:
+    settings = SETTINGS.replace('"mock0", ', "") + 'virtual_clock = "/dev/ptp102"\n'
+    host = Host(tmp_path, addresses[:1], settings)
+    run_nic_command(host, mock_environment, "enable-nic").check_returncode()
+    with host.start_daemon(env=mock_environment):
+        host.read_checked_time()
+        wait_until(lambda: "virtual clock 102" in host.run_control("status").stdout, "the error")
+        assert get_uses(host)[0]["receive_count"] == 0
 
 
 def test_answers_hold_true_time_under_faults_of_the_nics(

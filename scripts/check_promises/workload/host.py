@@ -199,7 +199,11 @@ class Host:
     def _make_configuration(self, ports: ServerPorts) -> Configuration:
         keys: Table = {"counter": "auto" if self.plan.rate_ppm is None else "monotonic_raw"}
         if self.plan.has_nic_mock:
-            keys |= {"hardware_timestamps": ["mock0", "mock1"], "poll_interval": "250ms"}
+            keys |= {
+                "hardware_timestamps": ["mock0", "mock1"],
+                "single_link": True,
+                "poll_interval": "250ms",
+            }
         if self.plan.has_private_network:
             addresses = self.network.get_addresses(self.plan.liar_count)
             return Configuration(make_server_tables(addresses), keys)

@@ -55,8 +55,10 @@ Result<> grant_read_access(const std::filesystem::path& path, const std::string&
   return {};
 }
 
-Result<> enable_nic(const std::string& name, const std::string& group_name) {
-  CURLEW_ASSIGN_OR_RETURN(const NicDescription description, describe_nic(name));
+Result<> enable_nic(const std::string& name, const NicSettings& settings,
+                    const std::string& group_name) {
+  CURLEW_ASSIGN_OR_RETURN(const NicDescription description,
+                          describe_nic(name, settings.virtual_clock_index));
   CURLEW_RETURN_IF_ERROR(enable_nic_timestamps(name));
   return grant_read_access(description.clock_path, group_name);
 }
@@ -64,8 +66,8 @@ Result<> enable_nic(const std::string& name, const std::string& group_name) {
 Result<int> enable_nics(const EnableNicOptions& options) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(options.config_path));
   std::vector<std::string> errors;
-  for (const std::string& name : list_physical_interfaces(config.hardware_timestamps)) {
-    if (const Result<> result = enable_nic(name, options.group_name); !result) {
+  for (const std::string& name : list_physical_interfaces(config.nics.interface_names)) {
+    if (const Result<> result = enable_nic(name, config.nics, options.group_name); !result) {
       errors.push_back(result.error().message);
     }
   }
@@ -85,43 +87,48 @@ Result<Duration> measure_read_uncertainty(TimestampingNic& nic, const TransportC
   return Duration{widths_ns[widths_ns.size() / 2]};
 }
 
-/// Returns an error unless the daemon has had both timestamps for some server.
-Result<> print_daemon_use(const std::filesystem::path& runtime_directory) {
+/// Returns an error unless the daemon has had every permitted timestamp for some server.
+Result<> print_daemon_use(const std::filesystem::path& runtime_directory, bool is_single_link) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonReport report, read_daemon_status(runtime_directory));
   if (report.liveness != Liveness::kRunning) {
     return make_failure("curlewd is not running, so no packet was checked");
   }
-  bool has_both = false;
+  bool has_all = false;
   for (std::size_t index = 0; index < report.status.links.size(); ++index) {
     const HardwareTimestampUse& use = report.status.links[index].hardware_timestamps;
     fmt::print("{}: of {} exchanges, {} had a hardware transmit timestamp and {} a receive one\n",
                report.status.host.servers[index].name, use.reply_count, use.send_count,
                use.receive_count);
-    has_both = has_both || (use.send_count != 0 && use.receive_count != 0);
+    has_all = has_all || ((use.send_count != 0 || !is_single_link) && use.receive_count != 0);
   }
-  if (!has_both) {
+  if (!is_single_link) {
+    fmt::print("transmit timestamps are not used without single_link = true\n");
+  }
+  if (!has_all) {
     return make_failure(
-        "curlewd has not used hardware timestamps in both directions for any server; see "
-        "curlewctl status");
+        "curlewd has not used hardware timestamps {} for any server; see curlewctl status",
+        is_single_link ? "in both directions" : "of replies");
   }
   return {};
 }
 
 Result<int> check_nics(const std::filesystem::path& config_path, const GlobalOptions& global) {
   CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(config_path));
-  if (config.hardware_timestamps.empty()) {
+  if (config.nics.interface_names.empty()) {
     return make_input_error("{}: hardware_timestamps lists no interface", config_path.string());
   }
   const TransportClocks clocks{
       .read_counter = [] { return read_posix_clock_ns(CLOCK_MONOTONIC_RAW); },
       .get_max_slew_ppm = [&config] { return config.max_slew_ppm; }};
-  NicScan scan = scan_nics(config.hardware_timestamps);
+  NicScan scan = scan_nics(config.nics);
   for (TimestampingNic& nic : scan.nics) {
     CURLEW_ASSIGN_OR_RETURN(const Duration uncertainty, measure_read_uncertainty(nic, clocks));
     fmt::print("{}: a read of {} is uncertain by {}\n", nic.name,
                nic.description.clock_path.string(), format_duration(uncertainty));
   }
-  if (const Result<> result = print_daemon_use(global.runtime_directory); !result) {
+  if (const Result<> result =
+          print_daemon_use(global.runtime_directory, config.nics.is_single_link);
+      !result) {
     scan.errors.push_back(result.error().message);
   }
   return report_nic_errors(scan.errors);

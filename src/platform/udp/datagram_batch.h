@@ -32,7 +32,7 @@ struct ReceivedDatagram {
   bool is_unicast = true;
   /// CLOCK_REALTIME at arrival or, for a sent datagram, at departure.
   std::optional<UnixTime> kernel_time;
-  /// Needs a socket with `use_hardware_timestamps`. For a sent datagram, it comes in a message of
+  /// Needs UdpSocket::enable_hardware_timestamps(). For a sent datagram, it comes in a message of
   /// its own.
   std::optional<HardwareTimestamp> hardware_time;
 };
@@ -75,7 +75,7 @@ struct SendOptions {
   std::optional<SocketAddress> source;
   /// Needs a socket with `use_kernel_timestamps`.
   bool request_timestamp = false;
-  /// Needs `request_timestamp`, and a socket with `use_hardware_timestamps`.
+  /// Needs `request_timestamp`, and UdpSocket::enable_hardware_timestamps().
   bool request_hardware_timestamp = false;
 };
 

@@ -8,6 +8,8 @@
 namespace curlew {
 namespace {
 
+constexpr int kSoftwareTimestampFlags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE;
+
 std::uint32_t read_memory_statistic(int descriptor, std::size_t index) {
   std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t size = sizeof values;
@@ -46,6 +48,30 @@ Result<UdpSocket> UdpSocket::share_address(const UdpSocketOptions& options) cons
   }
   CURLEW_RETURN_IF_ERROR(result.bind_address(local_address));
   return result;
+}
+
+Result<> UdpSocket::enable_hardware_timestamps(
+    const std::optional<VirtualClock>& virtual_clock) const {
+  // The options give a sent packet both timestamps, and report the NIC of each timestamp.
+  constexpr int kFlags = kSoftwareTimestampFlags | SOF_TIMESTAMPING_RAW_HARDWARE |
+                         SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_OPT_TX_SWHW |
+                         SOF_TIMESTAMPING_OPT_CMSG | SOF_TIMESTAMPING_OPT_PKTINFO;
+  if (!enable_packet_info(get_local_address().get_family()) ||
+      (!virtual_clock && !set_option(SOL_SOCKET, SO_TIMESTAMPING, kFlags))) {
+    return make_errno_failure("cannot enable hardware timestamps on a UDP socket");
+  }
+  if (!virtual_clock) {
+    return {};
+  }
+  const std::string& name = virtual_clock->interface_name;
+  const so_timestamping binding{kFlags | SOF_TIMESTAMPING_BIND_PHC, virtual_clock->clock_index};
+  if (setsockopt(get_descriptor(), SOL_SOCKET, SO_BINDTODEVICE, name.data(),
+                 static_cast<socklen_t>(name.size())) != 0 ||
+      setsockopt(get_descriptor(), SOL_SOCKET, SO_TIMESTAMPING, &binding, sizeof binding) != 0) {
+    return make_errno_failure("{}: cannot bind a socket to its virtual clock {}", name,
+                              virtual_clock->clock_index);
+  }
+  return {};
 }
 
 SocketAddress UdpSocket::get_local_address() const {
@@ -87,16 +113,7 @@ Result<UdpSocket> UdpSocket::open_socket(int family, const UdpSocketOptions& opt
   }
   // The remaining options are best effort: callers see their effect.
   if (options.use_kernel_timestamps) {
-    constexpr int kSoftwareFlags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE;
-    // The options give a sent packet both timestamps, and report the NIC of each timestamp.
-    constexpr int kHardwareFlags = SOF_TIMESTAMPING_RAW_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE |
-                                   SOF_TIMESTAMPING_OPT_TX_SWHW | SOF_TIMESTAMPING_OPT_CMSG |
-                                   SOF_TIMESTAMPING_OPT_PKTINFO;
-    result.set_option(SOL_SOCKET, SO_TIMESTAMPING, kSoftwareFlags);
-    if (options.use_hardware_timestamps) {
-      result.set_option(SOL_SOCKET, SO_TIMESTAMPING, kSoftwareFlags | kHardwareFlags);
-      result.enable_packet_info(family);
-    }
+    result.set_option(SOL_SOCKET, SO_TIMESTAMPING, kSoftwareTimestampFlags);
   }
   if (options.forbid_fragmentation && family == AF_INET) {
     result.set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "common/byte_stream.h"
 #include "common/result.h"
@@ -12,11 +13,15 @@ namespace curlew {
 
 inline constexpr std::uint8_t kMaxDscp = 63;
 
+/// A PTP virtual clock, and the interface to which it belongs.
+struct VirtualClock {
+  std::string interface_name;
+  int clock_index = 0;
+};
+
 struct UdpSocketOptions {
   /// Asks the kernel for software timestamps. Where it has none, datagrams carry none.
   bool use_kernel_timestamps = false;
-  /// Also asks for those of NICs that are configured to take them. Needs `use_kernel_timestamps`.
-  bool use_hardware_timestamps = false;
   /// Zero keeps the system default. Without CAP_NET_ADMIN, net.core.rmem_max is the limit.
   int receive_buffer_size = 0;
   /// The same, with net.core.wmem_max.
@@ -30,6 +35,9 @@ struct UdpSocketOptions {
 /// A non-blocking UDP socket. An IPv6 socket carries only IPv6. ReceiveBatch reads from it.
 class UdpSocket {
  public:
+  [[nodiscard]] static Result<UdpSocket> open_socket(int family,
+                                                     const UdpSocketOptions& options = {});
+
   /// Port 0 selects a free port.
   [[nodiscard]] static Result<UdpSocket> open_bound_socket(const SocketAddress& local_address,
                                                            const UdpSocketOptions& options = {});
@@ -39,6 +47,12 @@ class UdpSocket {
   [[nodiscard]] static Result<UdpSocket> open_connected_socket(
       const SocketAddress& peer_address, const UdpSocketOptions& options = {},
       const std::optional<SocketAddress>& source_address = std::nullopt);
+
+  /// Adds the timestamps of NICs that are configured to take them to the kernel's. With
+  /// `virtual_clock`, they are on that clock, and the socket uses only its interface. After a
+  /// failure, datagrams carry no hardware timestamp.
+  [[nodiscard]] Result<> enable_hardware_timestamps(
+      const std::optional<VirtualClock>& virtual_clock = std::nullopt) const;
 
   /// Returns another socket on this socket's address (SO_REUSEPORT). The kernel assigns each sender
   /// to one of them. open_bound_socket() on that address still fails.
@@ -60,7 +74,6 @@ class UdpSocket {
  private:
   explicit UdpSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
-  [[nodiscard]] static Result<UdpSocket> open_socket(int family, const UdpSocketOptions& options);
   [[nodiscard]] Result<> bind_address(const SocketAddress& local_address) const;
   bool enable_packet_info(int family) const;
   bool set_option(int level, int name, int value) const;

@@ -7,6 +7,8 @@
 // devices. The NICs' configuration is kept there too, so that processes share it.
 // With CURLEW_NIC_MOCK_FAULTS, each packet takes either NIC, as in a bond; the clocks are steered,
 // slewed and stepped; their reads are delayed on one side; and timestamps are late, lost or wrong.
+// With CURLEW_NIC_MOCK_UNDONE_STEPS, a NIC's clock is stepped back before each arrival and restored
+// after it. ptp102 is a virtual clock of mock0, which no adjustment affects.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -47,6 +49,8 @@ constexpr std::int64_t kSecondNs = 1'000'000'000;
 constexpr std::int64_t kHostLatencyNs = 100'000;
 /// Longer than any exchange that the daemon accepts, so that none has two steps.
 constexpr std::int64_t kMinStepIntervalNs = 110'000'000;
+constexpr std::int64_t kUndoneStepNs = 60'000;
+constexpr int kVirtualClockIndex = 102;
 
 std::int64_t read_true_ns() {
   timespec time{};
@@ -112,7 +116,29 @@ class MockKernel {
         return control_clock(nic, request, argument);
       }
     }
+    if (_IOC_TYPE(request) == PTP_CLK_MAGIC && is_clock_descriptor(virtual_nic_, descriptor)) {
+      return control_clock(virtual_nic_, request, argument);
+    }
     return std::nullopt;
+  }
+
+  void set_device_binding(int descriptor, std::string name) {
+    const std::scoped_lock lock(mutex_);
+    device_bindings_[descriptor] = std::move(name);
+  }
+
+  /// Fails as the kernel does, unless the socket is bound to the virtual clock's interface.
+  int set_clock_binding(int descriptor, std::optional<int> clock_index) {
+    const std::scoped_lock lock(mutex_);
+    if (clock_index && !device_bindings_.contains(descriptor)) {
+      return fail_with(EOPNOTSUPP);
+    }
+    if (clock_index && (*clock_index != kVirtualClockIndex ||
+                        device_bindings_.extract(descriptor).mapped() != virtual_nic_.name)) {
+      return fail_with(EINVAL);
+    }
+    has_virtual_clock_[descriptor] = clock_index.has_value();
+    return 0;
   }
 
   ssize_t send_message(int descriptor, const msghdr& message, int flags) {
@@ -174,7 +200,9 @@ class MockKernel {
   double draw_uniform() { return std::uniform_real_distribution<double>()(generator_); }
   double draw_sign() { return draw_uniform() < 0.5 ? -1 : 1; }
   bool draw_fault(double probability) { return has_faults_ && draw_uniform() < probability; }
-  MockNic& select_nic() { return nics_[draw_fault(0.5) ? 1 : 0]; }
+  MockNic& select_nic(int descriptor) {
+    return has_virtual_clock_[descriptor] ? virtual_nic_ : nics_[draw_fault(0.5) ? 1 : 0];
+  }
 
   [[nodiscard]] bool is_clock_descriptor(const MockNic& nic, int descriptor) const {
     struct stat file {};
@@ -273,13 +301,14 @@ class MockKernel {
     const std::int64_t true_ns = to_ns(times.ts[0]);
     times.ts[0] = to_timespec(true_ns + kHostLatencyNs);
     spin_until(true_ns + kHostLatencyNs);
-    const MockNic& nic = select_nic();
+    const MockNic& nic = select_nic(descriptor);
     const unsigned flags = get_timestamping_flags(descriptor);
     if ((flags & SOF_TIMESTAMPING_RAW_HARDWARE) == 0 ||
         read_config(nic).rx_filter != HWTSTAMP_FILTER_ALL) {
       return;
     }
-    times.ts[2] = draw_hardware_time(nic, true_ns).value_or(timespec{});
+    const std::int64_t step_ns = has_undone_steps_ && &nic != &virtual_nic_ ? kUndoneStepNs : 0;
+    times.ts[2] = draw_hardware_time(nic, true_ns - step_ns).value_or(timespec{});
     // As behind a bond, IP_PKTINFO keeps the index of another device.
     if ((flags & SOF_TIMESTAMPING_OPT_PKTINFO) == 0) {
       return;
@@ -318,7 +347,7 @@ class MockKernel {
       times.ts[0] = to_timespec(true_ns - kHostLatencyNs);
       return true;
     }
-    const MockNic& nic = select_nic();
+    const MockNic& nic = select_nic(descriptor);
     const std::optional<timespec> time = draw_hardware_time(nic, true_ns);
     times = {.ts = {{}, {}, time.value_or(timespec{})}};
     if (auto* const info = find_control_data<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
@@ -334,10 +363,16 @@ class MockKernel {
   std::recursive_mutex mutex_;
   std::string directory_ = std::getenv("CURLEW_NIC_MOCK");
   bool has_faults_ = std::getenv("CURLEW_NIC_MOCK_FAULTS") != nullptr;
+  bool has_undone_steps_ = std::getenv("CURLEW_NIC_MOCK_UNDONE_STEPS") != nullptr;
   std::mt19937_64 generator_{std::random_device()()};
   std::array<MockNic, 2> nics_ = {
       {{"mock0", 1000, 100, true, {read_true_ns(), 37 * kSecondNs, 20e-6}},
        {"mock1", 1001, 101, false, {read_true_ns(), 37 * kSecondNs + 40'000, -30e-6}}}};
+  MockNic virtual_nic_{
+      "mock0", 1000, kVirtualClockIndex, true, {read_true_ns(), -5 * kSecondNs, 20e-6}};
+  /// By socket.
+  std::map<int, std::string> device_bindings_;
+  std::map<int, bool> has_virtual_clock_;
   /// By socket: when the hardware timestamp of the packet with the latest software one is ready.
   std::map<int, std::int64_t> hardware_due_ns_;
 };
@@ -393,11 +428,24 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
 }
 
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) noexcept {
+  if (level == SOL_SOCKET && name == SO_BINDTODEVICE &&
+      std::string_view(static_cast<const char*>(value), size).starts_with("mock")) {
+    get_kernel().set_device_binding(descriptor, {static_cast<const char*>(value), size});
+    return 0;
+  }
   unsigned flags = 0;
-  if (level == SOL_SOCKET && name == SO_TIMESTAMPING && size == sizeof flags) {
-    std::memcpy(&flags, value, size);
+  if (level == SOL_SOCKET && name == SO_TIMESTAMPING) {
+    so_timestamping request{};
+    std::memcpy(&request, value, std::min<std::size_t>(size, sizeof request));
+    const bool is_bound = (request.flags & SOF_TIMESTAMPING_BIND_PHC) != 0;
+    if (get_kernel().set_clock_binding(
+            descriptor, is_bound ? std::optional{request.bind_phc} : std::nullopt) != 0) {
+      return -1;
+    }
+    flags = request.flags & ~SOF_TIMESTAMPING_BIND_PHC;
     curlew::add_second_timestamp(flags);
     value = &flags;
+    size = sizeof flags;
   }
   return CALL_NEXT(setsockopt)(descriptor, level, name, value, size);
 }

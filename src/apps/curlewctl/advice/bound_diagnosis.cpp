@@ -98,7 +98,8 @@ std::pair<std::string, std::string> explain_cause(BoundCause cause, Duration siz
     case BoundCause::kHostLatency:
       return {fmt::format("every path, even the shortest, has {} each way that no survey can prove",
                           format_microseconds(size)),
-              "set hardware_timestamps, keep the cores that receive packets out of deep idle "
+              "set hardware_timestamps and single_link, keep the cores that receive packets out of "
+              "deep idle "
               "states, or survey with --max-asymmetry"};
     case BoundCause::kServerError:
       return {fmt::format("{} may be wrong by {}", name,

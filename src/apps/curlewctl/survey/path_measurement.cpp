@@ -334,14 +334,15 @@ Result<PathMeasurements> measure_paths(const DaemonConfig& config, Duration dura
   PathMeasurements measurements{.errors = {config.servers.size(), "no reply"}};
   // A margin for slews would add to the measured delays.
   TransportClocks clocks{.read_counter = read_counter_ns, .get_max_slew_ppm = [] { return 0U; }};
-  if (!config.hardware_timestamps.empty()) {
-    NicScan scan = scan_nics(config.hardware_timestamps);
+  if (!config.nics.interface_names.empty()) {
+    NicScan scan = scan_nics(config.nics);
     if (!scan.errors.empty()) {
       return make_failure(
           "hardware_timestamps: {}. Software timestamps would give delays that are too long",
           fmt::join(scan.errors, "; "));
     }
-    clocks.hardware_timestamper = std::make_shared<HardwareTimestamper>(clocks.ticks_per_second);
+    clocks.hardware_timestamper =
+        std::make_shared<HardwareTimestamper>(config.nics, clocks.ticks_per_second);
     clocks.hardware_timestamper->set_nics(std::move(scan.nics));
   }
   NtsClientPool nts_pool;
