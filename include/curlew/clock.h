@@ -98,6 +98,22 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::visibility("hidden")]] RecordedSpan find_recorded_span(
       std::uint64_t counter) const noexcept;
 
+  /// Returns the absolute runtime directory, or nullptr after a move. Equal paths have one address,
+  /// which stays valid until the process ends.
+  [[nodiscard, gnu::always_inline]] const std::filesystem::path* get_runtime_directory()
+      const noexcept {
+    return attachments_->runtime_directory;
+  }
+
+  /// Internal. Distinguishes the page files of one boot.
+  [[nodiscard, gnu::always_inline]] std::uint32_t get_page_id() const noexcept {
+    return attachments_->page_id.load(std::memory_order_relaxed);
+  }
+
+  /// Internal. Returns the attached page's counter, or std::nullopt while there is no page.
+  [[nodiscard, gnu::visibility("hidden")]] std::optional<CounterKind> get_counter_kind()
+      const noexcept;
+
  protected:
   /// The common case of now(). Returns false, with `stamp` unspecified, if it needs read().
   [[nodiscard, gnu::always_inline]] bool try_read_inline(
@@ -126,6 +142,7 @@ class CURLEW_EXPORT Clock {
   /// The part of Attachments that the inline read needs.
   struct PageIdentity {
     std::atomic<std::uint32_t> page_id = 0;
+    const std::filesystem::path* runtime_directory = nullptr;
   };
   class Attachments;
   friend class SystemTimeConverter;
@@ -137,7 +154,7 @@ class CURLEW_EXPORT Clock {
     return 0 - negated_tsc_key_.load(std::memory_order_relaxed);
   }
   [[gnu::always_inline]] void record_page() const noexcept {
-    thread_last_read.page_id = attachments_->page_id.load(std::memory_order_relaxed);
+    thread_last_read.page_id = get_page_id();
   }
   [[gnu::always_inline]] static void record_stamp(const Stamp& stamp) noexcept {
     // Atomic stores keep the compiler from packing the fields into a vector register.

@@ -13,6 +13,7 @@
 #include "client/page_reader.h"
 #include "client/read_only_mapping.h"
 #include "client/recorded_span.h"
+#include "client/runtime_directory_registry.h"
 #include "client/segment_builder.h"
 
 namespace curlew {
@@ -96,10 +97,11 @@ bool is_safe_successor(const Attachment& current, const Attachment& successor) {
 /// A lock-free list of attachments, the current one first.
 class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIdentity {
  public:
-  explicit Attachments(const std::filesystem::path& runtime_directory) {
+  explicit Attachments(const std::filesystem::path& directory) {
     std::error_code error;
-    runtime_directory_ = std::filesystem::current_path(error) / runtime_directory;
-    page_path_ = runtime_directory_ / kClockPageFileName;
+    runtime_directory =
+        register_runtime_directory(std::filesystem::current_path(error) / directory);
+    page_path_ = *runtime_directory / kClockPageFileName;
   }
   ~Attachments() { delete get_current(); }
 
@@ -157,7 +159,7 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     }
     const std::uint64_t counter_key = SharedMemory::load(page->counter_key);
     const CounterKind kind = SharedMemory::load(page->counter_kind);
-    auto counter = CounterSource::open_counter(kind, runtime_directory_);
+    auto counter = CounterSource::open_counter(kind, *runtime_directory);
     if (!counter) {
       return PageState::kUnreadable;
     }
@@ -197,7 +199,6 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
     return check % 2 == 0;
   }
 
-  std::filesystem::path runtime_directory_;
   std::filesystem::path page_path_;
   std::atomic<const Attachment*> current_ = nullptr;
   std::atomic<std::int64_t> last_retry_ns_ = 0;
@@ -285,6 +286,7 @@ Reading Clock::read() const noexcept {
       record_answer({current->counter_key, reading.counter, reading.time_ns});
     }
   }
+  record_thread_runtime_directory(get_runtime_directory());
   record_page();
   record_stamp({reading.time_ns, reading.earliest_ns, reading.latest_ns});
   return reading;
@@ -294,6 +296,12 @@ std::uint64_t Clock::read_counter() const noexcept {
   return is_usable(get_attachments().get_current()) || retry_attachment()
              ? get_attachments().get_current()->counter.read_ticks()
              : 0;
+}
+
+std::optional<CounterKind> Clock::get_counter_kind() const noexcept {
+  const Attachment* current = get_attachments().get_current();
+  return is_usable(current) ? std::optional{SharedMemory::load(current->get_page().counter_kind)}
+                            : std::nullopt;
 }
 
 Reading Clock::convert_counter(std::uint64_t counter) const noexcept {
