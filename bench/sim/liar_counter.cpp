@@ -31,6 +31,8 @@ std::vector<TimeSpan> find_lies(const Scenario& scenario, std::size_t host_index
   return lies;
 }
 
+}  // namespace
+
 std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
   std::ranges::sort(spans, {}, &TimeSpan::start);
   std::vector<TimeSpan> merged;
@@ -43,8 +45,6 @@ std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans) {
   }
   return merged;
 }
-
-}  // namespace
 
 LiarCounter::LiarCounter(const Scenario& scenario, std::size_t host_index) {
   const std::size_t site_index = scenario.get_site_index(host_index);

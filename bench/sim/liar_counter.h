@@ -8,6 +8,9 @@
 
 namespace curlew::sim {
 
+/// Returns the union of `spans` as disjoint spans in time order.
+[[nodiscard]] std::vector<TimeSpan> merge_overlapping_spans(std::vector<TimeSpan> spans);
+
 /// Knows when each vote of one host lies to it: while any server of its group does, or a path's
 /// minimum delay is below the declared one. Times may come in any order.
 class LiarCounter {
@@ -15,6 +18,11 @@ class LiarCounter {
   LiarCounter(const Scenario& scenario, std::size_t host_index);
 
   [[nodiscard]] std::size_t get_vote_count() const { return lies_.size(); }
+
+  /// Returns disjoint spans in time order.
+  [[nodiscard]] const std::vector<TimeSpan>& get_lies(std::size_t vote_index) const {
+    return lies_[vote_index];
+  }
 
   /// Returns how many votes lie at `time`, or did during the `window` before it.
   [[nodiscard]] std::size_t count_liars(ScenarioTime time, Duration window = {}) const;

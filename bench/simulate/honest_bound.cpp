@@ -3,247 +3,250 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
-#include <functional>
-#include <span>
+#include <tuple>
+#include <type_traits>
 #include <utility>
+#include <vector>
 
-#include "estimator/estimator.h"
+#include "bench/sim/liar_counter.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A host publishes about once a second.
-constexpr Duration kPublicationDelay = 1500ms;
-constexpr Duration kMaxSampleAge = 8s;
-/// A host may exclude a server for this long after its last lie.
-constexpr Duration kExclusionTime = 4min;
-/// A host allows for a shift this long: the 3 minutes of the fault model, and the next publication.
-constexpr Duration kShiftDuration = 3min + kPublicationDelay;
-/// For a while after a crash the page may hold the previous daemon's rate bound, not the new one's.
-constexpr std::size_t kMinSampleCount = 15;
-/// A declared host serves a carried end at a fixed distance of up to 50 us.
-constexpr Duration kMaxTightCarriedWidth = 100us;
+/// The second estimator starts this long before a lie, and gets no reply from a server whose lie
+/// ended this long before that start. It exceeds the 3 minutes of the fault model.
+constexpr Duration kLeadTime = 4min;
+/// A vote that has not replied for this long is not part of the quorum.
+constexpr Duration kMaxReplyAge = 8s;
+/// The two estimators reach a quorum, and let old exchanges expire, up to this far apart.
+constexpr Duration kWidthWindow = 30s;
+/// The page rounds each end outward.
 constexpr Duration kRoundingTolerance = 1us;
-/// A host keeps few limits for each server, so it can hold one that has just become the looser.
 constexpr double kWidthTolerance = 1.1;
-/// Timestamps that shift by more, at the route's lowest round trip, look like the end of a lie.
-constexpr Duration kMaxShift = 20us;
-/// A longer route has replaced the shortest once so many of the latest exchanges agree on it.
-constexpr std::ptrdiff_t kMinSteadyCount = 12;
-constexpr std::size_t kRouteExchangeCount = 16;
-/// Behind queues, the lowest round trip is that of one to two periods of so many exchanges.
-constexpr std::size_t kFloorExchangeCount = 32;
 
-/// Returns how much longer the forward and the reverse delay of `later` are than those of
-/// `earlier`.
-std::array<Duration, 2> measure_delay_rises(const Exchange& earlier, const Exchange& later,
-                                            Rate rate) {
-  const Duration interval = later.counter_send - earlier.counter_send;
-  const Duration excess = round_to_duration(to_seconds(interval) * rate.ppb);
-  return {later.server_receive - earlier.server_receive - interval + excess,
-          later.counter_receive - earlier.counter_receive - excess -
-              (later.server_transmit - earlier.server_transmit)};
+/// Requires a source with an interval.
+Duration get_voting_width(const SourceDiagnostics& source) {
+  return *source.latest - *source.earliest + source.shift_margin;
 }
 
 }  // namespace
 
-HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index)
-    : start_time_(scenario.warmup),
-      liars_(scenario, host_index),
-      liar_limit_(scenario.get_liar_limit(scenario.get_site_index(host_index))),
-      servers_(liars_.get_vote_count()) {
+/// Answers as the host's estimator does. It must override every virtual function of Estimator.
+class HonestBound::EstimatorPair final : public Estimator {
+ public:
+  EstimatorPair(HonestBound& owner, std::unique_ptr<Estimator> estimator,
+                const EstimatorSettings& settings)
+      : owner_(owner), settings_(settings), estimator_(std::move(estimator)) {
+    if (is_comparing()) {
+      honest_ = make_feed_forward_estimator(settings_);
+    }
+  }
+
+  void add_exchange(const Exchange& exchange) override {
+    estimator_->add_exchange(exchange);
+    if (honest_ && !owner_.comparisons_.front().liars[exchange.server_index]) {
+      honest_->add_exchange(exchange);
+      reply_deadlines_[settings_.get_vote_index(exchange.server_index)] =
+          owner_.now_ + kMaxReplyAge;
+    }
+  }
+
+  std::optional<Estimate> update_estimate(CounterTime now) override {
+    std::optional<Estimate> estimate = estimator_->update_estimate(now);
+    if (is_comparing() && !honest_) {
+      copy_state(now);
+    }
+    const std::optional<Estimate> honest = honest_ ? honest_->update_estimate(now) : std::nullopt;
+    owner_.latest_bound_.reset();
+    if (estimate && honest && has_full_quorum()) {
+      owner_.latest_bound_ = add_missed_margin(honest->proved_bound, estimate->proved_bound);
+    }
+    return estimate;
+  }
+
+  std::optional<Bound> find_undeclared_bound() override {
+    return estimator_->find_undeclared_bound();
+  }
+
+  bool can_narrow_bound(Duration earliest_margin, Duration latest_margin) const override {
+    return estimator_->can_narrow_bound(earliest_margin, latest_margin);
+  }
+
+  void handle_counter_discontinuity() override {
+    call_both([](Estimator& estimator) { estimator.handle_counter_discontinuity(); });
+  }
+
+  bool reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes) override {
+    settings_ = settings;
+    return call_both(
+        [&](Estimator& estimator) { return estimator.reconfigure(settings, state_indexes); });
+  }
+
+  bool widen_bound(std::span<const std::optional<MinDelays>> min_delays, CounterTime now) override {
+    return call_both([&](Estimator& estimator) { return estimator.widen_bound(min_delays, now); });
+  }
+
+  bool retract_exchanges(std::size_t server_index, CounterTime counter) override {
+    return call_both(
+        [&](Estimator& estimator) { return estimator.retract_exchanges(server_index, counter); });
+  }
+
+  void require_full_quorum() override {
+    call_both([](Estimator& estimator) { estimator.require_full_quorum(); });
+  }
+
+  void save_state(ByteWriter& writer) const override { estimator_->save_state(writer); }
+
+  bool restore_state(ByteReader& reader, const RestoreContext& context) override {
+    if (ByteReader copy = reader; honest_) {
+      std::ignore = honest_->restore_state(copy, context);
+    }
+    return estimator_->restore_state(reader, context);
+  }
+
+  EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
+    return estimator_->get_diagnostics(now);
+  }
+
+  BlockSummary get_path_summary(std::size_t server_index) const override {
+    return estimator_->get_path_summary(server_index);
+  }
+
+ private:
+  /// Returns the result of the host's estimator.
+  template <typename Function>
+  std::invoke_result_t<Function, Estimator&> call_both(const Function& function) {
+    if (honest_) {
+      static_cast<void>(function(*honest_));
+    }
+    return function(*estimator_);
+  }
+
+  /// Also removes the comparisons that have ended, and their estimator.
+  bool is_comparing() {
+    std::deque<Comparison>& comparisons = owner_.comparisons_;
+    while (!comparisons.empty() && comparisons.front().span.end <= owner_.now_) {
+      comparisons.pop_front();
+      honest_.reset();
+    }
+    return !comparisons.empty() && comparisons.front().span.start <= owner_.now_;
+  }
+
+  bool has_full_quorum() const {
+    const std::size_t reply_count = std::ranges::count_if(
+        reply_deadlines_, [this](sim::ScenarioTime deadline) { return owner_.now_ < deadline; });
+    return reply_count + settings_.get_liar_count() >= settings_.get_vote_count();
+  }
+
+  /// Any further server narrows the limits on the rate, whether it lies or not. The host can thus
+  /// see a shift on an honest path that the second estimator misses, and widen that path's limits.
+  /// That excuses at most half of `honest_bound`, so that the host's own margins cannot excuse any
+  /// width.
+  Bound add_missed_margin(Bound honest_bound, const Bound& bound) const {
+    const Duration honest_width = honest_bound.latest - honest_bound.earliest;
+    if (bound.latest - bound.earliest > honest_width) {
+      const auto sources = estimator_->get_diagnostics(bound.counter).sources;
+      const auto honest_sources = honest_->get_diagnostics(bound.counter).sources;
+      Duration margin{};
+      for (std::size_t index = 0; index < sources.size(); ++index) {
+        if (honest_sources[index].earliest && sources[index].earliest) {
+          margin = std::max(
+              margin, get_voting_width(sources[index]) - get_voting_width(honest_sources[index]));
+        }
+      }
+      honest_bound.latest += std::min(margin, honest_width / 2);
+    }
+    return honest_bound;
+  }
+
+  void copy_state(CounterTime now) {
+    Bytes state;
+    ByteWriter writer(state);
+    estimator_->save_state(writer);
+    RestoreContext context{.is_same_boot = true, .now = now};
+    for (std::size_t index = 0; index < settings_.server_count; ++index) {
+      context.saved_server_indexes.emplace_back(index);
+    }
+    ByteReader reader(state);
+    honest_ = make_feed_forward_estimator(settings_);
+    // The state of a reference estimator does not load, and the second one then starts empty.
+    std::ignore = honest_->restore_state(reader, context);
+  }
+
+  HonestBound& owner_;
+  EstimatorSettings settings_;
+  std::unique_ptr<Estimator> estimator_;
+  /// Null outside a comparison.
+  std::unique_ptr<Estimator> honest_;
+  /// By vote index.
+  std::array<sim::ScenarioTime, kMaxServerCount> reply_deadlines_{};
+};
+
+HonestBound::HonestBound(const sim::Scenario& scenario, std::size_t host_index,
+                         const sim::ScenarioTime& now)
+    : now_(now) {
+  const sim::LiarCounter liars(scenario, host_index);
+  std::vector<sim::TimeSpan> spans;
+  for (std::size_t vote_index = 0; vote_index < liars.get_vote_count(); ++vote_index) {
+    for (const sim::TimeSpan lie : liars.get_lies(vote_index)) {
+      if (lie.end > scenario.warmup) {
+        spans.push_back({std::max(lie.start, scenario.warmup) - kLeadTime, lie.end});
+      }
+    }
+  }
   const std::size_t site_index = scenario.get_site_index(host_index);
+  const std::vector<std::size_t> server_indexes = scenario.get_server_indexes(site_index);
   const std::vector<std::size_t> voter_indexes = scenario.get_voter_indexes(site_index);
-  for (const std::size_t index : scenario.get_server_indexes(site_index)) {
-    const auto voter = std::ranges::find(voter_indexes, index);
-    vote_indexes_.push_back(voter == voter_indexes.end()
-                                ? std::nullopt
-                                : std::optional<std::size_t>(voter - voter_indexes.begin()));
-  }
-}
-
-// Whether or not any server lies, a host drops the exchanges before a shift, and widens the later
-// ones by its size.
-void HonestBound::handle_shift(Server& server, const Exchange& exchange,
-                               sim::ScenarioTime time) const {
-  const Duration width = exchange.get_round_trip() + 2 * exchange.root_distance;
-  server.widths.push_back(width);
-  if (server.widths.size() > kRouteExchangeCount) {
-    server.widths.pop_front();
-  }
-  const Duration recent_width = std::ranges::min(server.widths);
-  const auto is_fast = [&](Duration other) { return other - recent_width <= kMaxShift; };
-  server.min_width = std::ranges::count_if(server.widths, is_fast) >= kMinSteadyCount
-                         ? recent_width
-                         : std::min(server.min_width, width);
-  if (width - server.min_width > kMaxShift) {
-    return;
-  }
-  std::array<Duration, 2> rises{};
-  for (std::optional<Sample>* sample : {&server.published, &server.pending}) {
-    const auto sample_rises =
-        *sample ? measure_delay_rises((*sample)->exchange, exchange, rate_) : rises;
-    if (*sample && std::ranges::max(sample_rises) > kMaxShift) {
-      rises = sample_rises;
-      sample->reset();
+  for (const sim::TimeSpan span : sim::merge_overlapping_spans(std::move(spans))) {
+    Comparison& comparison = comparisons_.emplace_back(Comparison{span});
+    for (std::size_t vote_index = 0; vote_index < voter_indexes.size(); ++vote_index) {
+      if (liars.find_last_lie_end(vote_index, span.end - 1ns) > span.start - kLeadTime) {
+        for (std::size_t index = 0; index < server_indexes.size(); ++index) {
+          if (scenario.get_group_index(server_indexes[index]) ==
+              scenario.get_group_index(voter_indexes[vote_index])) {
+            comparison.liars.set(index);
+          }
+        }
+      }
     }
   }
-  // A host without an answer has no samples, and may have no rate.
-  Shifts& shifts = server.shifts;
-  if (const std::optional<Exchange> previous = std::exchange(shifts.last_exchange, exchange)) {
-    const auto raw_rises = measure_delay_rises(*previous, exchange, rate_);
-    const Duration max_drift =
-        round_to_duration(to_seconds(exchange.counter_send - previous->counter_send) *
-                          OscillatorEnvelope{}.max_nominal_error.ppb);
-    if (std::ranges::max(raw_rises) > std::max(std::ranges::max(rises), kMaxShift + max_drift)) {
-      rises = raw_rises;
-    }
-  }
-  // A shift also shortens the opposite delay, and the start of a detour does not.
-  if (const auto* const rise = std::ranges::max_element(rises);
-      *rise > kMaxShift && std::ranges::min(rises) < -kMaxShift / 2) {
-    shifts.totals = shifts.get_totals(time);
-    shifts.totals.at(rise - rises.begin()) += *rise;
-    shifts.expiry = time + kShiftDuration;
-  }
 }
 
-// Behind queues, a shift shows as two one-way delays whose sum is far below every round trip.
-void HonestBound::handle_queued_shift(Server& server, const Exchange& exchange,
-                                      sim::ScenarioTime time) const {
-  const Duration width = server.widths.back();
-  if (server.exchange_count++ % kFloorExchangeCount == 0) {
-    server.period_floors = {width, server.period_floors[0]};
+std::unique_ptr<Estimator> HonestBound::observe_estimator(std::unique_ptr<Estimator> estimator,
+                                                          const EstimatorSettings& settings) {
+  latest_bound_ = published_bound_ = previous_bound_ = std::nullopt;
+  discard_widths();
+  if (comparisons_.empty()) {
+    return estimator;
   }
-  server.period_floors[0] = std::min(server.period_floors[0], width);
-  Duration floor = std::max(server.min_width, std::ranges::min(server.period_floors));
-  std::array<Duration, 2> rises{};
-  for (std::size_t direction = 0; direction < rises.size(); ++direction) {
-    std::optional<Exchange>& fastest = server.fastest_exchanges.at(direction);
-    fastest = fastest.value_or(exchange);
-    // The start of a detour is no shift.
-    Duration& min_width = server.min_widths_since_fastest.at(direction);
-    min_width = std::min(min_width, width);
-    floor = std::min(floor, min_width);
-    rises.at(direction) = measure_delay_rises(*fastest, exchange, rate_).at(direction);
-    const double age_s = to_seconds(exchange.counter_send - fastest->counter_send);
-    const double max_rate_error_ppb =
-        rate_bound_ppb_.value_or(0) + OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s / 2;
-    if (!has_rate_ || to_nanoseconds(rises.at(direction)) <= max_rate_error_ppb * age_s) {
-      fastest = exchange;
-      min_width = width;
-    }
-  }
-  const auto* const rise = std::ranges::max_element(rises);
-  const Duration declared_delay = exchange.min_delays.forward + exchange.min_delays.reverse;
-  const Duration excess = floor - (floor - declared_delay) / 8 - kMaxShift - (width - *rise);
-  const auto count_waits_below = [&](Duration limit) -> std::size_t {
-    return std::ranges::count_if(server.widths,
-                                 [&](Duration other) { return other - floor < limit; });
-  };
-  if (excess > 0ns && (count_waits_below(excess) >= kRouteExchangeCount / 2 ||
-                       count_waits_below(excess / 4) >= kRouteExchangeCount / 4)) {
-    Shifts& shifts = server.queued_shifts;
-    shifts.totals = shifts.get_totals(time);
-    const std::size_t direction = rise - rises.begin();
-    const Duration min_shift = floor - (width - *rise);
-    Duration& opposite_total = shifts.totals.at(1 - direction);
-    shifts.totals.at(direction) += *rise;
-    opposite_total = std::max(opposite_total - min_shift, 0ns);
-    shifts.expiry = time + kShiftDuration;
-    server.fastest_exchanges.fill(exchange);
-    server.min_widths_since_fastest.fill(width);
-    server.published.reset();
-    server.pending.reset();
-  }
+  return std::make_unique<EstimatorPair>(*this, std::move(estimator), settings);
 }
 
-void HonestBound::store_exchange(const Exchange& exchange, sim::ScenarioTime time) {
-  const std::optional<std::size_t> vote_index = vote_indexes_[exchange.server_index];
-  if (!vote_index) {
-    return;
-  }
-  Server& server = servers_[*vote_index];
-  handle_shift(server, exchange, time);
-  handle_queued_shift(server, exchange, time);
-  if (!rate_bound_ppb_ ||
-      (server.pending && time - server.pending->delivery_time < kPublicationDelay)) {
-    return;
-  }
-  const std::optional lie_end = liars_.find_last_lie_end(*vote_index, time);
-  if (lie_end && *lie_end > time - kExclusionTime) {
-    server = {};
-    return;
-  }
-  if (++server.sample_count > kMinSampleCount) {
-    server.published = server.pending;
-  }
-  server.pending = {exchange, time, *rate_bound_ppb_, is_route_compensated_};
-  if (lie_end) {
-    // The lie may have disproved the declaration.
-    server.pending->exchange.min_delays = {};
-  }
+void HonestBound::handle_publication(CounterTime segment_start) {
+  previous_bound_ = std::exchange(published_bound_, latest_bound_);
+  segment_start_ = segment_start;
 }
 
-void HonestBound::discard_exchanges() {
-  for (Server& server : servers_) {
-    server = {.shifts = server.shifts, .queued_shifts = server.queued_shifts};
-  }
-  rate_bound_ppb_.reset();
-}
-
-std::optional<Duration> HonestBound::compute_width(const Probe& probe, CounterTime counter) {
-  const ProbeAnswer& answer = *probe.answer;
-  rate_bound_ppb_ = answer.rate_bound_ppb;
-  rate_ = answer.rate;
-  has_rate_ = true;
-  is_route_compensated_ = answer.route_compensated;
-  if (probe.liar_count == 0 || !rate_bound_ppb_) {
+std::optional<Duration> HonestBound::compute_width(CounterTime counter) {
+  const std::optional<Bound>& bound = counter < segment_start_ ? previous_bound_ : published_bound_;
+  if (!bound) {
+    discard_widths();
     return std::nullopt;
   }
-  std::array<UnixTime, kMaxServerCount> earliest_times;
-  std::array<UnixTime, kMaxServerCount> latest_times;
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < servers_.size(); ++index) {
-    const std::optional<Sample>& sample = servers_[index].published;
-    if (!sample || counter - sample->exchange.counter_send > kMaxSampleAge ||
-        liars_.find_last_lie_end(index, probe.scenario_time) >
-            probe.scenario_time - kExclusionTime) {
-      continue;
-    }
-    // A carried interval narrows the rate bound, but a causal answer has grown at the causal one.
-    if (sample->is_route_compensated && !answer.route_compensated) {
-      continue;
-    }
-    const Exchange& exchange = sample->exchange;
-    const double age_s = to_seconds(counter - exchange.counter_send);
-    const double rate_bound_ppb = std::max(sample->rate_bound_ppb, *rate_bound_ppb_) +
-                                  OscillatorEnvelope{}.rate_change_limit_ppb_per_s * age_s;
-    const Duration margin =
-        exchange.root_distance + kRoundingTolerance + round_to_duration(rate_bound_ppb * age_s);
-    const auto measure_elapsed = [&](CounterTime start) {
-      return round_to_duration(to_nanoseconds(counter - start) / (1 + answer.rate.ppb * 1e-9));
-    };
-    const auto totals = servers_[index].shifts.get_totals(probe.scenario_time);
-    const auto queued_totals = servers_[index].queued_shifts.get_totals(probe.scenario_time);
-    const Duration forward_shift = std::max(totals[0], queued_totals[0]);
-    const Duration reverse_shift = std::max(totals[1], queued_totals[1]);
-    earliest_times[count] = exchange.server_transmit + exchange.min_delays.reverse +
-                            measure_elapsed(exchange.counter_receive) - margin - forward_shift;
-    latest_times[count++] = exchange.server_receive - exchange.min_delays.forward +
-                            measure_elapsed(exchange.counter_send) + margin + reverse_shift;
-  }
-  if (count + liar_limit_ < servers_.size()) {
+  const double age_s = to_seconds(counter - bound->counter);
+  const double growth_ns = age_s * (bound->max_rate.ppb - bound->min_rate.ppb +
+                                    bound->rate_change_limit_ppb_per_s * age_s);
+  recent_widths_.push_back({now_, bound->latest - bound->earliest + round_to_duration(growth_ns)});
+  if (now_ - recent_widths_.front().time < kWidthWindow) {
     return std::nullopt;
   }
-  // The host does not know who is honest, so it discards the f tightest limits on each side.
-  std::ranges::sort(std::span(earliest_times).first(count), std::greater{});
-  std::ranges::sort(std::span(latest_times).first(count));
-  const Duration width = std::max(latest_times[liar_limit_] - earliest_times[liar_limit_],
-                                  answer.route_compensated ? kMaxTightCarriedWidth : 0ns);
-  return round_to_duration(kWidthTolerance * to_nanoseconds(width));
+  while (now_ - recent_widths_[1].time >= kWidthWindow) {
+    recent_widths_.pop_front();
+  }
+  const Duration max_width = std::ranges::max(recent_widths_, {}, &RecentWidth::width).width;
+  return round_to_duration(kWidthTolerance * to_nanoseconds(max_width)) + kRoundingTolerance;
 }
 
 }  // namespace curlew

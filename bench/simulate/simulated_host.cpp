@@ -26,6 +26,8 @@ constexpr Duration kMaxSaveLifetime = 4 * SaveScheduler::kSaveInterval;
 constexpr Duration kMinResyncProbeInterval = std::chrono::milliseconds{1};
 constexpr int kResyncProbeDivisor = 50;
 
+CounterTime to_counter_time(CounterTicks counter) { return CounterTime{Duration{counter}}; }
+
 }  // namespace
 
 struct SimulatedHost::Daemon {
@@ -66,7 +68,7 @@ SimulatedHost::SimulatedHost(const sim::Scenario& scenario, const RunDescription
       probe_schedule_(scenario, host_index),
       probe_time_(probe_schedule_.draw_next_time()),
       ground_truth_(scenario, host_index),
-      honest_bound_(scenario, host_index),
+      honest_bound_(scenario, host_index, now_),
       scorer_(run, static_cast<std::uint32_t>(host_index)),
       faults_(sim::build_fault_schedule(scenario, host_index)),
       disk_random_(scenario.seed, sim::RandomStream::kDisk, host_index) {
@@ -190,10 +192,13 @@ bool SimulatedHost::needs_save_contents() const {
 }
 
 void SimulatedHost::handle_exchange(const Exchange& exchange) {
-  honest_bound_.add_exchange(exchange, now_);
   if (observer_ != nullptr) {
     observer_->handle_exchange(exchange);
   }
+}
+
+void SimulatedHost::handle_publication(const Segment& segment) {
+  honest_bound_.handle_publication(to_counter_time(segment.start_counter));
 }
 
 void SimulatedHost::handle_alarm(const Alarm& alarm) {
@@ -279,13 +284,9 @@ void SimulatedHost::take_probe(bool is_scored) {
     return;
   }
   if (probe.answer) {
-    probe.honest_width = honest_bound_.compute_width(probe, CounterTime{Duration{now_counter_}});
-    // No exchange of this daemon has affected a segment that the previous one published.
-    if (page_.head == inherited_page_head_) {
-      probe.honest_width.reset();
-    }
+    probe.honest_width = honest_bound_.compute_width(to_counter_time(now_counter_));
   } else {
-    honest_bound_.discard_exchanges();
+    honest_bound_.discard_widths();
   }
   scorer_.record_probe(probe, *tally_);
   if (observer_ != nullptr) {
@@ -315,7 +316,6 @@ void SimulatedHost::apply_fault(const sim::HostFault& fault) {
   using enum sim::HostFaultKind;
   const bool was_powered_off = condition_.is_powered_off;
   condition_.apply_fault(fault);
-  honest_bound_.discard_exchanges();
   switch (fault.kind) {
     case kDiskSnapshot:
       disk_snapshots_[fault.time] = disk_.get_image();
@@ -371,8 +371,11 @@ void SimulatedHost::start_daemon() {
   if (options_.configure_host) {
     options_.configure_host(host_index_, condition_.boot_index, settings);
   }
+  settings.estimator_factory = [this, make_estimator = settings.estimator_factory](
+                                   const EstimatorSettings& estimator_settings) {
+    return honest_bound_.observe_estimator(make_estimator(estimator_settings), estimator_settings);
+  };
   daemon_ = std::make_unique<Daemon>(*this, settings);
-  inherited_page_head_ = page_.head;
 }
 
 void SimulatedHost::restart_daemon(const sim::HostFault& fault, bool is_reboot) {

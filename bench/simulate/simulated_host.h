@@ -54,6 +54,7 @@ class SimulatedHost final : private HostActions {
   void start_save(ByteView encoded_calibration) override;
   [[nodiscard]] bool needs_save_contents() const override;
   void handle_exchange(const Exchange& exchange) override;
+  void handle_publication(const Segment& segment) override;
   void handle_alarm(const Alarm& alarm) override;
 
   void advance_clock(sim::ScenarioTime time);
@@ -102,8 +103,6 @@ class SimulatedHost final : private HostActions {
   sim::Random disk_random_;
   std::map<sim::ScenarioTime, sim::DiskImage> disk_snapshots_;
   ClockPage page_;
-  /// The value of `page_.head` at the start of the daemon.
-  std::uint64_t inherited_page_head_ = 0;
 };
 
 }  // namespace curlew

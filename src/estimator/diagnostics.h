@@ -21,6 +21,8 @@ struct SourceDiagnostics {
   /// The server's interval for true time at the requested counter value; unset when silent.
   std::optional<UnixTime> earliest;
   std::optional<UnixTime> latest;
+  /// How much wider that interval votes, because the server's timestamps have shifted recently.
+  Duration shift_margin{};
   /// Lowest round-trip time of the current route.
   std::optional<Duration> min_round_trip;
   /// The latest block's median delay above the usual lowest one of the route, in each direction.

@@ -1,7 +1,8 @@
 #include "bench/simulate/honest_bound.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "bench/simulate/simulation.h"
 #include "support/test_scenario.h"
 
 namespace curlew {
@@ -9,129 +10,114 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Server i of the first `server_count` has one-way delays of 100 us x (i + 1). The first two lie
-/// from 1 s on. The counter is exact.
-std::optional<Duration> compute_width(std::size_t server_count,
-                                      sim::ScenarioTime compensation_end = 0s,
-                                      sim::ScenarioTime shift_start = 1h,
-                                      sim::ScenarioTime end_time = 40s) {
-  const sim::Scenario scenario =
-      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
-  HonestBound bound(scenario, 0);
+constexpr std::string_view kTwoLiarsEvent =
+    "{at = '5m', kind = 'server_error', servers = ['a1', 'a2'], step = '200ms'}";
+
+/// Server i of the first `server_count` has one-way delays of 100 us x (i + 1), and the counter is
+/// exact. Returns the honest width after `end_time`.
+std::optional<Duration> compute_honest_width(std::string_view events, std::size_t server_count,
+                                             sim::ScenarioTime end_time) {
+  constexpr EstimatorSettings kSettings{.server_count = 6};
+  sim::ScenarioTime time = 1s;
+  HonestBound bound(make_test_scenario(events), 0, time);
+  const auto estimator = bound.observe_estimator(make_feed_forward_estimator(kSettings), kSettings);
   std::optional<Duration> width;
-  for (sim::ScenarioTime time = 1s; time < end_time; time += 1s) {
-    width = bound.compute_width(
-        {.scenario_time = time,
-         .liar_count = 2,
-         .answer = ProbeAnswer{.rate_bound_ppb = 0, .route_compensated = time < compensation_end}},
-        CounterTime{time});
+  for (; time < end_time; time += 1s) {
     Duration delay{};
     for (std::size_t index = 0; index < server_count; ++index) {
       delay += 100us;
-      const UnixTime server_time{time + delay + (time >= shift_start ? 30us : 0us)};
-      bound.add_exchange({.server_index = index,
-                          .counter_send = CounterTime{time},
-                          .server_receive = server_time,
-                          .server_transmit = server_time,
-                          .counter_receive = CounterTime{time + 2 * delay}},
-                         time);
+      estimator->add_exchange({.server_index = index,
+                               .counter_send = CounterTime{time},
+                               .server_receive = UnixTime{time + delay},
+                               .server_transmit = UnixTime{time + delay},
+                               .counter_receive = CounterTime{time + 2 * delay}});
     }
+    const CounterTime now{time + 2ms};
+    EXPECT_TRUE(estimator->update_estimate(now));
+    bound.handle_publication(now);
+    width = bound.compute_width(now);
   }
   return width;
 }
 
 TEST(HonestBoundTest, IsATenthAboveTheThirdShortestHonestRoundTrip) {
-  EXPECT_NEAR(to_microseconds(compute_width(6).value()), 1105, 5);
+  EXPECT_NEAR(to_microseconds(compute_honest_width(kTwoLiarsEvent, 6, 6min).value()), 1101, 1);
 }
 
-TEST(HonestBoundTest, WaitsForPublicationFromTheDeliveryOfAnInterleavedExchange) {
-  const sim::Scenario scenario =
-      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
-  HonestBound bound(scenario, 0);
-  const auto compute_width_us = [&](sim::ScenarioTime time) {
-    const Probe probe{
-        .scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}};
-    return to_microseconds(bound.compute_width(probe, CounterTime{time}).value_or(0s));
-  };
-  const auto deliver_exchanges = [&](sim::ScenarioTime send_time, Duration delay,
-                                     sim::ScenarioTime time) {
-    for (std::size_t index = 2; index < 6; ++index) {
-      const UnixTime server_time{send_time + delay};
-      bound.add_exchange({.server_index = index,
-                          .counter_send = CounterTime{send_time},
-                          .server_receive = server_time,
-                          .server_transmit = server_time,
-                          .counter_receive = CounterTime{send_time + 2 * delay}},
-                         time);
+TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) {
+  EXPECT_FALSE(compute_honest_width(kTwoLiarsEvent, 5, 6min));
+}
+
+TEST(HonestBoundTest, ExistsOnlyFromFourMinutesBeforeALieUntilItsEnd) {
+  constexpr std::string_view kEvent =
+      "{at = '5m', duration = '1m', kind = 'server_error', servers = ['a1']}";
+  EXPECT_FALSE(compute_honest_width(kEvent, 6, 59s));
+  EXPECT_NEAR(to_microseconds(compute_honest_width(kEvent, 6, 359s).value()), 881, 1);
+  EXPECT_FALSE(compute_honest_width(kEvent, 6, 362s));
+}
+
+TEST(HonestBoundTest, HostWithoutLiarsKeepsItsOwnEstimator) {
+  const sim::ScenarioTime time{};
+  HonestBound bound(make_test_scenario(), 0, time);
+  std::unique_ptr<Estimator> estimator = make_feed_forward_estimator({.server_count = 6});
+  const Estimator* const expected_address = estimator.get();
+  EXPECT_EQ(bound.observe_estimator(std::move(estimator), {}).get(), expected_address);
+}
+
+/// A planted fault: the bound grows by a quarter while a server is a falseticker.
+class LiarSensitiveEstimator final : public Estimator {
+ public:
+  explicit LiarSensitiveEstimator(const EstimatorSettings& settings)
+      : estimator_(make_feed_forward_estimator(settings)) {}
+
+  void add_exchange(const Exchange& exchange) override { estimator_->add_exchange(exchange); }
+  std::optional<Estimate> update_estimate(CounterTime now) override {
+    std::optional<Estimate> estimate = estimator_->update_estimate(now);
+    if (estimate && get_diagnostics(now).sources[0].verdict == SourceVerdict::kFalseticker) {
+      estimate->bound.latest += (estimate->bound.latest - estimate->bound.earliest) / 4;
     }
+    return estimate;
+  }
+  void handle_counter_discontinuity() override { estimator_->handle_counter_discontinuity(); }
+  void save_state(ByteWriter& writer) const override { estimator_->save_state(writer); }
+  bool restore_state(ByteReader& reader, const RestoreContext& context) override {
+    return estimator_->restore_state(reader, context);
+  }
+  EstimatorDiagnostics get_diagnostics(CounterTime now) const override {
+    return estimator_->get_diagnostics(now);
+  }
+
+ private:
+  std::unique_ptr<Estimator> estimator_;
+};
+
+TEST(HonestBoundTest, EstimatorThatLiarsWidenBreaksThePromise) {
+  const sim::Scenario scenario = make_test_scenario(kTwoLiarsEvent, "duration = '7m'");
+  EXPECT_EQ(score_simulation(scenario).promises[1].status, PromiseStatus::kHeld);
+  const auto plant_fault = [](std::size_t, std::size_t, HostSettings& settings) {
+    settings.estimator_factory = [](const EstimatorSettings& estimator_settings) {
+      return std::make_unique<LiarSensitiveEstimator>(estimator_settings);
+    };
   };
-  compute_width_us(0s);
-  for (sim::ScenarioTime time = 2s; time < 60s; time += 2s) {
-    deliver_exchanges(time - 2s, 100us, time);
-  }
-  deliver_exchanges(58s, 10us, 60s);
-  deliver_exchanges(60s, 100us, 60s + 1ms);
-  EXPECT_GT(compute_width_us(60s + 2ms), 200);
+  EXPECT_THAT(score_simulation(scenario, {.configure_host = plant_fault}).promises[1].evidence,
+              testing::HasSubstr("wider than with the liars silent"));
 }
 
-TEST(HonestBoundTest, AppliesACompensatedRateBoundOnlyToCompensatedAnswers) {
-  EXPECT_EQ(compute_width(6, 40s), compute_width(6));
-  EXPECT_FALSE(compute_width(6, 39s));
-  EXPECT_EQ(compute_width(6, 35s), compute_width(6));
-}
-
-TEST(HonestBoundTest, OmitsExchangesFromBeforeAShiftAndAddsItsSizeForThreeMinutes) {
-  EXPECT_FALSE(compute_width(6, 0s, 38s));
-  EXPECT_EQ(compute_width(6, 0s, 35s), compute_width(6).value() + 33us);
-  EXPECT_EQ(compute_width(6, 0s, 35s, 220s), compute_width(6));
-}
-
-/// Every forward delay is 100 us, and 1,100 us from `detour_start` on. The first two servers lie.
-/// From 80 s on, each request waits once or twice `queue_delay`. From 100 s on, all servers are
-/// `shift` ahead.
-Duration compute_width_in_detour(sim::ScenarioTime detour_start, Duration poll_interval,
-                                 Duration queue_delay = 0s, Duration shift = 0s) {
-  const sim::Scenario scenario =
-      make_test_scenario("{at = '1s', kind = 'server_error', servers = ['a1', 'a2']}");
-  HonestBound bound(scenario, 0);
-  std::optional<Duration> width;
-  for (sim::ScenarioTime time = 1s; time < 2min; time += poll_interval) {
-    width = bound.compute_width(
-        {.scenario_time = time, .liar_count = 2, .answer = ProbeAnswer{.rate_bound_ppb = 0}},
-        CounterTime{time});
-    const Duration forward_delay = (time >= detour_start ? 1100us : 100us) +
-                                   (time >= 80s ? (1 + time / 1s % 2) * queue_delay : 0s);
-    const UnixTime server_time{time + forward_delay + (time >= 100s ? shift : 0s)};
-    for (std::size_t index = 0; index < 6; ++index) {
-      bound.add_exchange({.server_index = index,
-                          .counter_send = CounterTime{time},
-                          .server_receive = server_time,
-                          .server_transmit = server_time,
-                          .counter_receive = CounterTime{time + forward_delay + 100us}},
-                         time);
-    }
-  }
-  return width.value();
-}
-
-TEST(HonestBoundTest, StartOfADetourIsNoShift) {
-  for (const Duration poll_interval : {1000ms, 125ms}) {
-    EXPECT_NEAR(to_microseconds(compute_width_in_detour(1min, poll_interval)),
-                to_microseconds(compute_width_in_detour(0s, poll_interval)), 5)
-        << poll_interval.count();
-  }
-}
-
-TEST(HonestBoundTest, AddsAShiftBehindQueuesOnlyIfItExceedsThem) {
-  const auto compute_addition_us = [](Duration shift) {
-    return to_microseconds(compute_width_in_detour(0s, 1s, 50us, shift) -
-                           compute_width_in_detour(0s, 1s, 50us));
+// The lie starts too late to change a packet, but the second estimator runs from minute 1 on.
+TEST(HonestBoundTest, SecondEstimatorChangesNoAnswer) {
+  constexpr std::string_view kFaults =
+      "{at = '2m', duration = '5s', kind = 'restart', mode = 'crash'},"
+      "{at = '3m', duration = '1m', kind = 'route_change', forward = '1ms'},";
+  const auto score_events = [&](std::string_view lie) {
+    return score_simulation(
+        make_test_scenario(fmt::format("{}{}", kFaults, lie), "duration = '5m'"));
   };
-  EXPECT_NEAR(compute_addition_us(200us), 0, 1);
-  EXPECT_NEAR(compute_addition_us(500us), 575, 35);
+  const Score expected = score_events("");
+  const Score score = score_events("{at = '299.9999s', kind = 'server_error', servers = ['a1']}");
+  EXPECT_EQ(score.request_count, expected.request_count);
+  EXPECT_EQ(score.fleet.bound_us.p50, expected.fleet.bound_us.p50);
+  EXPECT_EQ(score.fleet.error_us.max, expected.fleet.error_us.max);
 }
-
-TEST(HonestBoundTest, IsUnknownWithoutAnHonestQuorum) { EXPECT_FALSE(compute_width(5)); }
 
 }  // namespace
 }  // namespace curlew

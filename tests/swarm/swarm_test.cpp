@@ -91,8 +91,7 @@ TEST(SwarmTest, HonestWidthAllowsForEveryMarginOfAnHonestPath) {
       sim::load_scenario(CURLEW_SOURCE_DIRECTORY
                          "/scenarios/open-bugs/honest-width-omits-margin.toml")
           .value();
-  EXPECT_KNOWN_FAILURE(list_violations(score_simulation(scenario, {})).empty(),
-                       "journal/bug-round-trip-floor-never-rises.md");
+  EXPECT_THAT(list_violations(score_simulation(scenario, {})), IsEmpty());
 }
 
 TEST(SwarmTest, OneWrongAnswerIsAViolation) {

@@ -222,6 +222,7 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
             causal_->get_served_bound().get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
+      source.shift_margin = causal_->get_served_bound().get_shift_margin(index, now);
     }
   }
   return diagnostics;

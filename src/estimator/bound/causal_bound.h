@@ -84,6 +84,10 @@ class CausalBound {
     return sources_[server_index].get_interval(now, integrator_.get_integral(now));
   }
 
+  [[nodiscard]] Duration get_shift_margin(std::size_t server_index, CounterTime now) const {
+    return sources_[server_index].get_shift_margin(now);
+  }
+
   /// Splits the bound of the last update, advanced to `now`. Requires a snapshot.
   [[nodiscard]] BoundTerms get_terms(CounterTime now) const;
 

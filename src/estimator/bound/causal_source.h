@@ -74,6 +74,11 @@ class CausalSource {
     return widen_by_offsets(*interval, shifts_.get_offsets(counter));
   }
 
+  /// Returns how much wider get_widest_interval() is than get_interval().
+  [[nodiscard]] Duration get_shift_margin(CounterTime counter) const {
+    return has_shifted(counter) ? shifts_.get_offsets(counter).get_width() : Duration{};
+  }
+
   /// Whether the server has taken back a limit in the kLiarWindow before `counter`.
   [[nodiscard]] bool has_shifted(CounterTime counter) const { return shifts_.has_shifts(counter); }
 
