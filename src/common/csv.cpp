@@ -1,7 +1,6 @@
 #include "common/csv.h"
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 #include <cstring>
 #include <memory>
@@ -24,13 +23,13 @@ bool is_blank(std::string_view field) {
   return (field.empty() || field.front() <= ' ') && trim_whitespace(field).empty();
 }
 
-/// A run of NUL bytes that is shorter than a disk sector may be the padding of a field.
-constexpr std::size_t kSectorSize = 512;
-
-/// Returns whether `row` has min(`size`, kSectorSize) consecutive NUL bytes, as after a lost write.
+/// Returns whether `row` has `size` consecutive NUL bytes, as after a lost write.
 bool has_zeroed_range(std::string_view row, std::size_t size) {
-  static constexpr std::array<char, kSectorSize> kZeros{};
-  return row.find(kZeros.data(), 0, std::min(size, kSectorSize)) != std::string_view::npos;
+  const std::size_t index = row.find('\0');
+  return index != std::string_view::npos &&
+         !std::ranges::search_n(row.substr(index).begin(), row.end(),
+                                static_cast<std::ptrdiff_t>(size), '\0')
+              .empty();
 }
 
 /// Returns the position after the quote that closes the field at `position`, or nullptr.
@@ -225,16 +224,6 @@ Result<bool> CsvReader::reject_quoted_field(const char* field_start, const char*
                           next_line_number_, fields_.size() + 1);
 }
 
-std::optional<std::string> CsvReader::get_row_warning() const {
-  if (first_zeroed_line_number_ != line_number_) {
-    return std::nullopt;
-  }
-  return fmt::format(
-      "{}:{}: this is the first row with a run of NUL bytes; unless all such runs are padding, the "
-      "file is damaged and rows may be missing",
-      name_, line_number_);
-}
-
 /// Consumes one row, or returns false and consumes nothing if it needs more input.
 Result<bool> CsvReader::split_buffered_row() {
   const char* position = buffer_.data() + begin_index_;
@@ -271,17 +260,19 @@ Result<bool> CsvReader::split_buffered_row() {
   const std::string_view row(&std::as_const(buffer_)[begin_index_], std::min(position, end));
   begin_index_ += row.size();
   line_number_ = next_line_number_++;
-  // A range that joins two rows into a valid one covers one delimiter for each column.
-  if (!column_names_.empty() && has_zeroed_range(row, column_names_.size())) {
-    if (has_zeroed_range(row, kSectorSize)) {
-      return make_input_error(
-          "{}:{}: the row has a run of NUL bytes, so the file is damaged and rows may be missing",
-          name_, line_number_);
-    }
-    first_zeroed_line_number_ = first_zeroed_line_number_.value_or(line_number_);
-  }
+  // A range that joins two rows into a valid one covers one delimiter for each column, and any
+  // range of a disk sector is damage.
+  constexpr std::size_t kSectorSize = 512;
+  const std::size_t min_run_size = std::min(column_names_.size(), kSectorSize);
+  const bool may_hide_row = min_run_size > 0 && has_zeroed_range(row, min_run_size);
   if (has_quotes) {
     unquote_fields();
+  }
+  if (may_hide_row) {
+    return make_input_error(
+        "{}:{}: the row has a run of NUL bytes, so rows may be missing; if the run is padding, "
+        "remove it with tr -d '\\0', and otherwise merge --salvage reads past it",
+        name_, line_number_);
   }
   return true;
 }

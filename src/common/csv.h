@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,7 +53,8 @@ class CsvReader {
   void keep_empty_rows() { keeps_empty_rows_ = true; }
 
   /// Advances to the next row, or returns false at the end. Fails if the row's field count differs
-  /// from the header's.
+  /// from the header's, or if it has a run of NUL bytes that can hide another row. After those
+  /// two errors, get_line_number() has advanced, and reading can continue.
   [[nodiscard]] Result<bool> read_row();
 
   /// Returns the current row's fields, unquoted. They are valid until the next read_row().
@@ -72,8 +72,6 @@ class CsvReader {
   [[nodiscard]] std::uint64_t get_line_number() const { return line_number_; }
   /// Returns false if the current row ends at the end of the input, so it may be truncated.
   [[nodiscard]] bool has_line_terminator() const { return has_line_terminator_; }
-  /// Returns a message if the current row is the first with enough NUL bytes to hide another row.
-  [[nodiscard]] std::optional<std::string> get_row_warning() const;
 
  private:
   CsvReader(std::string name, ReadFunction read, std::size_t buffer_size);
@@ -97,7 +95,6 @@ class CsvReader {
   std::uint64_t line_number_ = 0;
   std::uint64_t next_line_number_ = 1;
   std::uint64_t header_line_number_ = 0;
-  std::optional<std::uint64_t> first_zeroed_line_number_;
   std::vector<std::string> column_names_;
   std::vector<std::string_view> fields_;
 };

@@ -73,6 +73,7 @@ Result<OutputFile> OutputFile::create_output(const std::filesystem::path& path, 
   for (std::error_code error; std::filesystem::is_symlink(output.path_, error);) {
     if (is_descriptor_link(output.path_)) {
       CURLEW_RETURN_IF_ERROR(check_replaceable(read_symlink(output.path_, error), kind));
+      CURLEW_RETURN_IF_ERROR(check_appendable(output.path_));
       CURLEW_ASSIGN_OR_RETURN(output.descriptor_, duplicate_linked_descriptor(output.path_));
       return output;
     }

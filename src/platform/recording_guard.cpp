@@ -14,6 +14,9 @@
 namespace curlew {
 namespace {
 
+constexpr std::string_view kNpyMagic = "\x93NUMPY";
+constexpr std::size_t kDefaultNpyRecordSize = 40;
+constexpr std::size_t kWideNpyRecordSize = 64;
 constexpr std::string_view kPcapngMagic = "\n\r\r\n";
 
 /// These only improve the error message.
@@ -58,7 +61,7 @@ bool is_merged_csv(const std::filesystem::path& path) {
 }
 
 /// Recognizes the npy output with --no-header.
-bool has_merged_records(std::string_view prefix) {
+bool has_merged_records(std::string_view prefix, std::size_t record_size) {
   struct Record {
     std::int64_t time_ns;
     std::int64_t earliest_ns;
@@ -67,13 +70,15 @@ bool has_merged_records(std::string_view prefix) {
     std::uint32_t source;
     std::uint8_t uncertain;
     std::uint8_t synchronized;
-    std::uint16_t reserved;
+    std::uint8_t estimate_kind;
+    std::uint8_t reserved;
   } record{};
-  for (; prefix.size() >= sizeof record; prefix.remove_prefix(sizeof record)) {
+  for (; prefix.size() >= record_size; prefix.remove_prefix(record_size)) {
     std::memcpy(&record, prefix.data(), sizeof record);
     const bool has_time = record.latest_ns != std::numeric_limits<std::int64_t>::min();
     if (record.time_ns < record.earliest_ns || record.time_ns > record.latest_ns ||
-        record.uncertain > 1 || record.synchronized != (has_time ? 1 : 0) || record.reserved != 0) {
+        record.uncertain > 1 || record.synchronized != (has_time ? 1 : 0) || record.reserved != 0 ||
+        (record.estimate_kind != 0 && (has_time || record_size != kWideNpyRecordSize))) {
       return false;
     }
   }
@@ -91,8 +96,9 @@ bool is_earlier_output(OutputKind kind, std::string_view prefix,
     case OutputKind::kMerge:
       return (prefix.starts_with(kPcapngMagic) &&
               contains(kMergeApplicationName, kPcapngApplicationOffset)) ||
-             (prefix.starts_with("\x93NUMPY") && contains(kMergedRecordType)) ||
-             has_merged_records(prefix) || is_merged_csv(path);
+             (prefix.starts_with(kNpyMagic) && contains(kMergedRecordFields)) ||
+             has_merged_records(prefix, kDefaultNpyRecordSize) ||
+             has_merged_records(prefix, kWideNpyRecordSize) || is_merged_csv(path);
     case OutputKind::kBenchReport:
       return prefix.starts_with("<!doctype html>") &&
              contains("<title>Curlew bench report</title>");
@@ -118,7 +124,7 @@ bool is_database_companion(const std::string& path) {
 }  // namespace
 
 Result<> check_replaceable(const std::filesystem::path& path, OutputKind kind) {
-  constexpr std::size_t kPrefixSize = 4000;  // A whole number of npy records.
+  constexpr std::size_t kPrefixSize = 4160;  // A whole number of either npy record.
   const auto refuse = [&path](std::string_view description) {
     return make_input_error(
         "{} is {}, which the output would overwrite; choose another output name", path.string(),
@@ -142,6 +148,22 @@ Result<> check_replaceable(const std::filesystem::path& path, OutputKind kind) {
     }
   }
   return refuse("a file that this command did not write");
+}
+
+Result<> check_appendable(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
+    return {};
+  }
+  const Result<Bytes> prefix = open_file(path, O_RDONLY).and_then([&](const FileDescriptor& file) {
+    return read_prefix(file, kNpyMagic.size(), path);
+  });
+  if (prefix && view_as_text(*prefix) == kNpyMagic) {
+    return make_input_error(
+        "{} has an npy header, which would not count the appended events; appending needs "
+        "--no-header for every slice, or else join the slices with numpy.concatenate",
+        path.string());
+  }
+  return {};
 }
 
 }  // namespace curlew

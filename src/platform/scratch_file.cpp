@@ -1,7 +1,6 @@
 #include "platform/scratch_file.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -16,14 +15,6 @@ const char* get_scratch_directory() {
 }
 
 }  // namespace
-
-std::optional<std::uint64_t> ScratchFile::query_available_size() {
-  struct statvfs status {};
-  if (::statvfs(get_scratch_directory(), &status) != 0 || status.f_blocks == 0) {
-    return std::nullopt;
-  }
-  return std::uint64_t{status.f_bavail} * status.f_frsize;
-}
 
 Result<std::uint64_t> ScratchFile::allocate_range(std::uint64_t byte_count) {
   const std::scoped_lock lock(mutex_);

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <mutex>
-#include <optional>
 #include <span>
 #include <string>
 
@@ -19,9 +18,6 @@ class ScratchFile {
 
   /// Each append starts at the next multiple of `alignment`.
   explicit ScratchFile(std::uint64_t alignment = kBlockSize) : alignment_(alignment) {}
-
-  /// Returns the free bytes in TMPDIR, if its file system reports them.
-  [[nodiscard]] static std::optional<std::uint64_t> query_available_size();
 
   /// Returns the offset at which `bytes` were stored.
   [[nodiscard]] Result<std::uint64_t> append_bytes(std::span<const std::byte> bytes);

@@ -4,7 +4,7 @@
 #include "stream/capture_catalog.h"
 #include "stream/capture_reader.h"
 #include "stream/host_history.h"
-#include "stream/stamp_reader.h"
+#include "stream/input_formats.h"
 
 namespace curlew {
 namespace {
@@ -12,14 +12,13 @@ namespace {
 /// Gives each packet of a capture the bounded time of its timestamp.
 class CaptureStampReader final : public StampReader {
  public:
-  CaptureStampReader(InputFile file, HostHistory& history, CaptureCatalog& catalog,
+  CaptureStampReader(InputFile file, HostHistory& history, ReaderContext& context,
                      std::optional<std::size_t> event_id_column)
-      : file_(std::move(file)),
-        sample_(ContentSample::peek_file(file_)),
-        capture_(file_.get_path(),
-                 [this](std::span<char> buffer) { return file_.read_bytes(buffer); }),
+      : StampReader(std::move(file), context.options),
+        capture_(get_file().get_path(),
+                 [this](std::span<char> buffer) { return get_input().read_available(buffer); }),
         history_(history),
-        catalog_(catalog),
+        catalog_(context.capture_catalog),
         event_id_column_(event_id_column),
         next_packet_(read_packet()) {}
 
@@ -32,11 +31,11 @@ class CaptureStampReader final : public StampReader {
     }
     get_summary().host_name = history_.get_host_name();
     get_summary().warnings = history_.take_defects();
-    sample_.host_key = fmt::format("{} {}", history_.get_host_name(), time_ns);
-    sample_.has_time = has_packet;
-    return InputOrigin{.source = history_.get_state_directory(),
-                       .capture_start_ns = time_ns,
-                       .sample = has_packet ? std::move(sample_) : ContentSample{}};
+    InputOrigin origin{.source = history_.get_state_directory(), .capture_start_ns = time_ns};
+    if (has_packet) {
+      origin.content_key = {fmt::format("{} {}", history_.get_host_name(), time_ns)};
+    }
+    return origin;
   }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
@@ -87,7 +86,7 @@ class CaptureStampReader final : public StampReader {
 
   /// Reads the whole capture, because only a later packet shows a step forward.
   Result<> find_reversals() {
-    CURLEW_ASSIGN_OR_RETURN(InputFile file, sample_.reopen_input());
+    InputFile file = get_file().reopen_input();
     Result<std::size_t> read_result;
     CaptureReader capture(file.get_path(), [&](std::span<char> buffer) {
       return read_result = file.read_bytes(buffer);
@@ -106,6 +105,7 @@ class CaptureStampReader final : public StampReader {
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
                      const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
+    check_salvaged_bytes();
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const std::int64_t preceding_ns = progress_.add_packet(packet.interface_index, packet.time_ns);
     const std::int64_t following_ns =
@@ -128,7 +128,7 @@ class CaptureStampReader final : public StampReader {
       // A packet from a step forward stays before the packets that follow it.
       const std::int64_t system_time_ns =
           steps.may_hide_forward_step(packet.time_ns, following_ns) ? following_ns : packet.time_ns;
-      append_unsynchronized(batch, std::max(get_last_time_ns(), system_time_ns + correction_ns_),
+      append_unsynchronized(batch, {std::max(get_last_time_ns(), system_time_ns + correction_ns_)},
                             payload);
     }
     static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
@@ -189,16 +189,14 @@ class CaptureStampReader final : public StampReader {
           "{}: {} of {} packets have no unique record in the history in {}: it was copied too "
           "early, the system clock was stepped, curlewd was not running, or curlewctl audit grades "
           "their times as contradicted",
-          file_.get_path(), unknown_count_, packet_count_,
+          get_file().get_path(), unknown_count_, packet_count_,
           history_.get_state_directory().string()));
     }
     if (slew_warning_) {
-      warnings.push_back(fmt::format("{}: {}", file_.get_path(), *slew_warning_));
+      warnings.push_back(fmt::format("{}: {}", get_file().get_path(), *slew_warning_));
     }
   }
 
-  InputFile file_;
-  ContentSample sample_;
   CaptureReader capture_;
   HostHistory& history_;
   CaptureCatalog& catalog_;
@@ -218,15 +216,14 @@ class CaptureStampReader final : public StampReader {
 
 }  // namespace
 
-Result<std::unique_ptr<StampReader>> open_capture_stamps(InputFile file, CarriedColumns& columns,
-                                                         CaptureCatalog& catalog,
-                                                         const MergeOptions& options) {
+OpenedReader open_capture_stamps(InputFile file, ReaderContext& context) {
   CURLEW_ASSIGN_OR_RETURN(HostHistory* const history,
-                          catalog.add_capture(file.get_path(), options));
-  CURLEW_ASSIGN_OR_RETURN(const auto indices, columns.add_columns(file.get_path(), {"event_id"}));
+                          context.capture_catalog.add_capture(file.get_path(), context.options));
+  CURLEW_ASSIGN_OR_RETURN(const auto indices,
+                          context.columns.add_columns(file.get_path(), {"event_id"}));
   return std::make_unique<CaptureStampReader>(
-      std::move(file), *history, catalog,
-      options.carries_packets ? std::nullopt : std::optional{indices[0]});
+      std::move(file), *history, context,
+      context.options.carries_packets ? std::nullopt : std::optional{indices[0]});
 }
 
 }  // namespace curlew

@@ -1,6 +1,7 @@
 #include "stream/carried_columns.h"
 
 #include "common/text.h"
+#include "stream/estimate_kind.h"
 
 namespace curlew {
 namespace {
@@ -30,6 +31,9 @@ Result<std::vector<std::size_t>> CarriedColumns::add_columns(const std::string& 
   std::vector<bool> is_used(kMaxCount);
   rename_reserved_column(names, "source");
   rename_reserved_column(names, "uncertain");
+  for (const std::string_view name : kEstimateColumns) {
+    rename_reserved_column(names, std::string(name));
+  }
   for (const std::string& name : names) {
     std::size_t index = 0;
     while (index < names_.size() &&

@@ -19,7 +19,12 @@ class CarriedColumns {
 
   [[nodiscard]] const std::vector<std::string>& get_names() const { return names_; }
 
+  /// Call for an input whose format has estimates, whether or not any of its events has one.
+  void add_estimate_columns() { has_estimate_columns_ = true; }
+  [[nodiscard]] bool has_estimate_columns() const { return has_estimate_columns_; }
+
  private:
+  bool has_estimate_columns_ = false;
   std::vector<std::string> names_;
 };
 

@@ -8,16 +8,18 @@
 #include <vector>
 
 #include "curlew/reading.h"
+#include "stream/estimate_kind.h"
 
 namespace curlew {
 
-/// Without text, this has the layout of a record of the binary output.
+/// Without text or an estimate, this has the layout of a record of the binary output.
 struct StampedEvent {
   static constexpr std::size_t kMaxTextSize = (std::size_t{1} << 23) - 1;
   static constexpr std::uint32_t kMaxSourceCount = 1U << 19;
   static constexpr std::uint32_t kMaxInterfaceCount = 1U << 12;
 
-  /// An unsynchronized event has only `time_ns`: that of its predecessor, as a sort key.
+  /// `time_ns` is the sort key. For an unsynchronized event it is the estimate or, without one, the
+  /// key of its predecessor, and the ends are valid only for EstimateKind::kProved.
   Stamp stamp;
   /// The event identifier, or if `text_size` is not 0, an offset into EventBatch::text.
   std::uint64_t payload;
@@ -25,11 +27,17 @@ struct StampedEvent {
   /// added, because a file's order holds only within one interface.
   std::uint32_t source_index;
   /// The event may be out of true order with another one.
-  bool is_uncertain : 8;
+  bool is_uncertain : 1;
+  EstimateKind estimate_kind : 7;  ///< kNone for a synchronized event.
   bool is_synchronized : 1;
   std::uint32_t text_size : 23;
 
   [[nodiscard]] std::int64_t get_time_ns() const { return stamp.time_ns; }
+
+  /// Returns whether get_time_ns() is the event's own time or estimate.
+  [[nodiscard]] bool has_own_time() const {
+    return is_synchronized || estimate_kind != EstimateKind::kNone;
+  }
 
   /// Returns the part of `source_index` that names the interface.
   [[nodiscard]] std::uint32_t get_interface_bits() const {

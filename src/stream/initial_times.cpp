@@ -1,75 +1,56 @@
+#include <tbb/parallel_for.h>
+
 #include <algorithm>
-#include <cstring>
-#include <vector>
+#include <map>
 
 #include "stream/identified_input.h"
-#include "stream/stamp_file_index.h"
 
 namespace curlew {
 namespace {
 
-enum class FileEnd : std::uint8_t { kFirst, kLast };
-
-/// Only stamp files from version 2 store a sort key in their unsynchronized records.
-bool has_sort_keys(const IdentifiedInput& input) {
-  return input.origin.file_number && input.reader->get_end_record_size() > 0;
-}
-
 bool starts_without_time(const IdentifiedInput& input) {
-  StampRecord record;
-  if (has_sort_keys(input) && input.origin.sample.bytes.size() >= sizeof record) {
-    std::memcpy(&record, input.origin.sample.bytes.data(), sizeof record);
-  }
-  return !record.is_synchronized() && record.time_ns == TimeSlice::kMinNs;
-}
-
-/// Sets `time_ns` as StampFileIndex::find_first_time_ns() or find_last_time_ns() would.
-Result<> scan_for_time(const ContentSample& sample, FileEnd end, std::int64_t& time_ns) {
-  CURLEW_ASSIGN_OR_RETURN(InputFile file, sample.reopen_input());
-  if (file.is_seekable()) {
-    StampFileIndex index(file, StampFileHeader{}.version);
-    CURLEW_ASSIGN_OR_RETURN(
-        time_ns, end == FileEnd::kFirst ? index.find_first_time_ns() : index.find_last_time_ns());
-    return {};
-  }
-  std::string header(sample.offset, '\0');
-  CURLEW_RETURN_IF_ERROR(file.read_bytes(header));
-  constexpr std::size_t kChunkRecordCount = 2048;
-  for (std::vector<StampRecord> records(kChunkRecordCount); records.size() == kChunkRecordCount;) {
-    CURLEW_ASSIGN_OR_RETURN(const std::size_t size, file.read_objects(std::span(records)));
-    records.resize(size / sizeof(StampRecord));
-    for (const StampRecord& record : records) {
-      if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
-        return {};
-      }
-      if (end == FileEnd::kLast) {
-        time_ns = record.time_ns;
-      } else if (record.is_synchronized()) {
-        time_ns = record.time_ns;
-        return {};
-      }
-    }
-  }
-  return {};
+  return input.origin.file_number && input.reader->starts_without_time();
 }
 
 /// Returns std::nullopt if `input` has no time before its end or a defect, which its reader
 /// reports.
 Result<std::optional<std::int64_t>> read_end_time_ns(const IdentifiedInput& input, FileEnd end) {
-  std::int64_t time_ns = TimeSlice::kMinNs;
-  if (has_sort_keys(input)) {
-    if (const Result<> result = scan_for_time(input.origin.sample, end, time_ns);
-        !result && result.error().kind == ErrorKind::kFailure) {
-      return tl::unexpected(result.error());
+  const auto time_ns = input.reader->read_end_time_ns(end);
+  return time_ns || time_ns.error().kind == ErrorKind::kFailure ? time_ns : std::nullopt;
+}
+
+void assign_first_estimates(std::span<const IdentifiedInput> inputs) {
+  // Clones of a running virtual machine share a boot identifier.
+  const auto list_keys = [](const IdentifiedInput& input) {
+    const SourceSummary& summary = input.reader->get_summary();
+    return std::array{
+        input.origin.series_writer_key,
+        summary.boot_id.empty() ? "" : summary.boot_id + " host " + summary.host_name};
+  };
+  std::map<std::string, stamp_format::ReferencePoint> estimates;
+  for (const IdentifiedInput& input : inputs) {
+    const stamp_format::ReferencePoint& estimate = input.origin.first_estimate;
+    for (const std::string& key : list_keys(input)) {
+      if (estimate.has_value() && !key.empty()) {
+        auto& first = estimates.try_emplace(key, estimate).first->second;
+        first = estimate.counter_ns < first.counter_ns ? estimate : first;
+      }
     }
   }
-  const bool has_time = time_ns != TimeSlice::kMinNs && time_ns != TimeSlice::kMaxNs;
-  return has_time ? std::optional{time_ns} : std::nullopt;
+  tbb::parallel_for(std::size_t{0}, inputs.size(), [&](std::size_t index) {
+    for (const std::string& key : list_keys(inputs[index])) {
+      if (const auto entry = estimates.find(key); entry != estimates.end()) {
+        inputs[index].reader->set_first_estimate(entry->second);
+        return;
+      }
+    }
+  });
 }
 
 }  // namespace
 
 Result<> assign_initial_times(std::span<const IdentifiedInput> inputs) {
+  assign_first_estimates(inputs);
   for (std::size_t begin_index = 0, end_index = 0; begin_index < inputs.size();
        begin_index = std::max(begin_index + 1, end_index)) {
     if (!starts_without_time(inputs[begin_index])) {

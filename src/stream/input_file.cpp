@@ -1,174 +1,109 @@
 #include "stream/input_file.h"
 
-#include <fcntl.h>
-#include <sys/resource.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include <tbb/parallel_for.h>
 
-#include <filesystem>
+#include <algorithm>
+#include <map>
+#include <optional>
 
 namespace curlew {
 
-Result<InputFile> InputFile::open_input(const std::string& path) {
-  CURLEW_ASSIGN_OR_RETURN(InputFile file,
-                          open_without_reading(path, std::make_shared<SharedPipe::Group>()));
-  file.opener_path_.emplace();
-  CURLEW_RETURN_IF_ERROR(file.detect_compression());
-  return file;
+Result<std::vector<InputFile>> InputFile::open_inputs(std::span<const std::string> paths,
+                                                      bool salvages) {
+  std::vector<std::shared_ptr<RawInput>> inputs;
+  std::map<RawInput::Identity, std::string_view> opened_paths;
+  for (const std::string& path : paths) {
+    CURLEW_ASSIGN_OR_RETURN(inputs.emplace_back(), RawInput::open_path(path));
+    if (const auto [entry, is_new] = opened_paths.emplace(inputs.back()->get_identity(), path);
+        !is_new) {
+      return make_input_error("{}: the file is already an input, as {}", path, entry->second);
+    }
+  }
+  CURLEW_RETURN_IF_ERROR(RawInput::store_pipes(inputs));
+  std::vector<std::optional<Result<InputFile>>> results(inputs.size());
+  tbb::parallel_for(std::size_t{0}, inputs.size(), [&](std::size_t index) {
+    results[index].emplace(check_input(inputs[index], salvages));
+  });
+  std::vector<InputFile> files;
+  for (std::optional<Result<InputFile>>& result : results) {
+    CURLEW_RETURN_IF_ERROR(*result);
+    files.push_back(std::move(**result));
+  }
+  return files;
 }
 
-Result<InputFile> InputFile::open_without_reading(
-    const std::string& path, const std::shared_ptr<SharedPipe::Group>& pipe_group) {
-  InputFile file(path);
-  CURLEW_RETURN_IF_ERROR(file.open_descriptor());
-  // Descriptors are allocated from 0 upward. The reserve is for pipes and for the threads' reads.
-  constexpr rlim_t kReservedDescriptorCount = 256;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  file.closes_between_reads_ =
-      file.is_reopenable_ && file.descriptor_.get() + kReservedDescriptorCount > limit.rlim_cur;
-  if (!file.is_reopenable_) {
-    file.pipe_ = std::make_shared<SharedPipe>(path, std::move(file.descriptor_), pipe_group);
+Result<InputFile> InputFile::open_input(const std::string& path, bool is_read_twice) {
+  CURLEW_ASSIGN_OR_RETURN(const std::shared_ptr<RawInput> raw, RawInput::open_path(path));
+  if (is_read_twice) {
+    CURLEW_RETURN_IF_ERROR(RawInput::store_pipes({&raw, 1}));
   }
-  if (!file.is_regular_) {
-    pipe_group->pipes.push_back(file.pipe_);
-  }
-  return file;
+  return check_input(raw, false);
 }
 
-InputFile::Opener InputFile::take_opener() {
-  const auto path = std::make_shared<const std::string>(path_);
-  opener_path_ = path;
-  return [path, identity = identity_, pipe = pipe_, verification = verification_,
-          closes_between_reads = closes_between_reads_]() -> Result<InputFile> {
-    InputFile file(*path);
-    file.identity_ = identity;
-    file.pipe_ = pipe;
-    file.verification_ = verification;
-    file.is_reopenable_ = !pipe;
-    file.closes_between_reads_ = closes_between_reads;
-    CURLEW_RETURN_IF_ERROR(file.detect_compression());
-    return file;
-  };
+Result<InputFile> InputFile::check_input(const std::shared_ptr<RawInput>& raw, bool salvages) {
+  std::string prefix(CompressionFormat::kMaxMagicSize, '\0');
+  CURLEW_RETURN_IF_ERROR(raw->read_bytes(0, prefix));
+  const CompressionFormat* const format = find_compression_format(prefix);
+  if (format == nullptr) {
+    return InputFile(raw, nullptr, nullptr);
+  }
+  if (format->make_decoder == nullptr) {
+    return make_input_error(
+        "{}: byte 0: {} compression is not supported; decompress the file, or use gzip, zstd, lz4, "
+        "xz or bzip2",
+        raw->get_path(), format->name);
+  }
+  CURLEW_RETURN_IF_ERROR(RawInput::store_pipes({&raw, 1}));
+  CURLEW_ASSIGN_OR_RETURN(CompressionCheck check,
+                          Decompressor::check_input(*raw, *format, salvages));
+  return InputFile(raw, format, std::make_shared<CompressionCheck>(std::move(check)));
 }
 
-Result<> InputFile::detect_compression() {
-  CURLEW_ASSIGN_OR_RETURN(const std::string magic, peek_bytes(GzipDecoder::kMagic.size()));
-  if (magic == GzipDecoder::kMagic) {
-    peeked_bytes_.clear();
-    decoder_ = std::make_unique<GzipDecoder>(path_);
-    decoder_->set_verification(verification_.value_or(GzipVerification{}));
+Result<std::size_t> InputFile::read_decoded(std::uint64_t offset, std::span<char> buffer) {
+  const std::uint64_t end_offset = std::min(offset + buffer.size(), get_size());
+  if (offset >= end_offset) {
+    return 0;
   }
-  return {};
-}
-
-Result<> InputFile::verify_compression() {
-  if (!decoder_ || verification_) {
-    return {};
+  if (!decompressor_ || decompressor_->get_decoded_size() > offset) {
+    decompressor_ = std::make_unique<Decompressor>(*raw_, *format_, raw_->get_size());
   }
-  const off_t previous_offset = offset_;
-  const Result<GzipVerification> verification =
-      GzipDecoder::verify_stream([this](std::span<char> bytes) { return read_descriptor(bytes); });
-  offset_ = previous_offset;
-  CURLEW_RETURN_IF_ERROR(verification);
-  decoder_->set_verification(verification_.emplace(*verification));
-  return {};
-}
-
-Result<> InputFile::open_descriptor() {
-  const bool is_standard_input = path_ == "-";
-  // A blocking open(2) would wait for the producer, which may be blocked on another FIFO.
-  std::error_code ignored_error;
-  const bool is_fifo =
-      !is_standard_input && !identity_ && std::filesystem::is_fifo(path_, ignored_error);
-  const int flags = O_RDONLY | O_CLOEXEC | (is_fifo ? O_NONBLOCK : 0);
-  descriptor_ = FileDescriptor(is_standard_input ? ::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
-                                                 : ::open(path_.c_str(), flags));
-  struct stat status {};
-  if (!descriptor_.is_open() || ::fstat(descriptor_.get(), &status) != 0 ||
-      (is_fifo && ::fcntl(descriptor_.get(), F_SETFL, 0) != 0)) {
-    return make_read_error(path_);
+  constexpr std::uint64_t kSkipSize = std::uint64_t{64} << 10;
+  std::string skipped_bytes;
+  for (std::uint64_t start = 0; (start = decompressor_->get_decoded_size()) < end_offset;) {
+    skipped_bytes.resize(std::min(kSkipSize, offset - std::min(offset, start)));
+    const std::span<char> target =
+        start < offset ? std::span<char>(skipped_bytes) : buffer.first(end_offset - offset);
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t size, decompressor_->read_bytes(target));
+    if (size < target.size()) {
+      return make_input_error("{}: the file changed while it was read", get_path());
+    }
   }
-  const Identity identity{status.st_dev, status.st_ino};
-  if (identity_.value_or(identity) != identity) {
-    return make_input_error("{}: byte {}: the file was replaced during the merge", path_, offset_);
+  if (end_offset == get_size()) {
+    decompressor_.reset();
   }
-  identity_ = identity;
-  size_ = status.st_size;
-  is_regular_ = S_ISREG(status.st_mode);
-  is_reopenable_ = is_regular_ && !is_standard_input;
-  if (!has_readahead_) {
-    disable_readahead();
-  }
-  return {};
-}
-
-void InputFile::disable_readahead() {
-  has_readahead_ = false;
-  if (descriptor_.is_open()) {
-    ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
-  }
-}
-
-Result<> InputFile::prefetch_bytes(std::uint64_t byte_count) {
-  if (!descriptor_.is_open()) {
-    CURLEW_RETURN_IF_ERROR(open_descriptor());
-  }
-  ::posix_fadvise(descriptor_.get(), offset_, static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
-  return {};
+  return end_offset - offset;
 }
 
 Result<std::size_t> InputFile::read_bytes(std::span<char> buffer) {
-  CURLEW_RETURN_IF_ERROR(verify_compression());
-  const std::size_t peeked_size = peeked_bytes_.copy(buffer.data(), buffer.size());
-  peeked_bytes_.erase(0, peeked_size);
-  const auto read_raw = [this](std::span<char> bytes) { return read_descriptor(bytes); };
-  const std::span<char> rest = buffer.subspan(peeked_size);
-  const Result<std::size_t> size = decoder_ ? decoder_->read_bytes(rest, read_raw) : read_raw(rest);
-  if (!size && peeked_size > 0 && decoder_ && decoder_->has_defect()) {
-    return peeked_size;  // The next read reports the defect.
-  }
-  return size.map([peeked_size](std::size_t read_size) { return peeked_size + read_size; });
-}
-
-Result<std::size_t> InputFile::read_once(std::span<char> buffer) {
-  if (pipe_) {
-    const bool is_verifying = decoder_ && !verification_;
-    return pipe_->read_bytes(offset_, buffer,
-                             is_verifying || !opener_path_ || !opener_path_->expired());
-  }
-  if (!descriptor_.is_open()) {
-    CURLEW_RETURN_IF_ERROR(open_descriptor());
-  }
-  const ssize_t size =
-      TEMP_FAILURE_RETRY(::pread(descriptor_.get(), buffer.data(), buffer.size(), offset_));
-  if (size < 0) {
-    return make_read_error(path_);
-  }
-  return size;
-}
-
-Result<std::size_t> InputFile::read_descriptor(std::span<char> buffer) {
-  std::span<char> rest = buffer;
-  while (!rest.empty()) {
-    CURLEW_ASSIGN_OR_RETURN(const std::size_t byte_count, read_once(rest));
-    if (byte_count == 0) {
-      break;
+  std::size_t size = peeked_bytes_.copy(buffer.data(), buffer.size());
+  const std::span<char> rest = buffer.subspan(size);
+  if (!rest.empty()) {
+    CURLEW_ASSIGN_OR_RETURN(const std::size_t read_size,
+                            format_ != nullptr ? read_decoded(offset_ + size, rest)
+                                               : raw_->read_bytes(offset_ + size, rest));
+    size += read_size;
+    if (size == 0 && check_ && !check_->defect.empty()) {
+      return make_input_error("{}", check_->defect);
     }
-    rest = rest.subspan(byte_count);
-    offset_ += static_cast<off_t>(byte_count);
   }
-  if (closes_between_reads_) {
-    descriptor_.reset();
-  }
-  return buffer.size() - rest.size();
+  seek_offset(offset_ + size);
+  return size;
 }
 
-Result<std::size_t> InputFile::read_at_offset(std::uint64_t offset, std::span<char> buffer) {
-  const off_t previous_offset = std::exchange(offset_, static_cast<off_t>(offset));
-  Result<std::size_t> size = read_descriptor(buffer);
-  offset_ = previous_offset;
-  return size;
+Result<std::size_t> InputFile::read_available(std::span<char> buffer) {
+  return read_bytes(offset_ < get_verified_size()
+                        ? buffer.first(std::min(buffer.size(), get_verified_size() - offset_))
+                        : buffer);
 }
 
 Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
@@ -176,33 +111,23 @@ Result<std::string> InputFile::peek_bytes(std::size_t byte_count) {
   CURLEW_ASSIGN_OR_RETURN(const std::size_t size, read_bytes(bytes));
   bytes.resize(size);
   peeked_bytes_.insert(0, bytes);
+  offset_ -= size;
   return bytes;
 }
 
-Result<std::string> InputFile::skip_to_suffix(std::size_t byte_count) {
-  constexpr std::size_t kChunkSize = std::size_t{64} << 10;
-  std::string suffix;
-  std::string chunk(kChunkSize, '\0');
-  Result<std::size_t> size = read_bytes(chunk);
-  for (; size.value_or(0) > 0; size = read_bytes(chunk)) {
-    suffix.append(chunk, 0, *size);
-    suffix.erase(0, suffix.size() - std::min(suffix.size(), byte_count));
-  }
-  if (!size && size.error().kind == ErrorKind::kFailure) {
-    return tl::unexpected(size.error());
-  }
-  return suffix;  // The input's reader reports a defect.
+void InputFile::seek_offset(std::uint64_t offset) {
+  peeked_bytes_.erase(0, offset >= offset_ ? offset - offset_ : std::string::npos);
+  offset_ = offset;
 }
 
-Result<std::string> InputFile::read_suffix(std::size_t byte_count) {
-  if (decoder_) {
-    CURLEW_RETURN_IF_ERROR(verify_compression());
-    const std::string suffix = verification_.value_or(GzipVerification{}).suffix;
-    return suffix.substr(suffix.size() - std::min(suffix.size(), byte_count));
+Result<std::string> InputFile::read_suffix(std::size_t byte_count) const {
+  byte_count = std::min(byte_count, get_size());
+  if (check_ && byte_count <= check_->suffix.size()) {
+    return check_->suffix.substr(check_->suffix.size() - byte_count);
   }
-  std::string bytes(std::min(byte_count, size_), '\0');
-  const Result<std::size_t> size = read_at_offset(size_ - bytes.size(), bytes);
-  return size.map([&](std::size_t read_size) { return bytes.substr(0, read_size); });
+  InputFile file = reopen_input();
+  file.seek_offset(get_size() - byte_count);
+  return file.peek_bytes(byte_count);
 }
 
 }  // namespace curlew

@@ -1,50 +1,37 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
-#include <utility>
+#include <vector>
 
 #include "common/result.h"
-#include "platform/file_descriptor.h"
-#include "stream/gzip_decoder.h"
-#include "stream/shared_pipe.h"
+#include "stream/decompressor.h"
+#include "stream/raw_input.h"
 
 namespace curlew {
 
-/// A reader of a file or pipe, which may be compressed with gzip. Near RLIMIT_NOFILE, it closes a
-/// regular file between reads, so the number of inputs is independent of that limit.
+/// A reader of an input's decompressed bytes. Unless it salvages, it returns only those that the
+/// compression format's checks accept, and then an input error if there are others.
 class InputFile {
  public:
-  using Identity = std::pair<dev_t, ino_t>;
-  using Opener = std::function<Result<InputFile>()>;
+  /// Stores the pipes among `paths`, and checks the compressed inputs. Fails if one is given twice.
+  [[nodiscard]] static Result<std::vector<InputFile>> open_inputs(
+      std::span<const std::string> paths, bool salvages = false);
 
-  /// The path "-" is standard input. A pipe stores nothing, so it does not support take_opener().
-  [[nodiscard]] static Result<InputFile> open_input(const std::string& path);
+  /// As open_inputs(), but an uncompressed pipe is stored only if `is_read_twice`. Otherwise it
+  /// supports only read_bytes(), read_available() and peek_bytes().
+  [[nodiscard]] static Result<InputFile> open_input(const std::string& path,
+                                                    bool is_read_twice = true);
 
-  /// As open_input(), but does not wait for a producer, and adds a pipe to `pipe_group`. Call
-  /// detect_compression() before any read. Supports take_opener().
-  [[nodiscard]] static Result<InputFile> open_without_reading(
-      const std::string& path, const std::shared_ptr<SharedPipe::Group>& pipe_group);
-  [[nodiscard]] Result<> detect_compression();
+  /// Returns an independent reader of the same bytes, at offset 0.
+  [[nodiscard]] InputFile reopen_input() const { return {raw_, format_, check_}; }
 
-  /// Decodes the whole of a compressed input, so that no read returns damaged bytes. A pipe is
-  /// stored. The first read calls it otherwise.
-  [[nodiscard]] Result<> verify_compression();
-  /// Lets reads return bytes that a later checksum would reject. Precedes any read.
-  void skip_verification() { verification_.emplace(); }
-
-  /// Returns a function that opens the input again at its start. A pipe stores what is read, in
-  /// TMPDIR past 1 MiB, until this has been called and every copy of the result is destroyed. Call
-  /// it only once. The result must outlive the files that it opens.
-  [[nodiscard]] Opener take_opener();
-
-  /// Returns the number of bytes read, which is less than the buffer's size only at the end.
+  /// Returns the number of bytes read, which is less than the buffer's size only at the end. The
+  /// bytes before a defect are returned before its error.
   [[nodiscard]] Result<std::size_t> read_bytes(std::span<char> buffer);
+  /// As read_bytes(), but stops before the first salvaged byte, so is_salvaging() is exact.
+  [[nodiscard]] Result<std::size_t> read_available(std::span<char> buffer);
 
   /// As read_bytes(), into the representation of `objects`.
   template <typename Object>
@@ -52,61 +39,43 @@ class InputFile {
     return read_bytes({reinterpret_cast<char*>(objects.data()), objects.size_bytes()});
   }
 
-  /// Requires is_seekable().
-  void seek_offset(std::uint64_t offset) {
-    offset_ = static_cast<off_t>(offset);
-    peeked_bytes_.clear();
-  }
-
-  /// Reads at `offset` without changing the current one. Requires is_seekable().
-  [[nodiscard]] Result<std::size_t> read_at_offset(std::uint64_t offset, std::span<char> buffer);
-
-  /// Replaces the kernel's readahead, which can far exceed a slice, by prefetch_bytes().
-  void disable_readahead();
-  /// Starts to load `byte_count` bytes from the current offset into the page cache.
-  [[nodiscard]] Result<> prefetch_bytes(std::uint64_t byte_count);
-
   /// Returns the next `byte_count` bytes, or fewer at the end, without consuming them.
   [[nodiscard]] Result<std::string> peek_bytes(std::size_t byte_count);
 
-  /// Returns the last `byte_count` bytes, or all of a shorter file. A compressed file gives at
-  /// most GzipVerification::kMaxSuffixSize, and none if it has a defect. Requires is_reopenable().
-  [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count);
-  /// Reads to the end or to a defect, and returns at most the last `byte_count` bytes.
-  [[nodiscard]] Result<std::string> skip_to_suffix(std::size_t byte_count);
+  /// Unless is_seekable(), the next read decodes up to `offset`, from the start if it is behind.
+  void seek_offset(std::uint64_t offset);
+  /// Returns the last `byte_count` readable bytes, or all of fewer.
+  [[nodiscard]] Result<std::string> read_suffix(std::size_t byte_count) const;
 
-  [[nodiscard]] const std::string& get_path() const { return path_; }
-  /// Returns null if is_reopenable().
-  [[nodiscard]] const std::shared_ptr<SharedPipe>& get_pipe() const { return pipe_; }
-  [[nodiscard]] bool is_seekable() const { return is_reopenable_ && !decoder_; }
-  /// Returns whether open_input() can read the same bytes again.
-  [[nodiscard]] bool is_reopenable() const { return is_reopenable_; }
-  /// Returns the size of a seekable file when it was last opened.
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
-  [[nodiscard]] Identity get_identity() const { return *identity_; }
+  [[nodiscard]] RawInput& get_raw_input() const { return *raw_; }
+  [[nodiscard]] const std::string& get_path() const { return raw_->get_path(); }
+  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
+  [[nodiscard]] bool is_seekable() const { return format_ == nullptr; }
+  /// These count the readable bytes, and those of them that are not salvaged.
+  [[nodiscard]] std::uint64_t get_size() const {
+    return check_ ? check_->readable_size : raw_->get_size();
+  }
+  [[nodiscard]] std::uint64_t get_verified_size() const {
+    return check_ ? check_->verified_size : UINT64_MAX;
+  }
+  [[nodiscard]] bool is_salvaging() const { return offset_ > get_verified_size(); }
+  /// Returns why a compressed input ends early, or an empty string.
+  [[nodiscard]] std::string get_defect() const { return check_ ? check_->defect : ""; }
 
  private:
-  explicit InputFile(std::string path) : path_(std::move(path)) {}
+  InputFile(std::shared_ptr<RawInput> raw, const CompressionFormat* format,
+            std::shared_ptr<const CompressionCheck> check)
+      : raw_(std::move(raw)), format_(format), check_(std::move(check)) {}
 
-  Result<> open_descriptor();
-  Result<std::size_t> read_once(std::span<char> buffer);
-  Result<std::size_t> read_descriptor(std::span<char> buffer);
+  static Result<InputFile> check_input(const std::shared_ptr<RawInput>& raw, bool salvages);
+  Result<std::size_t> read_decoded(std::uint64_t offset, std::span<char> buffer);
 
-  std::string path_;
-  FileDescriptor descriptor_;
-  std::shared_ptr<SharedPipe> pipe_;  ///< Replaces `descriptor_` unless `is_reopenable_`.
-  /// Set by take_opener(). It expires with the last opener.
-  std::optional<std::weak_ptr<const std::string>> opener_path_;
-  std::optional<Identity> identity_;
-  bool is_regular_ = false;
-  bool is_reopenable_ = false;
-  bool closes_between_reads_ = false;
-  bool has_readahead_ = true;
-  std::uint64_t size_ = 0;
-  off_t offset_ = 0;
-  std::string peeked_bytes_;
-  std::unique_ptr<GzipDecoder> decoder_;
-  std::optional<GzipVerification> verification_;
+  std::shared_ptr<RawInput> raw_;
+  const CompressionFormat* format_;  ///< Null for an uncompressed input, like `check_`.
+  std::shared_ptr<const CompressionCheck> check_;
+  std::unique_ptr<Decompressor> decompressor_;
+  std::uint64_t offset_ = 0;
+  std::string peeked_bytes_;  ///< They start at `offset_`.
 };
 
 }  // namespace curlew

@@ -39,8 +39,8 @@ struct MergeOptions {
   std::map<std::string, std::filesystem::path> state_directories;
   /// Overrides the limit on slews of the system clock that the histories record.
   std::optional<std::uint32_t> max_slew_ppm;
-  /// A long wait for a pipe is reported on standard error.
-  bool prints_warnings = false;
+  /// Reading continues past damage, and the events after it are uncertain.
+  bool salvages = false;
 };
 
 [[nodiscard]] inline std::int64_t subtract_saturating(std::int64_t time_ns,

@@ -56,7 +56,6 @@ MergeSource::MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions
     : reader_(std::move(reader)),
       spilled_runs_(scratch_file),
       max_reorder_byte_count_(max_reorder_byte_count),
-      needs_seek_(options.slice != TimeSlice{}),
       options_(options) {}
 
 void MergeSource::compact_buffer(std::size_t additional_byte_count) {
@@ -88,24 +87,34 @@ void MergeSource::compact_buffer(std::size_t additional_byte_count) {
   }
 }
 
+Result<> MergeSource::check_end(const Result<bool>& has_more) {
+  if (!has_more && has_more.error().kind == ErrorKind::kFailure) {
+    return tl::unexpected(has_more.error());
+  }
+  has_reader_ended_ = has_more != true;
+  if (has_reader_ended_) {
+    reader_->record_end(has_more ? "" : has_more.error().message);
+  }
+  return {};
+}
+
+Result<> MergeSource::seek_slice(std::uint64_t max_bound_ns) {
+  return check_end(reader_->seek_slice(max_bound_ns).map([] { return true; }));
+}
+
 Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
   SourceSummary& summary = reader_->get_summary();
   const std::size_t previous_count = batch.events.size();
   const std::uint64_t previous_reordered_count = summary.reordered_count;
-  const Result<> seek_result =
-      std::exchange(needs_seek_, false) ? reader_->seek_slice(options_) : Result<>{};
-  if (seek_result && options_.max_disorder && !std::exchange(has_measured_disorder_, true)) {
+  if (options_.max_disorder && !std::exchange(has_measured_disorder_, true)) {
     reader_->measure_disorder(*options_.max_disorder);
   }
-  const Result<bool> has_more = seek_result.and_then(
-      [&] { return reader_->read_events(batch, batch.get_byte_count() + byte_count); });
-  has_reader_ended_ = !has_more.value_or(false);
-  if (!has_more) {
-    if (has_more.error().kind == ErrorKind::kFailure) {
-      return tl::unexpected(has_more.error());
-    }
-    summary.defect = has_more.error().message;
-    reader_->discard_input();
+  if (!has_reader_ended_) {
+    CURLEW_RETURN_IF_ERROR(
+        check_end(reader_->read_events(batch, batch.get_byte_count() + byte_count)));
+  }
+  if (options_.slice.first_ns != TimeSlice::kMinNs) {
+    find_slice_predecessor(std::span(batch.events).subspan(previous_count));
   }
   if (summary.reordered_count > previous_reordered_count) {
     for (StampedEvent& event : std::span(batch.events).subspan(previous_count)) {
@@ -118,6 +127,21 @@ Result<> MergeSource::read_events(EventBatch& batch, std::size_t byte_count) {
     sort_input_events(batch);
   }
   return {};
+}
+
+void MergeSource::find_slice_predecessor(std::span<const StampedEvent> events) {
+  SlicePredecessor& predecessor = reader_->get_summary().slice_predecessor;
+  for (const StampedEvent& event : events) {
+    if (event.get_time_ns() >= options_.slice.first_ns) {
+      continue;
+    }
+    if (!event.has_own_time()) {
+      predecessor = SlicePredecessor::kUntimed;
+      untimed_key_ns_ = event.get_time_ns();
+    } else if (event.get_time_ns() >= untimed_key_ns_) {
+      predecessor = SlicePredecessor::kTimed;
+    }
+  }
 }
 
 Result<> MergeSource::read_through_spilled_runs(std::size_t byte_count) {
@@ -171,6 +195,7 @@ bool MergeSource::remove_events_outside_slice() {
   const auto uncount_event = [&](const StampedEvent& event) {
     --summary.event_count;
     summary.unsynchronized_count -= event.is_synchronized ? 0 : 1;
+    summary.estimated_count -= event.estimate_kind != EstimateKind::kNone ? 1 : 0;
   };
   const std::size_t previous_count = events.size();
   for (; !events.empty() && events.back().stamp.time_ns > options_.slice.last_ns;

@@ -17,6 +17,9 @@ class MergeSource {
   MergeSource(std::unique_ptr<StampReader> reader, const MergeOptions& options,
               std::size_t max_reorder_byte_count, ScratchFile& scratch_file);
 
+  /// As StampReader::seek_slice(). A defect ends the input.
+  [[nodiscard]] Result<> seek_slice(std::uint64_t max_bound_ns);
+
   /// Decodes about `byte_count` further bytes of events, and more until one is settled. A defect
   /// ends the input. Fails only if the scratch file does.
   [[nodiscard]] Result<> extend_buffer(std::size_t byte_count);
@@ -53,14 +56,14 @@ class MergeSource {
   /// A later event of this input with a time below `time_ns` is too late to be merged in order.
   void set_merged_time_ns(std::int64_t time_ns) { merged_time_ns_ = time_ns; }
 
-  [[nodiscard]] std::optional<InputOrigin> get_final_origin() const {
-    return reader_->get_final_origin();
-  }
-
  private:
   /// Appends about `byte_count` bytes of events to `batch`, which stays sorted. A defect of the
   /// input goes to the summary, and any other error is returned.
   Result<> read_events(EventBatch& batch, std::size_t byte_count);
+  /// Updates SourceSummary::slice_predecessor with `events`, which are in the input's order.
+  void find_slice_predecessor(std::span<const StampedEvent> events);
+  /// Ends the input, unless `has_more` is true. Returns an error that is no defect of the input.
+  Result<> check_end(const Result<bool>& has_more);
   Result<> read_through_spilled_runs(std::size_t byte_count);
   Result<> spill_unsettled_events();
   /// Returns the time up to which the disorder permits no unread event.
@@ -80,10 +83,11 @@ class MergeSource {
   std::size_t mean_event_size_ = sizeof(StampedEvent);
   std::int64_t settled_time_ns_ = TimeSlice::kMinNs;
   std::int64_t merged_time_ns_ = TimeSlice::kMinNs;
+  /// The sort key of the last event before the slice that has no time of its own.
+  std::int64_t untimed_key_ns_ = TimeSlice::kMinNs;
   std::uint64_t lookahead_ns_ = 0;
   bool has_unread_input_ = true;  ///< In the reader or in `spilled_runs_`.
   bool has_reader_ended_ = false;
-  bool needs_seek_;
   bool has_measured_disorder_ = false;
   OutsideEnds outside_ends_;
   const MergeOptions& options_;

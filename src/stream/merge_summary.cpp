@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/json.h"
 
@@ -46,6 +47,7 @@ std::vector<SourceTotals> sum_by_source(const MergeSummary& summary) {
     sums.boot_id = file.boot_id.empty() ? sums.boot_id : file.boot_id;
     sums.event_count += file.event_count;
     sums.unsynchronized_count += file.unsynchronized_count;
+    sums.estimated_count += file.estimated_count;
     sums.reordered_count += file.reordered_count;
     sums.refused_event_count += file.refused_event_count;
     paths.push_back(file.name);
@@ -57,10 +59,28 @@ std::vector<SourceTotals> sum_by_source(const MergeSummary& summary) {
 
 }  // namespace
 
+void warn_of_omitted_events(std::span<SourceSummary> files) {
+  std::optional<std::uint32_t> checked_source_index;
+  for (std::size_t index = files.size(); index-- > 0;) {
+    SourceSummary& file = files[index];
+    if (file.slice_predecessor != SlicePredecessor::kNone &&
+        std::exchange(checked_source_index, file.source_index) != file.source_index &&
+        file.slice_predecessor == SlicePredecessor::kUntimed) {
+      file.warnings.push_back(fmt::format(
+          "{}: the slice omits unsynchronized events that may belong in it: they have no estimate, "
+          "so they are sorted with the source's last time before --from",
+          file.name));
+    }
+  }
+}
+
 std::vector<std::string> list_errors(const SourceSummary& source) {
-  std::vector<std::string> errors;
+  std::vector<std::string> errors = source.errors;
   if (!source.defect.empty()) {
-    errors.push_back(source.defect + "; the output lacks the rest of this file");
+    errors.push_back(source.defect +
+                     (source.is_salvaged
+                          ? "; the rest of this file is uncertain, and may be wrong or incomplete"
+                          : "; the output lacks the rest of this file"));
   }
   if (source.required_max_bound_ns) {
     errors.push_back(fmt::format(
@@ -81,6 +101,7 @@ std::string format_summary_json(const MergeSummary& summary) {
   Json json{{"event_count", summary.event_count},
             {"uncertain_count", summary.uncertain_count},
             {"unsynchronized_count", summary.unsynchronized_count},
+            {"estimated_count", summary.estimated_count},
             {"certain_separation_ns", summary.certain_separation_ns}};
   for (const auto& [source, paths, errors, warnings] : sum_by_source(summary)) {
     json["sources"].push_back({{"source", source.source},
@@ -89,6 +110,7 @@ std::string format_summary_json(const MergeSummary& summary) {
                                {"boot_id", convert_to_nullable(source.boot_id)},
                                {"event_count", source.event_count},
                                {"unsynchronized_count", source.unsynchronized_count},
+                               {"estimated_count", source.estimated_count},
                                {"reordered_count", source.reordered_count},
                                {"refused_event_count", source.refused_event_count},
                                {"defect", join_messages(errors)},
@@ -109,8 +131,12 @@ std::string format_summary_text(const MergeSummary& summary) {
   std::string error_text;
   for (const auto& [source, paths, errors, warnings] : sources) {
     if (source.unsynchronized_count > 0) {
-      text += fmt::format("{}: {} of {} events are unsynchronized\n", source.source,
-                          source.unsynchronized_count, source.event_count);
+      text += fmt::format("{}: {} of {} events are unsynchronized{}\n", source.source,
+                          source.unsynchronized_count, source.event_count,
+                          source.estimated_count > 0
+                              ? fmt::format(", and {} of those are ordered by their estimates",
+                                            source.estimated_count)
+                              : "");
     }
     for (const std::string& warning : warnings) {
       text += fmt::format("warning: {}\n", warning);

@@ -1,4 +1,5 @@
 #include <cstddef>
+#include <cstring>
 
 #include "platform/recording_guard.h"
 #include "stream/merged_output.h"
@@ -10,33 +11,71 @@ namespace {
 constexpr std::int64_t kNotATime = std::numeric_limits<std::int64_t>::min();
 
 static_assert(sizeof(StampedEvent) == 40 && offsetof(StampedEvent, source_index) == 32,
-              "events are written as records of kMergedRecordType");
+              "events are written as records that start with kMergedRecordFields");
+
+constexpr std::string_view kDefaultRecordTail = "('reserved', '<u2')]";
+constexpr std::string_view kWideRecordTail =
+    "('estimate_kind', '|u1'), ('reserved', '|u1'), ('estimate_ns', '<i8'), "
+    "('wide_earliest_ns', '<i8'), ('wide_latest_ns', '<i8')]";
+constexpr std::size_t kWideRecordSize = sizeof(StampedEvent) + sizeof(Stamp);
+constexpr std::size_t kEstimateKindOffset = 38;
+
+void erase_estimate(StampedEvent& event) {
+  if (!event.is_synchronized) {
+    event.stamp = {kNotATime, kNotATime, kNotATime};
+    event.estimate_kind = EstimateKind::kNone;
+  }
+}
+
+std::string_view encode_wide_records(std::span<const StampedEvent> events,
+                                     std::vector<char>& buffer) {
+  buffer.resize(events.size() * kWideRecordSize);
+  char* record = buffer.data();
+  for (StampedEvent event : events) {
+    const EstimateKind kind = event.estimate_kind;
+    const Stamp estimate =
+        kind == EstimateKind::kProved
+            ? event.stamp
+            : Stamp{kind == EstimateKind::kNone ? kNotATime : event.stamp.time_ns, kNotATime,
+                    kNotATime};
+    erase_estimate(event);
+    std::memcpy(record, &event, sizeof event);
+    record[kEstimateKindOffset] = static_cast<char>(kind);
+    std::memcpy(record + sizeof event, &estimate, sizeof estimate);
+    record += kWideRecordSize;
+  }
+  return {buffer.data(), buffer.size()};
+}
 
 }  // namespace
 
-std::string format_npy_header(std::uint64_t event_count) {
-  // The magic, version 1.0, and 246 as the size of the rest, which makes 256 bytes in all.
-  constexpr std::string_view kPrefix{"\x93NUMPY\x01\x00\xf6\x00", 10};
-  return fmt::format("{}{:245}\n", kPrefix,
-                     fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': ({},)}}",
-                                 kMergedRecordType, event_count));
+std::string format_npy_header(std::uint64_t event_count, NpyRecord record) {
+  const bool is_wide = record == NpyRecord::kWithEstimates;
+  // The magic and version 1.0 precede the size of the rest, which makes 256 or 512 bytes in all.
+  constexpr std::string_view kPrefix{"\x93NUMPY\x01\x00\xf6", 9};
+  return fmt::format(
+      "{}{}{:{}}\n", kPrefix, is_wide ? '\1' : '\0',
+      fmt::format("{{'descr': {}{}, 'fortran_order': False, 'shape': ({},)}}", kMergedRecordFields,
+                  is_wide ? kWideRecordTail : kDefaultRecordTail, event_count),
+      is_wide ? 501 : 245);
 }
 
-BatchEncoder make_npy_encoder(const StampMerger& merger) {
+BatchEncoder make_npy_encoder(const StampMerger& merger, NpyRecord record) {
   std::vector<std::uint32_t> source_indices;
   for (const MergeSource& file : merger.get_sources()) {
     source_indices.push_back(file.get_summary().source_index);
   }
-  return [source_indices](EventBatch& batch, std::vector<char>& /*buffer*/) {
+  return [source_indices, record](EventBatch& batch, std::vector<char>& buffer) {
     if (source_indices.back() + 1 != source_indices.size()) {
       for (StampedEvent& event : batch.events) {
         event.source_index = source_indices[event.source_index];
       }
     }
+    if (record == NpyRecord::kWithEstimates) {
+      return encode_wide_records(batch.events, buffer);
+    }
     if (batch.may_have_unsynchronized_events) {
-      for (StampedEvent& event : batch.events) {
-        event.stamp = event.is_synchronized ? event.stamp : Stamp{kNotATime, kNotATime, kNotATime};
-      }
+      std::ranges::for_each(batch.events, erase_estimate);
     }
     return std::string_view(reinterpret_cast<const char*>(batch.events.data()),
                             batch.events.size() * sizeof(StampedEvent));

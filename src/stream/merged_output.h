@@ -15,10 +15,12 @@ using OutputFunction = std::function<Result<>(std::string_view bytes)>;
 [[nodiscard]] std::string format_csv_header(const StampMerger& merger);
 [[nodiscard]] BatchEncoder make_csv_encoder(const StampMerger& merger);
 
+enum class NpyRecord : std::uint8_t { kDefault, kWithEstimates };
+
 /// Returns the header of a NumPy array file. Its size does not depend on `event_count`.
-[[nodiscard]] std::string format_npy_header(std::uint64_t event_count);
+[[nodiscard]] std::string format_npy_header(std::uint64_t event_count, NpyRecord record);
 /// Requires MergeOptions::carries_only_event_ids.
-[[nodiscard]] BatchEncoder make_npy_encoder(const StampMerger& merger);
+[[nodiscard]] BatchEncoder make_npy_encoder(const StampMerger& merger, NpyRecord record);
 
 /// Encodes the rest of the stream, and passes the pieces to `write_bytes` in order, one call at a
 /// time. Stops at the first error.

@@ -3,7 +3,6 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <iterator>
 #include <map>
 #include <numeric>
 #include <span>
@@ -55,26 +54,14 @@ void unify_source_names(std::span<IdentifiedInput> inputs) {
 
 }  // namespace
 
-void check_final_origins(std::vector<InputOrigin> origins, std::span<SourceSummary> summaries) {
-  std::vector<IdentifiedInput> inputs;
-  for (std::size_t index = 0; index < origins.size(); ++index) {
-    inputs.push_back({&summaries[index], std::move(origins[index])});
-  }
-  unify_source_names(inputs);
-  mark_identified_copies(inputs);
-  check_rotated_series(inputs);
-}
-
-Result<std::vector<InputOrigin>> identify_sources(
-    std::vector<std::unique_ptr<StampReader>>& readers) {
+Result<> identify_sources(std::vector<std::unique_ptr<StampReader>>& readers) {
   std::vector<Result<InputOrigin>> origins(readers.size());
   tbb::parallel_for(std::size_t{0}, readers.size(),
                     [&](std::size_t index) { origins[index] = readers[index]->read_origin(); });
   std::vector<IdentifiedInput> inputs;
   for (std::size_t index = 0; index < readers.size(); ++index) {
     CURLEW_ASSIGN_OR_RETURN(InputOrigin origin, std::move(origins[index]));
-    inputs.push_back({&readers[index]->get_summary(), std::move(origin)});
-    inputs.back().reader = std::move(readers[index]);
+    inputs.push_back({std::move(readers[index]), std::move(origin)});
     inputs.back().capture_order = get_capture_order(inputs.back());
   }
   unify_source_names(inputs);
@@ -84,31 +71,16 @@ Result<std::vector<InputOrigin>> identify_sources(
   });
   CURLEW_RETURN_IF_ERROR(check_copies(inputs));
   CURLEW_RETURN_IF_ERROR(assign_initial_times(inputs));
-  for (IdentifiedInput& input : inputs) {
-    input.origin.sample = {};  // Its opener would make a pipe store all its bytes.
-  }
-  std::vector<InputOrigin> unchecked_origins;
-  if (std::ranges::any_of(inputs, &InputOrigin::is_provisional, &IdentifiedInput::origin)) {
-    std::ranges::transform(inputs, std::back_inserter(unchecked_origins), &IdentifiedInput::origin);
-  } else {
-    check_rotated_series(inputs);
-  }
+  check_rotated_series(inputs);
   std::uint32_t source_index = 0;
-  for (auto first = inputs.begin(); first != inputs.end(); ++source_index) {
-    const std::string& source = first->origin.source;
-    const std::span series(
-        first, std::find_if(first, inputs.end(), [&source](const IdentifiedInput& input) {
-          return input.origin.source != source;
-        }));
-    for (const IdentifiedInput& input : series) {
-      input.reader->get_summary().source = source;
-      input.reader->get_summary().source_index = source_index;
-    }
-    first += std::ssize(series);
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const std::string& source = inputs[index].origin.source;
+    source_index += index > 0 && source != inputs[index - 1].origin.source ? 1 : 0;
+    readers[index] = std::move(inputs[index].reader);
+    readers[index]->get_summary().source = source;
+    readers[index]->get_summary().source_index = source_index;
   }
-  std::ranges::transform(inputs, readers.begin(),
-                         [](IdentifiedInput& input) { return std::move(input.reader); });
-  return unchecked_origins;
+  return {};
 }
 
 }  // namespace curlew

@@ -167,7 +167,7 @@ Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, L
   CURLEW_ASSIGN_OR_RETURN(const std::int64_t previous_ns, read_sort_key(index - 1));
   const std::int64_t begin_ns = subtract_saturating(
       subtract_saturating(previous_ns, limits.max_distance_ns + 1), limits.max_disorder_ns);
-  return find_first_after(begin_ns);
+  return begin_ns == TimeSlice::kMinNs ? 0 : find_first_after(begin_ns);
 }
 
 Result<std::optional<std::uint64_t>> StampFileIndex::find_end_index(const TimeSlice& slice,

@@ -3,9 +3,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <map>
-#include <tuple>
 
 #include "common/duration_text.h"
 #include "stream/merge_round.h"
@@ -44,6 +42,23 @@ std::size_t choose_buffer_byte_count(std::span<const MergeSource> sources,
   return options.buffer_byte_count * sources.size() / (sources.size() + text_input_count);
 }
 
+Result<> seek_slices(std::span<MergeSource> sources, const MergeOptions& options) {
+  std::uint64_t max_bound_ns = options.max_bound.value_or(Duration{kMaxBoundNs}).count();
+  for (const MergeSource& source : sources) {
+    // An input that declares no limits is allowed the widest bound that a stamp file can have.
+    const StampReader& reader = source.get_reader();
+    max_bound_ns = std::max(max_bound_ns, reader.get_declared_disorder_ns()
+                                              ? reader.get_declared_bound_ns()
+                                              : stamp_format::kMaxSynchronizedDistanceNs);
+  }
+  std::vector<Result<>> results(sources.size());
+  tbb::parallel_for(std::size_t{0}, sources.size(), [&](std::size_t index) {
+    results[index] = sources[index].seek_slice(max_bound_ns);
+  });
+  const auto failure = std::ranges::find_if_not(results, &Result<>::has_value);
+  return failure != results.end() ? *failure : Result<>{};
+}
+
 }  // namespace
 
 StampMerger::StampMerger(std::unique_ptr<SharedState> shared, std::vector<MergeSource> sources,
@@ -69,54 +84,31 @@ Result<StampMerger> StampMerger::open_files(std::span<const std::string> paths,
   auto shared = std::make_unique<SharedState>();
   shared->options = options;
   std::vector<std::unique_ptr<StampReader>> readers;
-  std::map<InputFile::Identity, std::string_view> opened_paths;
-  const auto pipe_group = std::make_shared<SharedPipe::Group>();
-  pipe_group->prints_warnings = options.prints_warnings;
-  std::map<std::size_t, InputFile> unread_files;
-  const auto open_file = [&](std::size_t index) -> Result<> {
-    const std::string& path = paths[index];
-    CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_without_reading(path, pipe_group));
-    if (const auto [entry, is_new] = opened_paths.emplace(file.get_identity(), path); !is_new) {
-      return make_input_error("{}: the file is already an input, as {}", path, entry->second);
-    }
-    unread_files.emplace(index, std::move(file));
-    return {};
-  };
-  // The wait for the first header must already drain every pipe.
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    if (std::error_code ignored_error;
-        paths[index] == "-" || std::filesystem::is_other(paths[index], ignored_error)) {
-      CURLEW_RETURN_IF_ERROR(open_file(index));
-    }
+  CURLEW_ASSIGN_OR_RETURN(std::vector<InputFile> files,
+                          InputFile::open_inputs(paths, options.salvages));
+  for (InputFile& file : files) {
+    CURLEW_ASSIGN_OR_RETURN(readers.emplace_back(), open_stamps(std::move(file), *shared));
   }
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    if (!unread_files.contains(index)) {
-      CURLEW_RETURN_IF_ERROR(open_file(index));
-    }
-    if (InputFile& file = unread_files.at(index); file.is_reopenable()) {
-      CURLEW_RETURN_IF_ERROR(file.detect_compression());
-    }
-  }
-  tbb::parallel_for(std::size_t{0}, paths.size(), [&](std::size_t index) {
-    std::ignore = unread_files.at(index).verify_compression();  // The first read retries a failure.
-  });
-  for (std::size_t index = 0; index < paths.size(); ++index) {
-    InputFile file = std::move(unread_files.extract(index).mapped());
-    if (!file.is_reopenable()) {
-      CURLEW_RETURN_IF_ERROR(file.detect_compression());
-    }
-    CURLEW_ASSIGN_OR_RETURN(auto reader, open_stamps(std::move(file), shared->columns,
-                                                     shared->capture_catalog, options));
-    readers.push_back(std::move(reader));
-  }
-  CURLEW_ASSIGN_OR_RETURN(shared->unchecked_origins, identify_sources(readers));
+  CURLEW_RETURN_IF_ERROR(identify_sources(readers));
   std::vector<MergeSource> sources;
   sources.reserve(readers.size());
   for (std::unique_ptr<StampReader>& reader : readers) {
     sources.emplace_back(std::move(reader), shared->options,
                          options.buffer_byte_count / paths.size(), shared->scratch_file);
   }
+  if (options.slice != TimeSlice{}) {
+    CURLEW_RETURN_IF_ERROR(seek_slices(sources, options));
+  }
   return StampMerger(std::move(shared), std::move(sources), options);
+}
+
+Result<std::int64_t> StampMerger::sample_time_ns() {
+  CURLEW_RETURN_IF_ERROR(refill_sources(sources_, buffer_byte_count_));
+  std::int64_t time_ns = TimeSlice::kMinNs;
+  for (const MergeSource& source : sources_) {
+    time_ns = std::max(time_ns, source.get_reader().get_max_time_ns());
+  }
+  return time_ns;
 }
 
 Result<std::optional<EventBatch>> StampMerger::read_batch() {
@@ -164,17 +156,11 @@ MergeSummary StampMerger::get_summary() const {
     const SourceSummary& source = summary.sources.emplace_back(input.get_summary());
     summary.event_count += source.event_count;
     summary.unsynchronized_count += source.unsynchronized_count;
+    summary.estimated_count += source.estimated_count;
     below_ns = std::max(below_ns, source.max_earliest_distance_ns);
     above_ns = std::max(above_ns, source.max_latest_distance_ns);
   }
-  std::vector<InputOrigin> origins = shared_->unchecked_origins;
-  for (std::size_t index = 0; index < origins.size(); ++index) {
-    if (auto origin = sources_[index].get_final_origin(); origin && origins[index].is_provisional) {
-      origin->source = origins[index].source;
-      origins[index] = std::move(*origin);
-    }
-  }
-  check_final_origins(std::move(origins), summary.sources);
+  warn_of_omitted_events(summary.sources);
   summary.certain_separation_ns = below_ns + std::min(above_ns, ~below_ns);  // Saturates.
   return summary;
 }

@@ -9,6 +9,7 @@
 
 #include "common/result.h"
 #include "common/units.h"
+#include "stream/input_formats.h"
 #include "stream/merge_source.h"
 #include "stream/overlap_marker.h"
 
@@ -26,6 +27,10 @@ class StampMerger {
   /// `options.max_bound` overlaps an event that was already returned as certain.
   [[nodiscard]] Result<std::optional<EventBatch>> read_batch();
 
+  /// Decodes the first events of each input, and returns the latest time among them. Precedes
+  /// read_batch().
+  [[nodiscard]] Result<std::int64_t> sample_time_ns();
+
   /// Complete once read_batch() has returned std::nullopt.
   [[nodiscard]] MergeSummary get_summary() const;
 
@@ -37,11 +42,7 @@ class StampMerger {
 
  private:
   /// What the sources refer to.
-  struct SharedState {
-    MergeOptions options;
-    std::vector<InputOrigin> unchecked_origins;  ///< See identify_sources().
-    CarriedColumns columns;
-    CaptureCatalog capture_catalog;
+  struct SharedState : ReaderContext {
     ScratchFile scratch_file;
   };
 

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
-#include <limits>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/result.h"
-#include "stream/capture_catalog.h"
-#include "stream/carried_columns.h"
+#include "stamp_format/records.h"
 #include "stream/event_batch.h"
 #include "stream/input_file.h"
 #include "stream/merge_options.h"
@@ -16,30 +14,11 @@
 
 namespace curlew {
 
-/// The start of an input's decoded bytes, by which the merge finds copies.
-struct ContentSample {
-  /// Fills a prefix of its argument and returns the size, which is 0 only at the end.
-  using ReadFunction = std::function<Result<std::size_t>(std::span<char>)>;
-
-  static constexpr std::size_t kMaxSize = 1024;
-
-  /// Reads the sample of `file`, which is at `offset`, without consuming it.
-  [[nodiscard]] static ContentSample peek_file(InputFile& file, std::size_t offset = 0);
-
-  /// Sets `contains_time` to `predicate`, and `has_time` to its result for `bytes`.
-  void set_time_predicate(std::function<bool(const ReadFunction&)> predicate);
-
-  std::string bytes;
-  std::size_t offset = 0;  ///< The bytes before the sample change while a file grows.
-  bool is_reopenable = false;
-  InputFile::Opener reopen_input;  ///< Empty after the copy check.
-  std::string host_key;            ///< Inputs of different hosts are not copies.
-  /// The sample has the time of an event. Without one, it can be equal for different writers.
-  bool has_time = false;
-  /// Returns whether contents that start at `offset` have the time of an event.
-  std::function<bool(const ReadFunction&)> contains_time;
-  /// A copy is an error, and not a warning.
-  bool refuses_copy = false;
+/// How the merge finds copies of an input that has no identifier.
+struct ContentKey {
+  std::string host_key;       ///< Inputs of different hosts are not copies.
+  std::uint64_t offset = 0;   ///< The bytes before it change while a file grows.
+  bool refuses_copy = false;  ///< A copy is an error, and not a warning.
 };
 
 /// What an input tells about its origin.
@@ -52,41 +31,48 @@ struct InputOrigin {
   /// As `writer_key` within one series, but independent of the host name, which can change.
   std::string series_writer_key;
   bool is_series_continued = false;  ///< The writer was not closed when it finished the file.
-  std::uint64_t event_count = 0;  ///< Set with `fingerprint`. A child can continue a finished file.
-  bool is_provisional = false;    ///< The end record is still unread in a pipe, or unwritten.
+  stamp_format::ReferencePoint first_estimate;  ///< Of the writer, if it had one by the file's end.
   /// Of a capture: the time of its first packet.
   std::optional<std::int64_t> capture_start_ns;
-  ContentSample sample;
+  std::optional<ContentKey> content_key;  ///< Empty if the contents need no comparison.
 };
+
+enum class FileEnd : std::uint8_t { kFirst, kLast };
 
 /// Decodes and validates the events of one input.
 class StampReader {
  public:
-  StampReader() = default;
+  /// `options` must outlive the reader.
+  StampReader(InputFile file, const MergeOptions& options)
+      : file_(std::move(file)), options_(options) {
+    summary_.name = file_.get_path();
+  }
   StampReader(const StampReader&) = delete;
   StampReader& operator=(const StampReader&) = delete;
   virtual ~StampReader() = default;
 
-  /// Precedes any seek or read. Readers may run it in parallel.
+  /// Precedes every other call. Readers may run it in parallel.
   [[nodiscard]] virtual Result<InputOrigin> read_origin() { return InputOrigin{summary_.name}; }
 
-  /// Returns what the end record told, if read_origin() gave a provisional result.
-  [[nodiscard]] virtual std::optional<InputOrigin> get_final_origin() const { return {}; }
+  /// Returns whether any event has a time. Without one, different writers' files can be equal.
+  [[nodiscard]] virtual bool contains_time() const { return true; }
 
-  /// Returns the size of the record that ends and identifies a finished input, or 0 without one.
-  [[nodiscard]] virtual std::size_t get_end_record_size() const { return 0; }
+  /// Gives an estimate to the events that have only a counter value. Precedes the calls below.
+  virtual void set_first_estimate(const stamp_format::ReferencePoint& /*reference*/) {}
 
-  /// Returns what the last get_end_record_size() bytes of the input tell. Follows read_origin().
-  [[nodiscard]] virtual InputOrigin identify_by_suffix(std::string_view /*suffix*/) const {
-    return {};
+  /// Returns whether a StampWriter wrote the first event before it knew any time.
+  [[nodiscard]] virtual bool starts_without_time() const { return false; }
+  /// Returns the first time in a stamp file, or the sort key of its last event.
+  [[nodiscard]] virtual Result<std::optional<std::int64_t>> read_end_time_ns(
+      FileEnd /*end*/) const {
+    return std::nullopt;
   }
+  /// Sets the sort key of the events before a StampWriter's first time. Precedes any seek or read.
+  void set_initial_time_ns(std::int64_t time_ns) { initial_time_ns_ = time_ns; }
 
-  /// Sets the sort key of the unsynchronized events before a StampWriter's first time. Precedes any
-  /// seek or read.
-  virtual void set_initial_time_ns(std::int64_t /*time_ns*/) {}
-
-  /// Skips, if the format allows it, events that do not affect `options.slice`. Precedes any read.
-  [[nodiscard]] virtual Result<> seek_slice(const MergeOptions& /*options*/) { return {}; }
+  /// Skips, if the format allows it, events that do not affect the slice. No input has a bound
+  /// above `max_bound_ns`. Precedes any read.
+  [[nodiscard]] virtual Result<> seek_slice(std::uint64_t /*max_bound_ns*/) { return {}; }
 
   /// Appends events until `batch` has `byte_count` bytes, and returns false if the input ended
   /// first. On an error, `batch` has the events before the defect.
@@ -98,8 +84,8 @@ class StampReader {
   /// Returns the input's own limit on SourceSummary::max_disorder_ns.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_declared_disorder_ns() const { return {}; }
 
-  /// Raises get_declared_disorder_ns() to the disorder of the unread events, up to `max_disorder`,
-  /// if they can be read twice. Precedes read_events().
+  /// Raises get_declared_disorder_ns() to the disorder of the unread events, up to `max_disorder`.
+  /// Precedes read_events().
   virtual void measure_disorder(Duration /*max_disorder*/) {}
 
   /// Returns the input's own limit on the distance from a time to an end of its interval, or 0.
@@ -113,26 +99,30 @@ class StampReader {
   /// The same for events of one interface whose intervals overlap.
   [[nodiscard]] virtual bool has_ordered_overlaps() const { return true; }
 
-  void set_pipe(std::weak_ptr<SharedPipe> pipe) { pipe_ = std::move(pipe); }
-  /// Keeps a piped input from storing the bytes after a defect. No read may follow.
-  void discard_input() {
-    if (const auto pipe = pipe_.lock()) {
-      pipe->discard_input();
-    }
-  }
+  /// Puts the cause of the input's end in the summary. `defect` is empty if the reader found none.
+  void record_end(const std::string& defect);
 
+  [[nodiscard]] const InputFile& get_file() const { return file_; }
   [[nodiscard]] SourceSummary& get_summary() { return summary_; }
   [[nodiscard]] const SourceSummary& get_summary() const { return summary_; }
-  /// These return the last and the largest time of the decoded events.
+  /// These return the last and the largest sort key of the decoded events.
   [[nodiscard]] std::int64_t get_last_time_ns() const { return last_time_ns_; }
   [[nodiscard]] std::int64_t get_max_time_ns() const { return max_time_ns_; }
 
  protected:
+  [[nodiscard]] InputFile& get_input() { return file_; }
+  [[nodiscard]] const MergeOptions& get_options() const { return options_; }
+  [[nodiscard]] std::int64_t get_initial_time_ns() const { return initial_time_ns_; }
+
+  [[nodiscard]] static bool is_valid_stamp(const Stamp& stamp) {
+    return stamp.earliest_ns <= stamp.time_ns && stamp.time_ns <= stamp.latest_ns;
+  }
+
   /// Returns false if `stamp` is invalid; describe_rejection() gives the cause. Without the
   /// attribute, a unity build calls it for each event.
   [[nodiscard, gnu::always_inline]] bool append_synchronized(EventBatch& batch, const Stamp& stamp,
                                                              std::uint64_t payload) {
-    if (stamp.time_ns < stamp.earliest_ns || stamp.time_ns > stamp.latest_ns) {
+    if (!is_valid_stamp(stamp)) {
       return false;
     }
     count_event(stamp.time_ns);
@@ -143,11 +133,20 @@ class StampReader {
     StampedEvent& event = batch.events.emplace_back();
     event.stamp = stamp;
     event.payload = payload;
+    event.is_uncertain = summary_.is_salvaged;
     event.is_synchronized = true;
     return true;
   }
 
-  void append_unsynchronized(EventBatch& batch, std::int64_t sort_key_ns, std::uint64_t payload);
+  /// `estimate` is as StampedEvent::stamp.
+  void append_unsynchronized(EventBatch& batch, const Stamp& estimate, std::uint64_t payload,
+                             EstimateKind kind = EstimateKind::kNone);
+
+  /// Returns `defect` unless MergeOptions::salvages is set. In that case the summary gets the
+  /// defect, the later events are uncertain, and the caller continues after the damage.
+  [[nodiscard]] Result<> salvage_after(const Error& defect);
+  /// Call before appending an event whose last byte was just read.
+  void check_salvaged_bytes() { summary_.is_salvaged |= file_.is_salvaging(); }
 
   [[nodiscard]] static std::string describe_rejection(Stamp stamp);
 
@@ -167,37 +166,9 @@ class StampReader {
   std::int64_t last_time_ns_ = TimeSlice::kMinNs;
   std::int64_t max_time_ns_ = TimeSlice::kMinNs;
   SourceSummary summary_;
-  std::weak_ptr<SharedPipe> pipe_;
+  InputFile file_;
+  const MergeOptions& options_;
+  std::int64_t initial_time_ns_ = TimeSlice::kMinNs;
 };
-
-/// Returns `path` without the extension that a compression program adds.
-[[nodiscard]] std::string strip_compression_extension(const std::string& path);
-
-/// Returns what the name of a stamp file without a StampFileId tells.
-[[nodiscard]] InputOrigin infer_stamp_file_origin(const std::string& path);
-
-/// Returns a reader whose first read fails with `defect`.
-[[nodiscard]] std::unique_ptr<StampReader> make_defective_reader(std::string defect);
-/// As above, but returns `error` itself unless it is a defect of the input.
-[[nodiscard]] Result<std::unique_ptr<StampReader>> make_defective_reader(const Error& error);
-
-// Each of these functions reads the header of `file` and adds its columns to `columns`, which must
-// outlive the reader, like `catalog`. A file that ends inside its header gives a defective reader,
-// not an error.
-
-[[nodiscard]] Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file,
-                                                                      CarriedColumns& columns);
-[[nodiscard]] Result<std::unique_ptr<StampReader>> open_csv_stamps(InputFile file,
-                                                                   CarriedColumns& columns,
-                                                                   const MergeOptions& options);
-[[nodiscard]] Result<std::unique_ptr<StampReader>> open_capture_stamps(InputFile file,
-                                                                       CarriedColumns& columns,
-                                                                       CaptureCatalog& catalog,
-                                                                       const MergeOptions& options);
-/// Selects the format by the first bytes.
-[[nodiscard]] Result<std::unique_ptr<StampReader>> open_stamps(InputFile file,
-                                                               CarriedColumns& columns,
-                                                               CaptureCatalog& catalog,
-                                                               const MergeOptions& options);
 
 }  // namespace curlew

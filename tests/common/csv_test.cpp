@@ -39,19 +39,19 @@ TEST(CsvReaderTest, ReadsBackWrittenFields) {
   }
 }
 
-TEST(CsvReaderTest, KeepsNulPaddingShorterThanASector) {
-  const std::string field(511, '\0');
-  EXPECT_EQ(read_rows("a,b\n" + field + "," + field + "\n").value_or(Rows{}),
-            (Rows{{"a", "b"}, {field, field}}));
+TEST(CsvReaderTest, KeepsNulPaddingThatCannotHideARow) {
+  const std::string field(2, '\0');
+  EXPECT_EQ(read_rows("a,b,c\n" + field + "," + field + ",x\n").value_or(Rows{}),
+            (Rows{{"a", "b", "c"}, {field, field, "x"}}));
 }
 
 TEST(CsvReaderTest, NamesTheCauseOfMalformedInput) {
   const std::pair<std::string, std::string> cases[] = {
       {"", "t.csv:1: the file is empty"},
       {std::string("a\0", 2), "t.csv:1: NUL byte"},
-      {"a,b\n1,x" + std::string(512, '\0') + "y\n", "t.csv:2: the row has a run of NUL bytes"},
-      {"a,b\n1,x" + std::string(512, '\0'), "t.csv:2: the row has a run of NUL bytes"},
-      {"a,b\n1,\"x" + std::string(512, '\0') + "\"", "t.csv:2: the row has a run of NUL bytes"},
+      {"a,b\n1,x" + std::string(2, '\0') + "y\n", "t.csv:2: the row has a run of NUL bytes"},
+      {"a,b\n1,x" + std::string(2, '\0'), "t.csv:2: the row has a run of NUL bytes"},
+      {"a,b\n1,\"x" + std::string(2, '\0') + "\"", "t.csv:2: the row has a run of NUL bytes"},
       {"a,b\n1,2,3\n", "t.csv:2: b: expected 2 fields as in the header, got 3"},
       {"a,b\n1,\"2\n", "t.csv:2: field 2: a quoted field must end"},
       {"a,b\n\"1\"x,2\n", "t.csv:2: field 1: a quoted field must end"},

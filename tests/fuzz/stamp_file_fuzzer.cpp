@@ -2,6 +2,7 @@
 
 #include "common/byte_stream.h"
 #include "fuzz/require_invariant.h"
+#include "stream/input_formats.h"
 #include "stream/merge_source.h"
 #include "support/temporary_directory.h"
 
@@ -10,17 +11,20 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const TemporaryDirectory directory;
   const std::string path = directory.write_file("input", view_as_text({data, size}));
   for (const TimeSlice slice : {TimeSlice{}, TimeSlice{800, 1'800'000'000'000'000'500}}) {
-    const MergeOptions options{
-        .buffer_byte_count = 40'000, .slice = slice, .carries_only_event_ids = size % 2 == 0};
-    CarriedColumns columns;
-    CaptureCatalog catalog;
-    auto reader = InputFile::open_input(path).and_then(
-        [&](InputFile file) { return open_stamps(std::move(file), columns, catalog, options); });
+    ReaderContext context{{.buffer_byte_count = 40'000,
+                           .slice = slice,
+                           .carries_only_event_ids = size % 2 == 0,
+                           .salvages = size % 3 == 0}};
+    auto reader = InputFile::open_inputs({&path, 1}, context.options.salvages)
+                      .and_then([&](std::vector<InputFile> files) {
+                        return open_stamps(std::move(files[0]), context);
+                      });
     if (!reader || !(*reader)->read_origin()) {
       break;
     }
     ScratchFile scratch_file;
-    MergeSource source(std::move(*reader), options, 400, scratch_file);
+    MergeSource source(std::move(*reader), context.options, 400, scratch_file);
+    require_invariant(slice == TimeSlice{} || source.seek_slice(kMaxBoundNs).has_value());
     std::uint64_t event_count = 0;
     while (source.has_unread_input()) {
       require_invariant(source.extend_buffer(200).has_value());

@@ -1,6 +1,7 @@
-"""Tests that a damaged gzip input gives only events that were written."""
+"""Tests that a damaged compressed input gives only events that were written."""
 
 import gzip
+import random
 import subprocess
 from pathlib import Path
 
@@ -8,7 +9,8 @@ import pytest
 from capture_files import encode_pcap, make_frame
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
 from programs import build_command
-from test_merge import write_stamps, write_times
+from record_stamp_files import encode_stamps
+from test_merge import HEADER, write_times
 
 EVENT_COUNT = 20_000
 SECTOR_SIZE = 512
@@ -29,7 +31,7 @@ def test_output_is_a_prefix_of_the_written_events(
 ) -> None:
     arguments = ["merge"]
     if input_format == "stamps":
-        contents = write_stamps(tmp_path / "original", EVENT_COUNT).read_bytes()
+        contents = encode_stamps(range(1, EVENT_COUNT + 1))
     elif input_format == "csv":
         contents = write_times(tmp_path / "original", *range(EVENT_COUNT)).read_bytes()
     else:
@@ -59,15 +61,10 @@ def test_output_is_a_prefix_of_the_written_events(
         if exit_code == 0:
             # A changed distance can refer to equal bytes.
             assert (gzip.decompress(damaged), len(rows)) == (contents, EVENT_COUNT)
-        elif damage == "bit_flip":
-            assert len(rows) == first_row_count
         else:
-            assert len(rows) > EVENT_COUNT * fraction
+            assert len(rows) == first_row_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-damaged-gzip-invents-events.md"
-)
 def test_changed_byte_of_a_truncated_member_gives_no_event(tmp_path: Path) -> None:
     compressed = gzip.compress(write_times(tmp_path / "a", 1, 2).read_bytes(), compresslevel=0)
     damaged = compressed.replace(b"1,1,1", b"1,1,3")[:-8]
@@ -76,22 +73,70 @@ def test_changed_byte_of_a_truncated_member_gives_no_event(tmp_path: Path) -> No
     assert b"1,1,3" not in result.stdout
 
 
-@pytest.mark.parametrize(
-    "run_size",
-    [
-        2**18,
-        pytest.param(
-            10**6,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-gzip-run-taken-for-hole.md"
-            ),
-        ),
-    ],
-)
-def test_truncated_member_keeps_the_events_after_a_long_run(run_size: int) -> None:
+@pytest.mark.parametrize("run_size", [2**18, 10**6])
+def test_salvage_keeps_the_events_after_a_long_run(run_size: int) -> None:
     rows = [f"{index},{index},{index},{'x' * run_size}\n" for index in range(3)]
     compressed = gzip.compress("".join(["time_ns,earliest_ns,latest_ns,note\n", *rows]).encode())
     assert bytes(64) in compressed
-    command = build_command("curlewctl", "merge", "-")
+    command = build_command("curlewctl", "merge", "--salvage", "-")
     result = subprocess.run(command, input=compressed[:-4], capture_output=True, check=False)
     assert (result.returncode, len(result.stdout.splitlines())) == (2, 4)
+
+
+PROGRAMS = ["gzip", "zstd", "lz4", "xz", "bzip2"]
+
+
+def compress_bytes(program: str, contents: bytes) -> bytes:
+    return subprocess.check_output([f"/usr/bin/{program}", "-c"], input=contents)
+
+
+def merge_bytes(contents: bytes, *options: str) -> "subprocess.CompletedProcess[bytes]":
+    command = build_command("curlewctl", "merge", "--no-header", *options, "-")
+    return subprocess.run(command, input=contents, capture_output=True, check=False)
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+def test_each_member_counts_whole_or_not_at_all(program: str) -> None:
+    rows = [b"%d,%d,%d" % (time_ns, time_ns, time_ns) for time_ns in range(3000)]
+    expected_rows = [row + b",-,0" for row in rows]
+    first = compress_bytes(program, HEADER.encode() + b"\n".join(rows[:1000]) + b"\n")
+    second = compress_bytes(program, b"\n".join(rows[1000:]) + b"\n")
+    for padding_size in (0, 1, 100_000):
+        result = merge_bytes(first + second + bytes(padding_size))
+        assert (result.returncode, result.stdout.split()) == (0, expected_rows), result.stderr
+    generator = random.Random(38)
+    for _ in range(20):
+        offset = generator.randrange(20, len(second) - 30)
+        damage = generator.choice([*DAMAGE_FUNCTIONS.values(), lambda _: b""])
+        damaged = first + second[:offset] + damage(second[offset:])
+        result = merge_bytes(damaged)
+        if result.returncode == 0:
+            assert result.stdout.split() == expected_rows
+            continue
+        assert (result.returncode, result.stdout.split()) == (2, expected_rows[:1000])
+        assert f"-: {program}: ".encode() in result.stderr
+        assert f"from byte {len(first)} on".encode() in result.stderr
+        salvaged = merge_bytes(damaged, "--salvage")
+        certain_rows = {row for row in salvaged.stdout.split(b"\n") if row.endswith(b",0")}
+        assert (salvaged.returncode, certain_rows - set(expected_rows[:1000])) == (2, set())
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+@pytest.mark.parametrize("command", ["merge", "restamp"])
+def test_compressed_capture_reads_like_the_original(
+    tmp_path: Path, command: str, program: str
+) -> None:
+    write_history(tmp_path, Block(0, 100))
+    start_ns = EPOCH_NS + 20 * SECOND_NS
+    contents = encode_pcap((start_ns + index * 1000, make_frame("")) for index in range(5000))
+    arguments = build_command("curlewctl", command, "--max-slew-ppm=10", "--state-dir=.", "-")
+    original, decoded = (
+        subprocess.check_output(arguments, input=data, cwd=tmp_path)
+        for data in (contents, compress_bytes(program, contents))
+    )
+    assert (decoded, decoded.count(b"\n")) == (original, 5001)
+
+
+def test_names_an_unsupported_compression() -> None:
+    result = merge_bytes(b"PK\3\4" + bytes(30))
+    assert (result.returncode, b"zip compression is not supported" in result.stderr) == (2, True)

@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from programs import SOURCE_DIRECTORY, build_command, run_program, wait_until
+from record_stamp_files import write_record_series
 
 HEADER = "time_ns,earliest_ns,latest_ns\n"
 
@@ -187,13 +188,15 @@ def test_reports_missing_first_and_last_files(tmp_path: Path, has_file_ids: bool
 
 
 def test_reads_gzip_files_up_to_a_defect(tmp_path: Path) -> None:
-    stamp_path = write_rotated_stamps(tmp_path / "a", 2)[0]
+    stamp_path = write_record_series(tmp_path / "a", 2)[0]
     (tmp_path / "a.00000000.gz").write_bytes(gzip.compress(stamp_path.read_bytes()))
     members = gzip.compress(f"{HEADER}1,1,1\n".encode()) + gzip.compress(b"3,3,3\n")
     (tmp_path / "b.gz").write_bytes(members[:-1])
     result = run_program("curlewctl", "merge", "a.00000000.gz", "b.gz", cwd=tmp_path)
-    assert result.stdout.splitlines()[1:] == ["1,1,1,,b.gz,0", "2,2,2,2,a,0", "3,3,3,,b.gz,0"]
+    assert result.stdout.splitlines()[1:] == ["1,1,1,,b.gz,0", "2,2,2,2,a,0"]
     assert (result.returncode, "b.gz: gzip: the file is truncated" in result.stderr) == (2, True)
+    result = run_program("curlewctl", "merge", "--salvage", "b.gz", cwd=tmp_path)
+    assert (result.returncode, result.stdout.split()[1:]) == (2, ["1,1,1,b.gz,0", "3,3,3,b.gz,1"])
 
 
 @pytest.mark.parametrize(
@@ -358,8 +361,6 @@ def wait_for_temporary_output(process_id: int, directory: Path) -> None:
 def test_killed_merge_leaves_no_file(tmp_path: Path) -> None:
     command = build_command("curlewctl", "merge", "-o", "output", "-")
     with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as process:
-        process.stdin.write((HEADER + "1,1,1\n" * 10_000).encode())
-        process.stdin.flush()
         wait_for_temporary_output(process.pid, tmp_path)
         process.kill()
     assert list(tmp_path.iterdir()) == []
@@ -384,8 +385,7 @@ def test_repeated_merges_have_unique_column_names(tmp_path: Path) -> None:
 def test_output_does_not_replace_a_file_that_appears_during_the_merge(tmp_path: Path) -> None:
     command = build_command("curlewctl", "merge", "-o", "output", "-")
     with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE) as process:
-        process.stdin.write((HEADER + "1,1,1\n" * 10_000).encode())
-        process.stdin.flush()
         wait_for_temporary_output(process.pid, tmp_path)
         (tmp_path / "output").write_text("notes")
+        process.stdin.write((HEADER + "1,1,1\n").encode())
     assert (process.returncode, (tmp_path / "output").read_text()) == (2, "notes")

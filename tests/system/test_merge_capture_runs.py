@@ -1,4 +1,4 @@
-"""Tests how `curlewctl merge` assigns dumpcap's files to its runs."""
+"""Tests that the dates in dumpcap's and editcap's names do not affect the check of a series."""
 
 from pathlib import Path
 

@@ -287,24 +287,18 @@ def write_dumpcap_files(directory: Path, files: list[tuple[int, str]]) -> list[s
     return names
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
-@pytest.mark.parametrize("omitted_index", [None, *range(7)])
-def test_each_run_of_dumpcap_is_a_series(
-    tmp_path: Path, omitted_index: int | None, is_deleted: bool
+@pytest.mark.parametrize(
+    ("omitted_numbers", "expected"),
+    [([], []), ([1], ["before"]), ([2], ["between"]), ([3], ["between"]), ([4], ["after"])],
+)
+def test_restarts_of_dumpcap_share_one_check_of_the_numbers(
+    tmp_path: Path, omitted_numbers: list[int], expected: list[str]
 ) -> None:
     numbers = [1, 2, 3, 4, 1, 2, 3]
     names = write_dumpcap_files(
         tmp_path, [(number, f"08000{index}") for index, number in enumerate(numbers)]
     )
-    expected = []
-    if omitted_index is not None:
-        omitted_name = names.pop(omitted_index)
-        expected = [
-            {0: "before", 3: "after", 4: "before", 6: "after"}.get(omitted_index, "between")
-        ]
-        if is_deleted:
-            (tmp_path / omitted_name).unlink()
-            expected = [] if expected == ["after"] else expected
+    names = [name for name, n in zip(names, numbers, strict=True) if n not in omitted_numbers]
     errors = run_merge(tmp_path, *names).stderr
     assert re.findall(r"1 rotated file\(s\) (\w+)", errors) == expected
     assert errors.count("warning") == len(expected)

@@ -6,6 +6,7 @@ from subprocess import CompletedProcess
 
 import pytest
 from programs import build_command, run_program
+from record_stamp_files import HEADER_SIZE, encode_stamps
 from test_merge import write_times
 from test_stamp_writer import run_script
 
@@ -19,40 +20,19 @@ def run_merge(directory: Path, shell_arguments: str, **environment: str) -> Comp
     return run_program(*command, cwd=directory, env=os.environ | environment)
 
 
-@pytest.mark.parametrize(
-    "shell_arguments",
-    [
-        *FILE_INPUTS,
-        pytest.param(
-            PIPE_INPUT,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-merge-ignores-max-disorder.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("shell_arguments", [*FILE_INPUTS, PIPE_INPUT])
 def test_max_disorder_overrides_a_smaller_limit_in_the_header(
     tmp_path: Path, shell_arguments: str
 ) -> None:
     """A copy that begins while its file is open has an early header."""
-    script = """
-writer.flush()
-early_prefix = open("stamps", "rb").read()
-for time_ns in [*range(10, 10**7, 4), 5]:
-    writer.append_stamp(curlew.Stamp(time_ns, time_ns, time_ns), time_ns)
-writer.flush()
-os.write(os.open("stamps", os.O_WRONLY), early_prefix)
-os._exit(0)
-"""
-    run_script(tmp_path, script)
+    contents = encode_stamps([1, *range(10, 10**7, 4), 5])
+    (tmp_path / "stamps").write_bytes(encode_stamps([1])[:HEADER_SIZE] + contents[HEADER_SIZE:])
     result = run_merge(tmp_path, shell_arguments)
     assert "--max-disorder" not in result.stderr
     assert result.stdout.splitlines()[2].startswith("5,5,5,")
 
 
-@pytest.mark.parametrize("shell_arguments", [*FILE_INPUTS, PIPE_INPUT])
+@pytest.mark.parametrize("shell_arguments", FILE_INPUTS)
 def test_max_disorder_does_not_spill_an_ordered_file(tmp_path: Path, shell_arguments: str) -> None:
     """With 1,000 inputs, each may hold about 1,700 events for its disorder."""
     for index in range(1000):

@@ -5,18 +5,17 @@ import os
 import shlex
 import shutil
 import socket
-import struct
 import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
 from programs import build_command, run_program
-from test_merge import HEADER, write_rotated_stamps, write_stamps, write_times
+from record_stamp_files import encode_stamps
+from test_merge import HEADER, write_rotated_stamps, write_times
 from test_stamp_writer import run_script
 
 RECORD_SIZE = 24
-REFUSED_COUNT_OFFSET = 32
 BOOT_ID_OFFSET = 40
 WRITER_ID_OFFSET = 110
 SERIES_MARK_OFFSET = 119
@@ -46,7 +45,7 @@ def test_output_to_a_descriptor_keeps_earlier_slices(tmp_path: Path, script: str
 def test_npy_header_is_written_only_at_the_start_of_a_descriptor(tmp_path: Path) -> None:
     command = "merge --format npy -o /dev/stdout"
     result = run_shell(tmp_path, f"{command} > all; {command} >> all")
-    assert (result.returncode, "needs --no-header" in result.stderr) == (2, True)
+    assert (result.returncode, "--no-header for every slice" in result.stderr) == (2, True)
     assert np.load(tmp_path / "all")["time_ns"].tolist() == [10, 20]
 
 
@@ -89,13 +88,12 @@ merge -o all.npy; merge -o 0.npy --to 15; merge -o 1.npy --from 15
     assert np.fromfile(tmp_path / "records", expected.dtype).tolist() == expected.tolist()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-npy-slices-keep-first-count.md"
-)
-def test_npy_header_counts_appended_slices(tmp_path: Path) -> None:
-    script = "merge -o all.npy --to 15; merge --format npy --no-header --from 15 >> all.npy"
-    run_shell(tmp_path, script).check_returncode()
-    assert np.load(tmp_path / "all.npy")["time_ns"].tolist() == [10, 20]
+@pytest.mark.parametrize("options", ["--format npy", "--format npy -o /dev/stdout", ""])
+def test_refuses_to_append_after_an_npy_header(tmp_path: Path, options: str) -> None:
+    script = f"merge -o all.npy --to 15; cp all.npy old; merge {options} --no-header >> all.npy"
+    result = run_shell(tmp_path, script)
+    assert (result.returncode, "has an npy header" in result.stderr) == (2, True)
+    assert (tmp_path / "all.npy").read_bytes() == (tmp_path / "old").read_bytes()
 
 
 def test_refuses_the_descriptor_of_another_process(tmp_path: Path) -> None:
@@ -104,27 +102,18 @@ def test_refuses_the_descriptor_of_another_process(tmp_path: Path) -> None:
     assert (result.returncode, (tmp_path / "all").read_text()) == (2, "")
 
 
-def test_reports_the_final_header_of_a_file_that_is_finished_meanwhile(tmp_path: Path) -> None:
-    path = tmp_path / "feed.00000000"
-    contents = write_stamps(tmp_path / "original", 2_000_000).read_bytes()
-    path.write_bytes(contents[:-RECORD_SIZE])
-    command = build_command("curlewctl", "merge", path, "-")
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    with subprocess.Popen(command, **pipes) as process:
-        # Until standard input ends, its earlier events keep the merge from the end of `path`.
-        process.stdin.write((HEADER + "0,0,0\n" * 10_000).encode())
-        process.stdin.flush()
+def test_reads_a_growing_file_as_it_was_at_the_start(tmp_path: Path) -> None:
+    path = tmp_path / "feed"
+    contents = encode_stamps(range(1, 2_000_001))
+    path.write_bytes(contents[: -2 * RECORD_SIZE])
+    command = build_command("curlewctl", "merge", path)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         assert process.stdout.readline().startswith(HEADER[:-1].encode())
-        with path.open("r+b") as file:
-            os.pwrite(file.fileno(), struct.pack("<Q", 7), REFUSED_COUNT_OFFSET)
-            os.pwrite(file.fileno(), b"\x01", SERIES_MARK_OFFSET)
-            (file_id,) = struct.unpack("<Q", contents[-RECORD_SIZE:-16])
-            end_record = struct.pack("<Q", file_id + 1) + contents[-16:]
-            os.pwrite(file.fileno(), end_record, len(contents) - RECORD_SIZE)
+        with path.open("ab") as file:
+            file.write(contents[-2 * RECORD_SIZE :])
         errors = process.communicate()[1].decode()
-    assert process.returncode == 0
-    assert "the writer refused 7 events" in errors
-    assert "the writer was still running" in errors
+    assert (process.returncode, "still being written" in errors) == (2, True)
+    assert "Merged 1999999 events" in errors
 
 
 @pytest.mark.parametrize("unfinished_index", [0, 1, 2])

@@ -1,4 +1,4 @@
-"""The merge of piped stamp files, whose identifiers it reads last."""
+"""The merge of pipes, which it first copies to TMPDIR."""
 
 import os
 import shlex
@@ -136,13 +136,6 @@ for name, event_count in {"a": 60_000, "b": 60_000, "c": 200_000}.items():
     assert "copy" not in result.stderr
 
 
-def test_pipe_without_a_similar_input_needs_no_temporary_file(tmp_path: Path) -> None:
-    text = "time_ns,earliest_ns,latest_ns\n" + ",,\n" * 1000 + "5,5,5\n" * 400_000
-    environment = {**os.environ, "TMPDIR": str(tmp_path / "absent")}
-    result = run_program("curlewctl", "merge", "-", input=text, env=environment)
-    assert (result.returncode, result.stdout.count("\n")) == (0, 401_001)
-
-
 @pytest.mark.parametrize("unsynchronized_count", [100, 200_000])
 @pytest.mark.parametrize("is_piped", [False, True])
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -162,7 +155,7 @@ def test_compares_csv_files_past_their_unsynchronized_rows(
 
 
 @pytest.mark.parametrize("options", [[], ["-o", "all.csv"]])
-def test_stops_if_the_copy_check_cannot_store_a_pipe(tmp_path: Path, options: list[str]) -> None:
+def test_keeps_the_output_if_a_pipe_cannot_be_stored(tmp_path: Path, options: list[str]) -> None:
     prefix = "time_ns,earliest_ns,latest_ns\n" + ",,\n" * 500_000
     for name, row in {"a": "5,5,5\n", "b": "6,6,6\n"}.items():
         (tmp_path / name).write_text(prefix + row)
@@ -258,7 +251,8 @@ def run_with_large_inputs(
         "{ cat a > first; cat b > second; } >&- 2>&- & merge first second",
         "{ gzip < b > second; cat a > first; } >&- 2>&- & merge first second",
         "{ head -c 2M a; cat b >&3; tail -c +2097153 a; } > first 3> second & merge first second",
-        "TMPDIR=absent merge <(cat a) <(sleep 3; cat b)",
+        "merge <(cat a) <(sleep 3; cat b)",
+        "{ head -c 100 a; cat b >&3; tail -c +101 a; } 3> second | cat > first & merge first second",
     ],
 )
 def test_merges_every_row_after_a_pipe_stalls(tmp_path: Path, script: str) -> None:
@@ -284,7 +278,7 @@ def test_restamp_does_not_store_its_pipe(tmp_path: Path) -> None:
     assert (result.returncode, result.stdout.count("\n")) == (0, 2)
 
 
-def test_stalled_pipes_share_one_temporary_file(tmp_path: Path) -> None:
+def test_stores_many_pipes_with_few_descriptors(tmp_path: Path) -> None:
     (tmp_path / "rows").write_text(f"99,99,99,{'x' * 2000}\n" * 700)
     script = """
         write_rows() { echo time_ns,earliest_ns,latest_ns,note; echo $1,$1,$1,x; cat rows; }
@@ -298,38 +292,8 @@ def test_stalled_pipes_share_one_temporary_file(tmp_path: Path) -> None:
     assert (result.returncode, result.stdout) == (0, f"{1 + 40 * 701}\n"), result.stderr
 
 
-@requires_mount_namespace
-@pytest.mark.parametrize(
-    "script",
-    [
-        # The late producer stands for any other user of the file system.
-        "merge <(cat a) <(sleep 4; head -c 6M /dev/zero > tmp/other && cat b)",
-        # This producer is blocked until the merge exceeds its limit.
-        "{ cat b > second; cat a > first; } >&- 2>&- & merge first second",
-    ],
-)
-def test_stalled_pipes_leave_free_space_until_the_timeout(tmp_path: Path, script: str) -> None:
-    result = run_with_large_inputs(tmp_path, script, tmpdir_size="8m")
-    assert (result.returncode, result.stdout.count("\n")) == (0, 400_001), result.stderr
-
-
-@requires_mount_namespace
-def test_waits_for_an_idle_producer_with_a_small_tmpdir(tmp_path: Path) -> None:
-    script = "merge <(cat a) <(timeout 220 tail --pid=$$ -f /dev/null; cat b)"
-    result = run_with_large_inputs(tmp_path, script, tmpdir_size="2m")
-    assert result.returncode == 0, result.stderr
-
-
-def test_warns_of_a_long_wait_without_storage(tmp_path: Path) -> None:
-    producer = "timeout 200 sh -c 'until grep -qs waiting errors; do sleep 0.1; done' && cat b"
-    script = f"TMPDIR=absent merge <(cat a) <({producer}) 2> errors"
-    result = run_with_large_inputs(tmp_path, script)
-    assert (result.returncode, result.stdout.count("\n")) == (0, 400_001)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-merge-fills-tmpdir.md")
 def test_stops_if_a_producer_behind_a_filter_is_blocked(tmp_path: Path) -> None:
-    producer = "{ head -c 100 a; timeout 60 cat b >&3; } 3> second | cat > first"
+    producer = "{ head -c 100 a; cat b >&3; } 3> second | cat > first"
     result = run_with_large_inputs(tmp_path, f"{producer} & TMPDIR=absent merge first second")
     assert "cannot create the temporary file" in result.stderr
 
@@ -337,7 +301,7 @@ def test_stops_if_a_producer_behind_a_filter_is_blocked(tmp_path: Path) -> None:
 @pytest.mark.parametrize("prefix", ["", r"\x1f\x8b"])
 def test_defective_pipe_does_not_end_a_shared_producer(tmp_path: Path, prefix: str) -> None:
     producer = f"printf '{prefix}'; head -c 100 b >&3; head -c 3M /dev/zero && tail -c +101 b >&3"
-    script = f"{{ {producer}; }} > first 3> second & TMPDIR=absent merge first second"
+    script = f"{{ {producer}; }} > first 3> second & merge first second"
     result = run_with_large_inputs(tmp_path, script)
     assert (result.returncode, result.stdout.count("\n")) == (2, 200_001), result.stderr
 
@@ -345,7 +309,7 @@ def test_defective_pipe_does_not_end_a_shared_producer(tmp_path: Path, prefix: s
 def merge_with_file_size_limit(
     directory: Path, limit_kib: int
 ) -> "subprocess.CompletedProcess[str]":
-    """Merges four pipes of 1.5 MB, whose common prefix makes the copy check store them."""
+    """Merges four pipes of 1.5 MB, which have a common prefix."""
     (directory / "prefix").write_text("time_ns,earliest_ns,latest_ns\n" + ",,\n" * 500_000)
     pipes = " ".join(f"<(cat prefix; echo {time_ns},0,9)" for time_ns in range(4))
     return run_with_large_inputs(directory, f"ulimit -c 0 -f {limit_kib}; merge {pipes} >/dev/null")
@@ -363,48 +327,23 @@ def test_merges_pipes_that_are_each_below_the_file_size_limit(tmp_path: Path) ->
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.parametrize(
-    ("name", "filter_command"),
-    [
-        ("first", "cat"),
-        # Its header is read after that of `second`.
-        ("third", "cat"),
-        pytest.param(
-            "first",
-            "{ gzip; head -c 8M /dev/zero; }",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-merge-stores-defective-pipe.md",
-            ),
-        ),
-    ],
-)
-def test_does_not_store_a_pipe_past_a_defective_record(
-    tmp_path: Path, name: str, filter_command: str
+@requires_mount_namespace
+@pytest.mark.parametrize(("tmpdir_size", "expected"), [("9m", (0, 400_001)), ("2m", (1, 0))])
+def test_pipes_need_their_size_in_tmpdir(
+    tmp_path: Path, tmpdir_size: str, expected: tuple[int, int]
+) -> None:
+    result = run_with_large_inputs(tmp_path, "merge <(cat a) <(sleep 1; cat b)", tmpdir_size)
+    assert (result.returncode, result.stdout.count("\n")) == expected, result.stderr
+    assert ("a pipe is first copied to TMPDIR" in result.stderr) == (result.returncode == 1)
+
+
+@pytest.mark.parametrize("filter_command", ["cat", "gzip"])
+def test_pipe_with_a_defective_record_stops_no_other_pipe(
+    tmp_path: Path, filter_command: str
 ) -> None:
     run_script(tmp_path, "writer.close()")
-    (tmp_path / "tmp").mkdir()
-    os.utime(tmp_path / "tmp", ns=(0, 0))
     producer = "{ head -c -24 stamps; head -c 8M /dev/zero; }"
-    producer += f" | {filter_command} > {name} && cat b > second"
-    script = f"mkfifo third; {{ {producer}; }} &>/dev/null & TMPDIR=tmp merge {name} second"
-    result = run_with_large_inputs(tmp_path, script)
-    if (result.returncode, result.stdout.count(",second")) != (2, 200_000):
-        pytest.fail(f"expected exit code 2 and 200,000 rows of the intact pipe: {result.stderr}")
-    assert (tmp_path / "tmp").stat().st_mtime_ns == 0, "the merge created a file in TMPDIR"
-
-
-def test_does_not_store_a_pipe_after_its_reader_found_a_defect(tmp_path: Path) -> None:
-    (tmp_path / "tmp").mkdir()
-    os.utime(tmp_path / "tmp", ns=(0, 0))
-    # The merge has read the defect before it outputs a row, for which it needs a full buffer.
-    producer = """
-        head -n 1000 a; echo x,x,x; yes 1,1,1 | head -c 900K
-        cat b >&3; until [ -s all ]; do yes 400000,400000,400000 | head -n 50000; done >&3
-        head -c 8M /dev/zero
-    """
-    script = f"{{ {producer} }} > first 3> second & TMPDIR=tmp merge first second > all"
-    result = run_with_large_inputs(tmp_path, script)
-    assert (result.returncode, "first:1001: time_ns" in result.stderr) == (2, True), result.stderr
-    assert (tmp_path / "tmp").stat().st_mtime_ns == 0, "the merge created a file in TMPDIR"
+    producer += f" | {filter_command} > first && cat b > second"
+    result = run_with_large_inputs(tmp_path, f"{{ {producer}; }} &>/dev/null & merge first second")
+    assert (result.returncode, result.stdout.count(",second")) == (2, 200_000), result.stderr
+    assert "error: first: " in result.stderr

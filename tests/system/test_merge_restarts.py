@@ -76,7 +76,13 @@ for event_ids in (range(100), range(100, 200), range(200, 400)):
 
     def merge_slice(*options: str) -> list[int]:
         result = run_program("curlewctl", "merge", *options, *paths)
-        assert (result.returncode, "warning" in result.stderr) == (0, False), result.stderr
+        # The events without a time happened between 991 and the third writer's first time.
+        may_omit = any(
+            option.startswith("--from=") and 991 < int(option[7:]) <= first_time_ns
+            for option in options
+        )
+        assert (result.returncode, result.stderr.count("warning")) == (0, may_omit), result.stderr
+        assert ("may belong in it" in result.stderr) == may_omit
         return [int(row["event_id"]) for row in csv.DictReader(result.stdout.splitlines())]
 
     assert merge_slice() == merge_slice("--from=0") == expected_ids

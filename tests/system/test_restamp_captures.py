@@ -135,8 +135,9 @@ def test_output_rejects_a_capture_that_changes_between_the_passes(tmp_path: Path
     path, trace_path = tmp_path / "input", tmp_path / "trace"
     path.write_bytes(encode_pcap([(TIME_NS, FRAME)]))
     trace_path.touch()
-    tracer = ["/usr/bin/strace", "-f", "-o", trace_path, "-P", path]
-    tracer += ["--trace=openat", "--inject=openat:signal=STOP:when=2"]
+    tracer = ["/usr/bin/strace", "-f", "-o", trace_path]
+    # The loader calls access(2) first. The next call creates the output.
+    tracer += ["--trace=access", "--inject=access:signal=STOP:when=2"]
     command = build_command("curlewctl", "restamp", "--state-dir=.", path, "--output=output")
     with start_program(*tracer, *command, cwd=tmp_path, stderr=subprocess.PIPE) as process:
         wait_until(lambda: "stopped by" in trace_path.read_text(), "the second pass")

@@ -12,20 +12,8 @@
 namespace curlew {
 namespace {
 
-Result<CaptureReader> reopen_capture(const std::string& path,
-                                     const std::optional<SpillVector<char>>& piped_bytes) {
-  if (piped_bytes) {
-    return CaptureReader(
-        path, [&bytes = *piped_bytes, offset = 0UL](std::span<char> buffer) mutable {
-          const std::vector<char> part = bytes.read_elements(offset, buffer.size());
-          std::ranges::copy(part, buffer.begin());
-          offset += part.size();
-          return part.size();
-        });
-  }
-  CURLEW_ASSIGN_OR_RETURN(InputFile opened, InputFile::open_input(path));
-  return CaptureReader(path, [file = std::make_shared<InputFile>(std::move(opened))](
-                                 std::span<char> buffer) { return file->read_bytes(buffer); });
+CaptureReader make_capture_reader(InputFile& file) {
+  return {file.get_path(), [&file](std::span<char> buffer) { return file.read_bytes(buffer); }};
 }
 
 /// A pcap file has one link type.
@@ -52,16 +40,7 @@ void append_pcapng_packet(std::string& output, const CapturedPacket& packet) {
 }  // namespace
 
 Result<> CaptureFile::read_timestamps(RestampTable& table) {
-  if (output_path_ && !file_.is_reopenable()) {
-    piped_bytes_.emplace();
-  }
-  CaptureReader reader(file_.get_path(), [this](std::span<char> buffer) {
-    Result<std::size_t> size = file_.read_bytes(buffer);
-    if (size && piped_bytes_) {
-      piped_bytes_->append_elements(buffer.first(*size));
-    }
-    return size;
-  });
+  CaptureReader reader = make_capture_reader(file_);
   Result<std::optional<CapturedPacket>> packet = reader.read_packet();
   for (; packet && *packet; packet = reader.read_packet()) {
     const std::int64_t time_ns = (*packet)->time_ns;
@@ -78,7 +57,8 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
   if (!output_path_) {
     return 0;
   }
-  CURLEW_ASSIGN_OR_RETURN(CaptureReader reader, reopen_capture(file_.get_path(), piped_bytes_));
+  InputFile file = file_.reopen_input();
+  CaptureReader reader = make_capture_reader(file);
   CURLEW_ASSIGN_OR_RETURN(OutputFile output,
                           OutputFile::create_output(*output_path_, OutputKind::kRestampedCapture));
   const bool is_pcapng = needs_pcapng(*output_path_, interfaces_);

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "apps/curlewctl/restamp_table.h"
-#include "audit/spill_vector.h"
 #include "stream/capture_format.h"
 #include "stream/input_file.h"
 
@@ -28,7 +27,6 @@ class CaptureFile {
  private:
   InputFile file_;
   std::optional<std::filesystem::path> output_path_;
-  std::optional<SpillVector<char>> piped_bytes_;  ///< Of an input that cannot be read again.
   std::vector<CaptureInterface> interfaces_;
   std::size_t packet_count_ = 0;
 };

@@ -27,6 +27,7 @@ struct MergeArguments {
   std::optional<std::string> format;
   std::optional<std::filesystem::path> output_path;
   bool omits_header = false;
+  bool has_wide_records = false;
   std::vector<std::string> state_directories;
   MergeOptions options;
 
@@ -64,6 +65,26 @@ Result<TimeSlice> parse_slice(const MergeArguments& arguments) {
   return slice;
 }
 
+/// Refuses a limit that is a date in another notation, such as Unix seconds or YYYYMMDD. As
+/// nanoseconds, it would be before 1973, and so before all events from a real clock.
+Result<> check_slice_unit(const TimeSlice& slice, StampMerger& merger) {
+  constexpr std::int64_t kMinYearNumber = 1970;
+  constexpr std::int64_t kMinRealTimeNs = 100'000'000'000'000'000;
+  for (const auto& [name, limit_ns] :
+       {std::pair{"--from", slice.first_ns}, {"--to", add_saturating(slice.last_ns, 1)}}) {
+    if (limit_ns >= kMinYearNumber && limit_ns < kMinRealTimeNs) {
+      CURLEW_ASSIGN_OR_RETURN(const std::int64_t time_ns, merger.sample_time_ns());
+      if (time_ns >= 10 * kMinRealTimeNs) {
+        return make_input_error(
+            "{}: a number is in Unix nanoseconds, so {} is decades before the inputs' time {}; "
+            "give nanoseconds or RFC 3339",
+            name, limit_ns, time_ns);
+      }
+    }
+  }
+  return {};
+}
+
 Result<> check_output(const MergeArguments& arguments) {
   std::error_code ignored_error;
   const std::filesystem::path output_path = arguments.output_path.value_or("");
@@ -82,6 +103,12 @@ Result<> check_output(const MergeArguments& arguments) {
   }
   if (arguments.has_format("pcapng") && arguments.omits_header) {
     return make_input_error("--no-header does not apply to pcapng, whose whole files concatenate");
+  }
+  if (arguments.has_wide_records && !arguments.has_format("npy")) {
+    return make_input_error("--wide applies only to npy; the other formats always have estimates");
+  }
+  if (output_path.empty()) {
+    CURLEW_RETURN_IF_ERROR(check_appendable("/dev/stdout"));
   }
   for (const std::string& path : arguments.paths) {
     if (const std::filesystem::path target = output_path.empty() ? "/dev/stdout" : output_path;
@@ -115,13 +142,8 @@ Result<> write_standard_output(std::string_view text) {
   return {};
 }
 
-Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
-  std::optional<OutputFile> file;
-  if (arguments.output_path) {
-    CURLEW_ASSIGN_OR_RETURN(OutputFile created,
-                            OutputFile::create_output(*arguments.output_path, OutputKind::kMerge));
-    file.emplace(std::move(created));
-  }
+Result<> write_output(const MergeArguments& arguments, StampMerger& merger,
+                      std::optional<OutputFile>& file) {
   const auto write_bytes = [&](std::string_view bytes) {
     return file ? file->write_text(bytes) : write_standard_output(bytes);
   };
@@ -130,6 +152,7 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
     return file ? file->commit_file() : Result<>{};
   }
   const bool is_npy = arguments.has_format("npy");
+  const auto record = arguments.has_wide_records ? NpyRecord::kWithEstimates : NpyRecord::kDefault;
   const bool rewrites_header = file && is_npy && !arguments.omits_header;
   if (rewrites_header && !file->can_rewrite_prefix()) {
     return make_input_error(
@@ -138,13 +161,14 @@ Result<> write_output(const MergeArguments& arguments, StampMerger& merger) {
         arguments.output_path->string());
   }
   if (!arguments.omits_header) {
-    CURLEW_RETURN_IF_ERROR(write_bytes(is_npy ? format_npy_header(0) : format_csv_header(merger)));
+    CURLEW_RETURN_IF_ERROR(
+        write_bytes(is_npy ? format_npy_header(0, record) : format_csv_header(merger)));
   }
   CURLEW_RETURN_IF_ERROR(write_merged_events(
-      merger, is_npy ? make_npy_encoder(merger) : make_csv_encoder(merger), write_bytes));
+      merger, is_npy ? make_npy_encoder(merger, record) : make_csv_encoder(merger), write_bytes));
   if (rewrites_header) {
     CURLEW_RETURN_IF_ERROR(
-        file->rewrite_prefix(format_npy_header(merger.get_summary().event_count)));
+        file->rewrite_prefix(format_npy_header(merger.get_summary().event_count, record)));
   }
   return file ? file->commit_file() : Result<>{};
 }
@@ -167,13 +191,20 @@ Result<int> run_merge(MergeArguments& arguments, bool use_json) {
   CURLEW_RETURN_IF_ERROR(check_output(arguments));
   arguments.options.carries_only_event_ids = arguments.has_format("npy");
   arguments.options.carries_packets = arguments.has_format("pcapng");
-  arguments.options.prints_warnings = !use_json;
   CURLEW_RETURN_IF_ERROR(assign_state_directories(arguments));
   // The order of the arguments must not affect that of the columns and interfaces.
   std::ranges::sort(arguments.paths);
+  // A refused output must not consume the pipes.
+  std::optional<OutputFile> file;
+  if (arguments.output_path) {
+    CURLEW_ASSIGN_OR_RETURN(OutputFile created,
+                            OutputFile::create_output(*arguments.output_path, OutputKind::kMerge));
+    file.emplace(std::move(created));
+  }
   CURLEW_ASSIGN_OR_RETURN(StampMerger merger,
                           StampMerger::open_files(arguments.paths, arguments.options));
-  CURLEW_RETURN_IF_ERROR(write_output(arguments, merger));
+  CURLEW_RETURN_IF_ERROR(check_slice_unit(arguments.options.slice, merger));
+  CURLEW_RETURN_IF_ERROR(write_output(arguments, merger, file));
   const MergeSummary summary = merger.get_summary();
   fmt::print(stderr, "{}", use_json ? format_summary_json(summary) : format_summary_text(summary));
   const auto has_error = [](const SourceSummary& source) { return !list_errors(source).empty(); };
@@ -202,6 +233,10 @@ void add_merge_command(Command& program, const GlobalOptions& global) {
       .set_choices({"csv", "npy", "pcapng"});
   command.add_flag("--no-header", arguments.omits_header,
                    "Omit the header, so that slices concatenate");
+  command.add_flag("--wide", arguments.has_wide_records,
+                   "Write npy records of 64 bytes, with the estimates of unsynchronized events");
+  command.add_flag("--salvage", arguments.options.salvages,
+                   "Read past damage in an input, and output the rest of it as uncertain");
   command.add_option("--max-bound", arguments.options.max_bound,
                      "Widest bound to expect in stamps that do not come from Curlew (default 1ms)");
   command.add_option("--max-disorder", arguments.options.max_disorder,

@@ -123,7 +123,7 @@ Result<> restamp_csv(const RestampOptions& options, InputFile& file) {
   CURLEW_ASSIGN_OR_RETURN(
       BatchRestamper restamper,
       read_input_and_history(options, has_counters ? ValueKind::kCounter : ValueKind::kSystemTime,
-                             file.is_reopenable() && !selects_boot, read_table));
+                             !file.get_raw_input().is_pipe() && !selects_boot, read_table));
   const Result<> printed = (has_counters ? print_counters : print_system_times)(*table, restamper);
   if (const auto& alias = table->get_boot_id_alias()) {
     fmt::print(stderr,
@@ -144,7 +144,7 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   if (std::error_code error; options.output_path && exists(*options.output_path, error)) {
     return make_input_error("{}: the output file already exists", options.output_path->string());
   }
-  const bool is_regular_file = file.is_reopenable();
+  const bool is_regular_file = !file.get_raw_input().is_pipe();
   CaptureFile capture(std::move(file), options.output_path);
   RestampTable table(fmt::format(",{},{}", kPacketColumn, kSystemTimeColumn));
   Result<> read_result;
@@ -173,7 +173,8 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
 }
 
 Result<int> run_restamp(const RestampOptions& options) {
-  CURLEW_ASSIGN_OR_RETURN(InputFile file, InputFile::open_input(options.input_path));
+  CURLEW_ASSIGN_OR_RETURN(
+      InputFile file, InputFile::open_input(options.input_path, options.output_path.has_value()));
   CURLEW_ASSIGN_OR_RETURN(const std::string prefix, file.peek_bytes(CaptureReader::kSignatureSize));
   const bool is_capture = CaptureReader::has_signature(prefix);
   if (!is_capture && options.output_path) {

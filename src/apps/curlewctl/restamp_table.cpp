@@ -35,9 +35,6 @@ class TruncationDetector {
           make_failure("{}; skipped this row, in which the input ends", has_row.error().message);
     } else if (has_row == true) {
       error_ = check_last_field(reader);
-      if (const std::optional<std::string> warning = reader.get_row_warning(); warning && error_) {
-        fmt::print(stderr, "warning: {}\n", *warning);
-      }
     }
     return error_ ? has_row : false;
   }

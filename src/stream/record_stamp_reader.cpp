@@ -9,54 +9,31 @@
 #include "client/disorder_tracker.h"
 #include "client/stamp_file_name.h"
 #include "common/prefetch.h"
+#include "stream/input_formats.h"
 #include "stream/stamp_file_index.h"
-#include "stream/stamp_reader.h"
 
 namespace curlew {
 namespace {
 
+constexpr std::uint64_t kBufferRecordCount = 2048;
 /// What a slice assumes of a version 1 file, which does not declare its disorder.
 constexpr Duration kAssumedMaxDisorder = std::chrono::milliseconds{1};
 
-bool contains_timed_record(const ContentSample::ReadFunction& read_bytes) {
-  std::array<StampRecord, 512> records;
-  const std::span buffer(reinterpret_cast<char*>(records.data()), sizeof records);
-  while (const std::size_t count = read_bytes(buffer).value_or(0) / sizeof(StampRecord)) {
-    if (std::ranges::any_of(std::span(records).first(count), [](const StampRecord& record) {
-          return record.earliest_distance_ns <= StampRecord::kMaxDistanceNs &&
-                 record != StampRecord{};
-        })) {
-      return true;
-    }
-  }
-  return false;
-}
-
-/// Returns StampFileMetadata::max_disorder_ns of the records before the end or a defect.
-std::uint64_t scan_disorder_ns(const ContentSample::ReadFunction& read_bytes) {
-  std::array<StampRecord, 2048> records;
-  const std::span buffer(reinterpret_cast<char*>(records.data()), sizeof records);
-  DisorderTracker disorder;
-  while (const std::size_t count = read_bytes(buffer).value_or(0) / sizeof(StampRecord)) {
-    for (const StampRecord& record : std::span(records).first(count)) {
-      if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
-        return disorder.get_max_disorder_ns();
-      }
-      disorder.add_time(record.time_ns);
-    }
-  }
-  return disorder.get_max_disorder_ns();
-}
-
-class BinaryStampReader final : public StampReader {
+/// Reads a stamp file of version 1 or 2, which has one record of 24 bytes for each event.
+class RecordStampReader final : public StampReader {
  public:
-  BinaryStampReader(InputFile file, std::uint32_t version, std::size_t event_id_column)
-      : file_(std::move(file)), version_(version), event_id_column_(event_id_column) {}
+  RecordStampReader(InputFile file, const MergeOptions& options, std::uint32_t version,
+                    std::size_t event_id_column)
+      : StampReader(std::move(file), options),
+        version_(version),
+        event_id_column_(event_id_column) {}
 
   void apply_metadata(const StampFileMetadata& metadata) {
     declared_limits_ = {metadata.max_distance_ns, metadata.max_disorder_ns};
     SourceSummary& summary = get_summary();
-    apply_completeness(metadata);
+    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
+    summary.refused_event_count = metadata.refused_event_count;
+    header_checksum_ = metadata.get_checksum();
     const auto name = std::span(metadata.host_name)
                           .first(metadata.host_name.size() - (is_series_continued_ ? 1 : 0));
     summary.host_name = {name.begin(), std::ranges::find(name, '\0')};
@@ -72,39 +49,49 @@ class BinaryStampReader final : public StampReader {
   }
 
   Result<InputOrigin> read_origin() override {
-    ContentSample sample = read_sample();
-    reopen_input_ = sample.is_reopenable ? sample.reopen_input : nullptr;
-    first_record_bytes_ = sample.bytes.substr(0, sizeof(StampRecord));
-    CURLEW_ASSIGN_OR_RETURN(const StampRecord end, read_last_record(sample.bytes));
-    CURLEW_RETURN_IF_ERROR(reload_completeness());
+    // read_events() reports a defect.
+    first_record_ = decode_record(get_input().peek_bytes(sizeof(StampRecord)).value_or(""));
+    const StampRecord end = decode_record(get_file().read_suffix(sizeof end).value_or(""));
     InputOrigin origin = identify_by_end(end);
-    const bool has_id = !origin.fingerprint.empty();
-    origin.is_provisional = sample.is_reopenable ? end.earliest_distance_ns != StampRecord::kEnd
-                                                 : sample.bytes.size() == ContentSample::kMaxSize;
     // A finished file without an identifier is from release 0.2.0 or earlier.
-    sample.refuses_copy = has_id || (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd);
-    origin.sample = std::move(sample);
+    origin.content_key = {get_host_key(), get_record_offset(version_, 0),
+                          !origin.fingerprint.empty() ||
+                              (version_ > 1 && end.earliest_distance_ns != StampRecord::kEnd)};
     return origin;
   }
 
-  [[nodiscard]] std::optional<InputOrigin> get_final_origin() const override {
-    return final_end_ ? std::optional{identify_by_end(*final_end_)} : std::nullopt;
+  [[nodiscard]] bool contains_time() const override { return scan_first_time_ns().has_value(); }
+
+  [[nodiscard]] bool starts_without_time() const override {
+    return version_ > 1 && !first_record_.is_synchronized() &&
+           first_record_.time_ns == TimeSlice::kMinNs;
   }
 
-  [[nodiscard]] std::size_t get_end_record_size() const override {
-    return version_ > 1 ? sizeof(StampRecord) : 0;
+  [[nodiscard]] Result<std::optional<std::int64_t>> read_end_time_ns(FileEnd end) const override {
+    std::int64_t time_ns = TimeSlice::kMinNs;
+    if (version_ == 1) {
+      return std::nullopt;
+    }
+    if (InputFile file = get_file().reopen_input(); file.is_seekable()) {
+      StampFileIndex index(file, version_);
+      CURLEW_ASSIGN_OR_RETURN(
+          time_ns, end == FileEnd::kFirst ? index.find_first_time_ns() : index.find_last_time_ns());
+    } else if (end == FileEnd::kFirst) {
+      return scan_first_time_ns();
+    } else {
+      scan_records([&time_ns](const StampRecord& record) {
+        time_ns = record.time_ns;
+        return true;
+      });
+    }
+    const bool has_time = time_ns != TimeSlice::kMinNs && time_ns != TimeSlice::kMaxNs;
+    return has_time ? std::optional{time_ns} : std::nullopt;
   }
 
-  [[nodiscard]] InputOrigin identify_by_suffix(std::string_view suffix) const override {
-    std::array<char, sizeof(StampRecord)> bytes{};
-    suffix.copy(bytes.data(), bytes.size());
-    return identify_by_end(std::bit_cast<StampRecord>(bytes));
-  }
-
-  void set_initial_time_ns(std::int64_t time_ns) override { initial_time_ns_ = time_ns; }
-
-  Result<> seek_slice(const MergeOptions& options) override {
-    if (!file_.is_seekable()) {
+  Result<> seek_slice(std::uint64_t /*max_bound_ns*/) override {
+    // A bisection is not valid across damage.
+    const MergeOptions& options = get_options();
+    if (!get_file().is_seekable() || options.salvages) {
       return {};
     }
     const auto declared = declared_limits_.value_or(StampFileIndex::Limits{});
@@ -117,12 +104,12 @@ class BinaryStampReader final : public StampReader {
         choose_limit(options.max_bound, Duration{kMaxBoundNs}, declared.max_distance_ns),
         choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
     slice_ = options.slice;
-    file_.disable_readahead();
-    StampFileIndex index(file_, version_, initial_time_ns_);
+    get_file().get_raw_input().disable_readahead();
+    StampFileIndex index(get_input(), version_, get_initial_time_ns());
     CURLEW_ASSIGN_OR_RETURN(record_index_, index.find_begin_index(slice_, *seek_limits_));
     CURLEW_ASSIGN_OR_RETURN(const auto end_index, index.find_end_index(slice_, *seek_limits_));
     end_index_ = end_index.value_or(end_index_);
-    file_.seek_offset(get_record_offset(version_, record_index_));
+    get_input().seek_offset(get_record_offset(version_, record_index_));
     return {};
   }
 
@@ -132,16 +119,10 @@ class BinaryStampReader final : public StampReader {
       has_more =
           read_records(batch, (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1);
     }
-    if (has_more == true) {
-      return true;
-    }
-    if (seek_limits_) {
+    if (has_more != true && seek_limits_) {
       check_seek_limits(*seek_limits_);
     }
-    const Result<> reload_result = reload_completeness();
-    CURLEW_RETURN_IF_ERROR(has_more);
-    CURLEW_RETURN_IF_ERROR(reload_result);
-    return false;
+    return has_more;
   }
 
   [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
@@ -156,8 +137,13 @@ class BinaryStampReader final : public StampReader {
   void measure_disorder(Duration max_disorder) override {
     const std::uint64_t limit_ns = max_disorder.count();
     if (declared_limits_ && declared_limits_->max_disorder_ns < limit_ns) {
+      DisorderTracker disorder;
+      scan_records([&disorder](const StampRecord& record) {
+        disorder.add_time(record.time_ns);
+        return true;
+      });
       std::uint64_t& declared_ns = declared_limits_->max_disorder_ns;
-      declared_ns = std::clamp(scan_unread_disorder_ns(), declared_ns, limit_ns);
+      declared_ns = std::clamp(disorder.get_max_disorder_ns(), declared_ns, limit_ns);
     }
   }
 
@@ -170,46 +156,41 @@ class BinaryStampReader final : public StampReader {
   [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
 
  private:
-  /// Returns 0 for a pipe. read_events() reports defects, and any disorder that this misses.
-  std::uint64_t scan_unread_disorder_ns() {
-    if (file_.is_seekable()) {
-      std::uint64_t index = record_index_;
-      return scan_disorder_ns([&](std::span<char> buffer) {
-        const std::uint64_t count =
-            std::min(buffer.size() / sizeof(StampRecord), std::max(end_index_, index) - index);
-        return file_.read_at_offset(
-            get_record_offset(version_, std::exchange(index, index + count)),
-            buffer.first(count * sizeof(StampRecord)));
-      });
+  /// Returns zeros for a partial record.
+  static StampRecord decode_record(std::string_view bytes) {
+    StampRecord record;
+    if (bytes.size() == sizeof record) {
+      std::memcpy(&record, bytes.data(), sizeof record);
     }
-    if (!reopen_input_) {
-      return 0;
-    }
-    Result<InputFile> file = reopen_input_();
-    std::string header(get_record_offset(version_, 0), '\0');
-    return file && file->read_bytes(header)
-               ? scan_disorder_ns([&](std::span<char> buffer) { return file->read_bytes(buffer); })
-               : 0;
+    return record;
   }
 
-  /// Applies the fields that tell which events the output lacks.
-  void apply_completeness(const StampFileMetadata& metadata) {
-    is_series_continued_ = metadata.host_name.back() == StampFileMetadata::kSeriesContinues;
-    get_summary().refused_event_count = metadata.refused_event_count;
-    latest_metadata_ = metadata;
-  }
-
-  /// The writer changes the header until it writes the end record.
-  Result<> reload_completeness() {
-    if (version_ > 1 && file_.is_seekable()) {
-      std::array<char, sizeof(StampFileMetadata)> bytes;
-      CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
-                              file_.read_at_offset(sizeof(StampFileHeader), bytes));
-      if (size == bytes.size()) {
-        apply_completeness(std::bit_cast<StampFileMetadata>(bytes));
+  /// Calls `visit_record` for the unread events until it returns false. Also stops at a defect,
+  /// which read_events() reports.
+  void scan_records(const auto& visit_record) const {
+    InputFile file = get_file().reopen_input();
+    file.seek_offset(get_record_offset(version_, record_index_));
+    std::array<StampRecord, kBufferRecordCount> buffer;
+    for (std::uint64_t index = record_index_, count = 1; count > 0 && index < end_index_;
+         index += count) {
+      const auto records = std::span(buffer).first(std::min(buffer.size(), end_index_ - index));
+      count = file.read_objects<StampRecord>(records).value_or(0) / sizeof(StampRecord);
+      for (const StampRecord& record : records.first(count)) {
+        if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{} ||
+            !visit_record(record)) {
+          return;
+        }
       }
     }
-    return {};
+  }
+
+  [[nodiscard]] std::optional<std::int64_t> scan_first_time_ns() const {
+    std::optional<std::int64_t> time_ns;
+    scan_records([&time_ns](const StampRecord& record) {
+      time_ns = record.is_synchronized() ? std::optional{record.time_ns} : std::nullopt;
+      return !time_ns;
+    });
+    return time_ns;
   }
 
   [[nodiscard]] std::string get_host_key() const {
@@ -228,7 +209,7 @@ class BinaryStampReader final : public StampReader {
   [[nodiscard]] InputOrigin identify_by_end(const StampRecord& end) const {
     const auto file_id = std::bit_cast<StampFileId>(end.time_ns);
     if (end.earliest_distance_ns != StampRecord::kEnd || file_id.writer_id == 0) {
-      InputOrigin origin = infer_stamp_file_origin(file_.get_path());
+      InputOrigin origin = infer_stamp_file_origin(get_file().get_path());
       if (origin.file_number && header_writer_id_ != 0) {
         set_writer_keys(origin, header_writer_id_);
         origin.successor_key = format_writer_key(get_successor_id(header_writer_id_));
@@ -238,38 +219,16 @@ class BinaryStampReader final : public StampReader {
     InputOrigin origin = identify_by_ordinal(file_id.ordinal);
     set_writer_keys(origin, file_id.writer_id);
     // The 36 bits of `writer_id` collide among 100,000 writers.
-    origin.fingerprint = fmt::format("{} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
-                                     first_record_bytes_);
+    origin.fingerprint =
+        fmt::format("{} {} {} {}", origin.writer_key, std::uint64_t{file_id.ordinal},
+                    first_record_.time_ns, first_record_.event_id);
     if (file_id.ordinal == 0) {
       origin.writer_key = origin.fingerprint;
     } else {
       origin.successor_key = format_writer_key(get_successor_id(file_id.writer_id));
     }
-    origin.event_count = end.event_id;
     origin.is_series_continued = is_series_continued_;
     return origin;
-  }
-
-  ContentSample read_sample() {
-    ContentSample sample = ContentSample::peek_file(file_, get_record_offset(version_, 0));
-    sample.host_key = get_host_key();
-    sample.set_time_predicate(contains_timed_record);
-    return sample;
-  }
-
-  /// Returns zeros if the end is unknown, as in a long pipe.
-  Result<StampRecord> read_last_record(std::string_view sample_bytes) {
-    StampRecord record;
-    std::string suffix;
-    if (sample_bytes.size() < ContentSample::kMaxSize) {
-      suffix = sample_bytes;
-    } else if (file_.is_reopenable()) {
-      CURLEW_ASSIGN_OR_RETURN(suffix, file_.read_suffix(sizeof record));
-    }
-    if (suffix.size() >= sizeof record) {
-      std::memcpy(&record, &suffix[suffix.size() - sizeof record], sizeof record);
-    }
-    return record;
   }
 
   /// After a power loss, zeros can replace the data from a sector boundary inside a record.
@@ -284,7 +243,7 @@ class BinaryStampReader final : public StampReader {
     }
     std::string next_bytes(buffered_bytes.substr(0, sizeof record));
     if (next_bytes.empty()) {
-      CURLEW_ASSIGN_OR_RETURN(next_bytes, file_.peek_bytes(sizeof record));
+      CURLEW_ASSIGN_OR_RETURN(next_bytes, get_input().peek_bytes(sizeof record));
     }
     // A killed writer's last event may well have an `event_id` of 0.
     return next_bytes.empty() ? lacks_distances
@@ -292,11 +251,11 @@ class BinaryStampReader final : public StampReader {
   }
 
   [[nodiscard]] InputOrigin identify_by_ordinal(std::uint64_t ordinal) const {
-    const auto name = parse_rotated_path(strip_compression_extension(file_.get_path()));
+    const auto name = parse_rotated_path(strip_compression_extension(get_file().get_path()));
     if (name && ((name->file_number + 1) & StampFileId::kMaxOrdinal) == ordinal) {
       return {name->writer_path, name->file_number};
     }
-    return {file_.get_path(), ordinal == 0 ? std::nullopt : std::optional{ordinal - 1}};
+    return {get_file().get_path(), ordinal == 0 ? std::nullopt : std::optional{ordinal - 1}};
   }
 
   /// An interval that overflows wraps, and then fails validation.
@@ -306,23 +265,45 @@ class BinaryStampReader final : public StampReader {
             static_cast<std::int64_t>(time_ns + record.latest_distance_ns)};
   }
 
-  Result<> prefetch_slice() {
+  void prefetch_slice() {
     constexpr std::uint64_t kPrefetchRecordCount = 32'768;
-    if (!seek_limits_ || record_index_ < next_prefetch_index_) {
-      return {};
+    if (seek_limits_ && record_index_ >= next_prefetch_index_) {
+      next_prefetch_index_ = record_index_ + kPrefetchRecordCount * 3 / 4;
+      get_file().get_raw_input().prefetch_bytes(
+          get_file().get_offset(),
+          std::min(kPrefetchRecordCount, end_index_ - record_index_) * sizeof(StampRecord));
     }
-    next_prefetch_index_ = record_index_ + kPrefetchRecordCount * 3 / 4;
-    return file_.prefetch_bytes(std::min(kPrefetchRecordCount, end_index_ - record_index_) *
-                                sizeof(StampRecord));
+  }
+
+  /// Returns the defect of a record in which zeros may have replaced data. `buffered_bytes` follow
+  /// it.
+  Result<> check_zeros(const StampRecord& record, std::string_view buffered_bytes) {
+    if (record == StampRecord{}) {
+      return make_record_error("the record is all zeros, as in a file truncated by a power loss");
+    }
+    if (record.time_ns == 0 && get_summary().is_salvaged) {
+      return make_record_error("the record starts with zeros");
+    }
+    CURLEW_ASSIGN_OR_RETURN(const bool is_partial,
+                            record.event_id == 0 ? is_torn(record, buffered_bytes) : false);
+    if (is_partial) {
+      return make_record_error("the record ends in zeros, as in a file truncated by a power loss");
+    }
+    return {};
   }
 
   /// In a unity build, GCC would otherwise call emplace_back() for each event.
   [[gnu::flatten]] Result<bool> read_records(EventBatch& batch, std::uint64_t max_record_count) {
-    constexpr std::uint64_t kBufferRecordCount = 2048;
     if (record_index_ >= end_index_) {
       return false;
     }
-    CURLEW_RETURN_IF_ERROR(prefetch_slice());
+    prefetch_slice();
+    // One read has only verified records or only salvaged ones.
+    if (const InputFile& file = get_file(); !file.is_salvaging()) {
+      max_record_count = std::clamp<std::uint64_t>(
+          (file.get_verified_size() - file.get_offset()) / sizeof(StampRecord), 1,
+          max_record_count);
+    }
     std::array<char, kBufferRecordCount * sizeof(StampRecord)> buffer;
     const std::size_t request_size =
         std::min({kBufferRecordCount, max_record_count, end_index_ - record_index_}) *
@@ -332,7 +313,8 @@ class BinaryStampReader final : public StampReader {
                              std::min(request_size / sizeof(StampRecord),
                                       batch.events.capacity() - batch.events.size())));
     CURLEW_ASSIGN_OR_RETURN(const std::size_t size,
-                            file_.read_bytes({buffer.data(), request_size}));
+                            get_input().read_bytes({buffer.data(), request_size}));
+    check_salvaged_bytes();
     StampRecord record;
     for (std::size_t offset = 0; offset + sizeof record <= size; ++record_index_) {
       std::memcpy(&record, &buffer[offset], sizeof record);
@@ -340,24 +322,20 @@ class BinaryStampReader final : public StampReader {
       if (record.earliest_distance_ns == StampRecord::kEnd) [[unlikely]] {
         return check_end(record, offset < size);
       }
-      if (record.event_id == 0) [[unlikely]] {
-        if (record == StampRecord{}) {
-          return make_record_error(
-              "the record is all zeros, as in a file truncated by a power loss");
-        }
-        CURLEW_ASSIGN_OR_RETURN(const bool is_partial,
-                                is_torn(record, {buffer.data() + offset, size - offset}));
-        if (is_partial) {
-          return make_record_error(
-              "the record ends in zeros, as in a file truncated by a power loss");
+      if (record.event_id == 0 || record.time_ns == 0) [[unlikely]] {
+        if (const Result<> check = check_zeros(record, {buffer.data() + offset, size - offset});
+            !check) {
+          CURLEW_RETURN_IF_ERROR(salvage_after(check.error()));
+          continue;
         }
       }
       if (!record.is_synchronized()) {
-        record.time_ns = get_sort_key_ns(record, initial_time_ns_);
-        append_unsynchronized(batch, declared_limits_ ? record.time_ns : get_last_time_ns(),
+        record.time_ns = get_sort_key_ns(record, get_initial_time_ns());
+        append_unsynchronized(batch, {declared_limits_ ? record.time_ns : get_last_time_ns()},
                               record.event_id);
       } else if (!append_synchronized(batch, decode_stamp(record), record.event_id)) [[unlikely]] {
-        return make_record_error("time_ns: " + describe_rejection(decode_stamp(record)));
+        CURLEW_RETURN_IF_ERROR(salvage_after(
+            make_record_error("time_ns: " + describe_rejection(decode_stamp(record))).value()));
       }
     }
     if (size < request_size) {
@@ -370,8 +348,8 @@ class BinaryStampReader final : public StampReader {
         (record.time_ns < slice_.first_ns || record.time_ns > slice_.last_ns)) {
       CURLEW_ASSIGN_OR_RETURN(
           record_index_,
-          StampFileIndex(file_, version_).skip_unsynchronized_run(record_index_ - 1));
-      file_.seek_offset(get_record_offset(version_, record_index_));
+          StampFileIndex(get_input(), version_).skip_unsynchronized_run(record_index_ - 1));
+      get_input().seek_offset(get_record_offset(version_, record_index_));
     }
     return true;
   }
@@ -382,29 +360,25 @@ class BinaryStampReader final : public StampReader {
                                            end.event_id, record_index_));
     }
     CURLEW_RETURN_IF_ERROR(check_header(end.latest_distance_ns));
-    CURLEW_ASSIGN_OR_RETURN(const std::string next_bytes, file_.peek_bytes(1));
-    if (has_buffered_bytes || !next_bytes.empty()) {
+    if (has_buffered_bytes || get_file().get_offset() < get_file().get_size()) {
       return make_record_error("data follows the end record");
     }
-    final_end_ = end;
     return false;
   }
 
   /// A pipe or a copy of an open file can have an early header and the final end record.
   Result<> check_header(std::uint32_t checksum) {
-    CURLEW_RETURN_IF_ERROR(reload_completeness());
     SourceSummary& summary = get_summary();
-    if (summary.page_id != 0 && checksum != summary.page_id &&
-        checksum != latest_metadata_.mask_page_id(summary.unmasked_page_id)) {
+    if (summary.page_id != 0 && checksum != summary.page_id) {
       return make_record_error(
-          "the header changed during the merge, so uncertain and the number of refused events may "
-          "be wrong; merge again");
+          "the header changed after it was copied, so uncertain and the number of refused events "
+          "may be wrong; merge the finished file");
     }
-    if (checksum != 0 && checksum != latest_metadata_.get_checksum()) {
+    if (checksum != 0 && checksum != header_checksum_) {
       summary.warnings.push_back(
           fmt::format("{}: the header changed after it was read, so the number of refused events "
                       "may be too low",
-                      file_.get_path()));
+                      get_file().get_path()));
     }
     return {};
   }
@@ -420,20 +394,16 @@ class BinaryStampReader final : public StampReader {
   }
 
   [[nodiscard]] tl::unexpected<Error> make_record_error(std::string_view cause) const {
-    return make_input_error("{}: record {} at byte {}: {}", file_.get_path(), record_index_ + 1,
-                            get_record_offset(version_, record_index_), cause);
+    return make_input_error("{}: record {} at byte {}: {}", get_file().get_path(),
+                            record_index_ + 1, get_record_offset(version_, record_index_), cause);
   }
 
-  InputFile file_;
-  InputFile::Opener reopen_input_;  ///< Empty for a pipe, which would store its contents.
   std::uint32_t version_;
   std::size_t event_id_column_;
-  StampFileMetadata latest_metadata_;
+  std::uint32_t header_checksum_ = 0;
   bool is_series_continued_ = false;
   std::uint64_t header_writer_id_ = 0;  ///< 0 if the header has none.
-  std::optional<StampRecord> final_end_;
-  std::string first_record_bytes_;
-  std::int64_t initial_time_ns_ = TimeSlice::kMinNs;
+  StampRecord first_record_;
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();
@@ -444,7 +414,7 @@ class BinaryStampReader final : public StampReader {
 
 }  // namespace
 
-Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file, CarriedColumns& columns) {
+OpenedReader open_record_stamps(InputFile file, ReaderContext& context) {
   constexpr StampFileHeader kExpected;
   StampFileHeader header;
   CURLEW_ASSIGN_OR_RETURN(std::size_t size, file.read_objects(std::span(&header, 1)));
@@ -454,24 +424,28 @@ Result<std::unique_ptr<StampReader>> open_binary_stamps(InputFile file, CarriedC
   if (header.version == 0 || header.version > kExpected.version ||
       header.record_size != kExpected.record_size) {
     return make_input_error(
-        "{}: byte 8: expected version 1 to {} with {}-byte records, got version {} with {}-byte "
+        "{}: byte 8: expected version {}, or version 1 or 2 with {}-byte records, got version {} "
+        "with {}-byte "
         "records",
-        file.get_path(), kExpected.version, kExpected.record_size, header.version,
+        file.get_path(), stamp_format::kVersion, kExpected.record_size, header.version,
         header.record_size);
   }
   StampFileMetadata metadata;
   const std::span expected_metadata(&metadata, header.version > 1 ? 1 : 0);
   const Result<std::size_t> metadata_size = file.read_objects(expected_metadata);
   if (!metadata_size) {
-    return make_defective_reader(metadata_size.error());
+    return make_defective_reader(file, metadata_size.error(), context);
   }
   size += *metadata_size;
   if (size < sizeof header + expected_metadata.size_bytes()) {
-    return make_defective_reader(
-        fmt::format("{}: byte {}: the file is truncated inside the header", file.get_path(), size));
+    const auto defect = make_input_error("{}: byte {}: the file is truncated inside the header",
+                                         file.get_path(), size);
+    return make_defective_reader(file, defect.value(), context);
   }
-  CURLEW_ASSIGN_OR_RETURN(const auto indices, columns.add_columns(file.get_path(), {"event_id"}));
-  auto reader = std::make_unique<BinaryStampReader>(std::move(file), header.version, indices[0]);
+  CURLEW_ASSIGN_OR_RETURN(const auto indices,
+                          context.columns.add_columns(file.get_path(), {"event_id"}));
+  auto reader = std::make_unique<RecordStampReader>(std::move(file), context.options,
+                                                    header.version, indices[0]);
   if (header.version > 1) {
     reader->apply_metadata(metadata);
   }

@@ -1,0 +1,104 @@
+#include "stream/block_cursor.h"
+
+#include <algorithm>
+
+#include "stamp_format/payload.h"
+
+namespace curlew {
+
+using stamp_format::BlockHeader;
+using stamp_format::DecodeStatus;
+using stamp_format::LocatedBlock;
+
+Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::size_t size) {
+  // An idle writer's blocks are small.
+  constexpr std::size_t kMinReadSize = 4096;
+  const std::uint64_t file_size = file_.get_size();
+  offset = std::min(offset, file_size);
+  size = std::min(size, file_size - offset);
+  const std::uint64_t buffer_end = buffer_offset_ + buffer_.size();
+  if (offset < buffer_offset_ || offset + size > buffer_end) {
+    const std::size_t kept_size =
+        offset >= buffer_offset_ && offset < buffer_end ? buffer_end - offset : 0;
+    buffer_.erase(buffer_.begin(), buffer_.end() - static_cast<std::ptrdiff_t>(kept_size));
+    buffer_offset_ = offset;
+    buffer_.resize(
+        std::min(std::max(size + sizeof(BlockHeader), kMinReadSize), file_size - offset));
+    file_.seek_offset(offset + kept_size);
+    if (const auto result = file_.read_objects(std::span(buffer_).subspan(kept_size)); !result) {
+      buffer_.clear();
+      return tl::unexpected(result.error());
+    }
+  }
+  return std::span(buffer_).subspan(offset - buffer_offset_, size);
+}
+
+stamp_format::BlockSearch BlockCursor::make_search() {
+  return {file_header_, file_.get_size(), [this](std::uint64_t offset, std::size_t size) {
+            return read_range(offset, size).value_or(stamp_format::Bytes{});
+          }};
+}
+
+tl::unexpected<Error> BlockCursor::make_block_error(DecodeStatus status) const {
+  if (status == DecodeStatus::kTruncated) {
+    return make_input_error(
+        "{}: byte {}: the end record is missing: the file is truncated or still being written",
+        file_.get_path(), offset_);
+  }
+  return make_input_error("{}: byte {}: the block after {} events {}", file_.get_path(), offset_,
+                          previous_.totals.event_count, describe_status(status));
+}
+
+Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
+  if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
+    if (offset_ < file_.get_size()) {
+      return make_input_error("{}: byte {}: data follows the end record", file_.get_path(),
+                              offset_);
+    }
+    return std::nullopt;
+  }
+  CURLEW_ASSIGN_OR_RETURN(const auto bytes, read_range(offset_, sizeof(BlockHeader)));
+  LocatedBlock block{offset_};
+  DecodeStatus status = decode_block_header(bytes, file_header_, offset_, block.header);
+  if (status == DecodeStatus::kOk && !follows_damage_) {
+    status = check_sequence(previous_, block.header);
+  }
+  if (status != DecodeStatus::kOk) {
+    return make_block_error(status);
+  }
+  return block;
+}
+
+Result<std::span<const stamp_format::RecordedEvent>> BlockCursor::decode_events(
+    const LocatedBlock& block) {
+  thread_local stamp_format::PayloadDecoder decoder;
+  thread_local std::vector<stamp_format::RecordedEvent> events(stamp_format::kMaxBlockEventCount);
+  CURLEW_ASSIGN_OR_RETURN(const auto payload, read_range(block.offset + sizeof(BlockHeader),
+                                                         block.header.payload_size));
+  if (const DecodeStatus status = decoder.decode_events(block.header, payload, events);
+      status != DecodeStatus::kOk) {
+    return make_block_error(status);
+  }
+  return std::span(events).first(block.header.event_count);
+}
+
+void BlockCursor::advance_past(const LocatedBlock& block) {
+  offset_ = block.get_end_offset();
+  previous_ = block.header;
+  follows_damage_ = false;
+  if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
+    buffer_ = std::vector<std::byte>();
+  }
+}
+
+bool BlockCursor::skip_damage() {
+  const std::optional<LocatedBlock> block = make_search().find_next_block(offset_ + 1);
+  if (block) {
+    offset_ = block->offset;
+    previous_.kind = stamp_format::BlockKind::kOrdinary;
+    follows_damage_ = true;
+  }
+  return block.has_value();
+}
+
+}  // namespace curlew

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "stamp_format/block_search.h"
+#include "stream/input_file.h"
+
+namespace curlew {
+
+/// Reads the blocks of a stamp file of version 3, and checks each against its predecessor.
+class BlockCursor {
+ public:
+  /// `file` must outlive the cursor, which must be its only reader.
+  BlockCursor(InputFile& file, const stamp_format::FileHeader& header)
+      : file_(file), file_header_(header) {}
+
+  /// The result reads through this cursor, and treats a read error as damage.
+  [[nodiscard]] stamp_format::BlockSearch make_search();
+
+  /// Returns the next block, or std::nullopt after the file's last one. Does not advance.
+  [[nodiscard]] Result<std::optional<stamp_format::LocatedBlock>> peek_block();
+  /// `block` is the result of peek_block(). The events are valid until this thread's next call.
+  [[nodiscard]] Result<std::span<const stamp_format::RecordedEvent>> decode_events(
+      const stamp_format::LocatedBlock& block);
+
+  void advance_past(const stamp_format::LocatedBlock& block);
+  /// Advances to the first valid block header after the current offset. Returns false without one.
+  [[nodiscard]] bool skip_damage();
+
+  /// Returns those of the blocks before the cursor.
+  [[nodiscard]] const stamp_format::FileTotals& get_totals() const { return previous_.totals; }
+
+ private:
+  /// Returns fewer bytes only at the end of the file.
+  Result<stamp_format::Bytes> read_range(std::uint64_t offset, std::size_t size);
+  [[nodiscard]] tl::unexpected<Error> make_block_error(stamp_format::DecodeStatus status) const;
+
+  InputFile& file_;
+  stamp_format::FileHeader file_header_;
+  std::uint64_t offset_ = sizeof(stamp_format::FileHeader);
+  stamp_format::BlockHeader previous_;
+  bool follows_damage_ = false;
+  std::vector<std::byte> buffer_;
+  std::uint64_t buffer_offset_ = 0;
+};
+
+}  // namespace curlew

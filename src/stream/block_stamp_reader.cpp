@@ -1,0 +1,313 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/disorder_tracker.h"
+#include "client/stamp_file_name.h"
+#include "stream/block_cursor.h"
+#include "stream/input_formats.h"
+
+namespace curlew {
+namespace {
+
+using stamp_format::EventKind;
+using stamp_format::FileHeader;
+using stamp_format::LocatedBlock;
+using stamp_format::RecordedEvent;
+
+/// Reads a stamp file of version 3.
+class BlockStampReader final : public StampReader {
+ public:
+  BlockStampReader(InputFile file, const MergeOptions& options, const FileHeader& header,
+                   std::size_t event_id_column)
+      : StampReader(std::move(file), options),
+        header_(header),
+        cursor_(get_input(), header),
+        event_id_column_(event_id_column) {}
+
+  using StampReader::salvage_after;
+
+  Result<InputOrigin> read_origin() override {
+    const stamp_format::BlockHeader last = read_last_header();
+    totals_ = last.totals;
+    SourceSummary& summary = get_summary();
+    summary.host_name = header_.get_host_name();
+    summary.refused_event_count = totals_.refused_event_count;
+    if (header_.boot_id != FileHeader{}.boot_id) {
+      summary.boot_id = fmt::format("{:02x}", fmt::join(header_.boot_id, ""));
+      summary.page_id = summary.unmasked_page_id = totals_.clock_id;
+    }
+    InputOrigin origin{summary.name};
+    origin.series_writer_key = fmt::format("{} writer {}", summary.boot_id, header_.writer_id);
+    origin.fingerprint = fmt::format("{} {}", origin.series_writer_key, header_.file_index);
+    origin.writer_key = header_.series_id != 0
+                            ? fmt::format("{} series {}", summary.host_name, header_.series_id)
+                            : origin.series_writer_key;
+    if (header_.file_number != FileHeader::kNoFileNumber) {
+      origin.file_number = header_.file_number;
+      if (const auto name = parse_rotated_path(strip_compression_extension(summary.name));
+          name && name->file_number == header_.file_number) {
+        origin.source = name->writer_path;
+      }
+    }
+    origin.is_series_continued = last.kind == stamp_format::BlockKind::kEndOfFile;
+    origin.first_estimate = last.reference;
+    return origin;
+  }
+
+  /// The file's totals omit the events without an estimate, so their effect on them is measured.
+  void set_first_estimate(const stamp_format::ReferencePoint& reference) override {
+    if (totals_.counter_event_count == 0) {
+      return;
+    }
+    reference_ = reference;
+    DisorderTracker disorder;
+    scan_blocks([&](const LocatedBlock& block, std::span<const RecordedEvent> events) {
+      for (const RecordedEvent& event : events) {
+        std::int64_t time_ns = event.stamp.time_ns;
+        if (!has_estimate(event.kind)) {
+          time_ns = reference.convert_counter(time_ns);
+          max_backdated_ns_ = std::max(max_backdated_ns_, time_ns);
+        }
+        disorder.add_time(time_ns);
+      }
+      return block.header.totals.counter_event_count < totals_.counter_event_count ||
+             block.header.totals.max_time_ns < max_backdated_ns_;
+    });
+    totals_.max_disorder_ns = std::max(totals_.max_disorder_ns, disorder.get_max_disorder_ns());
+  }
+
+  [[nodiscard]] bool starts_without_time() const override {
+    bool is_untimed = false;
+    if (has_untimed_events()) {
+      scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
+        is_untimed = !events.empty() && !has_estimate(events[0].kind);
+        return events.empty();
+      });
+    }
+    return is_untimed;
+  }
+
+  [[nodiscard]] Result<std::optional<std::int64_t>> read_end_time_ns(FileEnd end) const override {
+    if (totals_.max_time_ns == stamp_format::kNoTimeNs) {
+      return std::nullopt;
+    }
+    std::int64_t time_ns = totals_.max_time_ns;
+    if (end == FileEnd::kFirst) {
+      scan_blocks([&](const LocatedBlock& /*block*/, std::span<const RecordedEvent> events) {
+        const auto first =
+            std::ranges::find_if(events, stamp_format::has_estimate, &RecordedEvent::kind);
+        time_ns = first != events.end() ? first->stamp.time_ns : time_ns;
+        return first == events.end();
+      });
+    }
+    return time_ns;
+  }
+
+  Result<> seek_slice(std::uint64_t max_bound_ns) override {
+    // No interval of an event that is further from the slice can overlap one in it.
+    const std::uint64_t margin_ns = max_bound_ns + totals_.max_distance_ns;
+    const TimeSlice& slice = get_options().slice;
+    stop_time_ns_ =
+        add_saturating(add_saturating(slice.last_ns, margin_ns), totals_.max_disorder_ns);
+    const std::int64_t begin_ns = subtract_saturating(slice.first_ns, margin_ns);
+    if (!get_file().is_seekable() || get_options().salvages ||
+        begin_ns <= std::max(max_backdated_ns_,
+                             has_untimed_events() ? get_initial_time_ns() : TimeSlice::kMinNs)) {
+      return {};
+    }
+    get_file().get_raw_input().disable_readahead();
+    is_prefetching_ = true;
+    const stamp_format::BlockSearch search = cursor_.make_search();
+    std::optional<LocatedBlock> skipped = search.find_last_block_before(begin_ns);
+    if (skipped && has_untimed_events()) {
+      // The last event before the slice decides on a warning.
+      skipped = search.bisect_blocks(
+          [count = skipped->header.totals.event_count](const LocatedBlock& block) {
+            return block.header.totals.event_count < count;
+          });
+    }
+    if (skipped) {
+      cursor_.advance_past(*skipped);
+      if (skipped->header.totals.max_time_ns != stamp_format::kNoTimeNs) {
+        set_initial_time_ns(skipped->header.totals.max_time_ns);
+        get_summary().slice_predecessor = SlicePredecessor::kTimed;
+      }
+    }
+    return {};
+  }
+
+  Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
+    // Decoding a block twice costs less than the memory of thousands of files that must wait.
+    const bool may_split_block = get_summary().event_count == 0;
+    while (batch.get_byte_count() < byte_count) {
+      const std::size_t max_count =
+          may_split_block ? (byte_count - batch.get_byte_count()) / sizeof(StampedEvent) + 1
+                          : stamp_format::kMaxBlockEventCount;
+      const Result<bool> has_more = read_block(batch, max_count);
+      if (has_more == true) {
+        continue;
+      }
+      if (has_more || !get_options().salvages || !cursor_.skip_damage()) {
+        return has_more;
+      }
+      CURLEW_RETURN_IF_ERROR(salvage_after(has_more.error()));
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::optional<std::size_t> get_event_id_column() const override {
+    return event_id_column_;
+  }
+  [[nodiscard]] std::optional<std::uint64_t> get_declared_disorder_ns() const override {
+    return totals_.max_disorder_ns;
+  }
+  [[nodiscard]] std::uint64_t get_declared_bound_ns() const override {
+    return totals_.max_distance_ns;
+  }
+  /// Only unchanged reads are known to be in the order of their events.
+  [[nodiscard]] bool has_ordered_overlaps() const override { return get_summary().page_id != 0; }
+
+ private:
+  /// Its totals describe the whole file, finished or not.
+  [[nodiscard]] stamp_format::BlockHeader read_last_header() const {
+    stamp_format::BlockHeader last;
+    const std::string suffix = get_file().read_suffix(sizeof last).value_or("");
+    if (decode_block_header(as_bytes(std::span(suffix)), header_,
+                            get_file().get_size() - suffix.size(),
+                            last) == stamp_format::DecodeStatus::kOk &&
+        last.payload_size == 0) {
+      return last;
+    }
+    InputFile file = get_file().reopen_input();
+    return BlockCursor(file, header_)
+        .make_search()
+        .find_last_block()
+        .value_or(LocatedBlock{})
+        .header;
+  }
+
+  [[nodiscard]] bool has_untimed_events() const {
+    return totals_.counter_event_count > 0 && !reference_.has_value();
+  }
+
+  /// Calls `visit_block` for each block and its events until it returns false. Also stops at a
+  /// defect, which read_events() reports.
+  void scan_blocks(const auto& visit_block) const {
+    InputFile file = get_file().reopen_input();
+    BlockCursor cursor(file, header_);
+    while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
+      if (const auto events = cursor.decode_events(*block);
+          !events || !visit_block(*block, *events)) {
+        return;
+      }
+      cursor.advance_past(*block);
+    }
+  }
+
+  /// Returns whether neither `block` nor a later one affects the slice.
+  [[nodiscard]] bool follows_slice(const LocatedBlock& block) const {
+    return cursor_.get_totals().max_time_ns > stop_time_ns_ ||
+           (totals_.counter_event_count == 0 && block.header.event_count > 0 &&
+            block.header.min_time_ns > stop_time_ns_);
+  }
+
+  void prefetch_blocks(std::uint64_t offset) {
+    constexpr std::uint64_t kMinSize = std::uint64_t{32} << 10;
+    constexpr std::uint64_t kMaxSize = std::uint64_t{1} << 20;
+    if (is_prefetching_ && offset >= next_prefetch_offset_) {
+      prefetch_size_ = std::clamp(2 * prefetch_size_, kMinSize, kMaxSize);
+      next_prefetch_offset_ = offset + prefetch_size_ / 2;
+      get_file().get_raw_input().prefetch_bytes(offset, prefetch_size_);
+    }
+  }
+
+  /// Appends up to `max_count` events of one block. In a unity build, GCC would otherwise call
+  /// emplace_back() for each event.
+  [[gnu::flatten]] Result<bool> read_block(EventBatch& batch, std::size_t max_count) {
+    CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
+    if (!block || follows_slice(*block)) {
+      return false;
+    }
+    prefetch_blocks(block->offset);
+    CURLEW_ASSIGN_OR_RETURN(std::span<const RecordedEvent> events, cursor_.decode_events(*block));
+    get_summary().is_salvaged |= block->get_end_offset() > get_file().get_verified_size();
+    events = events.subspan(taken_count_);
+    events = events.first(std::min(events.size(), max_count));
+    if (const std::size_t count = batch.events.size() + events.size();
+        count > batch.events.capacity()) {
+      batch.events.reserve(count + batch.events.size() / 4);
+    }
+    for (const RecordedEvent& event : events) {
+      if (event.kind != EventKind::kSynchronized ||
+          !append_synchronized(batch, event.stamp, event.event_id)) [[unlikely]] {
+        append_estimate(batch, event);
+      }
+    }
+    taken_count_ += events.size();
+    if (taken_count_ == block->header.event_count) {
+      taken_count_ = 0;
+      cursor_.advance_past(*block);
+    }
+    return true;
+  }
+
+  void append_estimate(EventBatch& batch, const RecordedEvent& event) {
+    if (has_estimate(event.kind)) {
+      append_unsynchronized(batch, event.stamp, event.event_id,
+                            event.kind == EventKind::kWideInterval     ? EstimateKind::kProved
+                            : event.kind == EventKind::kAppendEstimate ? EstimateKind::kAppendTime
+                                                                       : EstimateKind::kUnproved);
+    } else if (reference_.has_value()) {
+      append_unsynchronized(batch, {reference_.convert_counter(event.stamp.time_ns)},
+                            event.event_id,
+                            event.kind == EventKind::kCounter ? EstimateKind::kBackdated
+                                                              : EstimateKind::kBackdatedAppendTime);
+    } else {
+      const bool is_first = get_last_time_ns() == TimeSlice::kMinNs;
+      append_unsynchronized(batch, {is_first ? get_initial_time_ns() : get_last_time_ns()},
+                            event.event_id);
+    }
+  }
+
+  FileHeader header_;
+  BlockCursor cursor_;
+  std::size_t event_id_column_;
+  stamp_format::FileTotals totals_;  ///< Of the whole file.
+  stamp_format::ReferencePoint reference_;
+  std::int64_t max_backdated_ns_ = TimeSlice::kMinNs;
+  std::int64_t stop_time_ns_ = TimeSlice::kMaxNs;
+  std::size_t taken_count_ = 0;  ///< The events of the next block that were already appended.
+  bool is_prefetching_ = false;
+  std::uint64_t prefetch_size_ = 0;
+  std::uint64_t next_prefetch_offset_ = 0;
+};
+
+}  // namespace
+
+OpenedReader open_block_stamps(InputFile file, ReaderContext& context) {
+  const Result<std::string> bytes = file.peek_bytes(sizeof(FileHeader));
+  if (!bytes) {
+    return make_defective_reader(file, bytes.error(), context);
+  }
+  FileHeader header;
+  const auto status = decode_file_header(as_bytes(std::span(*bytes)), header);
+  const Error defect =
+      make_input_error("{}: byte 0: the file's header {}", file.get_path(), describe_status(status))
+          .value();
+  if (status != stamp_format::DecodeStatus::kOk &&
+      (status == stamp_format::DecodeStatus::kTruncated || !context.options.salvages)) {
+    return make_defective_reader(file, defect, context);
+  }
+  CURLEW_ASSIGN_OR_RETURN(const auto indices,
+                          context.columns.add_columns(file.get_path(), {"event_id"}));
+  context.columns.add_estimate_columns();
+  auto reader =
+      std::make_unique<BlockStampReader>(std::move(file), context.options, header, indices[0]);
+  if (status != stamp_format::DecodeStatus::kOk) {
+    CURLEW_RETURN_IF_ERROR(reader->salvage_after(defect));
+  }
+  return reader;
+}
+
+}  // namespace curlew

@@ -1,0 +1,90 @@
+#include "stream/input_formats.h"
+
+#include "client/stamp_file_name.h"
+#include "stream/capture_reader.h"
+
+namespace curlew {
+namespace {
+
+constexpr char kNpyFirstByte = '\x93';
+
+class DefectiveReader final : public StampReader {
+ public:
+  DefectiveReader(InputFile file, const MergeOptions& options, Error defect)
+      : StampReader(std::move(file), options), defect_(std::move(defect)) {}
+
+  Result<InputOrigin> read_origin() override { return infer_stamp_file_origin(get_summary().name); }
+
+  Result<bool> read_events(EventBatch& /*batch*/, std::size_t /*byte_count*/) override {
+    get_input().seek_offset(get_file().get_size());
+    return tl::unexpected(defect_);
+  }
+
+ private:
+  Error defect_;
+};
+
+}  // namespace
+
+std::string strip_compression_extension(const std::string& path) {
+  for (const std::string_view extension : {".gz", ".bz2", ".lz4", ".xz", ".zip", ".zst", ".zstd"}) {
+    if (path.ends_with(extension)) {
+      return path.substr(0, path.size() - extension.size());
+    }
+  }
+  return path;
+}
+
+InputOrigin infer_stamp_file_origin(const std::string& path) {
+  // Eight digits without a leading zero are more likely a date than a rotation number.
+  constexpr std::uint64_t kMaxInferredNumber = 9'999'999;
+  const auto name = parse_rotated_path(strip_compression_extension(path));
+  return name && name->file_number <= kMaxInferredNumber
+             ? InputOrigin{name->writer_path, name->file_number}
+             : InputOrigin{path};
+}
+
+OpenedReader make_defective_reader(const InputFile& file, const Error& error,
+                                   const ReaderContext& context) {
+  if (error.kind == ErrorKind::kFailure) {
+    return tl::unexpected(error);
+  }
+  return std::make_unique<DefectiveReader>(file.reopen_input(), context.options, error);
+}
+
+OpenedReader open_stamps(InputFile file, ReaderContext& context) {
+  const Result<std::string> peeked = file.peek_bytes(CaptureReader::kSignatureSize);
+  if (!peeked) {
+    return make_defective_reader(file, peeked.error(), context);
+  }
+  const std::string& prefix = *peeked;
+  if (CaptureReader::has_signature(prefix)) {
+    return open_capture_stamps(std::move(file), context);
+  }
+  const char first_byte = prefix.empty() ? '\0' : prefix[0];
+  if (first_byte == '\0') {
+    const auto defect = make_input_error(
+        "{}: byte 0: the file {}", file.get_path(),
+        prefix.empty() ? "is empty" : "starts with a zero byte, as after a power loss");
+    return make_defective_reader(file, defect.value(), context);
+  }
+  if (context.options.carries_packets) {
+    return make_input_error("{}: byte 0: pcapng output needs pcap or pcapng inputs",
+                            file.get_path());
+  }
+  if (first_byte == kNpyFirstByte) {
+    return make_input_error(
+        "{}: byte 0: expected a stamp file, a capture or CSV; npy is only an output format",
+        file.get_path());
+  }
+  constexpr stamp_format::FileHeader kHeader;
+  if (first_byte != kHeader.magic[0]) {
+    return open_csv_stamps(std::move(file), context);
+  }
+  const std::string expected_prefix(reinterpret_cast<const char*>(&kHeader),
+                                    offsetof(stamp_format::FileHeader, checksum));
+  return prefix == expected_prefix ? open_block_stamps(std::move(file), context)
+                                   : open_record_stamps(std::move(file), context);
+}
+
+}  // namespace curlew
