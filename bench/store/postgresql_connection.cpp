@@ -22,13 +22,13 @@ constexpr std::chrono::seconds kInactivityTimeout{10};
 constexpr std::chrono::milliseconds kStopCheckInterval{100};
 constexpr Oid kByteaType = 17;
 
-// A session that was abandoned in its wait for a standby keeps its row lock. Without lock_timeout,
-// each retry would leave one more session waiting for that lock.
-constexpr const char* kSessionSettings =
-    "SELECT set_config('synchronous_commit', 'on', false),"
-    " set_config('client_min_messages', 'warning', false),"
-    " set_config('default_transaction_isolation', 'read committed', false),"
-    " set_config('lock_timeout', '5s', false)";
+// A connection pooler may run each transaction in another session, so none relies on a session's
+// settings. A session that was abandoned in its wait for a standby keeps its row locks. Without
+// lock_timeout, each retry would leave one more session waiting for them.
+constexpr const char* kTransactionSettings =
+    "SELECT current_setting('fsync'), set_config('synchronous_commit', 'on', true),"
+    " set_config('client_min_messages', 'warning', true), set_config('lock_timeout', '5s', true),"
+    " set_config('idle_in_transaction_session_timeout', '10s', true)";
 
 // A deposed primary serves stale rows until it is demoted, but no standby confirms its commits.
 // This statement changes no table, and writes the log record without which a commit does not wait.
@@ -88,6 +88,7 @@ class PostgresqlConnection final : public SqlConnection {
   PostgresqlConnection(ConnectionHandle connection, StoreAccess access, std::stop_token stop_token)
       : connection_(std::move(connection)), access_(access), stop_token_(std::move(stop_token)) {
     PQsetnonblocking(connection_.get(), 1);
+    PQenterPipelineMode(connection_.get());
     PQsetErrorContextVisibility(connection_.get(), PQSHOW_CONTEXT_NEVER);
     PQsetNoticeReceiver(connection_.get(), save_warning, &warning_);
   }
@@ -111,15 +112,7 @@ class PostgresqlConnection final : public SqlConnection {
 
   Result<std::vector<SqlRow>> execute_statement(
       const char* statement, std::initializer_list<SqlParameter> parameters) override {
-    CURLEW_ASSIGN_OR_RETURN(std::vector<SqlRow> rows, run_statement(statement, parameters));
-    if (access_ == StoreAccess::kWrite) {
-      // A session cannot override this setting, and a reload changes it for open sessions too.
-      CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> setting, run_statement("SHOW fsync", {}));
-      if (setting.empty() || setting.front() != SqlRow{"on"}) {
-        return make_input_error("the server has fsync = off, so its commits are not durable");
-      }
-    }
-    return rows;
+    return run_statement(statement, parameters);
   }
 
   const char* get_table_lookup_statement() const override {
@@ -129,21 +122,34 @@ class PostgresqlConnection final : public SqlConnection {
  private:
   Result<std::vector<SqlRow>> run_statement(const char* statement,
                                             std::initializer_list<SqlParameter> parameters) {
+    CURLEW_RETURN_IF_ERROR(send_statement("BEGIN ISOLATION LEVEL READ COMMITTED", {}));
+    CURLEW_RETURN_IF_ERROR(send_statement(kTransactionSettings, {}));
     CURLEW_RETURN_IF_ERROR(send_statement(statement, parameters));
-    // The rows arrive before the commit. Only the null result, which follows it, ends the
-    // statement.
-    std::vector<SqlRow> rows;
+    CURLEW_RETURN_IF_ERROR(send_statement("COMMIT", {}));
+    CURLEW_RETURN_IF_ERROR(send_statement("SHOW fsync", {}));
+    if (PQpipelineSync(connection_.get()) == 0) {
+      return make_connection_failure();
+    }
+    std::vector<std::vector<SqlRow>> results;
     while (true) {
       CURLEW_RETURN_IF_ERROR(wait_for_result());
       const ResultHandle result(PQgetResult(connection_.get()), PQclear);
       if (!result) {
-        break;
+        continue;
       }
       const ExecStatusType status = PQresultStatus(result.get());
+      if (status == PGRES_PIPELINE_SYNC) {
+        break;
+      }
       if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK) {
         return make_connection_failure();
       }
-      rows = read_rows(*result);
+      results.push_back(read_rows(*result));
+    }
+    // A session cannot override this setting, and a reload changes it for open sessions too.
+    if (access_ == StoreAccess::kWrite &&
+        (results.at(1).at(0).at(0) != "on" || results.back().at(0).at(0) != "on")) {
+      return make_input_error("the server has fsync = off, so its commits are not durable");
     }
     if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
       return make_connection_failure();
@@ -152,7 +158,7 @@ class PostgresqlConnection final : public SqlConnection {
     if (!warning_.empty()) {
       return make_failure("the commit is not confirmed: {}", join_lines(warning_));
     }
-    return rows;
+    return std::move(results.at(2));
   }
 
   tl::unexpected<Error> make_connection_failure() const {
@@ -228,7 +234,6 @@ Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(const std::string& 
                                 join_lines(PQerrorMessage(handle.get()))});
   }
   auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), access, stop_token);
-  CURLEW_RETURN_IF_ERROR(connection->execute_statement(kSessionSettings, {}));
   if (access == StoreAccess::kRead) {
     CURLEW_RETURN_IF_ERROR(connection->begin_reads());
   }
