@@ -136,9 +136,14 @@ Result<std::optional<Probe>> ChronyHost::take_probe() {
   const ChronyTracking tracking =
       extrapolate_tracking(tracking_, now - tracking_time_, get_max_clock_error());
   Probe probe = make_probe({}, now);
-  if (tracking.is_synchronized && tracking.bound <= Duration{kMaxBoundNs}) {
+  if (tracking.is_synchronized) {
     const UnixTime time = measure_realtime_origin(context.plan.clock) + now + tracking.correction;
-    probe.answer = {time, time - tracking.bound, time + tracking.bound, tracking.frequency};
+    if (tracking.bound <= Duration{kMaxBoundNs}) {
+      probe.answer = {time, time - tracking.bound, time + tracking.bound, tracking.frequency};
+    } else {
+      probe.estimate = {time,
+                        ProbeEstimate::Interval{time - tracking.bound, time + tracking.bound}};
+    }
   }
   return probe;
 }

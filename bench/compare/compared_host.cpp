@@ -2,6 +2,7 @@
 
 #include "bench/live/daemon_launch.h"
 #include "bench/process/scratch_directory.h"
+#include "client/recorded_span.h"
 
 namespace curlew {
 
@@ -37,10 +38,17 @@ Result<std::optional<Probe>> ComparedCurlewHost::take_probe() {
   const Reading reading = clock_.read();
   const RunClock& run_clock = context.plan.clock;
   sim::ScenarioTime time = run_clock.read_time();
-  if (reading.has_time()) {
+  const RecordedTime recorded =
+      clock_.find_recorded_span(reading.counter).evaluate_counter(reading.counter);
+  const bool has_estimate = !reading.has_time() && reading.counter != 0 && recorded.has_estimate();
+  if (reading.has_time() || has_estimate) {
     time -= Duration(run_clock.to_raw_ns(time) - reading.counter);
   }
-  return make_probe(reading, time);
+  Probe probe = make_probe(reading, time);
+  if (has_estimate) {
+    probe.estimate = observe_estimate(recorded);
+  }
+  return probe;
 }
 
 }  // namespace curlew

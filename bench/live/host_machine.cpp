@@ -2,13 +2,20 @@
 
 #include <algorithm>
 
+#include "client/recorded_span.h"
+
 namespace curlew {
 
 std::optional<TimedReading> CheckedClock::read_clock(
     std::optional<CounterPiece>& cached_piece) const {
   const Reading reading = clock_.read();
+  RecordedTime recorded;
   if (!reading.has_time()) {
-    return TimedReading{reading, run_clock_.read_time()};
+    recorded = clock_.find_recorded_span(reading.counter).evaluate_counter(reading.counter);
+    // A read without a page has no counter value.
+    if (reading.counter == 0 || !recorded.has_estimate()) {
+      return TimedReading{reading, run_clock_.read_time()};
+    }
   }
   if (!cached_piece || !cached_piece->contains_ticks(reading.counter)) {
     cached_piece = counter_.find_piece(reading.counter, run_clock_.read_time());
@@ -16,7 +23,7 @@ std::optional<TimedReading> CheckedClock::read_clock(
   if (!cached_piece) {
     return std::nullopt;
   }
-  return TimedReading{reading, cached_piece->get_time(reading.counter)};
+  return TimedReading{reading, cached_piece->get_time(reading.counter), recorded};
 }
 
 const BootCounter& HostMachine::get_counter(sim::ScenarioTime time) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/live/boot_counter.h"
+#include "client/recorded_time.h"
 #include "curlew/clock.h"
 
 namespace curlew {
@@ -15,6 +16,8 @@ struct TimedReading {
   Reading reading;
   /// The true time at which the reading's counter value was read.
   sim::ScenarioTime time{};
+  /// Set only if `reading` has no time.
+  RecordedTime recorded;
 };
 
 /// An application's Clock on one boot of a host, with the ground truth. Thread-safe.

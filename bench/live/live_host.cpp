@@ -91,8 +91,10 @@ class LiveHost final : public ScoredHost {
     if (!answer) {
       return std::nullopt;
     }
-    return ground_truth.make_probe(answer->reading, answer->time,
-                                   clock->get_counter().get_rate(answer->time));
+    Probe probe = ground_truth.make_probe(answer->reading, answer->time,
+                                          clock->get_counter().get_rate(answer->time));
+    probe.estimate = observe_estimate(answer->recorded);
+    return probe;
   }
 
   /// An application keeps its Clock across a crash of the daemon.

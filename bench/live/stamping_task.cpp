@@ -61,16 +61,23 @@ class StampingTask final : public ScheduledTask {
     std::optional<CounterPiece> cached_piece;
     for (std::int64_t count = 0; count < kBurstStampCount; ++count) {
       const std::optional<TimedReading> stamp = clock.read_clock(cached_piece);
-      if (!stamp || !stamp->reading.has_time()) {
+      if (!stamp) {
         continue;
       }
-      const Reading& reading = stamp->reading;
-      const std::int64_t true_ns = true_clock_.get_time(stamp->time).time_since_epoch().count();
-      ++stamps_.stamp_count;
-      stamps_.uncovered_count += true_ns < reading.earliest_ns || true_ns > reading.latest_ns;
-      stamps_.backward_count += reading.time_ns < latest_time_ns_;
-      latest_time_ns_ = std::max(latest_time_ns_, reading.time_ns);
+      if (const Reading& reading = stamp->reading; reading.has_time()) {
+        check_interval(reading.earliest_ns, reading.latest_ns, stamp->time);
+        stamps_.backward_count += reading.time_ns < latest_time_ns_;
+        latest_time_ns_ = std::max(latest_time_ns_, reading.time_ns);
+      } else if (stamp->recorded.has_interval()) {
+        check_interval(stamp->recorded.earliest_ns, stamp->recorded.latest_ns, stamp->time);
+      }
     }
+  }
+
+  void check_interval(std::int64_t earliest_ns, std::int64_t latest_ns, sim::ScenarioTime time) {
+    const std::int64_t true_ns = true_clock_.get_time(time).time_since_epoch().count();
+    ++stamps_.stamp_count;
+    stamps_.uncovered_count += true_ns < earliest_ns || true_ns > latest_ns;
   }
 
   void record_stamps() {

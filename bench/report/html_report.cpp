@@ -58,6 +58,7 @@ Json tabulate_sites(const Score& score) {
   for (const SiteDescription& site : score.run.sites) {
     const ProbeSummary& probes = score.sites[rows.size()];
     rows.push_back({site.name, format_count(site.host_count), format_share(probes.within_target),
+                    format_share(probes.recorded_within_target),
                     format_share(probes.bound_within_target), format_share(probes.availability),
                     format_share(probes.coverage),
                     format_quantile(probes.error_us, &Quantiles::p999),
@@ -66,8 +67,8 @@ Json tabulate_sites(const Score& score) {
                     format_quantile(probes.rate_error_ppb, &Quantiles::p99)});
   }
   return make_table(
-      {"Site", "Hosts", "Within 50 us", "Bound within 50 us", "Answered", "Coverage",
-       "Error p99.9, us", "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
+      {"Site", "Hosts", "Within 50 us", "Recorded within 50 us", "Bound within 50 us", "Answered",
+       "Coverage", "Error p99.9, us", "Largest error, us", "Bound p99, us", "Rate error p99, ppb"},
       rows);
 }
 
@@ -80,6 +81,7 @@ Json convert_hosts(const RunDescription& run, std::span<const HostSummary> hosts
                     format_share(host.availability),
                     format_share(host.coverage),
                     format_share(host.rate_coverage),
+                    format_share(host.wide_coverage),
                     host.max_error_us ? format_figure(*host.max_error_us) : "-",
                     format_count(host.backward_step_count)};
     list.push_back({{"cells", cells},
@@ -87,7 +89,7 @@ Json convert_hosts(const RunDescription& run, std::span<const HostSummary> hosts
                     {"first_violation_s", convert_scenario_time(host.first_violation_time)}});
   }
   return {{"headings", Row{"Host", "Site", "Within 50 us", "Answered", "Coverage", "Rate coverage",
-                           "Largest error, us", "Backward steps"}},
+                           "Wide coverage", "Largest error, us", "Backward steps"}},
           {"hosts", list}};
 }
 

@@ -96,11 +96,17 @@ std::vector<ScoreFigure> list_figures(const Score& score) {
        "The lowest such share of any one host."},
       {"Within 50 us, worst minute", describe_share(score.worst_minute_within_target),
        "The fleet's lowest such share in any one minute."},
+      {"Recorded within 50 us", describe_share(fleet.recorded_within_target),
+       "Share of all probes whose recorded estimate has an error of at most 50 us, whether or not "
+       "the host answered."},
       {"Answered", describe_share(fleet.availability),
        "Share of all probes that got a time instead of \"unsynchronized\"."},
       {"Coverage, worst host", describe_share(score.worst_host_coverage),
        "Coverage is the share of answers whose interval holds true time. The promise is 99.9% on "
        "every host."},
+      {"Wide coverage, worst host", describe_share(score.worst_host_wide_coverage),
+       "Wide coverage is the share of the intervals recorded for unanswered probes that hold true "
+       "time."},
       {"Rate coverage, worst host", describe_share(score.worst_host_rate_coverage),
        "Rate coverage is the share of rate bounds that hold the counter's true frequency error."},
       {"Bound within 50 us", describe_share(fleet.bound_within_target),

@@ -57,6 +57,20 @@ bool has_violation(const accumulators::BoundChecks& checks) {
   return checks.uncovered_count.value + checks.oversized_count.value > 0;
 }
 
+accumulators::RecordCell check_record(const Probe& probe) {
+  accumulators::RecordCell record{.probe_count = {1}};
+  if (probe.answer || probe.estimate) {
+    const UnixTime time = probe.answer ? probe.answer->time : probe.estimate->time;
+    record.within_target_count.add_value(is_within_target(subtract_times(time, probe.true_time)));
+  }
+  if (!probe.answer && probe.estimate && probe.estimate->wide_interval) {
+    const auto [earliest, latest] = *probe.estimate->wide_interval;
+    record.wide_interval_count.add_value(1);
+    record.wide_uncovered_count.add_value(probe.true_time < earliest || probe.true_time > latest);
+  }
+  return record;
+}
+
 void check_liars(const Probe& probe, const accumulators::BoundChecks& checks,
                  accumulators::HostViolations& violations) {
   bool has_excess_width = false;
@@ -137,7 +151,10 @@ void HostScorer::record_probe(const Probe& probe, Tally& tally) {
 
   merge_into(host.probes, checks);
   merge_into(period.probes, checks);
-  if (has_violation(checks)) [[unlikely]] {
+  const accumulators::RecordCell record = check_record(probe);
+  merge_into(data.host_records.get_cell(host_index_), record);
+  merge_into(data.period_records.get_cell(period_index), record);
+  if (has_violation(checks) || record.wide_uncovered_count.value > 0) [[unlikely]] {
     data.host_violations.get_cell(host_index_).bound.add_time(probe.scenario_time);
   }
   if (probe.liar_count >= 1 && probe.liar_count <= score_limits::kMaxLiarCount) {

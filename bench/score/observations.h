@@ -17,6 +17,17 @@ struct ProbeAnswer {
   bool route_compensated = false;        ///< As in Reading.
 };
 
+/// What a host records for an event while it is unsynchronized.
+struct ProbeEstimate {
+  struct Interval {
+    UnixTime earliest;
+    UnixTime latest;
+  };
+
+  UnixTime time;
+  std::optional<Interval> wide_interval;  ///< Proved, and of any width.
+};
+
 /// One request for the time, with the ground truth at that instant.
 struct Probe {
   Duration scenario_time{};
@@ -26,6 +37,7 @@ struct Probe {
   std::optional<ProbeAnswer> answer;  ///< Empty if the host is unsynchronized.
   /// The most that latest - earliest would be if the liars were silent; empty if unknown.
   std::optional<Duration> honest_width;
+  std::optional<ProbeEstimate> estimate;  ///< Only without an answer; empty if the host has none.
 };
 
 /// What a daemon reports about a calibration that it saved or loaded.
@@ -56,7 +68,7 @@ struct ObservedTraffic {
 /// Stamps that an application took at full rate and that the bench checked. They count toward the
 /// bound and monotonic promises, and not toward the probe statistics.
 struct CheckedStamps {
-  std::int64_t stamp_count = 0;      ///< Stamps that carry a number.
+  std::int64_t stamp_count = 0;      ///< Answers and wide intervals.
   std::int64_t uncovered_count = 0;  ///< Stamps whose interval excludes true time.
   std::int64_t backward_count = 0;
   std::int64_t oversized_count = 0;  ///< Stamps with a bound over 1 ms.

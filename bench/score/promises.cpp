@@ -29,6 +29,15 @@ bool breaks_rate_bound(const HostCell& host) {
   return exceeds_miss_limit(host.rate_uncovered_count, host.rate_bound_count);
 }
 
+/// Returns the checks of the host's answers and wide intervals together.
+BoundChecks get_recorded_checks(const TallyData& data, std::size_t host_index) {
+  const accumulators::RecordCell& records = data.host_records.read_cell(host_index);
+  BoundChecks checks = data.hosts.read_cell(host_index).probes;
+  checks.answer_count.add_value(records.wide_interval_count.value);
+  checks.uncovered_count.add_value(records.wide_uncovered_count.value);
+  return checks;
+}
+
 PromiseVerdict make_broken_verdict(std::string_view name, const std::vector<std::string>& causes) {
   return {name, PromiseStatus::kBroken, fmt::to_string(fmt::join(causes, "; "))};
 }
@@ -86,6 +95,20 @@ PromiseVerdict evaluate_bound(const TallyData& data) {
                           format_count(host.rate_uncovered_count.value),
                           format_count(host.rate_bound_count.value, "rate bound"), host_index)};
     }
+    if (const BoundChecks checks = get_recorded_checks(data, host_index); breaks_bound(checks)) {
+      return {
+          probes.name, PromiseStatus::kBroken,
+          fmt::format("{} of {} on host {} exclude true time",
+                      format_count(checks.uncovered_count.value),
+                      format_count(checks.answer_count.value, "recorded interval"), host_index)};
+    }
+  }
+  if (const auto records = merge_all_cells(data.host_records);
+      records.wide_interval_count.value > 0) {
+    probes.status = PromiseStatus::kHeld;
+    probes.evidence += fmt::format("; {} with {} coverage",
+                                   format_count(records.wide_interval_count.value, "wide interval"),
+                                   format_share(compute_coverage(records)));
   }
   return probes;
 }
@@ -196,7 +219,8 @@ std::vector<BrokenPromise> list_broken_promises(const TallyData& data, std::size
   const HostCell& host = data.hosts.read_cell(host_index);
   const HostViolations& violations = data.host_violations.read_cell(host_index);
   std::vector<BrokenPromise> promises;
-  if (breaks_bound(host.probes) || breaks_bound(host.stamps) || breaks_rate_bound(host)) {
+  if (breaks_bound(host.probes) || breaks_bound(host.stamps) || breaks_rate_bound(host) ||
+      breaks_bound(get_recorded_checks(data, host_index))) {
     promises.push_back({"bound", violations.bound});
   }
   if (breaks_bound(host.liar_probes) ||

@@ -30,6 +30,7 @@ using Share = std::optional<double>;
 struct ProbeSummary {
   std::int64_t probe_count = 0;
   Share within_target;
+  Share recorded_within_target;
   Share bound_within_target;
   Share bound_within_100us;
   Share proved_within_target;
@@ -37,6 +38,8 @@ struct ProbeSummary {
   Share availability;
   Share coverage;
   Share rate_coverage;
+  std::int64_t wide_interval_count = 0;
+  Share wide_coverage;
   Quantiles error_us;
   Quantiles bound_us;
   Quantiles rate_error_ppb;
@@ -49,6 +52,8 @@ struct HostSummary {
   Share availability;
   Share coverage;
   Share rate_coverage;
+  Share recorded_within_target;
+  Share wide_coverage;
   std::optional<double> max_error_us;
   std::int64_t backward_step_count = 0;
   std::vector<std::string_view> broken_promises;
@@ -111,6 +116,7 @@ struct Score {
   Share worst_minute_within_target;
   Share worst_host_coverage;
   Share worst_host_rate_coverage;
+  Share worst_host_wide_coverage;
   Quantiles fleet_spread_us;
   std::int64_t backward_step_count = 0;
   std::int64_t oversized_bound_count = 0;

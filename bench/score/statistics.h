@@ -31,6 +31,11 @@ inline constexpr double kPptPerPpb = 1e3;
   return compute_coverage(checks.uncovered_count, checks.answer_count);
 }
 
+/// Returns the coverage of the wide intervals.
+[[nodiscard]] inline Share compute_coverage(const RecordCell& records) {
+  return compute_coverage(records.wide_uncovered_count, records.wide_interval_count);
+}
+
 [[nodiscard]] inline std::optional<double> convert_to_microseconds(Maximum nanoseconds) {
   if (nanoseconds.value == Maximum::kIdentity) {
     return std::nullopt;

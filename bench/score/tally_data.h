@@ -117,6 +117,20 @@ struct PeriodBounds {
   }
 };
 
+/// What was recorded for probes, with or without an answer.
+struct RecordCell {
+  Sum probe_count;
+  Sum within_target_count;
+  /// Intervals of unanswered probes, and those that exclude true time.
+  Sum wide_interval_count;
+  Sum wide_uncovered_count;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.probe_count, self.within_target_count, self.wide_interval_count,
+                    self.wide_uncovered_count);
+  }
+};
+
 /// The probes of several hosts in a span of time. The errors are signed.
 struct SpanCell {
   Sum probe_count;
@@ -248,8 +262,15 @@ struct TallyData {
   Array<accumulators::ProofCell> site_proofs{layout.site_count};
   Array<accumulators::HostViolations> host_violations{layout.host_count};
   Array<accumulators::PeriodBounds> period_bounds{layout.grid.get_period_count()};
+  Array<accumulators::RecordCell> host_records{layout.host_count};
+  Array<accumulators::RecordCell> period_records{layout.grid.get_period_count()};
 
   static auto tie_fields(auto& self) {
+    return std::tuple_cat(tie_version_2_fields(self),
+                          std::tie(self.host_records, self.period_records));
+  }
+
+  static auto tie_version_2_fields(auto& self) {
     return std::tuple_cat(tie_version_1_fields(self),
                           std::tie(self.site_proofs, self.host_violations, self.period_bounds));
   }

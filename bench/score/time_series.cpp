@@ -82,6 +82,10 @@ SeriesRow compute_row(const RunDescription& run, const TallyData& data, std::siz
         data.server_periods.read_cell(layout.find_server_period(index, period_index)), row);
   }
   append_bound_figures(data.period_bounds.read_cell(period_index), row);
+  const accumulators::RecordCell& records = data.period_records.read_cell(period_index);
+  row.emplace_back("recorded_within_target",
+                   compute_ratio(records.within_target_count, records.probe_count));
+  row.emplace_back("wide_coverage", compute_coverage(records));
   return row;
 }
 

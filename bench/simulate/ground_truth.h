@@ -6,6 +6,7 @@
 #include "bench/sim/liar_counter.h"
 #include "bench/sim/scenario.h"
 #include "bench/sim/server_model.h"
+#include "client/recorded_time.h"
 #include "curlew/reading.h"
 #include "host/host_status.h"
 
@@ -17,6 +18,18 @@ namespace curlew {
     return std::nullopt;
   }
   return ObservedCalibration{summary->sequence, summary->rate, baseline_span};
+}
+
+[[nodiscard]] inline std::optional<ProbeEstimate> observe_estimate(const RecordedTime& recorded) {
+  if (!recorded.has_estimate()) {
+    return std::nullopt;
+  }
+  ProbeEstimate estimate{UnixTime{Duration{recorded.time_ns}}};
+  if (recorded.has_interval()) {
+    estimate.wide_interval = {UnixTime{Duration{recorded.earliest_ns}},
+                              UnixTime{Duration{recorded.latest_ns}}};
+  }
+  return estimate;
 }
 
 /// Returns what an adaptive liar knows of a `reading` that was taken at `true_time`.

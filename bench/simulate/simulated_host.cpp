@@ -5,6 +5,7 @@
 
 #include "client/page_reader.h"
 #include "client/page_writer.h"
+#include "client/recorded_span.h"
 #include "common/min_max.h"
 #include "common/prefetch.h"
 #include "host/calibration_store.h"
@@ -287,6 +288,7 @@ void SimulatedHost::take_probe(bool is_scored) {
     probe.honest_width = honest_bound_.compute_width(to_counter_time(now_counter_));
   } else {
     honest_bound_.discard_widths();
+    probe.estimate = observe_estimate(find_recorded_time(page_, now_counter_));
   }
   scorer_.record_probe(probe, *tally_);
   if (observer_ != nullptr) {

@@ -15,6 +15,7 @@ constexpr Duration kMaxDuration = std::chrono::years{2};
 
 /// A tally of version 1 has no tag. It starts with a host index, which is below kMaxHostCount.
 constexpr std::uint64_t kTallyVersion2Tag = (std::uint64_t{1} << 32) + 2;
+constexpr std::uint64_t kTallyVersion3Tag = kTallyVersion2Tag + 1;
 
 Bytes encode_fields(const auto&... fields) {
   Bytes payload;
@@ -52,7 +53,7 @@ Bytes encode_shard_header(const ShardHeader& header) {
 }
 
 Bytes encode_tally(const Tally& tally) {
-  return encode_fields(kTallyVersion2Tag, tally.get_data());
+  return encode_fields(kTallyVersion3Tag, tally.get_data());
 }
 
 Bytes encode_wall_time(Duration wall_time) { return encode_fields(wall_time); }
@@ -71,11 +72,17 @@ std::optional<Tally> decode_tally(ByteView payload, const RunDescription& run) {
   ByteReader reader(payload);
   std::uint64_t tag = 0;
   batch_format::Decoder{reader}(tag);
-  const auto decode_version_1 = [&](auto&... fields) { return decode_fields(payload, fields...); };
-  const bool is_valid =
-      tag == kTallyVersion2Tag
-          ? decode_fields(payload, tag, tally.get_data())
-          : std::apply(decode_version_1, TallyData::tie_version_1_fields(tally.get_data()));
+  const auto decode_untagged = [&](auto&... fields) { return decode_fields(payload, fields...); };
+  const auto decode_tagged = [&](auto&... fields) { return decode_untagged(tag, fields...); };
+  TallyData& data = tally.get_data();
+  bool is_valid = false;
+  if (tag == kTallyVersion3Tag) {
+    is_valid = decode_tagged(data);
+  } else if (tag == kTallyVersion2Tag) {
+    is_valid = std::apply(decode_tagged, TallyData::tie_version_2_fields(data));
+  } else {
+    is_valid = std::apply(decode_untagged, TallyData::tie_version_1_fields(data));
+  }
   return is_valid ? std::optional{std::move(tally)} : std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <mutex>
 #include <numeric>
 
@@ -16,6 +17,18 @@
 
 namespace curlew {
 namespace {
+
+/// In a swarm, one miss of any of these is a violation.
+struct CoverageCheck {
+  std::string_view name;
+  std::string_view subject;
+  Share Score::*coverage;
+};
+
+constexpr std::array<CoverageCheck, 3> kCoverageChecks{
+    {{"coverage", "bounds", &Score::worst_host_coverage},
+     {"rate", "rate bounds", &Score::worst_host_rate_coverage},
+     {"wide_coverage", "wide intervals", &Score::worst_host_wide_coverage}}};
 
 struct Outcome {
   Score score;
@@ -33,10 +46,9 @@ Outcome run_scenario(const sim::Scenario& scenario, ScenarioFamily family,
     if (promise != outcome.score.promises.end()) {
       causes.push_back(fmt::format("{}: {}", name, promise->evidence));
     } else {
-      const std::optional<double> coverage = name == "rate" ? outcome.score.worst_host_rate_coverage
-                                                            : outcome.score.worst_host_coverage;
-      causes.push_back(fmt::format("{}: the worst host's bounds held in {} of its answers", name,
-                                   format_share(coverage.value_or(1))));
+      const auto* const check = std::ranges::find(kCoverageChecks, name, &CoverageCheck::name);
+      causes.push_back(fmt::format("{}: {} of the worst host's {} held", name,
+                                   format_share(outcome.score.*check->coverage), check->subject));
     }
   }
   if (family == ScenarioFamily::kRecovery) {
@@ -58,7 +70,8 @@ class Swarm {
   explicit Swarm(const SwarmOptions& options)
       : options_(options),
         availabilities_(options.scenario_count),
-        within_target_shares_(options.scenario_count) {
+        within_target_shares_(options.scenario_count),
+        recorded_shares_(options.scenario_count) {
     options_.simulation.thread_count = 1;
   }
 
@@ -74,6 +87,7 @@ class Swarm {
     CURLEW_RETURN_IF_ERROR(write_result_);
     report_.mean_availability = compute_mean(availabilities_);
     report_.mean_within_target = compute_mean(within_target_shares_);
+    report_.mean_recorded_within_target = compute_mean(recorded_shares_);
     return report_;
   }
 
@@ -92,6 +106,7 @@ class Swarm {
         run_scenario(generated.scenario, generated.family, options_.simulation);
     availabilities_[task_index] = score.fleet.availability.value_or(0);
     within_target_shares_[task_index] = score.fleet.within_target.value_or(0);
+    recorded_shares_[task_index] = score.fleet.recorded_within_target.value_or(0);
 
     const std::scoped_lock lock(mutex_);
     report_.probe_count += score.fleet.probe_count;
@@ -99,6 +114,9 @@ class Swarm {
         std::min(report_.worst_host_coverage, score.worst_host_coverage.value_or(1));
     report_.worst_host_rate_coverage =
         std::min(report_.worst_host_rate_coverage, score.worst_host_rate_coverage.value_or(1));
+    report_.wide_interval_count += score.fleet.wide_interval_count;
+    report_.worst_host_wide_coverage =
+        std::min(report_.worst_host_wide_coverage, score.worst_host_wide_coverage.value_or(1));
     if (!violations.empty()) {
       report_.failures.push_back(
           {scenario_index, violations, evidence, write_scenario(generated, evidence)});
@@ -150,6 +168,7 @@ class Swarm {
   /// By task index, so that their sums do not depend on the order of completion.
   std::vector<double> availabilities_;
   std::vector<double> within_target_shares_;
+  std::vector<double> recorded_shares_;
   std::mutex mutex_;
   SwarmReport report_;
   std::size_t finished_count_ = 0;
@@ -165,11 +184,10 @@ std::vector<std::string_view> list_violations(const Score& score) {
       violations.push_back(promise.name);
     }
   }
-  if (score.worst_host_coverage.value_or(1) < 1) {
-    violations.emplace_back("coverage");
-  }
-  if (score.worst_host_rate_coverage.value_or(1) < 1) {
-    violations.emplace_back("rate");
+  for (const CoverageCheck& check : kCoverageChecks) {
+    if ((score.*check.coverage).value_or(1) < 1) {
+      violations.push_back(check.name);
+    }
   }
   return violations;
 }

@@ -39,6 +39,18 @@ inline Probe make_probe(Duration scenario_time, Duration error = 0us, Duration b
   return probe;
 }
 
+/// Returns an unanswered probe with an estimate, and a wide interval around it if `bound` is set.
+inline Probe make_recorded_probe(Duration scenario_time, Duration error,
+                                 std::optional<Duration> bound) {
+  Probe probe = make_unanswered_probe(scenario_time);
+  const UnixTime time = probe.true_time + error;
+  probe.estimate = ProbeEstimate{time};
+  if (bound) {
+    probe.estimate->wide_interval = {time - *bound, time + *bound};
+  }
+  return probe;
+}
+
 /// Returns one second of observations that keep every promise. They depend on the arguments only.
 inline Tally make_example_tally(const RunDescription& run, ShardDescription shard,
                                 std::uint32_t second_index) {

@@ -48,6 +48,42 @@ TEST_F(PromisesTest, TooNarrowBoundOnOneHostFailsDespiteFleetCoverage) {
   expect_only_broken_promise("bound");
 }
 
+TEST_F(PromisesTest, WideIntervalsCountTowardTheBoundPromise) {
+  record_exact_probes(998);
+  record_probe(make_recorded_probe(998s, 1h, 1h));
+  record_probe(make_recorded_probe(999s, 3ms + 1ns, 3ms));
+  EXPECT_EQ(get_promise_status("bound"), "held");
+  EXPECT_EQ(get_score().worst_host_wide_coverage, 0.5);
+
+  record_probe(make_recorded_probe(1000s, -3ms - 1ns, 3ms));
+  EXPECT_EQ(get_score().fleet.coverage, 1);
+  expect_only_broken_promise("bound");
+  EXPECT_THAT(get_score().promises[0].evidence,
+              testing::HasSubstr("2 of 1,001 recorded intervals on host 0"));
+}
+
+TEST_F(PromisesTest, WideIntervalsDoNotDiluteWrongAnswers) {
+  record_probe(make_probe(0s, 10'001ns, 10us));
+  for (int second = 1; second < 2000; ++second) {
+    record_probe(make_recorded_probe(second * 1s, 0us, 3ms));
+  }
+  expect_only_broken_promise("bound");
+}
+
+TEST_F(PromisesTest, RecordedShareCountsEstimatesWithOrWithoutAnAnswer) {
+  record_probe(make_probe(0s, 50us));
+  record_probe(make_probe(1s, 50'001ns));
+  record_probe(make_recorded_probe(2s, -50us, 3ms));
+  record_probe(make_recorded_probe(3s, 1us, std::nullopt));
+  record_probe(make_recorded_probe(4s, 50'001ns, 3ms), 3);
+  record_probe(make_unanswered_probe(5s), 3);
+  const Score score = get_score();
+  EXPECT_EQ(score.fleet.within_target, 1.0 / 6);
+  EXPECT_EQ(score.fleet.recorded_within_target, 0.5);
+  EXPECT_EQ(score.sites[0].recorded_within_target, 0.75);
+  EXPECT_EQ(score.fleet.wide_interval_count, 2);
+}
+
 TEST_F(PromisesTest, WrongRateBoundsOnOneHostBreakTheBoundPromise) {
   const auto record_wrong_rate = [&](Duration time) {
     Probe probe = make_probe(time);

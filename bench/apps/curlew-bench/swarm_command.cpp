@@ -31,8 +31,11 @@ void print_json(const SwarmOptions& options, const SwarmReport& report) {
                        {"probe_count", report.probe_count},
                        {"worst_host_coverage", report.worst_host_coverage},
                        {"worst_host_rate_coverage", report.worst_host_rate_coverage},
+                       {"wide_interval_count", report.wide_interval_count},
+                       {"worst_host_wide_coverage", report.worst_host_wide_coverage},
                        {"mean_availability", report.mean_availability},
                        {"mean_within_target", report.mean_within_target},
+                       {"mean_recorded_within_target", report.mean_recorded_within_target},
                        {"failures", failures}};
   fmt::print("{}", format_json(object, JsonLayout::kIndented));
 }
@@ -44,10 +47,12 @@ void print_text(const SwarmOptions& options, const SwarmReport& report) {
   fmt::print(
       "{} of {} scenarios failed (seed {}, {} hosts each, {} probes)\n"
       "worst host coverage {:.5f}, worst host rate coverage {:.5f}\n"
-      "mean availability {:.5f}, mean within_target {:.5f}\n",
+      "worst host wide coverage {:.5f} ({} wide intervals)\n"
+      "mean availability {:.5f}, mean within_target {:.5f}, mean recorded_within_target {:.5f}\n",
       report.failures.size(), options.scenario_count, options.seed, options.host_count,
       report.probe_count, report.worst_host_coverage, report.worst_host_rate_coverage,
-      report.mean_availability, report.mean_within_target);
+      report.worst_host_wide_coverage, report.wide_interval_count, report.mean_availability,
+      report.mean_within_target, report.mean_recorded_within_target);
 }
 
 Result<SwarmReport> run_with_progress(SwarmOptions options) {

@@ -98,6 +98,7 @@ function createRunView(run, charts) {
   const shareLines = [
     { run, column: "within_target", label: "within 50 us", color: getSeriesColor(0) },
     { run, column: "availability", label: "answered", color: getSeriesColor(1), isDashed: true },
+    { run, column: "recorded_within_target", label: "recorded within 50 us", color: getSeriesColor(2) },
   ];
   const listLine = (column, label) => [{ run, column, label, color: getSeriesColor(0) }];
   const worstHostRows = run.worst_hosts.hosts.map((host) => host.cells);
@@ -196,6 +197,7 @@ function createComparisonView(charts) {
     createGrid(createChart("Error p99, us", "error_us.p99", { isLarge: true, hasTarget: true })),
     createGrid(
       createChart("Within 50 us", "within_target", { isShare: true }),
+      createChart("Recorded within 50 us", "recorded_within_target", { isShare: true }),
       createChart("Answered", "availability", { isShare: true }),
       createChart("Coverage", "coverage", { isShare: true }),
       createChart("Bound within 50 us", "bound_within_target", { isShare: true }),
