@@ -50,14 +50,20 @@ bool is_merged_row(std::span<const std::string> fields) {
 /// With --no-header, the first row is an event.
 bool is_merged_csv(const std::filesystem::path& path) {
   constexpr std::size_t kMinFieldCount = 5;
+  constexpr std::size_t kEstimateFieldCount = 4;
   const Result<CsvReader> reader = CsvReader::open_file(std::filesystem::path(".") / path);
   if (!reader || reader->get_column_names().size() < kMinFieldCount) {
     return false;
   }
-  const std::vector<std::string>& fields = reader->get_column_names();
-  return is_merged_row(fields) ||
-         (fields[0] == "time_ns" && fields[1] == "earliest_ns" && fields[2] == "latest_ns" &&
-          fields.end()[-2] == "source" && fields.back() == "uncertain");
+  const auto has_merged_fields = [](std::span<const std::string> fields) {
+    return is_merged_row(fields) ||
+           (fields[0] == "time_ns" && fields[1] == "earliest_ns" && fields[2] == "latest_ns" &&
+            fields.end()[-2] == "source" && fields.back() == "uncertain");
+  };
+  const std::span fields(reader->get_column_names());
+  return has_merged_fields(fields) ||
+         (fields.size() >= kMinFieldCount + kEstimateFieldCount &&
+          has_merged_fields(fields.first(fields.size() - kEstimateFieldCount)));
 }
 
 /// Recognizes the npy output with --no-header.

@@ -51,4 +51,17 @@ std::vector<CaptureCatalog::HostInterface> CaptureCatalog::list_interfaces(
   return {interfaces_.begin() + static_cast<std::ptrdiff_t>(first_index), interfaces_.end()};
 }
 
+void CaptureCatalog::add_secrets(DecryptionSecrets secrets) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto [entry, is_new] = secrets_.insert(std::move(secrets)); is_new) {
+    ordered_secrets_.push_back(&*entry);
+  }
+}
+
+std::vector<const DecryptionSecrets*> CaptureCatalog::list_secrets(std::size_t first_index) const {
+  const std::scoped_lock lock(mutex_);
+  return {ordered_secrets_.begin() + static_cast<std::ptrdiff_t>(first_index),
+          ordered_secrets_.end()};
+}
+
 }  // namespace curlew

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -46,10 +47,17 @@ class CaptureCatalog {
   [[nodiscard]] std::uint32_t add_interface(const HostInterface& interface);
   [[nodiscard]] std::vector<HostInterface> list_interfaces(std::size_t first_index) const;
 
+  /// Ignores repeated secrets, which each rotated capture can have. Thread-safe, like
+  /// list_secrets().
+  void add_secrets(DecryptionSecrets secrets);
+  [[nodiscard]] std::vector<const DecryptionSecrets*> list_secrets(std::size_t first_index) const;
+
  private:
   std::map<std::filesystem::path, std::shared_ptr<HostHistory>> histories_;
   mutable std::mutex mutex_;
   std::vector<HostInterface> interfaces_;
+  std::set<DecryptionSecrets> secrets_;
+  std::vector<const DecryptionSecrets*> ordered_secrets_;  ///< As they were added.
 };
 
 }  // namespace curlew

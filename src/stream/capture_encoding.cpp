@@ -83,6 +83,14 @@ std::string encode_pcapng_interface(const CaptureInterface& interface,
                           encode_option(PcapngOption::kTimeResolution, kNanosecondResolution));
 }
 
+std::string encode_pcapng_secrets(const DecryptionSecrets& secrets) {
+  std::string body =
+      encode_numbers(secrets.type, static_cast<std::uint32_t>(secrets.bytes.size())) +
+      secrets.bytes;
+  body.resize(pad_to_word(body.size()));
+  return encode_block(PcapngBlock::kDecryptionSecrets, body);
+}
+
 char* write_pcapng_packet(char* output, const CapturedPacket& packet, std::string_view comment) {
   const auto size =
       static_cast<std::uint32_t>(get_pcapng_packet_size(packet.bytes.size(), comment.size()));

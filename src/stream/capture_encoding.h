@@ -17,6 +17,7 @@ void append_pcap_record(std::string& output, const CapturedPacket& packet);
 /// Interfaces take the indices 0, 1 and so on, and must precede their packets.
 [[nodiscard]] std::string encode_pcapng_interface(const CaptureInterface& interface,
                                                   std::string_view description = {});
+[[nodiscard]] std::string encode_pcapng_secrets(const DecryptionSecrets& secrets);
 
 /// Returns the size of the block that write_pcapng_packet() writes.
 [[nodiscard]] constexpr std::size_t get_pcapng_packet_size(std::size_t captured_size,

@@ -22,6 +22,7 @@ enum class PcapngBlock : std::uint32_t {
   kObsoletePacket = 2,
   kSimplePacket = 3,
   kEnhancedPacket = 6,
+  kDecryptionSecrets = 10,
   kSectionHeader = 0x0a0d'0d0a,
 };
 
@@ -44,6 +45,14 @@ struct CaptureInterface {
   std::string name;
 
   bool operator==(const CaptureInterface&) const = default;
+};
+
+/// Keys without which encrypted payloads are unreadable, as from editcap --inject-secrets.
+struct DecryptionSecrets {
+  std::uint32_t type = 0;
+  std::string bytes;
+
+  auto operator<=>(const DecryptionSecrets&) const = default;
 };
 
 struct CapturedPacket {

@@ -231,6 +231,16 @@ Result<> CaptureReader::parse_interface(std::string_view body) {
   return {};
 }
 
+Result<> CaptureReader::parse_secrets(std::string_view body) {
+  constexpr std::size_t kFixedSize = 8;
+  if (body.size() < kFixedSize || load_number<std::uint32_t>(body, 4) > body.size() - kFixedSize) {
+    return make_packet_error("the decryption secrets exceed their block");
+  }
+  secrets_.push_back({load_number<std::uint32_t>(body, 0),
+                      std::string(body.substr(kFixedSize, load_number<std::uint32_t>(body, 4)))});
+  return {};
+}
+
 Result<std::optional<CapturedPacket>> CaptureReader::parse_packet(PcapngBlock type,
                                                                   std::string_view body) const {
   const std::size_t fixed_size = type == PcapngBlock::kSimplePacket ? 4 : 20;
@@ -305,6 +315,9 @@ Result<std::optional<CapturedPacket>> CaptureReader::read_pcapng_block() {
       return parse_packet(type, body);
     case PcapngBlock::kSectionHeader:
       CURLEW_RETURN_IF_ERROR(parse_section_header(body));
+      break;
+    case PcapngBlock::kDecryptionSecrets:
+      CURLEW_RETURN_IF_ERROR(parse_secrets(body));
       break;
     case PcapngBlock::kInterface:
       CURLEW_RETURN_IF_ERROR(parse_interface(body));

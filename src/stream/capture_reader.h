@@ -44,6 +44,12 @@ class CaptureReader {
   /// Returns the distinct interfaces read so far, by CapturedPacket::interface_index.
   [[nodiscard]] const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
+  /// Returns the secrets that were read since the previous call. They precede their packets.
+  [[nodiscard]] std::vector<DecryptionSecrets> take_secrets() {
+    return std::exchange(secrets_, {});
+  }
+  [[nodiscard]] bool has_secrets() const { return !secrets_.empty(); }
+
  private:
   enum class Format { kUnread, kPcap, kPcapng };
 
@@ -72,6 +78,7 @@ class CaptureReader {
   Result<> parse_options(std::string_view bytes, const OptionHandler& handle_option) const;
   Result<> parse_section_header(std::string_view body);
   Result<> parse_interface(std::string_view body);
+  Result<> parse_secrets(std::string_view body);
   Result<std::optional<CapturedPacket>> parse_packet(PcapngBlock type, std::string_view body) const;
   [[nodiscard]] tl::unexpected<Error> make_packet_error(std::string_view cause) const;
 
@@ -88,6 +95,7 @@ class CaptureReader {
   std::vector<CaptureInterface> interfaces_;
   /// The key is an interface's index and its ticks per second.
   std::map<std::pair<std::uint32_t, std::uint64_t>, std::uint32_t> sequence_indices_;
+  std::vector<DecryptionSecrets> secrets_;
   std::vector<Timebase> timebases_;  ///< Of the current section.
 };
 

@@ -5,6 +5,7 @@
 #include "stream/capture_reader.h"
 #include "stream/host_history.h"
 #include "stream/input_formats.h"
+#include "stream/mixed_clock_detector.h"
 
 namespace curlew {
 namespace {
@@ -26,9 +27,7 @@ class CaptureStampReader final : public StampReader {
     const bool has_packet = next_packet_ && *next_packet_;
     const std::int64_t time_ns = has_packet ? (*next_packet_)->time_ns : 0;
     CURLEW_RETURN_IF_ERROR(history_.load_window(time_ns, catalog_.get_window_duration()));
-    if (history_.get_clock_steps().has_unobserved_interval()) {
-      CURLEW_RETURN_IF_ERROR(find_reversals());
-    }
+    CURLEW_RETURN_IF_ERROR(scan_packets());
     get_summary().host_name = history_.get_host_name();
     get_summary().warnings = history_.take_defects();
     InputOrigin origin{.source = history_.get_state_directory(), .capture_start_ns = time_ns};
@@ -81,11 +80,22 @@ class CaptureStampReader final : public StampReader {
         interface_indices_.push_back(catalog_.add_interface(
             {&history_, capture_.get_interfaces()[interface_indices_.size()]}));
       }
+    if (capture_.has_secrets()) [[unlikely]] {
+      for (DecryptionSecrets& secrets : capture_.take_secrets()) {
+        if (get_options().carries_packets) {
+          catalog_.add_secrets(std::move(secrets));
+        }
+      }
+    }
     return packet;
   }
 
-  /// Reads the whole capture, because only a later packet shows a step forward.
-  Result<> find_reversals() {
+  /// Only a later packet shows a step forward or a second clock. Reads the whole capture if the
+  /// history cannot exclude a step, and otherwise its start.
+  Result<> scan_packets() {
+    constexpr std::size_t kStartPacketCount = 256;
+    const bool finds_reversals = history_.get_clock_steps().has_unobserved_interval();
+    MixedClockDetector detector;
     InputFile file = get_file().reopen_input();
     Result<std::size_t> read_result;
     CaptureReader capture(file.get_path(), [&](std::span<char> buffer) {
@@ -94,7 +104,15 @@ class CaptureStampReader final : public StampReader {
     // read_events() stops at the same defect, and reports it.
     for (std::size_t number = 1; const auto packet = capture.read_packet().value_or(std::nullopt);
          ++number) {
-      reversals_.add_packet(number, packet->interface_index, packet->time_ns);
+      detector.add_packet(packet->time_ns);
+      if (finds_reversals) {
+        reversals_.add_packet(number, packet->interface_index, packet->time_ns);
+      } else if (number == kStartPacketCount) {
+        break;
+      }
+    }
+    if (detector.has_mixed_clocks()) {
+      report_mixed_clocks("no packet has an interval");
     }
     if (!read_result && read_result.error().kind == ErrorKind::kFailure) {
       return tl::unexpected(read_result.error());
@@ -102,17 +120,28 @@ class CaptureStampReader final : public StampReader {
     return {};
   }
 
+  void report_mixed_clocks(std::string_view effect) {
+    has_mixed_clocks_ = true;
+    get_summary().errors.push_back(
+        fmt::format("{}: {}: {}", get_file().get_path(), effect, MixedClockDetector::kCause));
+  }
+
   void append_packet(EventBatch& batch, const CapturedPacket& packet,
                      const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
     check_salvaged_bytes();
+    clock_detector_.add_packet(packet.time_ns);
+    if (clock_detector_.has_mixed_clocks() && !has_mixed_clocks_) [[unlikely]] {
+      report_mixed_clocks(fmt::format(
+          "some intervals before packet {} are wrong, and later packets have none", packet_count_));
+    }
     const std::uint64_t payload = event_id_column_ ? packet_count_ : batch.text.size();
     const std::int64_t preceding_ns = progress_.add_packet(packet.interface_index, packet.time_ns);
     const std::int64_t following_ns =
         reversals_.find_following_time(packet_count_, packet.interface_index);
     const ClockStepIndex& steps = history_.get_clock_steps();
     const Reading reading =
-        steps.may_hide_step(preceding_ns, packet.time_ns, following_ns)
+        has_mixed_clocks_ || steps.may_hide_step(preceding_ns, packet.time_ns, following_ns)
             ? Reading{.status = ClockStatus::kUnknown}
             : window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
     if (const auto stamp = reading.get_stamp();
@@ -129,7 +158,7 @@ class CaptureStampReader final : public StampReader {
       const std::int64_t system_time_ns =
           steps.may_hide_forward_step(packet.time_ns, following_ns) ? following_ns : packet.time_ns;
       append_unsynchronized(batch, {std::max(get_last_time_ns(), system_time_ns + correction_ns_)},
-                            payload);
+                            payload, EstimateKind::kSystemClock);
     }
     static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
     batch.events.back().source_index = packet.sequence_index * StampedEvent::kMaxSourceCount;
@@ -184,13 +213,17 @@ class CaptureStampReader final : public StampReader {
 
   void add_warnings() {
     std::vector<std::string>& warnings = get_summary().warnings;
-    if (unknown_count_ > 0) {
+    if (unknown_count_ > 0 && !has_mixed_clocks_) {
       warnings.push_back(fmt::format(
           "{}: {} of {} packets have no unique record in the history in {}: it was copied too "
           "early, the system clock was stepped, curlewd was not running, or curlewctl audit grades "
           "their times as contradicted",
           get_file().get_path(), unknown_count_, packet_count_,
           history_.get_state_directory().string()));
+    }
+    if (clock_detector_.needs_warning()) {
+      warnings.push_back(
+          fmt::format("{}: {}", get_file().get_path(), MixedClockDetector::kWarning));
     }
     if (slew_warning_) {
       warnings.push_back(fmt::format("{}: {}", get_file().get_path(), *slew_warning_));
@@ -205,6 +238,8 @@ class CaptureStampReader final : public StampReader {
   Result<std::optional<CapturedPacket>> next_packet_;
   CaptureProgress progress_;
   CaptureReversals reversals_;
+  MixedClockDetector clock_detector_;
+  bool has_mixed_clocks_ = false;
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;
   std::optional<std::string_view> slew_warning_;
@@ -221,6 +256,7 @@ OpenedReader open_capture_stamps(InputFile file, ReaderContext& context) {
                           context.capture_catalog.add_capture(file.get_path(), context.options));
   CURLEW_ASSIGN_OR_RETURN(const auto indices,
                           context.columns.add_columns(file.get_path(), {"event_id"}));
+  context.columns.add_estimate_columns();
   return std::make_unique<CaptureStampReader>(
       std::move(file), *history, context,
       context.options.carries_packets ? std::nullopt : std::optional{indices[0]});

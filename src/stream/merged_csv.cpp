@@ -12,8 +12,7 @@ namespace {
 /// The constant parts of one source's rows.
 struct RowLayout {
   std::size_t commas_before_event_id = 0;  ///< 0 if the source has no event identifiers.
-  std::string tail;                ///< From the last carried field to the `uncertain` field.
-  std::size_t estimate_index = 0;  ///< The index in `tail` of the empty estimate fields.
+  std::string tail;  ///< From the last carried field to the `uncertain` field.
 };
 
 RowLayout make_row_layout(const MergeSource& source, const CarriedColumns& columns) {
@@ -22,33 +21,33 @@ RowLayout make_row_layout(const MergeSource& source, const CarriedColumns& colum
     layout.commas_before_event_id = *column + 1;
     layout.tail.append(columns.get_names().size() - *column - 1, ',');
   }
-  layout.estimate_index = layout.tail.size();
-  layout.tail.append(columns.has_estimate_columns() ? kEstimateColumns.size() : 0, ',');
   append_csv_field(layout.tail, source.get_summary().source);
   layout.tail += ',';
   return layout;
 }
 
-/// Writes the fields of kEstimateColumns, with a comma after each.
+/// Writes the fields of kEstimateColumns, with a comma before each.
 char* write_estimate(char* output, const StampedEvent& event, TimeFormatter& formatter) {
-  output = formatter.write_time(output, event.stamp.time_ns);
+  if (event.estimate_kind == EstimateKind::kNone) [[likely]] {
+    return std::fill_n(output, kEstimateColumns.size(), ',');
+  }
   *output++ = ',';
+  output = formatter.write_time(output, event.stamp.time_ns);
   for (const std::int64_t time_ns : {event.stamp.earliest_ns, event.stamp.latest_ns}) {
+    *output++ = ',';
     if (event.estimate_kind == EstimateKind::kProved) {
       output = formatter.write_time(output, time_ns);
     }
-    *output++ = ',';
   }
-  output = std::ranges::copy(get_estimate_kind_name(event.estimate_kind), output).out;
   *output++ = ',';
-  return output;
+  return std::ranges::copy(get_estimate_kind_name(event.estimate_kind), output).out;
 }
 
-std::string_view format_rows(std::span<const RowLayout> layouts, const EventBatch& batch,
-                             std::vector<char>& buffer) {
-  // Four integers with their commas, an estimate kind, the `uncertain` field and the line feed.
+std::string_view format_rows(std::span<const RowLayout> layouts, bool has_estimates,
+                             const EventBatch& batch, std::vector<char>& buffer) {
+  // Four integers, eight commas, an estimate kind, the `uncertain` field and the line feed.
   constexpr std::size_t kMaxFixedSize =
-      4 * (kMaxIntegerSize + 1) +
+      4 * kMaxIntegerSize + 8 +
       std::ranges::max(kEstimateKindNames, {}, &std::string_view::size).size() + 2;
   TimeFormatter formatter;
   std::size_t size = 0;
@@ -71,14 +70,9 @@ std::string_view format_rows(std::span<const RowLayout> layouts, const EventBatc
     } else {
       output = std::ranges::copy(batch.get_text(event), output - 1).out;
     }
-    std::string_view tail = layout.tail;
-    if (event.estimate_kind != EstimateKind::kNone) [[unlikely]] {
-      output = std::ranges::copy(tail.substr(0, layout.estimate_index), output).out;
-      output = write_estimate(output, event, formatter);
-      tail.remove_prefix(layout.estimate_index + kEstimateColumns.size());
-    }
-    output = std::ranges::copy(tail, output).out;
+    output = std::ranges::copy(layout.tail, output).out;
     *output++ = event.is_uncertain ? '1' : '0';
+    output = has_estimates ? write_estimate(output, event, formatter) : output;
     *output++ = '\n';
     size = output - buffer.data();
   }
@@ -93,10 +87,11 @@ std::string format_csv_header(const StampMerger& merger) {
     append_csv_field(header, name);
     header += ',';
   }
+  header += "source,uncertain";
   if (merger.get_carried_columns().has_estimate_columns()) {
-    header += fmt::format("{},", fmt::join(kEstimateColumns, ","));
+    header += fmt::format(",{}", fmt::join(kEstimateColumns, ","));
   }
-  return header + "source,uncertain\n";
+  return header + '\n';
 }
 
 BatchEncoder make_csv_encoder(const StampMerger& merger) {
@@ -104,8 +99,10 @@ BatchEncoder make_csv_encoder(const StampMerger& merger) {
   for (const MergeSource& source : merger.get_sources()) {
     layouts.push_back(make_row_layout(source, merger.get_carried_columns()));
   }
-  return [layouts = std::move(layouts)](EventBatch& batch, std::vector<char>& buffer) {
-    return format_rows(layouts, std::exchange(batch, {}), buffer);
+  return [layouts = std::move(layouts),
+          has_estimates = merger.get_carried_columns().has_estimate_columns()](
+             EventBatch& batch, std::vector<char>& buffer) {
+    return format_rows(layouts, has_estimates, std::exchange(batch, {}), buffer);
   };
 }
 

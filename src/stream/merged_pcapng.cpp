@@ -35,6 +35,15 @@ std::string_view format_comment(const CommentLayout& layout, const StampedEvent&
     output = formatter.write_time(write_text(output, " latest_ns="), event.stamp.latest_ns);
   } else {
     output = formatter.write_time(write_text(output, " system_time_ns="), system_time_ns);
+    if (event.estimate_kind != EstimateKind::kSystemClock) {
+      output = write_text(write_text(output, " estimate_kind="),
+                          get_estimate_kind_name(event.estimate_kind));
+    }
+    if (event.estimate_kind == EstimateKind::kProved) {
+      output =
+          formatter.write_time(write_text(output, " wide_earliest_ns="), event.stamp.earliest_ns);
+      output = formatter.write_time(write_text(output, " wide_latest_ns="), event.stamp.latest_ns);
+    }
   }
   output = write_text(output, event.is_uncertain ? " uncertain=1" : " uncertain=0");
   return {buffer.data(), write_text(output, layout.source_field)};
@@ -88,12 +97,17 @@ Result<> write_merged_pcapng(StampMerger& merger, const OutputFunction& write_by
                        " source=" + summary.source.substr(0, kMaxCommentNameSize)});
   }
   std::size_t interface_count = 0;
-  // A capture can describe a further interface at any point.
+  std::size_t secret_count = 0;
+  // A capture can add an interface or secrets at any point.
   const auto write_packets = [&](std::string_view bytes) -> Result<> {
     std::string descriptions;
     for (const auto& interface : merger.get_capture_catalog().list_interfaces(interface_count)) {
       descriptions += encode_host_interface(interface);
       ++interface_count;
+    }
+    for (const auto* const secrets : merger.get_capture_catalog().list_secrets(secret_count)) {
+      descriptions += encode_pcapng_secrets(*secrets);
+      ++secret_count;
     }
     CURLEW_RETURN_IF_ERROR(write_bytes(descriptions));
     return write_bytes(bytes);
@@ -103,7 +117,8 @@ Result<> write_merged_pcapng(StampMerger& merger, const OutputFunction& write_by
   const auto encode_batch = [&layouts](EventBatch& batch, std::vector<char>& buffer) {
     return encode_packets(layouts, std::exchange(batch, {}), buffer);
   };
-  return write_merged_events(merger, encode_batch, write_packets);
+  CURLEW_RETURN_IF_ERROR(write_merged_events(merger, encode_batch, write_packets));
+  return write_packets("");
 }
 
 }  // namespace curlew

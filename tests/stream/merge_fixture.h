@@ -10,6 +10,9 @@ namespace curlew {
 
 inline constexpr std::string_view kMergedHeader =
     "time_ns,earliest_ns,latest_ns,event_id,source,uncertain\n";
+inline constexpr std::string_view kMergedHeaderWithEstimates =
+    "time_ns,earliest_ns,latest_ns,event_id,source,uncertain,estimate_ns,wide_earliest_ns,"
+    "wide_latest_ns,estimate_kind\n";
 
 class MergeFixture : public testing::Test {
  protected:

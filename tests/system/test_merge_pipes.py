@@ -252,7 +252,7 @@ def run_with_large_inputs(
         "{ gzip < b > second; cat a > first; } >&- 2>&- & merge first second",
         "{ head -c 2M a; cat b >&3; tail -c +2097153 a; } > first 3> second & merge first second",
         "merge <(cat a) <(sleep 3; cat b)",
-        "{ head -c 100 a; cat b >&3; tail -c +101 a; } 3> second | cat > first & merge first second",
+        "{ head -c 99 a; cat b >&3; tail -c +100 a; } 3> second | cat > first & merge first second",
     ],
 )
 def test_merges_every_row_after_a_pipe_stalls(tmp_path: Path, script: str) -> None:

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/text.h"
+#include "apps/curlewctl/output_extension.h"
 #include "platform/output_file.h"
 #include "stream/capture_encoding.h"
 #include "stream/capture_reader.h"
@@ -14,13 +14,6 @@ namespace {
 
 CaptureReader make_capture_reader(InputFile& file) {
   return {file.get_path(), [&file](std::span<char> buffer) { return file.read_bytes(buffer); }};
-}
-
-/// A pcap file has one link type.
-bool needs_pcapng(const std::filesystem::path& path, std::span<const CaptureInterface> interfaces) {
-  return equals_ignoring_case(path.extension().string(), ".pcapng") ||
-         std::ranges::adjacent_find(interfaces, std::not_equal_to(),
-                                    &CaptureInterface::link_type) != interfaces.end();
 }
 
 std::string encode_pcapng_header(std::span<const CaptureInterface> interfaces) {
@@ -39,6 +32,22 @@ void append_pcapng_packet(std::string& output, const CapturedPacket& packet) {
 
 }  // namespace
 
+bool CaptureFile::choose_pcapng() const {
+  const std::string extension = get_lower_case_extension(*output_path_);
+  const bool has_one_link_type =
+      std::ranges::adjacent_find(interfaces_, std::not_equal_to(), &CaptureInterface::link_type) ==
+      interfaces_.end();
+  if (extension != ".pcap") {
+    return extension == ".pcapng" || !has_one_link_type || has_secrets_;
+  }
+  if (!has_one_link_type || has_secrets_) {
+    fmt::print(stderr, "warning: --output: {}; use the extension .pcapng\n",
+               has_one_link_type ? "pcap cannot hold the capture's decryption secrets"
+                                 : "the file is pcapng, because pcap has only one link type");
+  }
+  return !has_one_link_type;
+}
+
 Result<> CaptureFile::read_timestamps(RestampTable& table) {
   CaptureReader reader = make_capture_reader(file_);
   Result<std::optional<CapturedPacket>> packet = reader.read_packet();
@@ -48,6 +57,7 @@ Result<> CaptureFile::read_timestamps(RestampTable& table) {
                      fmt::format(FMT_COMPILE(",{},{}"), ++packet_count_, time_ns));
   }
   interfaces_ = reader.get_interfaces();
+  has_secrets_ = reader.has_secrets();
   return packet.map([](const auto&) {});
 }
 
@@ -61,9 +71,14 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
   CaptureReader reader = make_capture_reader(file);
   CURLEW_ASSIGN_OR_RETURN(OutputFile output,
                           OutputFile::create_output(*output_path_, OutputKind::kRestampedCapture));
-  const bool is_pcapng = needs_pcapng(*output_path_, interfaces_);
+  const bool is_pcapng = choose_pcapng();
   std::string bytes =
       is_pcapng ? encode_pcapng_header(interfaces_) : encode_pcap_header(interfaces_);
+  const auto append_secrets = [&] {
+    for (const DecryptionSecrets& secrets : reader.take_secrets()) {
+      bytes += is_pcapng ? encode_pcapng_secrets(secrets) : "";
+    }
+  };
   std::size_t unconverted_count = 0;
   std::vector<RestampValue> values;
   std::span<const Reading> readings;
@@ -87,12 +102,15 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
     } else {
       ++unconverted_count;
     }
+    append_secrets();
     (is_pcapng ? append_pcapng_packet : append_pcap_record)(bytes, *packet);
     if (bytes.size() >= kWriteSize) {
       CURLEW_RETURN_IF_ERROR(output.write_text(bytes));
       bytes.clear();
     }
   }
+  std::ignore = reader.read_packet();  // Secrets can follow the last packet.
+  append_secrets();
   CURLEW_RETURN_IF_ERROR(output.write_text(bytes));
   CURLEW_RETURN_IF_ERROR(output.commit_file());
   return unconverted_count;

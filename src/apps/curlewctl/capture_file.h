@@ -25,10 +25,14 @@ class CaptureFile {
                                                  BatchRestamper& restamper);
 
  private:
+  /// Warns if the output's name or format loses something.
+  [[nodiscard]] bool choose_pcapng() const;
+
   InputFile file_;
   std::optional<std::filesystem::path> output_path_;
   std::vector<CaptureInterface> interfaces_;
   std::size_t packet_count_ = 0;
+  bool has_secrets_ = false;
 };
 
 }  // namespace curlew

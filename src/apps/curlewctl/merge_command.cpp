@@ -2,10 +2,12 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdio>
 
 #include "apps/curlewctl/commands.h"
+#include "apps/curlewctl/output_extension.h"
 #include "common/text.h"
 #include "common/time_text.h"
 #include "platform/output_file.h"
@@ -32,9 +34,8 @@ struct MergeArguments {
   MergeOptions options;
 
   [[nodiscard]] bool has_format(std::string_view name) const {
-    const std::string extension = to_lower_case(output_path.value_or("").extension().string());
     return format ? format == name
-                  : (extension == ".pcap" ? ".pcapng" : extension) == fmt::format(".{}", name);
+                  : get_lower_case_extension(output_path.value_or("")) == fmt::format(".{}", name);
   }
 };
 
@@ -90,10 +91,11 @@ Result<> check_output(const MergeArguments& arguments) {
   const std::filesystem::path output_path = arguments.output_path.value_or("");
   const bool is_stream = output_path.empty() || is_fifo(output_path, ignored_error);
   if (!arguments.format && !is_stream) {
-    if (const std::string name = to_lower_case(output_path.string());
-        strip_compression_extension(name) != name) {
-      return make_input_error("--output: merge does not compress, but {} has the extension {}",
-                              output_path.string(), output_path.extension().string());
+    constexpr auto kExtensions = std::to_array<std::string_view>({".csv", ".npy", ".pcapng"});
+    if (const Result<> check = check_output_extension("merge", output_path, kExtensions); !check) {
+      // In `-o *.pcap`, the name is an input that the shell put there.
+      CURLEW_RETURN_IF_ERROR(check_replaceable(output_path, OutputKind::kMerge));
+      return check;
     }
   }
   if (arguments.has_format("npy") && !arguments.omits_header && is_stream) {

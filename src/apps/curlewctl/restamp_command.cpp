@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <future>
 #include <stop_token>
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
 #include "apps/curlewctl/history_option.h"
+#include "apps/curlewctl/output_extension.h"
 #include "apps/curlewctl/restamp_table.h"
 #include "audit/batch_restamper.h"
 #include "stream/capture_reader.h"
@@ -144,12 +146,21 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   if (std::error_code error; options.output_path && exists(*options.output_path, error)) {
     return make_input_error("{}: the output file already exists", options.output_path->string());
   }
+  constexpr auto kExtensions = std::to_array<std::string_view>({".pcap", ".pcapng"});
+  CURLEW_RETURN_IF_ERROR(
+      check_output_extension("restamp", options.output_path.value_or(""), kExtensions));
   const bool is_regular_file = !file.get_raw_input().is_pipe();
   CaptureFile capture(std::move(file), options.output_path);
   RestampTable table(fmt::format(",{},{}", kPacketColumn, kSystemTimeColumn));
   Result<> read_result;
-  const auto read_table = [&](const HistorySelection& /*selection*/) {
+  const auto read_table = [&](const HistorySelection& /*selection*/) -> Result<> {
     read_result = capture.read_timestamps(table);
+    if (table.get_clock_detector().has_mixed_clocks()) {
+      return make_input_error("{}: {}", options.input_path, MixedClockDetector::kCause);
+    }
+    if (table.get_clock_detector().needs_warning()) {
+      fmt::print(stderr, "warning: {}: {}\n", options.input_path, MixedClockDetector::kWarning);
+    }
     return table.get_row_count() == 0 ? read_result : Result<>();
   };
   CURLEW_ASSIGN_OR_RETURN(

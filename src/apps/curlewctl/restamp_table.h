@@ -10,6 +10,7 @@
 #include "audit/spill_vector.h"
 #include "common/csv.h"
 #include "curlew/reading.h"
+#include "stream/mixed_clock_detector.h"
 
 namespace curlew {
 
@@ -36,6 +37,7 @@ class RestampTable {
   /// Prints the header and the rows. Returns the number of rows with the status kUnknown.
   [[nodiscard]] Result<std::size_t> print_rows(BatchRestamper& restamper) const;
 
+  [[nodiscard]] const MixedClockDetector& get_clock_detector() const { return clock_detector_; }
   /// Returns an error if read_csv() left out a row.
   [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
   [[nodiscard]] const std::optional<std::string>& get_boot_id() const { return boot_id_; }
@@ -69,6 +71,7 @@ class RestampTable {
   std::size_t other_boot_row_count_ = 0;
   SpillVector<char> other_boot_flags_;  ///< One for each row, or empty without a `boot_id` column.
   Result<> truncation_error_;
+  MixedClockDetector clock_detector_;
   CaptureProgress progress_;
   CaptureReversals reversals_;
   SpillVector<RestampValue> values_;

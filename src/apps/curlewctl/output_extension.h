@@ -1,0 +1,20 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace curlew {
+
+/// Returns the extension in lower case, with its dot.
+[[nodiscard]] std::string get_lower_case_extension(const std::filesystem::path& path);
+
+/// Returns an input error if the name of an --output file has the extension of a well-known format
+/// other than `supported_extensions`. Its readers would misread or refuse the contents.
+[[nodiscard]] Result<> check_output_extension(
+    std::string_view command, const std::filesystem::path& path,
+    std::span<const std::string_view> supported_extensions);
+
+}  // namespace curlew
