@@ -1,6 +1,6 @@
-#include "audit/history_files.h"
-#include "audit/history_recorder.h"
 #include "cli/command.h"
+#include "history/history_recorder.h"
+#include "history/history_writer.h"
 #include "support/test_page.h"
 
 namespace curlew {

@@ -64,6 +64,8 @@ the declarations at the end of this page. The actual error is usually far smalle
 the tolerance. Fleet figures add up the time of all hosts. A host fails unless its share is 100%.</dd></div>
 <div><dt>Proved</dt><dd>Within tolerance, assuming only the declared fault model, minimum delays and
 server errors.</dd></div>
+<div><dt>Proved without declarations</dt><dd>Within tolerance even if every declared minimum delay and
+server error is false. Where measurements disproved the declarations, only this bound counts.</dd></div>
 <div><dt>Route-compensated</dt><dd>Within tolerance, under one more assumption: while a detour or a
 queue delayed its packets, the host relied on what it had proved before.</dd></div>
 <div><dt>Above tolerance, unsynchronized</dt><dd>The host answered with a larger bound, or gave no

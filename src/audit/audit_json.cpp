@@ -75,6 +75,8 @@ Json make_shares_json(const Period& period, const GradeDurations& durations, con
   Json object = make_period_json(
       period, {{"within_tolerance", durations.get_share_within_tolerance()},
                {"proved", durations.get_share(durations.get_duration(Grade::kProved))},
+               {"proved_without_declarations_ns",
+                make_total_json(durations.get_proved_without_declarations())},
                {"within_tolerance_ns", make_total_json(durations.get_within_tolerance())}});
   for (std::size_t index = 0; index < kGradeCount; ++index) {
     const auto grade = static_cast<Grade>(index);
@@ -84,20 +86,31 @@ Json make_shares_json(const Period& period, const GradeDurations& durations, con
   return object;
 }
 
+Json make_healthy_state_json(const HealthyState& state) {
+  return {
+      {"root_distance_ns", state.root_distance.count()},
+      {"stratum", state.stratum},
+      {"max_reference_age_ns", state.max_reference_age.count()},
+      {"reference_id",
+       state.reference_id ? Json(format_reference({state.stratum, *state.reference_id})) : Json()}};
+}
+
 Json make_server_json(const ServerSummary& server) {
   const auto make_reference_json = [](const ServerReference& reference) {
     return Json{{"stratum", reference.stratum}, {"id", format_reference(reference)}};
   };
-  const auto& [min_delays, max_error] = server.declarations;
-  Json object = {{"name", server.name},
-                 {"address", server.address},
-                 {"group", server.group},
-                 {"references", make_array(server.references, make_reference_json)},
-                 {"min_forward_delay_ns", min_delays.forward.count()},
-                 {"min_reverse_delay_ns", min_delays.reverse.count()},
-                 {"max_error_ns", max_error ? Json(max_error->count()) : Json()},
-                 {"declaration_disproved", server.is_declaration_disproved},
-                 {"rejected_ns", server.rejected_duration.count()}};
+  const auto& [min_delays, max_error, healthy_state] = server.declarations;
+  Json object = {
+      {"name", server.name},
+      {"address", server.address},
+      {"group", server.group},
+      {"references", make_array(server.references, make_reference_json)},
+      {"min_forward_delay_ns", min_delays.forward.count()},
+      {"min_reverse_delay_ns", min_delays.reverse.count()},
+      {"max_error_ns", max_error ? Json(max_error->count()) : Json()},
+      {"healthy_state", healthy_state ? make_healthy_state_json(*healthy_state) : Json()},
+      {"declaration_disproved", server.is_declaration_disproved},
+      {"rejected_ns", server.rejected_duration.count()}};
   object.update(make_period_json(server.period));
   return object;
 }
@@ -131,6 +144,8 @@ Json make_host_json(const AuditedHost& host) {
   object.update(make_shares_json(
       host.period, host.durations,
       {{"max_bound_ns", make_bound_json(host.max_bound)},
+       {"declarations_in_doubt_ns", host.doubted_declaration_duration.count()},
+       {"freeze_detectable", host.is_freeze_detectable ? Json(*host.is_freeze_detectable) : Json()},
        {"min_system_offset_ns", offset ? Json(offset->min.count()) : Json()},
        {"max_system_offset_ns", offset ? Json(offset->max.count()) : Json()},
        {"system_clock", make_system_clock_json(host.system_clock)},
@@ -204,6 +219,7 @@ void write_audit_json(const AuditReport& report, const TextSink& write_text) {
 
 void write_audit_json(const FleetReport& report, const TextSink& write_text) {
   Json members = {{"tolerance_ns", report.tolerance.count()},
+                  {"period_stated", report.is_period_stated},
                   {"host_count", report.hosts.size()},
                   {"untraceable_host_count", report.untraceable_host_count},
                   {"failed_system_clock_count", report.failed_system_clock_count}};

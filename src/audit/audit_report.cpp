@@ -7,7 +7,15 @@
 
 namespace curlew {
 
+void GradeDurations::add_part(const GradedPeriod& part, Total duration) {
+  add_duration(part.grade, duration);
+  if (part.grade == Grade::kProved && part.undeclared_grade == Grade::kProved) {
+    undeclared_total_ += duration;
+  }
+}
+
 void GradeDurations::add_durations(const GradeDurations& other) {
+  undeclared_total_ += other.undeclared_total_;
   std::ranges::transform(totals_, other.totals_, totals_.begin(), std::plus());
 }
 
@@ -66,19 +74,17 @@ void AuditedHost::add_period(const GradedPeriod& part) {
   if (part.period.is_empty()) {
     return;
   }
-  durations.add_duration(part.grade, part.period.get_duration());
+  durations.add_part(part, part.period.get_duration());
   max_bound = std::max(max_bound, part.max_bound);
   if (part.grade >= Grade::kAboveTolerance) {
-    failed_periods.insert(
-        part.period.begin < period.begin ? failed_periods.begin() : failed_periods.end(),
-        to_failed_period(part));
+    failed_periods.push_back(to_failed_period(part));
     join_failed_periods(failed_periods, kMaxFailedPeriodCount);
   }
   period = period.extend_over(part.period);
   for (auto day = std::chrono::floor<std::chrono::days>(part.period.begin);
        part.grade != Grade::kGap && day < part.period.end; day += std::chrono::days{1}) {
-    recorded_days[day].add_duration(
-        part.grade, part.period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
+    recorded_days[day].add_part(
+        part, part.period.intersect_with({day, day + std::chrono::days{1}}).get_duration());
   }
 }
 

@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "audit/history_block.h"
+#include "history/history_block.h"
+
 #include "audit/timeline.h"
 
 namespace curlew {
@@ -22,6 +23,8 @@ class GradeDurations {
   void add_duration(Grade grade, Total duration) {
     totals_[static_cast<std::size_t>(grade)] += duration;
   }
+  /// Adds `duration` of `part`.
+  void add_part(const GradedPeriod& part, Total duration);
   void add_durations(const GradeDurations& other);
 
   [[nodiscard]] Total get_duration(Grade grade) const {
@@ -30,6 +33,8 @@ class GradeDurations {
   [[nodiscard]] Total get_within_tolerance() const {
     return get_duration(Grade::kProved) + get_duration(Grade::kRouteCompensated);
   }
+  /// The part of the proved time that is also within the tolerance without any declaration.
+  [[nodiscard]] Total get_proved_without_declarations() const { return undeclared_total_; }
   [[nodiscard]] Total get_total() const;
   [[nodiscard]] bool is_compliant() const { return get_within_tolerance() == get_total(); }
   /// Returns 1 only if `part` is the whole total.
@@ -40,6 +45,7 @@ class GradeDurations {
 
  private:
   std::array<Total, kGradeCount> totals_{};
+  Total undeclared_total_{};
 };
 
 /// Returns the name of each `Enumeration` value whose bit is set.
@@ -126,6 +132,7 @@ struct EventSummary {
 
 /// The audit of one host. Its size does not depend on the number of violations.
 struct AuditedHost {
+  /// The first, if it has several.
   std::filesystem::path state_directory;
   std::string machine_id;
   /// The newest; empty in a version 1 history.
@@ -141,6 +148,10 @@ struct AuditedHost {
   std::map<std::chrono::sys_days, GradeDurations> recorded_days;
   /// Zero if the host never answered.
   Duration max_bound{};
+  /// The answered time in which more declarations were disproved than servers may lie.
+  Duration doubted_declaration_duration{};
+  /// False if it was so in any block of the period. Unset in a history before version 5.
+  std::optional<bool> is_freeze_detectable;
   SystemClockSummary system_clock;
   /// From the first to the last time at which more servers than may lie had only a local clock.
   std::optional<Period> untraceable_period;
@@ -156,7 +167,7 @@ struct AuditedHost {
   /// Parts of the history that could not be read, or that belong to another machine.
   std::vector<std::string> defects;
 
-  /// `part` must adjoin `period`, at either end.
+  /// `part` must start at the end of `period`.
   void add_period(const GradedPeriod& part);
   /// `days` is a part of `period` that starts and ends at midnight or at an end of `period`.
   [[nodiscard]] GradeDurations sum_days(const Period& days) const;
@@ -192,18 +203,6 @@ struct AuditReport {
   SpillVector<ServerRejection> rejections;
   SpillVector<AlarmEvent> alarms;
   SpillVector<char> alarm_messages;
-  /// From the first record that was written to the last, and over all uncontradicted answers. After
-  /// a step back it may end before it begins.
-  Period written_period;
-  /// The records before the first estimate, moved so that they end at it. `written_period` has
-  /// them at these dates. Unset without an estimate.
-  std::optional<Period> initial_outage;
-  /// The start of `initial_outage`, or the system clock's date for it if that is earlier.
-  UnixTime first_record_time;
-  /// The sum over all records, even if their dates overlap.
-  Duration recorded_duration{};
-  /// The file with the first intact block, unless damaged bytes precede that block in it.
-  std::optional<std::uint64_t> first_file_number;
 
   [[nodiscard]] std::string get_message(const AlarmEvent& alarm) const {
     const auto text = alarm_messages.read_elements(alarm.message_offset, alarm.message_size);

@@ -82,6 +82,13 @@ std::string format_system_clock(const SystemClockSummary& summary) {
                            format_duration(ceil<std::chrono::microseconds>(summary.max_error)));
 }
 
+std::string format_healthy_state(const std::optional<HealthyState>& state) {
+  return state ? fmt::format(" at stratum {}, root distance {}, reference age {}", state->stratum,
+                             format_duration(state->root_distance),
+                             format_duration(state->max_reference_age))
+               : "";
+}
+
 std::string join_names(const auto& names) { return fmt::format("{}", fmt::join(names, ", ")); }
 
 /// Appends the period, the tolerance and a row for each grade.
@@ -99,6 +106,8 @@ void append_grade_rows(std::vector<AuditRow>& rows, const Period& period, Durati
                            {"Tolerance", format_duration(tolerance)},
                            {"Within tolerance", format_part(durations.get_within_tolerance())},
                            {"Of which proved", format_grade(Grade::kProved)},
+                           {"Proved without declarations",
+                            format_part(durations.get_proved_without_declarations())},
                            {"Of which route-compensated", format_grade(Grade::kRouteCompensated)},
                            {"Above tolerance", format_grade(Grade::kAboveTolerance)},
                            {"Contradicted", format_grade(Grade::kContradicted)},
@@ -279,19 +288,27 @@ std::vector<AuditFinding> make_findings(const FleetReport& report) {
   const auto format_hosts = [&hosts](std::size_t count) {
     return fmt::format("{} of {}", format_count(static_cast<std::int64_t>(count)), hosts);
   };
+  const std::string_view period =
+      report.is_period_stated ? "for the whole period" : "throughout their own records";
   std::vector<AuditFinding> findings;
   if (const std::size_t count = report.totals.failed_host_count; count != 0) {
-    findings.push_back(
-        {false, fmt::format("Failed: {} cannot show a bound within {} for the whole period.",
-                            format_hosts(count), tolerance)});
+    findings.push_back({false, fmt::format("Failed: {} cannot show a bound within {} {}.",
+                                           format_hosts(count), tolerance, period)});
   } else if (report.untraceable_host_count == 0) {
-    const bool has_late_host = std::ranges::any_of(report.hosts, [&](const AuditedHost& host) {
-      return host.period.begin > report.totals.period.begin;
-    });
     findings.push_back(
-        {true, fmt::format("Passed: {} stayed within {} for the whole period{}.", hosts, tolerance,
-                           has_late_host ? ", except where older records were deleted (see Defects)"
-                                         : "")});
+        {true, fmt::format("Passed: {} stayed within {} {}.", hosts, tolerance, period)});
+  }
+  if (!report.is_period_stated) {
+    findings.push_back({false,
+                        "No common period: each host is graded over its own records, so a host "
+                        "that stopped recording can pass. Give --from and --to."});
+  }
+  if (const auto count = std::ranges::count(report.hosts, std::optional{false},
+                                            &AuditedHost::is_freeze_detectable);
+      count != 0) {
+    findings.push_back({false, fmt::format("Virtual machines: on {}, a freeze is not detectable "
+                                           "before the servers' next replies.",
+                                           format_hosts(count))});
   }
   if (const std::size_t count = report.untraceable_host_count; count != 0) {
     findings.push_back(
@@ -316,6 +333,12 @@ std::vector<AuditRow> make_summary_rows(const AuditReport& report) {
   std::vector<AuditRow> rows = {{"Host", host.get_label()}, {"Machine ID", host.machine_id}};
   append_grade_rows(rows, host.period, report.tolerance, host.durations);
   rows.push_back({"Largest bound", format_max_bound(host.max_bound)});
+  if (host.doubted_declaration_duration != Duration::zero()) {
+    rows.push_back({"Declarations in doubt", format_total(host.doubted_declaration_duration)});
+  }
+  if (host.is_freeze_detectable == false) {
+    rows.push_back({"Freeze", "not detectable: this virtual machine has no VMClock"});
+  }
   rows.push_back({"System clock", format_system_clock(host.system_clock)});
   rows.push_back({"System clock offset", format_offset_range(host.system_clock.offset)});
   if (const std::optional<Period>& period = host.untraceable_period) {
@@ -356,11 +379,12 @@ std::vector<AuditTable> make_configuration_tables(const AuditedHost& host) {
                  ? "-"
                  : format_duration(delay) + (server.is_declaration_disproved ? " (disproved)" : "");
     };
-    const auto& [min_delays, max_error] = server.declarations;
-    servers.rows.push_back({server.name, server.address, join_names(references),
-                            format_delay(min_delays.forward), format_delay(min_delays.reverse),
-                            max_error ? format_duration(*max_error) : "-",
-                            server.group.empty() ? "-" : server.group});
+    const auto& [min_delays, max_error, healthy_state] = server.declarations;
+    servers.rows.push_back(
+        {server.name, server.address, join_names(references), format_delay(min_delays.forward),
+         format_delay(min_delays.reverse),
+         max_error ? format_duration(*max_error) + format_healthy_state(healthy_state) : "-",
+         server.group.empty() ? "-" : server.group});
   }
   AuditTable fault_models{
       "Declared fault models",

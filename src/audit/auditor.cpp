@@ -7,10 +7,8 @@
 #include <map>
 #include <utility>
 
-#include "audit/history_files.h"
-#include "audit/machine_contradictions.h"
 #include "client/segment_builder.h"
-#include "common/text.h"
+
 #include "common/time_text.h"
 
 namespace curlew {
@@ -32,24 +30,17 @@ bool is_only_wide(GradedPeriod part) {
 }
 
 Period get_requested_period(const AuditSettings& settings) {
-  constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
-  constexpr UnixTime kMaxTime{Duration{kMaxTimeNs}};
-  return {std::clamp(settings.begin.value_or(kMinTime), kMinTime, kMaxTime),
-          std::clamp(settings.end.value_or(kMaxTime), kMinTime, kMaxTime)};
+  return {std::clamp(settings.begin.value_or(kAllTime.begin), kAllTime.begin, kAllTime.end),
+          std::clamp(settings.end.value_or(kAllTime.end), kAllTime.begin, kAllTime.end)};
 }
 
-std::string select_machine_id(const std::filesystem::path& directory,
-                              const AuditSettings& settings) {
-  return settings.machine_id ? *settings.machine_id : find_newest_machine_id(directory);
+bool may_have_declarations(const HistoryBlock& block) {
+  return std::ranges::any_of(block.servers, [&block](const ServerRecord& server) {
+    return !block.declarations || server.declarations != ServerDeclarations{};
+  });
 }
 
-bool is_from_machine(const HistoryBlock& block, const std::string& machine_id) {
-  const std::string& block_machine_id = block.counter_identity.machine_id;
-  return block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id);
-}
-
-}  // namespace
-
+/// `recorded_period` is that from the earliest to the latest record. Fails if the result is empty.
 Result<Period> select_period(const AuditSettings& settings,
                              const std::optional<Period>& recorded_period) {
   Period period = get_requested_period(settings);
@@ -66,36 +57,58 @@ Result<Period> select_period(const AuditSettings& settings,
   return period;
 }
 
-Auditor::Auditor(const AuditSettings& settings, const HistoryCheckpoints& checkpoints)
+}  // namespace
+
+Auditor::Auditor(const AuditSettings& settings, ContradictionFinder finder)
     : settings_(settings),
       requested_period_(get_requested_period(settings)),
       report_{.tolerance = settings.tolerance},
       span_grader_(dater_, status_explainer_, timeline_, requested_period_, settings.tolerance),
       system_clock_grader_(dater_, requested_period_, settings.tolerance),
-      server_tracker_(dater_, requested_period_, report_) {
-  contradiction_finder_.restore_checkpoints(checkpoints);
-}
+      server_tracker_(dater_, requested_period_, report_),
+      contradiction_finder_(std::move(finder)),
+      is_before_period_(!settings.begin) {}
 
-void Auditor::add_block(const HistoryBlock& block) {
+void Auditor::add_block(const HistoryBlock& block, bool is_thinned) {
+  is_before_period_ = is_before_period_ && is_thinned;
+  ungraded_block_count_ += is_before_period_ ? 1 : 0;
   lookahead_.add_block(block, std::bind_front(&Auditor::grade_block, this));
 }
 
 void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estimate) {
+  const bool is_graded = ungraded_block_count_ == 0;
+  ungraded_block_count_ -= is_graded ? 0 : 1;
   const BlockTransition transition = dater_.start_block(block, later_estimate);
   if (transition == BlockTransition::kRepetition) {
     return;
   }
   system_clock_grader_.start_block(block, transition);
   status_explainer_.start_block(block, transition);
-  const Period block_period = dater_.visit_records(
-      block,
-      [&](const ServedSpan& span) {
-        span_grader_.add_span(span);
-        system_clock_grader_.add_span(span);
-        traceability_tracker_.add_span(span, dater_);
-      },
-      [this](const AlarmRecord& record) { add_alarm(record); });
+  has_declarations_ = has_declarations_ || may_have_declarations(block);
+  const auto add_span = [&](ServedSpan& span) {
+    if (!is_graded) {
+      return;
+    }
+    if (!has_declarations_ && !span.undeclared_margins &&
+        (span.segment.flags & kRouteCompensatedFlag) == 0) {
+      span.undeclared_margins.emplace();
+    }
+    span_grader_.add_span(span);
+    system_clock_grader_.add_span(span);
+    traceability_tracker_.add_span(span, dater_);
+  };
+  const Period block_period = dater_.visit_records(block, add_span, [&](const AlarmRecord& record) {
+    if (is_graded) {
+      add_alarm(record);
+    }
+  });
   contradiction_finder_.add_block(block, later_estimate);
+  const std::optional<Period> untraceable_period = traceability_tracker_.add_block(
+      block, transition, block_period, contradiction_finder_.get_holdover_tracker());
+  if (!is_graded) {
+    last_block_end_ = block_period.end;
+    return;
+  }
   if (transition != BlockTransition::kContinuation) {
     add_transition(block, transition, block_period);
     last_sample_counter_.reset();
@@ -108,22 +121,25 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
   AuditedHost& host = report_.host;
   host.machine_id = block.counter_identity.machine_id;
   host.host_name = block.host_name;
-  if (const Period part = requested_period_.intersect_with(
-          traceability_tracker_
-              .add_block(block, transition, block_period,
-                         contradiction_finder_.get_holdover_tracker())
-              .value_or(Period{}));
+  if (const Period part = requested_period_.intersect_with(untraceable_period.value_or(Period{}));
       !part.is_empty()) {
     host.untraceable_period = host.untraceable_period.value_or(part).extend_over(part);
   }
-  const Period period = requested_period_.intersect_with(block_period);
-  if (period.is_empty()) {
-    return;
+  if (const Period period = requested_period_.intersect_with(block_period); !period.is_empty()) {
+    add_description(block, period);
   }
+}
+
+void Auditor::add_description(const HistoryBlock& block, const Period& period) {
+  AuditedHost& host = report_.host;
   if (host.first_block_id.empty()) {
     host.first_block_id = fmt::format(
         "{} {} {} {} {}", host.machine_id, block.counter_identity.boot_id, block.host_name,
         block.end_counter, block.system_time.time_since_epoch().count());
+  }
+  if (block.is_freeze_detectable) {
+    host.is_freeze_detectable =
+        host.is_freeze_detectable.value_or(true) && *block.is_freeze_detectable;
   }
   if (block.declarations && std::ranges::count(host.declarations, *block.declarations) == 0) {
     host.declarations.push_back(*block.declarations);
@@ -133,19 +149,10 @@ void Auditor::grade_block(const HistoryBlock& block, const Segment& later_estima
 
 Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_finder) {
   lookahead_.release_blocks(std::bind_front(&Auditor::grade_block, this));
+  contradiction_finder_.finish_history();
   CURLEW_ASSIGN_OR_RETURN(const Period period,
                           select_period(settings_, span_grader_.get_recorded_period()));
-  report_.written_period = span_grader_.get_written_period();
-  report_.recorded_duration = span_grader_.get_recorded_duration();
-  report_.initial_outage = span_grader_.get_initial_outage();
-  report_.first_record_time = span_grader_.get_first_record_time();
-  if (const UnixTime doubt_end = contradiction_finder_.find_unknown_step_doubt_end();
-      doubt_end > period.begin) {
-    report_.host.defects.push_back(fmt::format(
-        "answers before {} are contradicted: a step forward may undo an unknown step in lost files "
-        "or a corrupt checkpoint",
-        format_time(doubt_end)));
-  }
+
   for (const Period& outage : moved_outages_) {
     timeline_.add_period(
         {.period = outage, .grade = Grade::kUnsynchronized, .is_dated_by_system_clock = true});
@@ -155,7 +162,7 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
     if (const Period part = period.intersect_with(contradicted_period); !part.is_empty()) {
       timeline_.add_period(
           {.period = part, .grade = Grade::kContradicted, .causes = to_causes(cause)});
-      system_clock_grader_.add_contradiction(part);
+      system_clock_grader_.add_contradiction(part, cause);
     }
   });
   report_.host.period = {period.begin, period.begin};
@@ -168,7 +175,11 @@ Result<AuditReport> Auditor::finish_report(const ContradictionFinder& alias_find
     if (unexplained_duration > kMaxTransientDuration) {
       part.causes |= to_causes(FailureCause::kDistantServers);
     }
-    if (part.grade == joined.grade) {
+    if ((part.causes & to_causes(FailureCause::kFalseDeclarations)).any()) {
+      report_.host.doubted_declaration_duration += part.period.get_duration();
+    }
+    if (part.grade == joined.grade &&
+        (part.grade != Grade::kProved || part.undeclared_grade == joined.undeclared_grade)) {
       joined.append_period(part);
     } else {
       add_graded_period(std::exchange(joined, part));
@@ -292,64 +303,9 @@ void Auditor::add_graded_period(GradedPeriod part) {
     part.causes = to_causes(FailureCause::kTimeJump);
   }
   report_.host.add_period(part);
-  if (!part.period.is_empty() && part.grade < Grade::kContradicted) {
-    report_.written_period = report_.written_period.extend_over(part.period);
-  }
   if (!part.period.is_empty() && part.grade >= Grade::kAboveTolerance) {
     (part.grade == Grade::kGap ? report_.gaps : report_.violations).push_back(part);
   }
-}
-
-namespace {
-
-Result<AuditReport> audit_files(const std::filesystem::path& state_directory,
-                                const AuditSettings& settings) {
-  const std::filesystem::path directory = state_directory / kHistoryDirectoryName;
-  const std::string machine_id = select_machine_id(directory, settings);
-  Auditor auditor(settings, read_checkpoints(directory));
-  MachineAliasScanner alias_scanner;
-  bool has_own_block = false;
-  std::map<std::string, std::size_t> foreign_block_counts;
-  std::optional<HistoryExtent> first_extent;
-  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& extent) {
-    first_extent = first_extent.value_or(extent);
-    if (is_from_machine(block, machine_id)) {
-      has_own_block = true;
-      alias_scanner.add_own_block(block);
-      auditor.add_block(block);
-    } else {
-      ++foreign_block_counts[block.counter_identity.machine_id];
-    }
-  };
-  CURLEW_ASSIGN_OR_RETURN(std::vector<std::string> defects,
-                          read_located_history(directory, add_block));
-  for (const auto& [foreign_id, block_count] : foreign_block_counts) {
-    defects.insert(defects.begin(), fmt::format("{}: ignored {} blocks of another machine, ID {}",
-                                                directory.string(), block_count, foreign_id));
-  }
-  if (!has_own_block) {
-    return make_input_error("no history of machine ID {}: {}", machine_id,
-                            fmt::join(std::span(defects).first(foreign_block_counts.size()), "; "));
-  }
-  ContradictionFinder alias_finder;
-  if (!foreign_block_counts.empty()) {
-    CURLEW_ASSIGN_OR_RETURN(alias_finder, alias_scanner.find_contradictions(directory));
-  }
-  CURLEW_ASSIGN_OR_RETURN(AuditReport report, auditor.finish_report(alias_finder));
-  report.host.state_directory = state_directory;
-  report.host.defects.insert(report.host.defects.end(), defects.begin(), defects.end());
-  if (first_extent && first_extent->begin_offset == 0) {
-    report.first_file_number = first_extent->file_number;
-  }
-  return report;
-}
-
-}  // namespace
-
-Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
-                               const AuditSettings& settings) {
-  return retry_after_deletion(state_directory / kHistoryDirectoryName,
-                              [&] { return audit_files(state_directory, settings); });
 }
 
 }  // namespace curlew

@@ -26,25 +26,28 @@ struct AuditSettings {
   std::optional<std::string> machine_id;
 };
 
-/// Returns the period to report, given that from the earliest to the latest record. Fails if it is
-/// empty.
-[[nodiscard]] Result<Period> select_period(const AuditSettings& settings,
-                                           const std::optional<Period>& recorded_period);
-
 /// Turns the history blocks of one machine, in their stored order, into a report.
 class Auditor {
  public:
-  explicit Auditor(const AuditSettings& settings, const HistoryCheckpoints& checkpoints = {});
+  explicit Auditor(const AuditSettings& settings,
+                   ContradictionFinder finder = ContradictionFinder());
   Auditor(const Auditor&) = delete;
   Auditor& operator=(const Auditor&) = delete;
 
-  void add_block(const HistoryBlock& block);
+  /// The default period starts at the first block that is not from a thinned file.
+  void add_block(const HistoryBlock& block, bool is_thinned = false);
 
   /// Call once. Fails if the period is empty. The periods of `alias_finder` are contradicted too.
-  [[nodiscard]] Result<AuditReport> finish_report(const ContradictionFinder& alias_finder = {});
+  [[nodiscard]] Result<AuditReport> finish_report(
+      const ContradictionFinder& alias_finder = ContradictionFinder());
+
+  /// Call after finish_report(), even if that failed.
+  [[nodiscard]] HostEvidence make_evidence() const { return contradiction_finder_.make_evidence(); }
 
  private:
   void grade_block(const HistoryBlock& block, const Segment& later_estimate);
+  /// Adds what the report says about the host and its configuration in `period`.
+  void add_description(const HistoryBlock& block, const Period& period);
   void add_stalled_commits(const HistoryBlock& block);
   void add_system_clock_date(const HistoryBlock& block, const Period& period);
   void add_alarm(const AlarmRecord& record);
@@ -67,15 +70,16 @@ class Auditor {
   ServerTracker server_tracker_;
   TraceabilityTracker traceability_tracker_;
   ContradictionFinder contradiction_finder_;
+  /// Whether every block so far is only evidence, and how many such blocks `lookahead_` has.
+  bool is_before_period_;
+  std::size_t ungraded_block_count_ = 0;
+  /// Whether any block so far has a declared delay or error, or does not say.
+  bool has_declarations_ = false;
   UnixTime last_block_end_;
   /// By the system clock, the runs without an estimate that the dater has moved later.
   std::vector<Period> moved_outages_;
   /// Of the daemon that wrote the last block.
   std::optional<CounterTicks> last_sample_counter_;
 };
-
-/// Audits the history in `state_directory`. The blocks of other machines are reported as defects.
-[[nodiscard]] Result<AuditReport> audit_host(const std::filesystem::path& state_directory,
-                                             const AuditSettings& settings);
 
 }  // namespace curlew

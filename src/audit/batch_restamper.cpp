@@ -28,6 +28,7 @@ BatchRestamper::BatchRestamper(IndexedHistory history) : history_(std::move(hist
 Result<std::span<const Reading>> BatchRestamper::convert_values(
     std::span<const RestampValue> values) {
   readings_.resize(values.size());
+  estimates_.resize(values.size());
   std::vector<Part> parts = divide_batch(values);
   for (std::size_t first = 0; first < parts.size(); first += kMaxConcurrentPartCount) {
     tbb::parallel_for(
@@ -55,43 +56,60 @@ std::vector<BatchRestamper::Part> BatchRestamper::divide_batch(
 }
 
 Result<> BatchRestamper::convert_part(std::span<const RestampValue> values, Part& part) {
+  const ContradictionFinder& finder = history_.get_contradiction_finder();
   // Each thread gets a copy of `cursor`.
-  const auto convert_all = [&](const auto& cursor, const auto& convert_value) {
+  const auto convert_all = [&](const auto& cursor, const auto& convert_value,
+                               const auto& estimate_value) {
     constexpr std::size_t kMinChunkLength = 4096;
     using Chunk = tbb::blocked_range<std::vector<std::uint32_t>::const_iterator>;
+    const auto convert_chunk = [&](const Chunk& chunk) {
+      auto chunk_cursor = cursor;
+      for (const std::uint32_t index : chunk) {
+        const Reading reading = convert_value(values[index], chunk_cursor);
+        readings_[index] = finder.filter_reading(reading);
+        if (!readings_[index].has_time()) {
+          estimates_[index] =
+              reading.status == ClockStatus::kUnknown
+                  ? RecordedTime{}
+                  : finder.filter_recorded_time(estimate_value(values[index], chunk_cursor));
+        }
+      }
+    };
     tbb::parallel_for(Chunk(part.indexes.begin(), part.indexes.end(), kMinChunkLength),
-                      [&](const Chunk& chunk) {
-                        auto chunk_cursor = cursor;
-                        for (const std::uint32_t index : chunk) {
-                          readings_[index] = history_.get_contradiction_finder().filter_reading(
-                              convert_value(values[index], chunk_cursor));
-                        }
-                      });
+                      convert_chunk);
   };
   if (history_.get_value_kind() == ValueKind::kCounter) {
     CURLEW_ASSIGN_OR_RETURN(const Restamper restamper, history_.load_counters(part.range));
-    convert_all(Restamper::Cursor{}, [&](RestampValue counter, Restamper::Cursor& cursor) {
+    const auto convert_counter = [&](RestampValue counter, Restamper::Cursor& cursor) {
       if (history_.get_counter_jumps().may_repeat_value(counter.value)) {
         return Reading{.counter = static_cast<CounterTicks>(counter.value),
                        .status = ClockStatus::kUnknown};
       }
       return restamper.convert_counter(counter.value, cursor);
-    });
+    };
+    convert_all(Restamper::Cursor{}, convert_counter,
+                [&](RestampValue counter, Restamper::Cursor& cursor) {
+                  return restamper.estimate_counter(counter.value, cursor);
+                });
     return {};
   }
   CURLEW_ASSIGN_OR_RETURN(const SystemTimeRestamper restamper,
                           history_.load_system_times(part.range));
-  convert_all(SystemTimeRestamper::Cursor{},
+  const auto convert_time = [&](RestampValue time, SystemTimeRestamper::Cursor& cursor) {
+    if (history_.get_clock_steps().may_hide_step(time.preceding_ns, time.value,
+                                                 time.following_ns)) {
+      return Reading{.status = ClockStatus::kUnknown};
+    }
+    const Reading reading =
+        restamper.convert_system_time(UnixTime{Duration{time.value}}, time.resolution_ns, cursor);
+    return time.boot_id_hash == 0 || time.boot_id_hash == cursor.boot_id_hash
+               ? reading
+               : Reading{.status = ClockStatus::kUnknown};
+  };
+  convert_all(SystemTimeRestamper::Cursor{}, convert_time,
               [&](RestampValue time, SystemTimeRestamper::Cursor& cursor) {
-                if (history_.get_clock_steps().may_hide_step(time.preceding_ns, time.value,
-                                                             time.following_ns)) {
-                  return Reading{.status = ClockStatus::kUnknown};
-                }
-                const Reading reading = restamper.convert_system_time(
-                    UnixTime{Duration{time.value}}, time.resolution_ns, cursor);
-                return time.boot_id_hash == 0 || time.boot_id_hash == cursor.boot_id_hash
-                           ? reading
-                           : Reading{.status = ClockStatus::kUnknown};
+                return restamper.estimate_system_time(UnixTime{Duration{time.value}},
+                                                      time.resolution_ns, cursor);
               });
   part.slew_warning = restamper.get_slew_warning();
   return {};

@@ -38,6 +38,10 @@ class BatchRestamper {
   [[nodiscard]] Result<std::span<const Reading>> convert_values(
       std::span<const RestampValue> values);
 
+  /// Returns the estimate and any wide interval for the value with `index` in the last batch, whose
+  /// answer has no time. A contradicted one keeps its estimate.
+  [[nodiscard]] RecordedTime get_estimate(std::size_t index) const { return estimates_[index]; }
+
   /// As that of SystemTimeRestamper.
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const { return slew_warning_; }
 
@@ -57,6 +61,7 @@ class BatchRestamper {
   /// The first value of each part but the first, in ascending order.
   std::vector<std::int64_t> boundaries_;
   std::vector<Reading> readings_;
+  std::vector<RecordedTime> estimates_;
   std::optional<std::string_view> slew_warning_;
 };
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "audit/history_block.h"
+#include "history/history_block.h"
 
 namespace curlew {
 

@@ -12,27 +12,6 @@ namespace {
 /// How long an error may exceed the bound while a fresh quorum still agrees with it. See
 /// journal/fleet-audit.md.
 constexpr Duration kDetectionDelay = std::chrono::seconds{30};
-/// Four times the change of rate in a cooling fault. A faster change of time is a step.
-constexpr double kMaxOscillatorError = 100e-6;
-/// That error is allowed for as long as a host usually takes to notice it and to answer again.
-constexpr double kMaxOscillatorFaultNs = 3e9;
-
-bool are_disjoint(const Reading& left, const Reading& right) {
-  return left.has_time() && right.has_time() &&
-         (left.latest_ns < right.earliest_ns || right.latest_ns < left.earliest_ns);
-}
-
-double subtract_times(std::int64_t left_ns, std::int64_t right_ns) {
-  std::int64_t difference_ns = 0;
-  return __builtin_sub_overflow(left_ns, right_ns, &difference_ns)
-             ? static_cast<double>(left_ns) - static_cast<double>(right_ns)
-             : static_cast<double>(difference_ns);
-}
-
-double get_width_ns(const Segment& segment) {
-  return subtract_times(segment.latest_ns, segment.earliest_ns);
-}
-
 /// Returns whether `period` is near enough to the end of a month to hold a leap second.
 bool may_hold_leap_second(const Period& period) {
   constexpr Duration kMargin = std::chrono::seconds{2};
@@ -45,39 +24,96 @@ bool may_hold_leap_second(const Period& period) {
 
 }  // namespace
 
-/// A step forward is taken for a frozen machine only if it cannot be the correction of a step back.
-void ContradictionFinder::push_step(TimeStep step, UnixTime previous_end) {
-  const bool is_freeze = step.is_forward() && std::ranges::all_of(steps_, &TimeStep::is_forward);
-  step.doubt_end = std::max(get_stepped_period().end, is_freeze ? kMinTime : previous_end);
-  steps_.push_back(step);
-  step_times_.insert(step.next_time);
+ContradictionFinder::ContradictionFinder(std::vector<LegacyCheckpoint> checkpoints,
+                                         ExternalEvidence external_evidence)
+    : checkpoints_(std::move(checkpoints)), external_evidence_(std::move(external_evidence)) {
+  for (const LegacyCheckpoint& checkpoint : checkpoints_) {
+    for (const DeclarationUse& use : checkpoint.declaration_uses) {
+      declaration_tracker_.restore_use(use);
+    }
+  }
 }
 
-void ContradictionFinder::close_forward_steps() {
-  periods_by_cause_[FailureCause::kServerStep].add_period(get_stepped_period());
-  std::erase_if(steps_, std::mem_fn(&TimeStep::is_forward));
+void ContradictionFinder::restore_trackers(const HistoryBlock& block, BlockTransition transition) {
+  if (transition != BlockTransition::kFirstBlock) {
+    return;
+  }
+  for (const LegacyCheckpoint& checkpoint : checkpoints_) {
+    if (checkpoint.holdover_begin && checkpoint.run_key == run_key_) {
+      holdover_tracker_.restore_holdover_begin(*checkpoint.holdover_begin);
+    }
+  }
+  if (std::ranges::count(checkpoints_, run_key_, &LegacyCheckpoint::run_key) == 0 &&
+      (block.spans.empty() || !block.spans.front().is_start_of_page())) {
+    declaration_tracker_.mark_lost_blocks();
+  }
+}
+
+void ContradictionFinder::finish_history() {
+  close_open_steps();
+  for (const LegacyCheckpoint& checkpoint : checkpoints_) {
+    for (const auto& [cause, period] : checkpoint.contradicted_periods) {
+      cause == FailureCause::kFalseDeclarations ? add_period_and_holdover(period, cause)
+                                                : periods_by_cause_[cause].add_period(period);
+    }
+    for (const DeclarationDisproof& disproof : checkpoint.disproofs) {
+      mark_false_declarations(declaration_tracker_.apply_disproof(disproof));
+    }
+  }
+  // A backup that an earlier release restored can follow the disproof of its declarations.
+  for (const DeclarationDisproof& disproof : declaration_tracker_.get_disproofs()) {
+    mark_false_declarations(declaration_tracker_.apply_disproof(disproof));
+  }
+  for (const DeclarationDisproof& disproof : external_evidence_.disproofs) {
+    mark_false_declarations(declaration_tracker_.apply_external_disproof(disproof));
+  }
+  external_evidence_.stepped_periods.visit_periods(
+      [this](const Period& period) { add_period_and_holdover(period, FailureCause::kServerStep); });
+  mark_false_declarations(std::exchange(false_declaration_periods_, {}));
+}
+
+HostEvidence ContradictionFinder::make_evidence() const {
+  HostEvidence evidence{closed_steps_, tenure_tracker_.get_tenures(),
+                        declaration_tracker_.get_disproofs(), declaration_tracker_.get_uses()};
+  std::erase_if(evidence.uses, std::mem_fn(&DeclarationUse::is_disproved));
+  return evidence;
+}
+
+void ContradictionFinder::push_step(OpenStep open_step, UnixTime previous_end) {
+  open_step.step.doubted_period = {kAllTime.begin, previous_end};
+  open_steps_.push_back(std::move(open_step));
+  // The deleted step may be the one that this step undoes.
+  if (std::ranges::any_of(checkpoints_, &LegacyCheckpoint::has_open_step)) {
+    close_open_steps();
+  }
+}
+
+void ContradictionFinder::close_open_steps() {
+  for (OpenStep& open_step : std::exchange(open_steps_, {})) {
+    ServerStep& step = closed_steps_.emplace_back(std::move(open_step.step));
+    periods_by_cause_[FailureCause::kServerStep].add_period(step.doubted_period);
+    // Another host may have followed the servers until just before this one noticed.
+    step.doubted_period = step.doubted_period.extend_over(step.interval);
+  }
 }
 
 void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition transition) {
   if (const CounterIdentity& identity = block.counter_identity;
       identity.machine_id != machine_id_) {
-    if (!machine_id_.empty() && identity.boot_id != run_key_.boot_id) {
-      close_forward_steps();
+    if (identity.boot_id != run_key_.boot_id) {
+      close_open_steps();
     }
     machine_id_ = identity.machine_id;
   }
-  bool starts_run = transition >= BlockTransition::kCounterRestart;
-  if (std::exchange(follows_checkpoint_, false)) {
-    const bool is_same_run = block.get_run_key() == run_key_;
-    starts_run = !is_same_run || block.end_counter < end_counter_;
-    if (is_same_run && starts_run) {
-      last_answer_period_.reset();  // A repetition of deleted blocks is no step back.
-    }
+  // The blocks that complete the comparison have expired.
+  if (transition == BlockTransition::kOmission && !has_contradiction_alarm_) {
+    contradicted_segment_.reset();
   }
+  tenure_tracker_.start_block(block);
   counter_change_tracker_.start_block(block, last_answering_segment_);
-  if (starts_run) {
+  if (transition >= BlockTransition::kCounterRestart) {
     run_key_ = block.get_run_key();
-    end_counter_ = 0;
+    discontinuity_counter_.reset();
     if (last_answering_segment_.span_ticks != 0) {
       last_run_unconfirmed_period_ = get_unconfirmed_period();
     }
@@ -87,17 +123,12 @@ void ContradictionFinder::update_run(const HistoryBlock& block, BlockTransition 
     was_behind_served_time_ = false;
     contradicted_segment_.reset();
     last_fresh_time_.reset();
-    restored_holdover_begin_.reset();
+
     max_fresh_ticks_ = 0;
   }
 }
 
 void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& later_estimate) {
-  apply_discontinuities(block);
-  // A restarted daemon's first block may be empty, which must not discard a checkpoint.
-  if (block.spans.empty() && block.end_counter < end_counter_ && block.get_run_key() == run_key_) {
-    return;
-  }
   const BlockTransition transition = dater_.start_block(block, later_estimate);
   if (transition == BlockTransition::kRepetition) {
     return;
@@ -106,13 +137,7 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
   holdover_tracker_.start_block(block, transition);
   restore_trackers(block, transition);
   const Period block_period = dater_.visit_records(
-      block,
-      [this](const ServedSpan& span) {
-        // A restarted daemon may repeat spans that the checkpoint covers.
-        if (span.end_counter > end_counter_) {
-          add_span(span);
-        }
-      },
+      block, [this](const ServedSpan& span) { add_span(span); },
       [this](const AlarmRecord& record) {
         if (record.alarm.is_active && record.alarm.kind == AlarmKind::kContradiction) {
           mark_contradiction(FailureCause::kFaultModel);
@@ -123,39 +148,30 @@ void ContradictionFinder::add_block(const HistoryBlock& block, const Segment& la
         } else if (record.alarm.is_active &&
                    record.alarm.kind == AlarmKind::kCounterDiscontinuity) {
           mark_contradiction(FailureCause::kCounterDiscontinuity);
+          discontinuity_counter_ = record.counter;
         }
       });
-  end_counter_ = block.end_counter;
   // A run without an estimate gave no answer, and the system clock must not extend a use.
-  check_declarations(block, transition,
-                     dater_.has_estimate() || !last_answer_period_
-                         ? holdover_tracker_.include_recovered_answers(block_period)
-                         : Period{last_answer_period_->end, last_answer_period_->end});
-}
-
-/// A contradicted period that reaches into a holdover lasts until its end. Either can be the first
-/// that the history shows.
-void ContradictionFinder::check_declarations(const HistoryBlock& block, BlockTransition transition,
-                                             const Period& period) {
-  const std::vector<Period> overlaps = declaration_tracker_.add_block(block, transition, period);
-  if (!declaration_tracker_.has_use() && !overflow_doubt_end_) {
-    return;
-  }
-  PeriodSet& contradicted_periods = periods_by_cause_[FailureCause::kFalseDeclarations];
+  const Period period = dater_.has_estimate() || !last_answer_period_
+                            ? holdover_tracker_.include_recovered_answers(block_period)
+                            : Period{last_answer_period_->end, last_answer_period_->end};
+  tenure_tracker_.add_period(period);
+  std::ranges::copy(declaration_tracker_.add_block(block, transition, period),
+                    std::back_inserter(false_declaration_periods_));
   for (const Period& holdover : holdover_tracker_.get_block_holdovers()) {
     holdovers_.add_period(holdover);
-    if (const auto contradicted = contradicted_periods.find_next_period(holdover.begin)) {
-      contradicted_periods.add_period({contradicted->begin, holdover.end});
-    }
   }
-  mark_false_declarations(overlaps);
 }
 
-void ContradictionFinder::mark_false_declarations(const std::vector<Period>& overlaps) {
-  for (const Period& overlap : overlaps) {
-    const std::optional<Period> holdover = holdovers_.find_next_period(overlap.end);
-    periods_by_cause_[FailureCause::kFalseDeclarations].add_period(
-        {overlap.begin, holdover && holdover->begin <= overlap.end ? holdover->end : overlap.end});
+void ContradictionFinder::add_period_and_holdover(const Period& period, FailureCause cause) {
+  const std::optional<Period> holdover = holdovers_.find_next_period(period.end);
+  periods_by_cause_[cause].add_period(
+      {period.begin, holdover && holdover->begin <= period.end ? holdover->end : period.end});
+}
+
+void ContradictionFinder::mark_false_declarations(const std::vector<Period>& periods) {
+  for (const Period& period : periods) {
+    add_period_and_holdover(period, FailureCause::kFalseDeclarations);
   }
 }
 
@@ -166,17 +182,13 @@ void ContradictionFinder::add_periods(const ContradictionFinder& other) {
 }
 
 bool ContradictionFinder::is_contradicted(UnixTime served_time) const {
-  return served_time < get_stepped_period().end ||
-         std::ranges::any_of(periods_by_cause_, [served_time](const auto& entry) {
-           return entry.second.contains(served_time);
-         });
+  return std::ranges::any_of(periods_by_cause_, [served_time](const auto& entry) {
+    return entry.second.contains(served_time);
+  });
 }
 
 void ContradictionFinder::visit_periods(
     const std::function<void(const Period&, FailureCause)>& handle_period) const {
-  if (const Period period = get_stepped_period(); !period.is_empty()) {
-    handle_period(period, FailureCause::kServerStep);
-  }
   for (const auto& entry : periods_by_cause_) {
     entry.second.visit_periods([&](const Period& period) { handle_period(period, entry.first); });
   }
@@ -186,8 +198,7 @@ void ContradictionFinder::visit_periods(
   if (const Segment& segment = span.segment; segment.span_ticks != 0) {
     holdover_tracker_.add_span(span, dater_);
     // A daemon that restarted without a calibration, or reacquired at once, raised no alarm here.
-    if (are_disjoint(evaluate_recorded_segment(last_answering_segment_, span.begin_counter),
-                     evaluate_recorded_segment(segment, span.begin_counter))) {
+    if (are_answers_disjoint(last_answering_segment_, segment, span.begin_counter)) {
       mark_contradiction(FailureCause::kFaultModel);
     }
     check_time_steps(segment);
@@ -197,6 +208,11 @@ void ContradictionFinder::visit_periods(
     if (boot_counter_) [[unlikely]] {
       check_step_across_reboot(segment);
     }
+    if (segment.fresh_ticks != 0) {
+      tenure_tracker_.add_fresh_segment(last_fresh_time_ ? last_fresh_segment_ : Segment{},
+                                        segment);
+    }
+    tenure_tracker_.mark_answer();
     last_answering_segment_ = segment;
     has_contradiction_alarm_ = false;
     last_answer_period_ = {dater_.estimate_time(segment.start_counter),
@@ -222,7 +238,9 @@ Period ContradictionFinder::get_unconfirmed_period() const {
 }
 
 void ContradictionFinder::mark_contradiction(FailureCause cause) {
-  periods_by_cause_[cause].add_period(get_unconfirmed_period());
+  const Period period = get_unconfirmed_period();
+  periods_by_cause_[cause].add_period(period);
+  tenure_tracker_.end_stable_period(period.begin);
   last_fresh_time_.reset();
 }
 
@@ -252,47 +270,47 @@ bool ContradictionFinder::check_time_step(const Segment& previous, const Segment
   if (previous.span_ticks == 0 || segment.start_counter <= previous.start_counter) {
     return false;
   }
-  const auto elapsed_ticks = static_cast<double>(segment.start_counter - previous.start_counter);
-  return check_interval({previous, elapsed_ticks * get_ns_per_tick(previous)}, segment, has_alarm);
+  return check_interval({previous, get_elapsed_ns(previous, segment)}, segment, has_alarm);
 }
 
-/// A frozen machine explains a step forward. Only the servers explain a step backward, and nothing
-/// shows since when they were ahead, unless it undoes the previous step.
+/// Nothing shows since when the servers were wrong before a step, unless it undoes the previous
+/// one. A freeze of the machine looks like a step forward, and counts as one without other
+/// evidence.
 bool ContradictionFinder::check_interval(const SegmentInterval& interval, const Segment& segment,
                                          bool has_alarm) {
   const Segment& previous = interval.first_segment;
-  const double elapsed_ns = interval.elapsed_ns;
-  const double elapsed_ticks = elapsed_ns > 0 ? elapsed_ns / get_ns_per_tick(previous) : 0;
-  // The alarm shows that no change of rate within the oscillator's envelope is the explanation.
-  const double rate_change =
-      has_alarm ? 0 : previous.rate_bound_ppb_per_tick * elapsed_ticks * 1e-9 / 2;
-  const double rate_error = previous.rate_bound_ppb * 1e-9;
-  const double max_drift_ns = elapsed_ns * std::max(kMaxOscillatorError, rate_error);
-  const double drift_ns = std::min(max_drift_ns, kMaxOscillatorError * kMaxOscillatorFaultNs +
-                                                     elapsed_ns * (rate_error + rate_change));
-  TimeStep step{
-      .size_ns = subtract_times(segment.target_time_ns, previous.target_time_ns) - elapsed_ns,
-      .uncertainty_ns =
-          get_width_ns(previous) + get_width_ns(segment) + drift_ns + interval.uncertainty_ns};
-  if (!(std::abs(step.size_ns) > step.uncertainty_ns) ||
-      (interval.is_lower_limit && step.size_ns > 0)) [[likely]] {
+  TimeChange change = measure_time_change(previous, segment, interval.elapsed_ns, has_alarm);
+  change.uncertainty_ns += interval.uncertainty_ns;
+  if (!change.is_step() || (interval.is_lower_limit && change.size_ns > 0)) [[likely]] {
     return false;
   }
-  step.next_time = add_to_time(segment.target_time_ns, 0);
-  if (std::abs(std::abs(step.size_ns) - 1e9) <= step.uncertainty_ns - drift_ns + max_drift_ns &&
-      may_hold_leap_second({add_to_time(previous.target_time_ns, 0), step.next_time})) {
+  const UnixTime previous_time = add_to_time(previous.target_time_ns, 0);
+  const UnixTime next_time = add_to_time(segment.target_time_ns, 0);
+  if (std::abs(std::abs(change.size_ns) - 1e9) <=
+          change.uncertainty_ns + interval.elapsed_ns * kMaxOscillatorError &&
+      may_hold_leap_second({previous_time, next_time})) {
     return false;
   }
   mark_contradiction(FailureCause::kFaultModel);
-  if (!steps_.empty() && std::abs(steps_.back().size_ns + step.size_ns) <=
-                             steps_.back().uncertainty_ns + step.uncertainty_ns) {
-    periods_by_cause_[FailureCause::kServerStep].add_period(
-        {steps_.back().next_time, last_span_end_});
-    steps_.pop_back();
-    step_times_.insert(step.next_time);
+  ServerStep step{
+      .size_ns = change.size_ns,
+      .interval = {std::min(previous_time, next_time), std::max(previous_time, next_time)},
+      .servers = tenure_tracker_.find_kept_servers()};
+  if (change.size_ns > 0 && (discontinuity_counter_ >= previous.start_counter ||
+                             external_evidence_.freeze_times.contains(step.interval.end))) {
     return true;
   }
-  push_step(step, last_span_end_);
+  if (open_steps_.empty() || open_steps_.back().uncertainty_ns < 0 ||
+      std::abs(open_steps_.back().step.size_ns + change.size_ns) >
+          open_steps_.back().uncertainty_ns + change.uncertainty_ns) {
+    push_step({std::move(step), change.uncertainty_ns, next_time}, last_span_end_);
+    return true;
+  }
+  const OpenStep& undone = open_steps_.back();
+  periods_by_cause_[FailureCause::kServerStep].add_period({undone.next_time, last_span_end_});
+  step.doubted_period = {undone.step.interval.begin - kDetectionDelay, step.interval.end};
+  closed_steps_.push_back(std::move(step));
+  open_steps_.pop_back();
   return true;
 }
 
@@ -325,21 +343,13 @@ void ContradictionFinder::check_step_across_reboot(const Segment& segment) {
   // A restored backup can put earlier boots after the first files of a later one.
   if (last_answer_period_ && latest_boot_time < last_answer_period_->begin &&
       (was_behind_served_time_ || latest_boot_time >= first_answer_time_)) {
-    // No later step undoes one of unknown size.
-    push_step({.next_time = last_answer_period_->end}, last_answer_period_->end);
+    const UnixTime previous_end = last_answer_period_->end;
+    ServerStep step{.size_ns = -to_nanoseconds(last_answer_period_->begin - latest_boot_time),
+                    .interval = {latest_boot_time,
+                                 std::max(previous_end, add_to_time(segment.target_time_ns, 0))},
+                    .servers = tenure_tracker_.find_kept_servers()};
+    push_step({.step = std::move(step), .uncertainty_ns = -1}, previous_end);
   }
-}
-
-UnixTime ContradictionFinder::find_unknown_step_doubt_end() const {
-  UnixTime doubt_end = kMinTime;
-  for (auto step = std::ranges::find_if(steps_, is_unknown_step); step != steps_.end(); ++step) {
-    doubt_end = step->is_forward() ? step->doubt_end : doubt_end;
-  }
-  return doubt_end;
-}
-
-Period ContradictionFinder::get_stepped_period() const {
-  return {kMinTime, steps_.empty() ? kMinTime : steps_.back().doubt_end};
 }
 
 }  // namespace curlew

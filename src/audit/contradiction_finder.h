@@ -10,26 +10,26 @@
 #include "audit/counter_change_tracker.h"
 #include "audit/declaration_tracker.h"
 #include "audit/holdover_tracker.h"
+#include "audit/legacy_checkpoint.h"
 #include "audit/period_set.h"
 #include "audit/span_dater.h"
-#include "audit/step_checkpoint.h"
+#include "audit/tenure_tracker.h"
 
 namespace curlew {
 
 /// Finds the served times that later evidence in one machine's history puts in doubt.
 class ContradictionFinder {
  public:
-  /// Call before add_block().
-  void restore_checkpoints(const HistoryCheckpoints& checkpoints);
-  /// Continues after the blocks from which `checkpoint` was made, of which any may have been added.
-  /// Without a `checkpoint`, continues after lost blocks.
-  void skip_missing_blocks(const std::optional<StepCheckpoint>& checkpoint);
-  [[nodiscard]] StepCheckpoint make_checkpoint() const;
+  explicit ContradictionFinder(std::vector<LegacyCheckpoint> checkpoints = {},
+                               ExternalEvidence external_evidence = {});
 
   /// Blocks are added in the order of the history, as EstimateLookahead passes them.
   void add_block(const HistoryBlock& block, const Segment& later_estimate);
 
-  /// Adds the contradicted periods of `other`. Call after the last add_block() of both.
+  /// Call once, after the last add_block() and before the functions below.
+  void finish_history();
+
+  /// Adds the contradicted periods of `other`.
   void add_periods(const ContradictionFinder& other);
 
   [[nodiscard]] bool is_contradicted(UnixTime served_time) const;
@@ -41,45 +41,43 @@ class ContradictionFinder {
                : reading;
   }
 
+  /// Returns `time`, or only its estimate if that is in doubt.
+  [[nodiscard]] RecordedTime filter_recorded_time(const RecordedTime& time) const {
+    return time.has_interval() && is_contradicted(UnixTime{Duration{time.time_ns}})
+               ? RecordedTime{.evidence = TimeEvidence::kEstimate, .time_ns = time.time_ns}
+               : time;
+  }
+
   /// The periods of each cause come in ascending order.
   void visit_periods(const std::function<void(const Period&, FailureCause)>& handle_period) const;
 
-  /// Returns the end of the answers that a step forward contradicts because it may undo a step in
-  /// lost files, or a time before all answers.
-  [[nodiscard]] UnixTime find_unknown_step_doubt_end() const;
-
-  [[nodiscard]] bool has_declaration_use() const { return declaration_tracker_.has_use(); }
+  [[nodiscard]] HostEvidence make_evidence() const;
 
   /// As of the last block.
   [[nodiscard]] const HoldoverTracker& get_holdover_tracker() const { return holdover_tracker_; }
 
  private:
-  static constexpr UnixTime kMinTime{Duration{-kMaxTimeNs}};
-
-  // Defined in contradiction_finder_checkpoints.cpp.
-  void restore_run(const StepCheckpoint& checkpoint);
-  /// Adds the periods, declarations and disproofs of `checkpoint`.
-  void restore_contradictions(const StepCheckpoint& checkpoint);
-  /// Returns whether no step of the added blocks is unknown, and they had each that `checkpoint`
-  /// has.
-  [[nodiscard]] bool has_all_steps(const StepCheckpoint& checkpoint) const;
-  /// Finds the steps between the last block and `checkpoint` that `checkpoint` does not explain.
-  void check_missing_blocks(const StepCheckpoint& checkpoint);
-  /// Skips the missing blocks that directly precede `block`.
-  void apply_discontinuities(const HistoryBlock& block);
-  /// Gives the holdover and declaration trackers what is known of missing blocks before `block`.
-  void restore_trackers(const HistoryBlock& block, BlockTransition transition);
+  /// A step that no later one has undone.
+  struct OpenStep {
+    ServerStep step;
+    /// Negative if the size is only a lower limit.
+    double uncertainty_ns = 0;
+    /// The first time after the step.
+    UnixTime next_time;
+  };
 
   /// Adds a step that undoes no other. The answers before it end at `previous_end`.
-  void push_step(TimeStep step, UnixTime previous_end);
-  /// Keeps later steps from undoing the open steps forward, or from ending any current doubt.
-  void close_forward_steps();
+  void push_step(OpenStep open_step, UnixTime previous_end);
+  /// Contradicts the answers before the open steps, which no later step can then undo.
+  void close_open_steps();
+  /// Gives the holdover and declaration trackers what is known of the blocks before `block`.
+  void restore_trackers(const HistoryBlock& block, BlockTransition transition);
   /// Resets the state of the machine or of the run if `block` does not continue it.
   void update_run(const HistoryBlock& block, BlockTransition transition);
   void add_span(const ServedSpan& span);
-  void check_declarations(const HistoryBlock& block, BlockTransition transition,
-                          const Period& period);
-  void mark_false_declarations(const std::vector<Period>& overlaps);
+  /// A holdover that `period` reaches into rests on the same servers and declarations.
+  void add_period_and_holdover(const Period& period, FailureCause cause);
+  void mark_false_declarations(const std::vector<Period>& periods);
   void mark_contradiction(FailureCause cause);
   void check_time_steps(const Segment& segment);
   /// Returns whether it found a step. `has_alarm` is whether the host reported a contradiction
@@ -92,26 +90,22 @@ class ContradictionFinder {
   void check_step_across_reboot(const Segment& segment);
   /// Returns the period that a contradiction now would put in doubt, which may be empty.
   [[nodiscard]] Period get_unconfirmed_period() const;
-  [[nodiscard]] Period get_stepped_period() const;
 
+  std::vector<LegacyCheckpoint> checkpoints_;
+  ExternalEvidence external_evidence_;
   SpanDater dater_;
+  TenureTracker tenure_tracker_;
   CounterChangeTracker counter_change_tracker_;
   HoldoverTracker holdover_tracker_;
   DeclarationTracker declaration_tracker_;
-  /// Those since the first use of a declaration.
+
   PeriodSet holdovers_;
+  /// Without the holdovers that follow them, which may not have ended yet.
+  std::vector<Period> false_declaration_periods_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;
-  /// The steps that no later one has undone.
-  std::vector<TimeStep> steps_;
-  /// The `next_time` of every step, open or not.
-  std::set<UnixTime> step_times_;
-  std::vector<HistoryDiscontinuity> discontinuities_;
-  /// Whether no block has been added since restore_run().
-  bool follows_checkpoint_ = false;
-  /// That of the last checkpoint, until a block of its run is added.
-  std::optional<UnixTime> restored_holdover_begin_;
-  /// The latest of any checkpoint.
-  std::optional<UnixTime> overflow_doubt_end_;
+  std::vector<OpenStep> open_steps_;
+  /// The others. An undone step and its reversal are one element.
+  std::vector<ServerStep> closed_steps_;
   std::string machine_id_;
   UnixTime last_span_end_;
   std::optional<UnixTime> first_answer_time_;
@@ -127,7 +121,8 @@ class ContradictionFinder {
 
   // The current run of the counter.
   CounterRunKey run_key_;
-  CounterTicks end_counter_ = 0;
+  /// Of the last counter_discontinuity alarm.
+  std::optional<CounterTicks> discontinuity_counter_;
   Segment last_answering_segment_;
   Segment last_fresh_segment_;
   /// Whether the host has reported a contradiction since `last_answering_segment_`.

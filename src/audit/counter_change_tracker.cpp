@@ -28,42 +28,42 @@ void CounterChangeTracker::start_block(const HistoryBlock& block, const Segment&
     if (key.boot_id == run_key_.boot_id && key.source_name != run_key_.source_name) {
       extend_interval(block, last_segment);
     } else {
-      state_.interval.reset();
+      interval_.reset();
     }
     run_key_ = std::move(key);
-    state_.nominal_ns_per_tick = get_nominal_ns_per_tick(block);
-    state_.last_sample.reset();
+    nominal_ns_per_tick_ = get_nominal_ns_per_tick(block);
+    last_sample_.reset();
   }
   end_counter_ = block.end_counter;
   if (!block.clock_samples.empty()) {
-    state_.last_sample = block.clock_samples.back();
+    last_sample_ = block.clock_samples.back();
   }
 }
 
 void CounterChangeTracker::extend_interval(const HistoryBlock& block, const Segment& last_segment) {
   const bool has_answered = last_segment.span_ticks != 0;
   if (has_answered) {
-    state_.interval = SegmentInterval{.first_segment = last_segment};
-    state_.interval_end_counter = last_segment.start_counter;
+    interval_ = SegmentInterval{.first_segment = last_segment};
+    interval_end_counter_ = last_segment.start_counter;
   }
-  if (!state_.interval || !state_.last_sample || block.clock_samples.empty()) {
-    state_.interval.reset();
+  if (!interval_ || !last_sample_ || block.clock_samples.empty()) {
+    interval_.reset();
     return;
   }
-  const ClockSample& before = *state_.last_sample;
+  const ClockSample& before = *last_sample_;
   const ClockSample& after = block.clock_samples.front();
   const auto monotonic_ns = static_cast<double>(after.monotonic_time_ns - before.monotonic_time_ns);
   const auto system_ns = static_cast<double>(after.system_time_ns - before.system_time_ns);
   // A restored backup can follow newer blocks.
   if (monotonic_ns < 0 && system_ns < 0) {
-    state_.interval.reset();
+    interval_.reset();
     return;
   }
   const double old_ns_per_tick =
-      has_answered ? get_ns_per_tick(last_segment) : state_.nominal_ns_per_tick;
+      has_answered ? get_ns_per_tick(last_segment) : nominal_ns_per_tick_;
   const double new_ns_per_tick = get_nominal_ns_per_tick(block);
   const double old_run_ns =
-      subtract_counters(before.counter.latest, state_.interval_end_counter) * old_ns_per_tick;
+      subtract_counters(before.counter.latest, interval_end_counter_) * old_ns_per_tick;
   // The old run ends before the new one begins, whatever the system clock does.
   const CounterTicks begin_counter =
       block.spans.empty() ? after.counter.earliest
@@ -75,23 +75,21 @@ void CounterChangeTracker::extend_interval(const HistoryBlock& block, const Segm
   const double sampled_ns = std::max(counted_ns, std::min(monotonic_ns, system_ns));
   const double bracket_ns = static_cast<double>(before.counter.get_width()) * old_ns_per_tick +
                             static_cast<double>(after.counter.get_width()) * new_ns_per_tick;
-  state_.interval->elapsed_ns += old_run_ns + sampled_ns;
-  state_.interval->uncertainty_ns +=
+  interval_->elapsed_ns += old_run_ns + sampled_ns;
+  interval_->uncertainty_ns +=
       bracket_ns + kMaxUncalibratedRateError * (sampled_ns + (has_answered ? 0 : old_run_ns));
-  state_.interval->is_lower_limit |=
-      std::abs(monotonic_ns - system_ns) > state_.interval->uncertainty_ns;
-  state_.interval_end_counter = after.counter.earliest;
+  interval_->is_lower_limit |= std::abs(monotonic_ns - system_ns) > interval_->uncertainty_ns;
+  interval_end_counter_ = after.counter.earliest;
 }
 
 std::optional<SegmentInterval> CounterChangeTracker::take_interval(const Segment& segment) {
-  if (state_.interval) {
+  if (interval_) {
     const double new_run_ns =
-        subtract_counters(segment.start_counter, state_.interval_end_counter) *
-        get_ns_per_tick(segment);
-    state_.interval->elapsed_ns += new_run_ns;
-    state_.interval->uncertainty_ns += std::abs(new_run_ns) * segment.rate_bound_ppb * 1e-9;
+        subtract_counters(segment.start_counter, interval_end_counter_) * get_ns_per_tick(segment);
+    interval_->elapsed_ns += new_run_ns;
+    interval_->uncertainty_ns += std::abs(new_run_ns) * segment.rate_bound_ppb * 1e-9;
   }
-  return std::exchange(state_.interval, std::nullopt);
+  return std::exchange(interval_, std::nullopt);
 }
 
 }  // namespace curlew

@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "history/time_step.h"
+
 namespace curlew {
 
 void CounterJumpIndex::add_block(const HistoryBlock& block) {
-  if (source_name_ != block.counter_identity.source_name) {
+  if (boot_id_ != block.counter_identity.boot_id ||
+      source_name_ != block.counter_identity.source_name) {
+    boot_id_ = block.counter_identity.boot_id;
     source_name_ = block.counter_identity.source_name;
+    last_answer_ = {};
+    downtime_.reset();
     last_sample_.reset();
     last_pair_.reset();
     alarm_counters_.clear();
@@ -41,10 +47,40 @@ void CounterJumpIndex::add_block(const HistoryBlock& block) {
                   .max_advance = to_ticks(elapsed_ns) * (1 + kMaxSlewFraction) +
                                  static_cast<double>(previous->counter.get_width()) +
                                  static_cast<double>(sample.counter.get_width())};
+    if (Duration{elapsed_ns} > kMaxClockSampleInterval || block.follows_restart(end_counter_)) {
+      downtime_ = {downtime_.value_or(*last_pair_).first_counter, last_pair_->last_counter};
+    }
     check_last_pair(ticks_per_second);
   }
+  check_downtimes(block);
+  end_counter_ = block.end_counter;
   if (!block.clock_samples.empty()) {
     alarm_counters_.erase(alarm_counters_.begin(), alarm_counters_.begin() + earlier_alarm_count);
+  }
+}
+
+void CounterJumpIndex::check_downtimes(const HistoryBlock& block) {
+  for (const ServedSpan& span : block.spans) {
+    const Segment& segment = span.segment;
+    const Segment& previous = last_answer_.segment;
+    // A restarted daemon first continues the estimate from before the downtime.
+    if (!span.has_answers() || segment.fresh_ticks == 0) {
+      continue;
+    }
+    if (downtime_ && last_answer_.has_answers() && segment.start_counter > previous.start_counter) {
+      if (const TimeChange change =
+              measure_time_change(previous, segment, get_elapsed_ns(previous, segment));
+          change.is_step() && change.size_ns > 0) {
+        downtime_->max_advance =
+            downtime_->last_counter - downtime_->first_counter +
+            (change.size_ns + change.uncertainty_ns) / get_ns_per_tick(previous);
+        jumps_.push_back(*downtime_);
+      }
+    }
+    if (downtime_ && static_cast<double>(segment.start_counter) > downtime_->last_counter) {
+      downtime_.reset();
+    }
+    last_answer_ = span;
   }
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "audit/history_block.h"
+#include "history/history_block.h"
 
 namespace curlew {
 
@@ -31,7 +31,15 @@ class CounterJumpIndex {
   /// Moves `last_pair_` to `jumps_` if it may contain a backward jump.
   void check_last_pair(double ticks_per_second);
 
+  /// Adds a jump for each step forward of the served time across a downtime.
+  void check_downtimes(const HistoryBlock& block);
+
+  std::string boot_id_;
   std::string source_name_;
+  /// The last span with a fresh quorum, and the samples around any downtime since its segment.
+  ServedSpan last_answer_;
+  std::optional<SamplePair> downtime_;
+  CounterTicks end_counter_ = 0;
   std::optional<ClockSample> last_sample_;
   std::optional<SamplePair> last_pair_;
   /// Of the counter_discontinuity alarms, from the block of `last_sample_` on.

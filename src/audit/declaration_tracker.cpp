@@ -22,23 +22,12 @@ bool is_same_declaration(const ServerRecord& left, const ServerRecord& right) {
   return left.declarations.min_delays == right.declarations.min_delays && is_same_path(left, right);
 }
 
-Duration get_declared_round_trip(const ServerRecord& server) {
-  return server.declarations.min_delays.forward + server.declarations.min_delays.reverse;
-}
+bool is_any_use(const DeclarationUse& /*use*/) { return true; }
 
 /// The margin covers the error of the counter's frequency.
 bool is_below_declaration(std::optional<Duration> round_trip, const ServerRecord& server) {
   const Duration declared_round_trip = get_declared_round_trip(server);
   return round_trip && *round_trip < declared_round_trip - declared_round_trip / 1000;
-}
-
-DeclarationDisproof make_disproof(const ServerRecord& server, UnixTime time) {
-  return {server.name,
-          server.group,
-          server.address.empty() ? std::vector<std::string>{} : std::vector{server.address},
-          get_declared_round_trip(server),
-          server.min_round_trip,
-          time};
 }
 
 }  // namespace
@@ -78,17 +67,20 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
     if (server.is_declaration_disproved) {
       disproved_servers_.push_back(server);
       if (block_count_ == 1) {
-        apply_disproof(make_disproof(server, period.end), overlaps);
+        mark_uses(
+            {server.name,
+             server.address.empty() ? std::vector<std::string>{} : std::vector{server.address},
+             get_declared_round_trip(server), server.min_round_trip},
+            is_any_use, overlaps);
       }
       if ((block_count_ == 1 && !follows_lost_blocks_) ||
           std::ranges::any_of(previous_servers, is_same)) {
         continue;
       }
     }
-    const std::size_t use_index =
-        record_use(server, period, block.declarations->tolerated_liar_count);
+    const std::size_t use_index = record_use(server, block, period);
     if (server.is_declaration_disproved) {
-      add_disproof(use_index, server.min_round_trip, overlaps);
+      disproofs_.push_back(add_disproof(use_index, server.min_round_trip, overlaps));
     } else {
       trusted_use_indexes_.push_back(use_index);
     }
@@ -99,19 +91,22 @@ std::vector<Period> DeclarationTracker::add_block(const HistoryBlock& block,
   return overlaps;
 }
 
-std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Period& period,
-                                           std::uint32_t liar_count) {
+std::size_t DeclarationTracker::record_use(const ServerRecord& server, const HistoryBlock& block,
+                                           const Period& period) {
+  const std::uint32_t liar_count = block.declarations->tolerated_liar_count;
   auto use = std::find_if(uses_.rbegin(), uses_.rend(), [&](const DeclarationUse& candidate) {
     return candidate.last_block_number == block_count_ - 1 && candidate.liar_count == liar_count &&
-           is_same_declaration(candidate.server, server);
+           candidate.server.group == server.group && is_same_declaration(candidate.server, server);
   });
   const bool is_new = use == uses_.rend();
   if (is_new) {
-    uses_.push_back({server, {period.begin - kTransitionDuration, period.end}, liar_count});
+    uses_.push_back({.server = server,
+                     .period = {period.begin - kTransitionDuration, period.end},
+                     .liar_count = liar_count,
+                     .vote_index = find_vote(server, block.servers)});
     use = uses_.rbegin();
   }
-  if (is_new || use->server.address != server.address || use->server.name != server.name ||
-      use->server.group != server.group) {
+  if (is_new || use->server.address != server.address || use->server.name != server.name) {
     use->server = server;
     if (!server.address.empty() && !std::ranges::binary_search(use->addresses, server.address)) {
       use->addresses.insert(std::ranges::lower_bound(use->addresses, server.address),
@@ -121,6 +116,20 @@ std::size_t DeclarationTracker::record_use(const ServerRecord& server, const Per
   use->period = use->period.extend_over(period);
   use->last_block_number = block_count_;
   return uses_.rend() - use - 1;
+}
+
+std::size_t DeclarationTracker::find_vote(const ServerRecord& server,
+                                          std::span<const ServerRecord> current_servers) const {
+  const auto earlier = std::find_if(uses_.rbegin(), uses_.rend(), [&](const DeclarationUse& use) {
+    const auto has_path = [&use](const ServerRecord& other) {
+      return is_same_path(use.server, other);
+    };
+    // If a name and its address went to two servers, neither may share the other's vote.
+    return use.server.group == server.group &&
+           (!server.group.empty() ||
+            (has_path(server) && std::ranges::count_if(current_servers, has_path) <= 1));
+  });
+  return earlier == uses_.rend() ? uses_.size() : earlier->vote_index;
 }
 
 bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
@@ -154,71 +163,61 @@ bool DeclarationTracker::check_interrupted_use(InterruptedUse& interrupted,
   if (!is_below_declaration(server->min_round_trip, use.server)) {
     return false;
   }
-  add_disproof(interrupted.use_index, server->min_round_trip, overlaps);
+  disproofs_.push_back(add_disproof(interrupted.use_index, server->min_round_trip, overlaps));
   return true;
 }
 
-void DeclarationTracker::add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
-                                      std::vector<Period>& overlaps) {
-  const ServerRecord& server = uses_[use_index].server;
-  const DeclarationDisproof disproof{
-      server.name, server.group,   uses_[use_index].addresses, get_declared_round_trip(server),
-      round_trip,  last_block_end_};
-  record_disproof(disproof);
-  mark_uses(disproof, UnixTime::max(), overlaps);
+DeclarationDisproof DeclarationTracker::add_disproof(std::size_t use_index,
+                                                     std::optional<Duration> round_trip,
+                                                     std::vector<Period>& overlaps) {
+  const DeclarationUse& use = uses_[use_index];
+  DeclarationDisproof disproof{use.server.name, use.addresses, get_declared_round_trip(use.server),
+                               round_trip, last_block_end_};
+  mark_uses(disproof, is_any_use, overlaps);
+  return disproof;
 }
 
-void DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof,
-                                        std::vector<Period>& overlaps) {
-  record_disproof(disproof);
-  mark_uses(disproof, disproof.time, overlaps);
+std::vector<Period> DeclarationTracker::apply_disproof(const DeclarationDisproof& disproof) {
+  std::vector<Period> overlaps;
+  mark_uses(
+      disproof, [&](const DeclarationUse& use) { return use.period.begin <= disproof.time; },
+      overlaps);
+  return overlaps;
 }
 
-std::vector<DeclarationUse> DeclarationTracker::list_uses_since(UnixTime time) const {
-  std::vector<DeclarationUse> uses = uses_;
-  std::erase_if(uses,
-                [time](const DeclarationUse& use) { return use.period.end + kLiarWindow < time; });
-  return uses;
-}
-
-void DeclarationTracker::restore_uses(const std::vector<DeclarationUse>& uses) {
-  for (const DeclarationUse& use : uses) {
-    uses_.emplace_back(use).last_block_number.reset();
-  }
-}
-
-void DeclarationTracker::record_disproof(DeclarationDisproof disproof) {
-  const auto get_key = [](const DeclarationDisproof& entry) {
-    return std::tie(entry.server_name, entry.group, entry.addresses, entry.declared_round_trip);
+std::vector<Period> DeclarationTracker::apply_external_disproof(
+    const DeclarationDisproof& disproof) {
+  const auto is_in_scope = [&disproof](const DeclarationUse& use) {
+    return use.period.begin <= disproof.time &&
+           get_declared_round_trip(use.server) == disproof.declared_round_trip;
   };
-  if (const auto previous = std::ranges::find(disproofs_, get_key(disproof), get_key);
-      previous != disproofs_.end()) {
-    disproof.time = std::max(disproof.time, previous->time);
-    if (const std::optional<Duration> round_trip = previous->round_trip) {
-      disproof.round_trip = std::min(*round_trip, disproof.round_trip.value_or(*round_trip));
-    }
-    disproofs_.erase(previous);
-  }
-  disproofs_.push_back(std::move(disproof));
+  std::vector<Period> overlaps;
+  mark_uses(disproof, is_in_scope, overlaps);
+  return overlaps;
 }
 
-void DeclarationTracker::mark_uses(const DeclarationDisproof& disproof, UnixTime max_begin,
+void DeclarationTracker::restore_use(DeclarationUse use) {
+  use.vote_index = find_vote(use.server, {});
+  uses_.push_back(std::move(use));
+}
+
+void DeclarationTracker::mark_uses(const DeclarationDisproof& disproof,
+                                   const std::function<bool(const DeclarationUse&)>& is_in_scope,
                                    std::vector<Period>& overlaps) {
   const std::vector<std::string>& addresses = disproof.addresses;
-  PeriodSet& liar_periods =
-      liar_periods_[{disproof.group, disproof.group.empty() ? disproof.server_name : ""}];
-  for (const DeclarationUse& use : uses_) {
+  for (DeclarationUse& use : uses_) {
     // A name that an operator has given to another address has another path.
     const bool has_same_path =
         addresses.empty() || use.addresses.empty()
             ? use.server.name == disproof.server_name
             : std::ranges::find_first_of(addresses, use.addresses) != addresses.end();
-    if (!has_same_path || use.period.begin > max_begin ||
+    if (!has_same_path || !is_in_scope(use) ||
         (get_declared_round_trip(use.server) < disproof.declared_round_trip &&
          !is_below_declaration(disproof.round_trip, use.server))) {
       continue;
     }
-    liar_periods.add_period({use.period.begin, use.period.end + kLiarWindow});
+    use.is_disproved = true;
+    liar_periods_[use.vote_index].add_period({use.period.begin, use.period.end + kLiarWindow});
     find_overlaps({use.period.begin, use.period.end + kTransitionDuration}, use.liar_count,
                   overlaps);
   }

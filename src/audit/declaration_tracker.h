@@ -7,16 +7,15 @@
 #include <utility>
 #include <vector>
 
-#include "audit/history_block.h"
 #include "audit/period_set.h"
 #include "audit/span_dater.h"
+#include "history/history_block.h"
 
 namespace curlew {
 
 /// What a disproof says about the earlier uses of its path.
 struct DeclarationDisproof {
   std::string server_name;
-  std::string group;
   std::vector<std::string> addresses;
   Duration declared_round_trip{};
   std::optional<Duration> round_trip;
@@ -33,7 +32,14 @@ struct DeclarationUse {
   std::optional<std::uint64_t> last_block_number;
   /// Every known address that the server had meanwhile, in ascending order.
   std::vector<std::string> addresses;
+  /// Uses with the same value count as one liar.
+  std::size_t vote_index = 0;
+  bool is_disproved = false;
 };
+
+[[nodiscard]] inline Duration get_declared_round_trip(const ServerRecord& server) {
+  return server.declarations.min_delays.forward + server.declarations.min_delays.reverse;
+}
 
 /// Finds the periods in which a host relied on more false declarations than it tolerates liars.
 ///
@@ -50,22 +56,20 @@ class DeclarationTracker {
   [[nodiscard]] std::vector<Period> add_block(const HistoryBlock& block, BlockTransition transition,
                                               const Period& period);
 
-  /// Appends to `overlaps` the periods of the added blocks that `disproof` puts in doubt.
-  void apply_disproof(const DeclarationDisproof& disproof, std::vector<Period>& overlaps);
+  /// Returns the periods of the added blocks, up to its time, that `disproof` puts in doubt.
+  [[nodiscard]] std::vector<Period> apply_disproof(const DeclarationDisproof& disproof);
+  /// As apply_disproof(), for another host's. That host's path may be shorter than a larger
+  /// declaration's, so it applies only to equal ones.
+  [[nodiscard]] std::vector<Period> apply_external_disproof(const DeclarationDisproof& disproof);
 
-  /// Returns one element for each disproved declaration, the most recent last.
+  /// Returns those that the host measured.
   [[nodiscard]] const std::vector<DeclarationDisproof>& get_disproofs() const { return disproofs_; }
-
-  /// Returns the uses whose disproof can contradict an answer at or after `time`.
-  [[nodiscard]] std::vector<DeclarationUse> list_uses_since(UnixTime time) const;
-
-  /// Adds the `uses` of a checkpoint. Call before apply_disproof() with its disproofs.
-  void restore_uses(const std::vector<DeclarationUse>& uses);
+  [[nodiscard]] const std::vector<DeclarationUse>& get_uses() const { return uses_; }
+  /// Adds a use of a checkpoint. Call before the first block.
+  void restore_use(DeclarationUse use);
 
   /// Call before the first block if it follows lost blocks, which may have ended with a disproof.
   void mark_lost_blocks() { follows_lost_blocks_ = true; }
-
-  [[nodiscard]] bool has_use() const { return !uses_.empty(); }
 
  private:
   /// A use that was in effect when the records were interrupted.
@@ -77,17 +81,20 @@ class DeclarationTracker {
     std::optional<UnixTime> deadline;
   };
 
-  /// Returns the index in `uses_`.
-  std::size_t record_use(const ServerRecord& server, const Period& period,
-                         std::uint32_t liar_count);
+  /// Returns the index in `uses_` of the use that `server` continues, or else of a new one.
+  std::size_t record_use(const ServerRecord& server, const HistoryBlock& block,
+                         const Period& period);
+  /// Returns the vote of an earlier use of the same group or path, or else a new one.
+  [[nodiscard]] std::size_t find_vote(const ServerRecord& server,
+                                      std::span<const ServerRecord> current_servers) const;
   /// Returns whether `interrupted` needs no further check.
   bool check_interrupted_use(InterruptedUse& interrupted, const HistoryBlock& block,
                              const Period& period, std::vector<Period>& overlaps);
-  void add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
-                    std::vector<Period>& overlaps);
-  void record_disproof(DeclarationDisproof disproof);
-  /// Applies `disproof` to the uses that begin by `max_begin`.
-  void mark_uses(const DeclarationDisproof& disproof, UnixTime max_begin,
+  DeclarationDisproof add_disproof(std::size_t use_index, std::optional<Duration> round_trip,
+                                   std::vector<Period>& overlaps);
+  /// Applies `disproof` to the uses for which `is_in_scope` returns true.
+  void mark_uses(const DeclarationDisproof& disproof,
+                 const std::function<bool(const DeclarationUse&)>& is_in_scope,
                  std::vector<Period>& overlaps);
   void find_overlaps(const Period& period, std::size_t liar_count,
                      std::vector<Period>& overlaps) const;
@@ -103,8 +110,8 @@ class DeclarationTracker {
   /// Those of the last block.
   std::vector<std::size_t> trusted_use_indexes_;
   std::vector<ServerRecord> disproved_servers_;
-  /// When each group, or each server without one, counts as a liar.
-  std::map<std::pair<std::string, std::string>, PeriodSet> liar_periods_;
+  /// When each vote counts as a liar.
+  std::map<std::size_t, PeriodSet> liar_periods_;
 };
 
 }  // namespace curlew

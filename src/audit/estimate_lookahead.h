@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <functional>
 
-#include "audit/history_block.h"
 #include "audit/spill_vector.h"
+#include "history/history_block.h"
 
 namespace curlew {
 

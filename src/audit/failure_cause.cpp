@@ -20,7 +20,9 @@ constexpr auto kCauseLabels = std::to_array<std::pair<std::string_view, std::str
     {"counter_discontinuity", "The machine was then suspended, or its counter restarted."},
     {"false_declarations",
      "The answers rested on declared network delays that measurements later disproved."},
-    {"server_step", "The servers later stepped to another time, so they may have been wrong here."},
+    {"server_step",
+     "Time later stepped, on this host or on one with the same servers, so the servers may have "
+     "been wrong here."},
     {"daemon_start", "The time service had just started."},
     {"daemon_restart", "The time service was stopped and started again."},
     {"daemon_pause", "The time service was paused."},

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "audit/history_block.h"
 #include "audit/span_dater.h"
+#include "history/history_block.h"
 
 namespace curlew {
 
@@ -27,12 +27,7 @@ class HoldoverTracker {
   /// Returns the holdovers that ended in the current block or are still open, in ascending order.
   [[nodiscard]] std::span<const Period> get_block_holdovers() const { return holdovers_; }
 
-  /// Returns the start of the open holdover, or of one that the next span would open.
-  [[nodiscard]] std::optional<UnixTime> get_holdover_begin() const {
-    return is_holdover_open_ ? holdovers_.back().begin : quorum_time_;
-  }
-
-  /// Call after start_block(), with get_holdover_begin() of the deleted blocks before that block.
+  /// Call after start_block(), with LegacyCheckpoint::holdover_begin of the blocks before that one.
   void restore_holdover_begin(UnixTime begin) { quorum_time_ = begin; }
 
   /// Extends the period of the current block over the recovered answers that precede it. No status

@@ -15,7 +15,6 @@
 namespace curlew {
 namespace {
 
-/// The kernel prints a boot ID with hyphens, and journalctl without them.
 /// The boots of a history, for the user who must choose one.
 struct BootList {
   std::vector<std::string> normalized_ids;
@@ -39,26 +38,31 @@ struct BootList {
 
 }  // namespace
 
-IndexedHistory::IndexedHistory(HistorySelection selection)
+IndexedHistory::IndexedHistory(HistorySelection selection, const std::vector<HistoryFile>& files)
     : selection_(std::move(selection)),
-      directory_(selection_.state_directory / kHistoryDirectoryName),
-      machine_id_(find_newest_machine_id(directory_)) {
+      files_(std::make_shared<std::vector<HistoryFile>>(files)),
+      machine_id_(find_newest_machine_id(files)) {
   if (selection_.boot_id) {
     selection_.boot_id = normalize_boot_id(*selection_.boot_id);
   }
 }
 
 Result<IndexedHistory> IndexedHistory::create_index(HistorySelection selection) {
-  return retry_after_deletion(selection.state_directory / kHistoryDirectoryName,
-                              [&] { return index_files(selection); });
+  std::vector<std::filesystem::path> directories = selection.other_state_directories;
+  directories.push_back(selection.state_directory);
+  return read_host_files(directories, [&](const std::vector<HistoryFile>& files) {
+    return index_files(selection, files, directories);
+  });
 }
 
-Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
-  IndexedHistory history(std::move(selection));
+Result<IndexedHistory> IndexedHistory::index_files(
+    HistorySelection selection, const std::vector<HistoryFile>& files,
+    std::span<const std::filesystem::path> state_directories) {
+  IndexedHistory history(std::move(selection), files);
   const bool has_counters = history.get_value_kind() == ValueKind::kCounter;
   BootList boots;
   std::map<std::string, MachineContradictions> finders_by_machine_id;
-  const HistoryCheckpoints checkpoints = read_checkpoints(history.directory_);
+  const auto checkpoints = read_legacy_checkpoints(state_directories, history.defects_);
   const auto get_contradictions = [&](const std::string& machine_id) -> MachineContradictions& {
     return finders_by_machine_id.try_emplace(machine_id, checkpoints).first->second;
   };
@@ -66,8 +70,12 @@ Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
   MachineAliasScanner alias_scanner;
   CounterRangeFinder counter_range_finder;
   SystemTimeRangeFinder time_range_finder;
-  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent& location) {
-    boots.add_block(block);
+  const auto add_block = [&](const StoredBlock& stored) {
+    const HistoryBlock& block = stored.block;
+    const bool is_thinned = stored.extent.file->is_thinned;
+    if (!is_thinned) {
+      boots.add_block(block);
+    }
     get_contradictions(block.counter_identity.machine_id).add_block(block);
     if (!history.is_selected(block)) {
       return;
@@ -78,16 +86,22 @@ Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
     history.host_name_ = block.host_name;
     if (has_counters) {
       history.counter_jumps_.add_block(block);
-    } else {
+    }
+    if (is_thinned) {
+      return;
+    }
+    if (!has_counters) {
       history.clock_steps_.add_block(block);
     }
+    history.first_estimates_.add_block(block);
     if (!block.spans.empty() || !block.clock_samples.empty()) {
-      history.add_to_extents(location, has_counters ? counter_range_finder.add_block(block)
-                                                    : time_range_finder.add_block(block));
+      history.add_to_extents(stored.extent, has_counters ? counter_range_finder.add_block(block)
+                                                         : time_range_finder.add_block(block));
     }
   };
-  CURLEW_ASSIGN_OR_RETURN(history.defects_, read_located_history(history.directory_, add_block,
-                                                                 history.selection_.stop_token));
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<std::string> defects,
+                          read_history(*history.files_, add_block, history.selection_.stop_token));
+  history.defects_.insert(history.defects_.end(), defects.begin(), defects.end());
   if (const std::optional<std::string>& boot_id = history.selection_.boot_id;
       boot_id ? std::ranges::count(boots.normalized_ids, *boot_id) == 0
               : has_counters && boots.normalized_ids.size() > 1) {
@@ -105,7 +119,7 @@ Result<IndexedHistory> IndexedHistory::index_files(HistorySelection selection) {
   if (finders_by_machine_id.size() > 1) {
     CURLEW_ASSIGN_OR_RETURN(
         const ContradictionFinder finder,
-        alias_scanner.find_contradictions(history.directory_, history.selection_.stop_token));
+        alias_scanner.find_contradictions(files, checkpoints, history.selection_.stop_token));
     history.finder_.add_periods(finder);
   }
   return history;
@@ -132,7 +146,7 @@ void IndexedHistory::add_to_extents(const HistoryExtent& location, const ValueRa
     // A block's effect depends on its predecessor.
     auto& [last_location, last_values] = extents_.back();
     last_values.add_range(values);
-    if (last_location.file_number == location.file_number &&
+    if (last_location.file == location.file && last_location.end_offset == location.begin_offset &&
         location.end_offset - last_location.begin_offset <= selection_.extent_size) {
       last_location.end_offset = location.end_offset;
       return;
@@ -150,11 +164,12 @@ Result<AnyRestamper> IndexedHistory::load_range(ValueRange range, AnyRestamper r
   };
   for (const Extent& extent : extents_) {
     if (extent.values.overlaps_range(range)) {
-      CURLEW_RETURN_IF_ERROR(read_history_extent(directory_, extent.location, add_block));
+      CURLEW_RETURN_IF_ERROR(read_history_extent(extent.location, add_block));
     } else {
       restamper.skip_blocks();
     }
   }
+  restamper.set_first_estimates(first_estimates_);
   return restamper;
 }
 

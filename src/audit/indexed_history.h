@@ -9,9 +9,9 @@
 #include "audit/clock_step_index.h"
 #include "audit/contradiction_finder.h"
 #include "audit/counter_jump_index.h"
-#include "audit/history_files.h"
 #include "audit/restamper.h"
 #include "audit/value_range.h"
+#include "history/history_reader.h"
 
 namespace curlew {
 
@@ -29,6 +29,8 @@ struct HistorySelection {
   std::size_t extent_size = std::size_t{1} << 20;
   /// Cancels create_index().
   std::stop_token stop_token;
+  /// More state directories of the same host, such as backups and archives.
+  std::vector<std::filesystem::path> other_state_directories;
 };
 
 /// A history that was read once, for its contradictions and for the values that each of its extents
@@ -59,8 +61,10 @@ class IndexedHistory {
   [[nodiscard]] const std::vector<std::string>& get_defects() const { return defects_; }
 
  private:
-  explicit IndexedHistory(HistorySelection selection);
-  [[nodiscard]] static Result<IndexedHistory> index_files(HistorySelection selection);
+  IndexedHistory(HistorySelection selection, const std::vector<HistoryFile>& files);
+  [[nodiscard]] static Result<IndexedHistory> index_files(
+      HistorySelection selection, const std::vector<HistoryFile>& files,
+      std::span<const std::filesystem::path> state_directories);
 
   [[nodiscard]] bool is_selected(const HistoryBlock& block) const;
   void add_to_extents(const HistoryExtent& location, const ValueRange& values);
@@ -68,7 +72,9 @@ class IndexedHistory {
   [[nodiscard]] Result<AnyRestamper> load_range(ValueRange range, AnyRestamper restamper) const;
 
   HistorySelection selection_;
-  std::filesystem::path directory_;
+  /// The extents point to its elements.
+  std::shared_ptr<const std::vector<HistoryFile>> files_;
+  FirstEstimates first_estimates_;
   std::string machine_id_;
   std::vector<Extent> extents_;
   ContradictionFinder finder_;

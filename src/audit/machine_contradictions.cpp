@@ -3,8 +3,6 @@
 #include <functional>
 #include <utility>
 
-#include "audit/history_files.h"
-
 namespace curlew {
 namespace {
 
@@ -20,6 +18,7 @@ void MachineContradictions::add_block(const HistoryBlock& block) {
 
 ContradictionFinder MachineContradictions::take_finder() {
   lookahead_.release_blocks(std::bind_front(&ContradictionFinder::add_block, &finder_));
+  finder_.finish_history();
   return std::move(finder_);
 }
 
@@ -29,13 +28,14 @@ void MachineAliasScanner::add_own_block(const HistoryBlock& block) {
 }
 
 Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
-    const std::filesystem::path& directory, const std::stop_token& stop_token) const {
-  const HistoryCheckpoints checkpoints = read_checkpoints(directory);
+    std::span<const HistoryFile> files, const std::vector<LegacyCheckpoint>& checkpoints,
+    const std::stop_token& stop_token) const {
   MachineContradictions all_boots(checkpoints);
   // Earlier blocks may be another machine's, whose step forward must not undo a later step back.
   MachineContradictions since_own_boot(checkpoints);
   bool has_reached_own_boot = false;
-  const auto add_block = [&](const HistoryBlock& block, const HistoryExtent&) {
+  const auto add_block = [&](const StoredBlock& stored) {
+    const HistoryBlock& block = stored.block;
     const bool is_own_boot = boot_ids_.contains(block.counter_identity.boot_id);
     has_reached_own_boot = has_reached_own_boot || is_own_boot;
     if (is_own_boot || has_host_name_id_ || has_host_name_id(block)) {
@@ -45,7 +45,7 @@ Result<ContradictionFinder> MachineAliasScanner::find_contradictions(
       }
     }
   };
-  CURLEW_RETURN_IF_ERROR(read_located_history(directory, add_block, stop_token));
+  CURLEW_RETURN_IF_ERROR(read_history(files, add_block, stop_token));
   ContradictionFinder finder = all_boots.take_finder();
   finder.add_periods(since_own_boot.take_finder());
   return finder;

@@ -7,16 +7,15 @@
 
 #include "audit/contradiction_finder.h"
 #include "audit/estimate_lookahead.h"
-#include "common/result.h"
+#include "history/history_reader.h"
 
 namespace curlew {
 
 /// The contradictions in the blocks of one machine.
 class MachineContradictions {
  public:
-  explicit MachineContradictions(const HistoryCheckpoints& checkpoints) {
-    finder_.restore_checkpoints(checkpoints);
-  }
+  explicit MachineContradictions(const std::vector<LegacyCheckpoint>& checkpoints)
+      : finder_(checkpoints) {}
 
   /// Blocks are added in the order of the history.
   void add_block(const HistoryBlock& block);
@@ -35,10 +34,11 @@ class MachineAliasScanner {
   /// Call with each block that has the machine's own ID.
   void add_own_block(const HistoryBlock& block);
 
-  /// Reads from `directory` the blocks of the machine's boots, and other blocks if either machine
+  /// Reads from `files` the blocks of the machine's boots, and other blocks if either machine
   /// ID is a host name. Those may be a clone's, which no record distinguishes from a rename.
   [[nodiscard]] Result<ContradictionFinder> find_contradictions(
-      const std::filesystem::path& directory, const std::stop_token& stop_token = {}) const;
+      std::span<const HistoryFile> files, const std::vector<LegacyCheckpoint>& checkpoints,
+      const std::stop_token& stop_token = {}) const;
 
  private:
   std::set<std::string> boot_ids_;

@@ -22,6 +22,8 @@ class PeriodSet {
     begins_by_end_.emplace(period.end, period.begin);
   }
 
+  [[nodiscard]] bool is_empty() const { return begins_by_end_.empty(); }
+
   [[nodiscard]] bool contains(UnixTime time) const {
     const auto entry = begins_by_end_.upper_bound(time);
     return entry != begins_by_end_.end() && entry->second <= time;

@@ -73,6 +73,19 @@ ValueRange SystemTimeRangeFinder::add_block(const HistoryBlock& block) {
   return range;
 }
 
+void FirstEstimates::add_block(const HistoryBlock& block) {
+  const auto span = std::ranges::find_if(block.spans, has_estimate, &ServedSpan::segment);
+  if (span != block.spans.end() &&
+      (segments_.empty() || segments_.back().first != block.get_run_key())) {
+    segments_.emplace_back(block.get_run_key(), span->segment);
+  }
+}
+
+Segment FirstEstimates::find_segment(const CounterRunKey& run_key) const {
+  const auto entry = std::ranges::find(segments_, run_key, &decltype(segments_)::value_type::first);
+  return entry == segments_.end() ? Segment{} : entry->second;
+}
+
 void Restamper::add_block(const HistoryBlock& block) {
   if (block.spans.empty()) {
     return;
@@ -128,6 +141,26 @@ Reading Restamper::convert_counter(CounterTicks counter, Cursor& cursor) const {
                                    : Reading{.counter = counter, .status = ClockStatus::kUnknown};
 }
 
+RecordedTime Restamper::estimate_counter(CounterTicks counter, Cursor& cursor) const {
+  if (counter < cursor.begin_counter || counter >= cursor.end_counter) {
+    cursor = find_segment(counter);
+  }
+  if (cursor.segment == nullptr) {
+    return {};
+  }
+  const Segment& first_estimate = runs_[cursor.run_index].first_estimate;
+  return evaluate_recorded_time(
+      counter < first_estimate.start_counter && !has_estimate(*cursor.segment) ? first_estimate
+                                                                               : *cursor.segment,
+      counter);
+}
+
+void Restamper::set_first_estimates(const FirstEstimates& estimates) {
+  for (Run& run : runs_) {
+    run.first_estimate = estimates.find_segment(run.key);
+  }
+}
+
 Restamper::Run& Restamper::select_run(const HistoryBlock& block) {
   if (!std::exchange(has_skipped_blocks_, false) && !runs_.empty()) {
     Run& run = runs_.back();
@@ -172,18 +205,26 @@ void SystemTimeRestamper::add_block(const HistoryBlock& block) {
         index + 1 < samples.size() && samples[index + 1] == samples[index];
     boots_.back().clock_map.add_sample(samples[index], is_step_reported, block.max_slew_ppm);
     boots_.back().run_indexes_by_sample_time[samples[index].system_time_ns] = run_index;
+    samples_.push_back(
+        {samples[index].system_time_ns, samples[index].monotonic_time_ns, boots_.back().id_hash});
   }
 }
 
-Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t resolution_ns,
-                                                 Cursor& cursor) const {
-  const std::int64_t time_ns = time.time_since_epoch().count();
+void SystemTimeRestamper::set_first_estimates(const FirstEstimates& estimates) {
+  for (Boot& boot : boots_) {
+    boot.restamper.set_first_estimates(estimates);
+  }
+}
+
+const SystemTimeRestamper::Boot* SystemTimeRestamper::locate_time(std::int64_t time_ns,
+                                                                  std::uint32_t resolution_ns,
+                                                                  Cursor& cursor) const {
   const auto is_candidate = [time_ns](const Boot& boot) {
     return boot.clock_map.may_contain(time_ns);
   };
   const auto boot = std::ranges::find_if(boots_, is_candidate);
   if (boot == boots_.end() || std::any_of(boot + 1, boots_.end(), is_candidate)) {
-    return {.status = ClockStatus::kUnknown};
+    return nullptr;
   }
   const std::optional<SampleInterval>& interval = cursor.interval;
   if (cursor.clock_map != &boot->clock_map || cursor.resolution_ns != resolution_ns || !interval ||
@@ -195,7 +236,51 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
       cursor.run_index = boot->run_indexes_by_sample_time.at(interval->end_time_ns);
     }
   }
-  if (!interval) {
+  return interval ? &*boot : nullptr;
+}
+
+RecordedTime SystemTimeRestamper::estimate_system_time(UnixTime time, std::uint32_t resolution_ns,
+                                                       Cursor& cursor) const {
+  const std::int64_t time_ns = time.time_since_epoch().count();
+  const Boot* boot = locate_time(time_ns, resolution_ns, cursor);
+  if (boot == nullptr) {
+    return {};
+  }
+  const auto estimate_counter = [&](CounterTicks counter) {
+    const RecordedTime estimate = boot->restamper.estimate_counter(counter, cursor.counter_cursor);
+    return cursor.counter_cursor.run_index == cursor.run_index ? estimate : RecordedTime{};
+  };
+  const CounterRange range = cursor.interval->locate_time(time_ns);
+  RecordedTime result = estimate_counter(range.get_midpoint());
+  if (!result.has_interval()) {
+    return result;
+  }
+  for (const CounterTicks counter : {range.earliest, range.latest}) {
+    const RecordedTime limit = estimate_counter(counter);
+    result.evidence = std::max(result.evidence, std::min(limit.evidence, TimeEvidence::kEstimate));
+    result.route_compensated |= limit.route_compensated;
+    result.earliest_ns = std::min(result.earliest_ns, limit.earliest_ns);
+    result.latest_ns = std::max(result.latest_ns, limit.latest_ns);
+  }
+  if (result.has_answer() &&
+      std::max(get_distance_ns(result.earliest_ns, result.time_ns),
+               get_distance_ns(result.time_ns, result.latest_ns)) <= kMaxBoundNs) {
+    return result;
+  }
+  // A wide interval is always proved.
+  if (!result.has_interval() || result.route_compensated) {
+    return {.evidence = TimeEvidence::kEstimate, .time_ns = result.time_ns};
+  }
+  result.evidence = TimeEvidence::kWideInterval;
+  result.status = ClockStatus::kUnsynchronized;
+  return result;
+}
+
+Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t resolution_ns,
+                                                 Cursor& cursor) const {
+  const std::int64_t time_ns = time.time_since_epoch().count();
+  const Boot* boot = locate_time(time_ns, resolution_ns, cursor);
+  if (boot == nullptr) {
     return {.status = ClockStatus::kUnknown};
   }
   const auto convert_counter = [&](CounterTicks counter) {
@@ -205,7 +290,7 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
                ? answer
                : Reading{.counter = counter, .status = ClockStatus::kUnknown};
   };
-  const CounterRange range = interval->locate_time(time_ns);
+  const CounterRange range = cursor.interval->locate_time(time_ns);
   const Reading reading = convert_counter_range(range, convert_counter);
   const std::atomic_ref needs_declared_slew(needs_declared_slew_);
   // A narrow range lacks an answer because of the served bound, or at the end of a record.

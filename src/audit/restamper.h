@@ -8,9 +8,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "audit/history_block.h"
 #include "audit/value_range.h"
 #include "client/system_clock_map.h"
+#include "history/history_block.h"
 
 namespace curlew {
 
@@ -38,6 +38,18 @@ class SystemTimeRangeFinder {
  private:
   std::string boot_id_;
   std::optional<ClockSample> last_sample_;
+};
+
+/// The first segment with an estimate in each run of the counter.
+class FirstEstimates {
+ public:
+  /// Blocks are added in the order of the history.
+  void add_block(const HistoryBlock& block);
+  /// Returns an empty segment if the run has none.
+  [[nodiscard]] Segment find_segment(const CounterRunKey& run_key) const;
+
+ private:
+  std::vector<std::pair<CounterRunKey, Segment>> segments_;
 };
 
 /// Converts recorded counter values of one boot to the answers that the clock page gave for them.
@@ -73,6 +85,12 @@ class Restamper {
   }
   [[nodiscard]] Reading convert_counter(CounterTicks counter, Cursor& cursor) const;
 
+  /// As convert_counter(), but gives an unsynchronized value its estimate and any wide interval. It
+  /// has no evidence where the status is kUnknown.
+  [[nodiscard]] RecordedTime estimate_counter(CounterTicks counter, Cursor& cursor) const;
+  /// Lets estimate_counter() date the values before a run's first estimate. Call after add_block().
+  void set_first_estimates(const FirstEstimates& estimates);
+
  private:
   /// What one page file served during one run of the counter.
   struct Run {
@@ -82,6 +100,7 @@ class Restamper {
     std::deque<ServedSpan> spans;
     /// From the end of `last_span` to this value, the page may have given unrecorded answers.
     CounterTicks unrecorded_end_counter = 0;
+    Segment first_estimate;
   };
 
   Run& select_run(const HistoryBlock& block);
@@ -130,6 +149,21 @@ class SystemTimeRestamper {
   [[nodiscard]] Reading convert_system_time(UnixTime time, std::uint32_t resolution_ns,
                                             Cursor& cursor) const;
 
+  /// As Restamper::estimate_counter(). A range of counter values that makes the bound exceed 1 ms
+  /// gives a wide interval too.
+  [[nodiscard]] RecordedTime estimate_system_time(UnixTime time, std::uint32_t resolution_ns,
+                                                  Cursor& cursor) const;
+  void set_first_estimates(const FirstEstimates& estimates);
+
+  struct LoadedSample {
+    std::int64_t system_time_ns = 0;
+    std::int64_t monotonic_time_ns = 0;
+    std::size_t boot_id_hash = 0;
+  };
+
+  /// Returns the loaded clock samples, in the order of the history.
+  [[nodiscard]] const std::vector<LoadedSample>& list_samples() const { return samples_; }
+
   /// Returns the system times of the loaded clock samples up to `max_time_ns`, in any order.
   [[nodiscard]] std::vector<std::int64_t> list_sample_times(std::int64_t max_time_ns) const;
 
@@ -146,7 +180,12 @@ class SystemTimeRestamper {
     std::size_t id_hash = 0;
   };
 
+  /// Updates `cursor`. Returns the boot that showed `time_ns`, or nullptr unless one interval did.
+  [[nodiscard]] const Boot* locate_time(std::int64_t time_ns, std::uint32_t resolution_ns,
+                                        Cursor& cursor) const;
+
   ValueRange range_;
+  std::vector<LoadedSample> samples_;
   SystemTimeRangeFinder range_finder_;
   bool has_last_sample_ =
       false;  ///< Whether `boots_` has the last sample that `range_finder_` saw.

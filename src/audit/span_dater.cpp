@@ -54,10 +54,8 @@ BlockTransition SpanDater::find_transition(const HistoryBlock& block) const {
   if (block.spans.empty() || block.spans.front().begin_counter == covered_counter_) {
     return BlockTransition::kContinuation;
   }
-  const ServedSpan& span = block.spans.front();
-  return span.begin_counter < covered_counter_ || span.is_start_of_page()
-             ? BlockTransition::kDaemonRestart
-             : BlockTransition::kOmission;
+  return block.follows_restart(covered_counter_) ? BlockTransition::kDaemonRestart
+                                                 : BlockTransition::kOmission;
 }
 
 }  // namespace curlew

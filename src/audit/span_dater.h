@@ -5,11 +5,15 @@
 #include <limits>
 #include <optional>
 
-#include "audit/history_block.h"
 #include "audit/timeline.h"
 #include "client/segment_builder.h"
+#include "history/history_block.h"
+#include "history/time_step.h"
 
 namespace curlew {
+
+/// Every time that a history can give.
+inline constexpr Period kAllTime{UnixTime{Duration{-kMaxTimeNs}}, UnixTime{Duration{kMaxTimeNs}}};
 
 /// Consecutive estimates differ by at most two bounds. A smaller mismatch is not a gap.
 [[nodiscard]] inline bool is_adjacent(UnixTime previous_end, UnixTime begin) {
@@ -23,12 +27,6 @@ namespace curlew {
       std::clamp(time_ns, -kMaxTimeNs, kMaxTimeNs) +
       static_cast<std::int64_t>(std::clamp(offset_ns, -kMaxOffsetNs, kMaxOffsetNs));
   return UnixTime{Duration{std::clamp(sum_ns, -kMaxTimeNs, kMaxTimeNs)}};
-}
-
-/// Returns the nanoseconds in one tick that the estimate of `segment` assumes.
-[[nodiscard]] inline double get_ns_per_tick(const Segment& segment) {
-  return static_cast<double>(segment.target_slope) /
-         static_cast<double>(std::uint64_t{1} << kFractionBits);
 }
 
 /// How a block follows its predecessor.

@@ -20,6 +20,23 @@ constexpr Duration kNoBound = Duration::max();
   return reading.has_time() ? Duration{reading.get_bound_ns()} : kNoBound;
 }
 
+/// Returns the largest distance from the served time to a limit that rests on no declaration.
+/// `span` has margins, and answers in [begin_counter, end_counter).
+Duration find_max_undeclared_bound(const ServedSpan& span, CounterTicks begin_counter,
+                                   CounterTicks end_counter) {
+  const UndeclaredMargins margins = span.undeclared_margins.value_or(UndeclaredMargins{});
+  const CounterTicks slew_end =
+      std::max(begin_counter,
+               std::min(span.segment.start_counter + span.segment.slew_ticks, end_counter - 1));
+  std::int64_t bound_ns = 0;
+  for (const CounterTicks counter : {begin_counter, slew_end, end_counter - 1}) {
+    const Reading reading = evaluate_recorded_segment(span.segment, counter);
+    bound_ns = std::max({bound_ns, reading.time_ns - reading.earliest_ns + margins.lower_ns,
+                         reading.latest_ns - reading.time_ns + margins.upper_ns});
+  }
+  return Duration{bound_ns};
+}
+
 /// Returns the first value in [begin, end) for which `predicate` is false, or `end`.
 CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const auto& predicate) {
   if (begin >= end || !predicate(begin)) {
@@ -40,7 +57,7 @@ CounterTicks find_partition_point(CounterTicks begin, CounterTicks end, const au
 CounterTicks find_centered_counter(const Segment& segment, CounterTicks begin, CounterTicks end) {
   const auto is_before_center = [&segment](CounterTicks counter) {
     const CounterTicks ticks = counter - segment.start_counter;
-    return evaluate_time<PrivateMemory>(segment, ticks) <
+    return evaluate_time<UnsharedMemory>(segment, ticks) <
            std::midpoint(evaluate_line(segment.earliest_ns, segment.earliest_slope, ticks),
                          evaluate_line(segment.latest_ns, segment.latest_slope, ticks));
   };
@@ -66,21 +83,22 @@ void SpanGrader::add_span(const ServedSpan& span) {
   if (const Grade grade = grade_bound(segment, max_bound);
       grade < Grade::kAboveTolerance && period.begin >= requested_period_.begin &&
       period.end <= requested_period_.end) {
-    add_entry({period, grade, max_bound});
+    add_entry(span, span.begin_counter, span.end_counter, {period, grade, max_bound});
     return;
   }
   const CounterTicks slewed_end = std::min(span.end_counter, slew_end);
   const CounterTicks centered_counter =
       find_centered_counter(segment, span.begin_counter, slewed_end);
-  add_convex_span(segment, span.begin_counter, centered_counter);
-  add_convex_span(segment, centered_counter, slewed_end);
-  add_convex_span(segment, std::max(span.begin_counter, slew_end), span.end_counter);
+  add_convex_span(span, span.begin_counter, centered_counter);
+  add_convex_span(span, centered_counter, slewed_end);
+  add_convex_span(span, std::max(span.begin_counter, slew_end), span.end_counter);
 }
 
 /// Divides a span where its grade changes. The bound must be monotonic in the span, so that each
 /// counter value in a part has the grade of the part's ends.
-void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_counter,
+void SpanGrader::add_convex_span(const ServedSpan& span, CounterTicks begin_counter,
                                  CounterTicks end_counter) {
+  const Segment& segment = span.segment;
   if (begin_counter >= end_counter) {
     return;
   }
@@ -115,13 +133,16 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
     if (entry.grade >= Grade::kAboveTolerance) {
       explainer_.explain_entry(begin_counter, part_end, entry);
     }
-    add_entry(entry);
+    add_entry(span, begin_counter, part_end, entry);
     begin_counter = part_end;
     period.begin = entry.period.end;
   }
 }
 
-[[gnu::always_inline]] inline void SpanGrader::add_entry(GradedPeriod entry) {
+[[gnu::always_inline]] inline void SpanGrader::add_entry(const ServedSpan& span,
+                                                         CounterTicks begin_counter,
+                                                         CounterTicks end_counter,
+                                                         GradedPeriod entry) {
   if (last_period_end_ && is_adjacent(*last_period_end_, entry.period.begin)) {
     entry.period.begin = *last_period_end_;
   }
@@ -131,18 +152,22 @@ void SpanGrader::add_convex_span(const Segment& segment, CounterTicks begin_coun
   entry.is_dated_by_system_clock = !dater_.has_estimate();
   last_period_end_ = entry.period.end;
   recorded_period_ = recorded_period_.value_or(entry.period).extend_over(entry.period);
-  if (!initial_outage_) {
-    if (!entry.is_dated_by_system_clock) {
-      const UnixTime begin = add_to_time(entry.period.begin.time_since_epoch().count(),
-                                         -to_nanoseconds(recorded_duration_));
-      initial_outage_ = {begin, entry.period.begin};
-      // A system clock that was ahead must not hide the earlier entries inside later ones.
-      recorded_period_->begin = std::min(recorded_period_->begin, begin);
-    }
-    first_period_begin_ = recorded_period_->begin;
+  if (initial_outage_duration_ && entry.is_dated_by_system_clock) {
+    *initial_outage_duration_ +=
+        std::min(entry.period.get_duration(), Duration{kMaxTimeNs} - *initial_outage_duration_);
+  } else if (const auto duration = std::exchange(initial_outage_duration_, std::nullopt)) {
+    // A system clock that was ahead must not hide the earlier entries inside later ones.
+    recorded_period_->begin = std::min(
+        recorded_period_->begin,
+        add_to_time(entry.period.begin.time_since_epoch().count(), -to_nanoseconds(*duration)));
   }
-  recorded_duration_ +=
-      std::min(entry.period.get_duration(), Duration{kMaxTimeNs} - recorded_duration_);
+  if (span.undeclared_margins && entry.grade != Grade::kUnsynchronized) {
+    entry.max_undeclared_bound = span.undeclared_margins == UndeclaredMargins{}
+                                     ? entry.max_bound
+                                     : find_max_undeclared_bound(span, begin_counter, end_counter);
+    entry.undeclared_grade =
+        entry.max_undeclared_bound <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
+  }
   timeline_.add_period(entry);
 }
 

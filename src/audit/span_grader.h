@@ -28,23 +28,12 @@ class SpanGrader {
     return recorded_period_;
   }
 
-  /// From the first added time to the last, which may be earlier.
-  [[nodiscard]] Period get_written_period() const {
-    return {initial_outage_ ? initial_outage_->begin : first_period_begin_,
-            last_period_end_.value_or(first_period_begin_)};
-  }
-
-  /// These two are as in AuditReport.
-  [[nodiscard]] std::optional<Period> get_initial_outage() const { return initial_outage_; }
-  [[nodiscard]] UnixTime get_first_record_time() const { return first_period_begin_; }
-
-  /// The sum of the graded times.
-  [[nodiscard]] Duration get_recorded_duration() const { return recorded_duration_; }
-
  private:
-  void add_convex_span(const Segment& segment, CounterTicks begin_counter,
+  void add_convex_span(const ServedSpan& span, CounterTicks begin_counter,
                        CounterTicks end_counter);
-  void add_entry(GradedPeriod entry);
+  /// `entry` is the part [begin_counter, end_counter) of `span`.
+  void add_entry(const ServedSpan& span, CounterTicks begin_counter, CounterTicks end_counter,
+                 GradedPeriod entry);
   [[nodiscard]] Grade grade_bound(const Segment& segment, Duration bound) const;
 
   const SpanDater& dater_;
@@ -53,9 +42,8 @@ class SpanGrader {
   Period requested_period_;
   Duration tolerance_;
   std::optional<Period> recorded_period_;
-  std::optional<Period> initial_outage_;
-  UnixTime first_period_begin_;
-  Duration recorded_duration_{};
+  /// The sum of the times that the system clock has dated, until the first estimate.
+  std::optional<Duration> initial_outage_duration_ = Duration::zero();
   std::optional<UnixTime> last_period_end_;
 };
 

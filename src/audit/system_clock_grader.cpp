@@ -27,20 +27,28 @@ void SystemClockGrader::start_block(const HistoryBlock& block, BlockTransition t
       return;
     }
     if (counter > span.begin_counter) {
-      add_sample(span.segment, counter, std::clamp(sample.system_time_ns, -kMaxTimeNs, kMaxTimeNs));
+      add_sample(span, counter, std::clamp(sample.system_time_ns, -kMaxTimeNs, kMaxTimeNs));
     }
   }
 }
 
-void SystemClockGrader::add_sample(const Segment& segment, CounterTicks counter,
+void SystemClockGrader::add_sample(const ServedSpan& span, CounterTicks counter,
                                    std::int64_t system_time_ns) {
   const UnixTime time = dater_.estimate_time(counter);
   Grade grade = Grade::kUnsynchronized;
   Duration max_error{};
-  if (const Reading reading = evaluate_recorded_segment(segment, counter); reading.has_time()) {
+  Grade undeclared_grade = Grade::kContradicted;
+  Duration max_undeclared_error{};
+  if (const Reading reading = evaluate_recorded_segment(span.segment, counter);
+      reading.has_time()) {
     const Duration offset{std::clamp(reading.time_ns, -kMaxTimeNs, kMaxTimeNs) - system_time_ns};
     max_error = std::chrono::abs(offset) + Duration{reading.get_bound_ns()};
     grade = max_error <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
+    if (const auto& margins = span.undeclared_margins) {
+      max_undeclared_error = max_error + Duration{std::max(margins->lower_ns, margins->upper_ns)};
+      undeclared_grade =
+          max_undeclared_error <= tolerance_ ? Grade::kProved : Grade::kAboveTolerance;
+    }
     if (time >= requested_period_.begin && time < requested_period_.end) {
       OffsetRange& range =
           offset_range_ ? *offset_range_ : offset_range_.emplace(OffsetRange{offset, offset});
@@ -51,13 +59,17 @@ void SystemClockGrader::add_sample(const Segment& segment, CounterTicks counter,
     const Period period{last_sample_->time, time};
     if (const Period part = period.intersect_with(requested_period_);
         !part.is_empty() && period.get_duration() <= kMaxClockSampleInterval) {
-      timeline_.add_period({.period = part,
-                            .grade = std::max(last_sample_->grade, grade),
-                            .max_bound = std::max(last_sample_->max_error, max_error),
-                            .is_dated_by_system_clock = !dater_.has_estimate()});
+      timeline_.add_period(
+          {.period = part,
+           .grade = std::max(last_sample_->grade, grade),
+           .max_bound = std::max(last_sample_->max_error, max_error),
+           .is_dated_by_system_clock = !dater_.has_estimate(),
+           .undeclared_grade = std::max(last_sample_->undeclared_grade, undeclared_grade),
+           .max_undeclared_bound =
+               std::max(last_sample_->max_undeclared_error, max_undeclared_error)});
     }
   }
-  last_sample_ = {time, grade, max_error};
+  last_sample_ = {time, grade, max_error, undeclared_grade, max_undeclared_error};
 }
 
 SystemClockSummary SystemClockGrader::summarize_period(const Period& period) const {

@@ -22,8 +22,9 @@ class SystemClockGrader {
   /// Call with each span that the dater visits.
   void add_span(const ServedSpan& span);
 
-  void add_contradiction(const Period& period) {
-    timeline_.add_period({period, Grade::kContradicted});
+  void add_contradiction(const Period& period, FailureCause cause) {
+    timeline_.add_period(
+        {.period = period, .grade = Grade::kContradicted, .causes = to_causes(cause)});
   }
 
   [[nodiscard]] SystemClockSummary summarize_period(const Period& period) const;
@@ -33,9 +34,12 @@ class SystemClockGrader {
     UnixTime time;
     Grade grade;
     Duration max_error;
+    /// As in GradedPeriod.
+    Grade undeclared_grade;
+    Duration max_undeclared_error;
   };
 
-  void add_sample(const Segment& segment, CounterTicks counter, std::int64_t system_time_ns);
+  void add_sample(const ServedSpan& span, CounterTicks counter, std::int64_t system_time_ns);
 
   const SpanDater& dater_;
   Period requested_period_;

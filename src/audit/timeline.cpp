@@ -16,11 +16,18 @@ class EntryCombiner {
     }
     combined_.max_bound = std::max(combined_.max_bound, entry.max_bound);
     combined_.limits |= entry.limits;
-    (entry.grade == Grade::kContradicted ? contradiction_causes_ : combined_.causes) |=
-        entry.causes;
+    if (entry.grade == Grade::kContradicted) {
+      is_contradicted_ = true;
+      contradiction_causes_ |= entry.causes;
+      return;
+    }
+    combined_.causes |= entry.causes;
     if (entry.grade != Grade::kGap) {
       combined_.grade = std::max(combined_.grade, entry.grade);
-      has_record_ = has_record_ || entry.grade != Grade::kContradicted;
+      combined_.undeclared_grade = std::max(combined_.undeclared_grade, entry.undeclared_grade);
+      combined_.max_undeclared_bound =
+          std::max(combined_.max_undeclared_bound, entry.max_undeclared_bound);
+      has_record_ = true;
     }
   }
 
@@ -37,15 +44,22 @@ class EntryCombiner {
     part.grade = has_record_ ? part.grade : Grade::kGap;
     if (part.grade >= Grade::kUnsynchronized) {
       part.max_bound = {};
-    } else if (part.grade == Grade::kContradicted) {
+    } else if (contradiction_causes_ == to_causes(FailureCause::kFalseDeclarations) &&
+               part.undeclared_grade != Grade::kContradicted) {
+      part.grade = std::max(part.grade, part.undeclared_grade);
+      part.max_bound = std::max(part.max_bound, part.max_undeclared_bound);
+      part.causes |= contradiction_causes_;
+    } else if (is_contradicted_) {
+      part.grade = Grade::kContradicted;
       part.causes = contradiction_causes_;
     }
     return part;
   }
 
  private:
-  GradedPeriod combined_{.grade = Grade::kProved};
+  GradedPeriod combined_{.grade = Grade::kProved, .undeclared_grade = Grade::kProved};
   FailureCauses contradiction_causes_;
+  bool is_contradicted_ = false;
   bool has_record_ = false;
   std::optional<GradedPeriod> fallback_entry_;
 };

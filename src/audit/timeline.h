@@ -51,11 +51,16 @@ struct GradedPeriod {
   FailureCauses causes;
   /// Such an entry may be misplaced, so Timeline uses it only where no other has a record.
   bool is_dated_by_system_clock = false;
+  /// The grade and the largest bound without any declaration: kProved, kAboveTolerance, or
+  /// kContradicted and zero if no such bound is known.
+  Grade undeclared_grade = Grade::kContradicted;
+  Duration max_undeclared_bound{};
 
   /// Adds a later period of the same grade.
   void append_period(const GradedPeriod& next) {
     period.end = next.period.end;
     max_bound = std::max(max_bound, next.max_bound);
+    max_undeclared_bound = std::max(max_undeclared_bound, next.max_undeclared_bound);
     limits |= next.limits;
     causes |= next.causes;
   }
@@ -66,10 +71,13 @@ struct GradedPeriod {
 class Timeline {
  public:
   /// `entry.period` must not be empty. An entry with Grade::kContradicted only lowers the grade of
-  /// other entries' answers, and does not fill a gap. One with Grade::kGap only adds its causes.
+  /// other entries' answers, and does not fill a gap. If its cause is
+  /// kFalseDeclarations, they get their `undeclared_grade`. One with Grade::kGap only adds its
+  /// causes.
   void add_period(const GradedPeriod& entry) {
     if (!entries_.empty() && entry.period.begin == entries_.back().period.end &&
         entry.grade == entries_.back().grade && entry.limits == entries_.back().limits &&
+        entry.undeclared_grade == entries_.back().undeclared_grade &&
         entry.is_dated_by_system_clock == entries_.back().is_dated_by_system_clock) {
       entries_.back().append_period(entry);
     } else {

@@ -4,9 +4,9 @@
 #include <string>
 #include <unordered_map>
 
-#include "audit/history_block.h"
 #include "audit/holdover_tracker.h"
 #include "audit/span_dater.h"
+#include "history/history_block.h"
 
 namespace curlew {
 

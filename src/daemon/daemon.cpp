@@ -153,6 +153,16 @@ void Daemon::handle_publication(const Segment& segment) {
   }
 }
 
+bool Daemon::needs_undeclared_bound() const {
+  return std::ranges::any_of(outputs_, &Output::needs_undeclared_bound);
+}
+
+void Daemon::handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) {
+  for (const auto& output : outputs_) {
+    output->handle_undeclared_bound(bound);
+  }
+}
+
 void Daemon::handle_alarm(const Alarm& alarm) {
   log_alarm(alarm, log_);
   next_status_time_ = {};

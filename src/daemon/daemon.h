@@ -56,6 +56,8 @@ class Daemon final : private HostActions {
   void write_distrust_record(ByteView record) override { distrust_file_.set_record(record); }
   void handle_exchange(const Exchange& exchange) override;
   void handle_publication(const Segment& segment) override;
+  [[nodiscard]] bool needs_undeclared_bound() const override;
+  void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override;
   void handle_alarm(const Alarm& alarm) override;
 
   [[nodiscard]] HostSettings make_host_settings() const;

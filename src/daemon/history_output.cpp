@@ -101,6 +101,8 @@ void HistoryOutput::flush_blocks() {
   for (const std::unique_ptr<EndedPage>& ended_page : std::exchange(ended_pages_, {})) {
     write_ended_page(*ended_page);
   }
+  // DHCP or cloud-init may set the name after the daemon has started.
+  recorder_.record_host_name(read_host_name());
   write_blocks(recorder_.take_blocks(counter_.read_ticks(), read_system_clock()));
 }
 

@@ -2,13 +2,13 @@
 
 #include <memory>
 
-#include "audit/history_files.h"
-#include "audit/history_recorder.h"
 #include "daemon/daemon_status.h"
 #include "daemon/history_batcher.h"
 #include "daemon/output.h"
 #include "daemon/published_page.h"
 #include "daemon/state_storage.h"
+#include "history/history_recorder.h"
+#include "history/history_writer.h"
 
 namespace curlew {
 
@@ -22,6 +22,10 @@ class HistoryOutput final : public Output {
                 StateStorage& storage, CompletionQueue& completions);
 
   void handle_publication(const Segment& segment) override;
+  [[nodiscard]] bool needs_undeclared_bound() const override { return true; }
+  void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
+    recorder_.record_undeclared_bound(bound, counter_.read_ticks());
+  }
   void handle_alarm(const Alarm& alarm) override;
   void handle_status(const HostStatus& status, CounterTicks now) override;
   /// The periodic samples miss a step that is undone within a second.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "audit/history_files.h"
+#include "history/history_file.h"
 #include "stream/host_history.h"
 
 namespace curlew {

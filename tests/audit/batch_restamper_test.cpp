@@ -5,7 +5,7 @@
 #include <limits>
 #include <random>
 
-#include "support/known_failure.h"
+#include "history/history_writer.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -28,7 +28,8 @@ class BatchRestamperTest : public testing::Test {
                             .earliest_ns = time_ns - 1000,
                             .earliest_slope = kSlope,
                             .latest_ns = time_ns + 1000,
-                            .latest_slope = kSlope};
+                            .latest_slope = kSlope,
+                            .fresh_ticks = kSecondNs};
       skip_seconds(1);
       const std::int64_t system_time_ns = kEpochNs + elapsed_ns + system_offset_ns;
       blocks.push_back({.counter_identity = {"machine", "boot", "tsc", kSecondNs},
@@ -227,8 +228,9 @@ TEST_F(BatchRestamperTest, AlarmRevealsAJumpThatASlewCouldExplain) {
 TEST_F(BatchRestamperTest, SmallJumpWithinADowntimeMakesTheRepeatedValuesUnknown) {
   record_backward_jump(3);
   BatchRestamper restamper = open_history(ValueKind::kCounter);
-  EXPECT_KNOWN_FAILURE(!convert_value(restamper, 119 * kSecondNs).has_time(),
-                       "journal/bug-restamp-converts-repeated-counter.md");
+  for (int second = 100; second < 200; ++second) {
+    EXPECT_EQ(convert_value(restamper, second * kSecondNs).has_time(), second > 121) << second;
+  }
 }
 
 TEST_F(BatchRestamperTest, StepsSlewsTimeNamespacesAndRestoredBlocksAreNoCounterJumps) {
@@ -270,7 +272,8 @@ TEST_F(BatchRestamperTest, SystemTimeThatAStepDuringDowntimeRepeatedIsUnknown) {
 TEST_F(BatchRestamperTest, ReadsOnlyTheFilesOfItsValuesAndReportsADeletedOne) {
   record_seconds(300);
   BatchRestamper restamper = open_history(ValueKind::kCounter);
-  ASSERT_TRUE(std::filesystem::remove(history_directory / "0000000003.history"));
+  const std::filesystem::path path = list_history_files(history_directory).value().at(2).path;
+  ASSERT_TRUE(std::filesystem::remove(path));
   const std::array<RestampValue, 2> ends = {{{299 * kSecondNs}, {5}}};
   const std::span<const Reading> readings = restamper.convert_values(ends).value();
   EXPECT_EQ(readings[0].time_ns, kEpochNs + 299 * kSecondNs);
@@ -281,7 +284,7 @@ TEST_F(BatchRestamperTest, ReadsOnlyTheFilesOfItsValuesAndReportsADeletedOne) {
                         [second = 0]() mutable { return RestampValue{second++ * kSecondNs}; });
   const auto result = restamper.convert_values(values);
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("0000000003.history"));
+  EXPECT_THAT(result.error().message, testing::HasSubstr(path.string()));
 }
 
 }  // namespace

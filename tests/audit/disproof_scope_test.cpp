@@ -153,9 +153,8 @@ TEST_F(DisproofScopeTest, RepeatedDisproofsOfTwoServersKeepEarlierAnswers) {
 
 TEST_F(DisproofScopeTest, RepeatedDisproofsOfTwoRenamedServersKeepEarlierAnswers) {
   disprove_two_servers_twice("-renamed");
-  EXPECT_EQ(audit_minute(Grade::kProved) + audit_minute(Grade::kContradicted), 1min);
-  EXPECT_KNOWN_FAILURE(audit_minute(Grade::kProved) == 1min,
-                       "journal/bug-audit-counts-renamed-server-twice.md");
+  EXPECT_EQ(audit_minute(Grade::kProved), 1min);
+  EXPECT_EQ(get_duration(audit_history({}), Grade::kContradicted), 0s);
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "audit/batch_restamper.h"
+#include "audit/host_audit.h"
 #include "audit/late_evidence_fixture.h"
+#include "history/history_writer.h"
 #include "support/temporary_directory.h"
 
 namespace curlew {
@@ -67,7 +69,8 @@ TEST_F(IdentityChangeTest, StepBackAfterANewHostNameContradictsTheAnswersOfTheOl
   ASSERT_EQ(get_duration(audit_history(audit_settings), Grade::kContradicted), 1min);
   change_machine_id(old_block_count);
   write_history();
-  const AuditReport report = curlew::audit_host(directory.get_path(), audit_settings).value();
+  const AuditReport report =
+      curlew::audit_host(std::array{directory.get_path()}, audit_settings).value();
   EXPECT_EQ(get_duration(report, Grade::kContradicted), 1min);
 }
 
@@ -88,7 +91,8 @@ TEST_F(IdentityChangeTest, StepBackBeforeARebootWithANewHostNameContradictsLater
     }
   }
   write_history();
-  const AuditReport report = curlew::audit_host(directory.get_path(), audit_settings).value();
+  const AuditReport report =
+      curlew::audit_host(std::array{directory.get_path()}, audit_settings).value();
   EXPECT_EQ(get_duration(report, Grade::kContradicted), 1min);
 }
 

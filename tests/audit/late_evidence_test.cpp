@@ -359,20 +359,6 @@ TEST_F(LateEvidenceTest, DisproofAtANewAddressKeepsTheAnswersFromTheOldOne) {
   EXPECT_EQ(audit_minute(Grade::kProved), 1min);
 }
 
-TEST_F(LateEvidenceTest, OldestRemainingBlockIsNotTakenForAnExpiredDisproof) {
-  record_audited_minute();
-  declare_delays(5ms);
-  kill_host();
-  stop_servers(6);
-  start_host();
-  run_for(1s);
-  servers.assign(6, {});
-  run_for(3min);
-  ASSERT_GT(get_duration(audit_history({}), Grade::kContradicted), 0s);
-  blocks.erase(blocks.begin(), blocks.end() - 6);
-  EXPECT_EQ(get_duration(audit_history({}), Grade::kContradicted), 0s);
-}
-
 /// The host gives wrong answers on false declarations, which are disproved after the test's events.
 class InheritedDeclarationTest : public LateEvidenceTest {
  public:

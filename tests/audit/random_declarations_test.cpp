@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "audit/recorded_history_fixture.h"
+#include "history/evidence_filter.h"
 
 namespace curlew {
 namespace {
@@ -80,24 +81,27 @@ class RandomDeclarationsTest : public RecordedHistoryTest,
     run_for(kDurations[random_() % kDurations.size()]);
   }
 
-  /// Returns how many wrong answers in the retained blocks are not contradicted after a checkpoint
-  /// has replaced the first blocks, for the worst number of deleted blocks.
+  /// Returns how many wrong answers in the complete blocks are not contradicted after the earlier
+  /// ones were thinned, for the worst number of those.
   std::ptrdiff_t count_passed_answers_after_deletions() {
     std::ptrdiff_t max_count = 0;
-    StepCheckpoint checkpoint;
+    Bytes evidence;
     for (auto block = blocks.begin(); block + 1 != blocks.end(); ++block) {
-      ContradictionFinder summary_finder;
-      summary_finder.restore_checkpoints({checkpoint});
-      summary_finder.add_block(*block, {});
-      checkpoint = summary_finder.make_checkpoint();
-      summary_finder.add_block(block[1], {});
-      checkpoint.disproofs = summary_finder.make_checkpoint().disproofs;
-      checkpoint = decode_step_checkpoint(encode_step_checkpoint(checkpoint)).value();
-
+      Bytes expired_bytes = std::exchange(evidence, {});
+      append_history_block(*block, expired_bytes);
+      EvidenceFilter filter(
+          [&evidence](ByteView bytes) { ByteWriter(evidence).write_bytes(bytes); });
+      HistoryBlock expired;
+      for (ByteView remainder = expired_bytes, bytes = remainder; consume_block(remainder, expired);
+           bytes = remainder) {
+        filter.add_block(expired, bytes.first(bytes.size() - remainder.size()));
+      }
+      filter.flush_references();
       ContradictionFinder finder;
-      finder.restore_checkpoints({checkpoint});
-      std::for_each(block + 1, blocks.end(),
-                    [&finder](const HistoryBlock& retained) { finder.add_block(retained, {}); });
+      const auto add_block = [&finder](const HistoryBlock& kept) { finder.add_block(kept, {}); };
+      std::ignore = decode_history_blocks(evidence, add_block);
+      std::for_each(block + 1, blocks.end(), add_block);
+      finder.finish_history();
       max_count =
           std::max(max_count, std::ranges::count_if(wrong_times, [&](UnixTime time) {
                      return time > block->system_time + 1ms && !finder.is_contradicted(time);

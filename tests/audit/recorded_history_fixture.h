@@ -4,9 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "audit/auditor.h"
-#include "audit/history_recorder.h"
 #include "audit/restamper.h"
 #include "client/page_reader.h"
+#include "history/history_recorder.h"
 #include "host/world/host_fixture.h"
 
 namespace curlew {
@@ -27,6 +27,12 @@ class RecordedHistoryTest : public HostFixture {
 
   void handle_publication(const Segment& /*segment*/) override {
     recorder_->record_page(read_counter());
+  }
+
+  [[nodiscard]] bool needs_undeclared_bound() const override { return records_undeclared_bound; }
+
+  void handle_undeclared_bound(const std::optional<UndeclaredBound>& bound) override {
+    recorder_->record_undeclared_bound(bound, read_counter());
   }
 
   void handle_alarm(const Alarm& alarm) override { recorder_->record_alarm(alarm, read_counter()); }
@@ -102,6 +108,12 @@ class RecordedHistoryTest : public HostFixture {
 
   HistoryRecorder& get_recorder() { return *recorder_; }
 
+  /// Freezes the machine, and records the alarm of a suspension or of VMClock.
+  void report_freeze(Duration duration) {
+    freeze_machine(duration);
+    handle_alarm({AlarmKind::kCounterDiscontinuity, true, "frozen"});
+  }
+
   void run_outage(Duration duration) {
     stop_servers(6);
     run_for(duration);
@@ -109,6 +121,8 @@ class RecordedHistoryTest : public HostFixture {
     run_for(1min);
   }
 
+  /// Without it, the history is graded as one of version 4.
+  bool records_undeclared_bound = false;
   std::vector<std::string> addresses{6, "192.0.2.1:123"};
   std::vector<Reading> readings;
   /// The served times of the answers that excluded true time.

@@ -95,10 +95,22 @@ TEST_F(RecordedHistoryTest, RebootIsAGapAndABootWithoutServersIsUnsynchronized) 
 TEST_F(RecordedHistoryTest, AnswersOfAFrozenMachineAreContradicted) {
   expected_error.reset();
   for (const Duration duration : {Duration{5ms}, Duration{20s}, Duration{10min}}) {
-    freeze_machine(duration);
+    report_freeze(duration);
     run_for(2min);
   }
   EXPECT_NEAR(to_seconds(audit_wrong_answers()), 3 * 35, 15);
+}
+
+TEST_F(RecordedHistoryTest, UnreportedFreezeContradictsEveryEarlierAnswer) {
+  expected_error.reset();
+  const UnixTime end = true_time;
+  freeze_machine(20s);
+  run_for(2min);
+  audit_wrong_answers();
+  EXPECT_EQ(
+      audit_history({.end = end, .tolerance = 1ms}).host.durations.get_share_within_tolerance(), 0);
+  EXPECT_TRUE(
+      audit_history({.begin = true_time - 1min, .tolerance = 1ms}).host.durations.is_compliant());
 }
 
 TEST_F(RecordedHistoryTest, FreezeDuringAnOutageContradictsTheWholeHoldover) {

@@ -3,6 +3,7 @@
 #include "common/checksum.h"
 #include "common/json.h"
 #include "fuzz/require_invariant.h"
+#include "history/evidence_filter.h"
 
 // The input is a history block without its checksum.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -11,6 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   curlew::Auditor auditor({});
   std::ignore = curlew::decode_history_blocks(bytes, [&auditor](const curlew::HistoryBlock& block) {
     auditor.add_block(block);
+    curlew::EvidenceFilter([](curlew::ByteView) {}).add_block(block, {});
     curlew::SystemTimeRestamper restamper({}, curlew::UnixTime::max(), 10);
     restamper.add_block(block);
     for (const curlew::ClockSample& sample : block.clock_samples) {
@@ -19,7 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       curlew::require_invariant(reading.get_bound_ns() <= curlew::kMaxBoundNs);
     }
   });
-  std::ignore = curlew::decode_last_history_block(bytes);
+  std::ignore = curlew::decode_legacy_checkpoint(bytes);
   if (const auto report = auditor.finish_report()) {
     const double share = report->host.durations.get_share_within_tolerance();
     curlew::require_invariant(share >= 0 && share <= 1);

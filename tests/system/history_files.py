@@ -3,11 +3,20 @@
 import dataclasses
 import struct
 import zlib
+from datetime import UTC, datetime
 from pathlib import Path
 
 SECOND_NS = 10**9
 # 2027-01-15T08:00:00Z, the true time at which the 1 GHz counter is 0.
 EPOCH_NS = 1_800_000_000 * SECOND_NS
+
+
+def format_period(begin_second: int, end_second: int) -> list[str]:
+    """Returns the options of `curlewctl audit` for these seconds after EPOCH_NS."""
+    return [
+        f"--{name}={datetime.fromtimestamp(EPOCH_NS // SECOND_NS + second, UTC):%FT%TZ}"
+        for name, second in (("from", begin_second), ("to", end_second))
+    ]
 
 
 def encode_string(text: str) -> bytes:
@@ -37,6 +46,9 @@ class Block:
     # CLOCK_MONOTONIC minus the counter.
     monotonic_offset_ns: int = 0
     has_estimate: bool = True
+    address: str = "192.0.2.1:123"
+    forward_delay_ns: int = 90_000
+    is_disproved: bool = False
 
     def encode_span(self) -> bytes:
         begin, end = self.begin_second * SECOND_NS, self.end_second * SECOND_NS
@@ -62,8 +74,17 @@ class Block:
             struct.pack("<II", 0, 0),
             encode_string(self.host_name),
             struct.pack("<BI3d", 1, self.liar_count, 500_000, 15_000, 100),
-            encode_string("192.0.2.1:123"),
-            struct.pack("<B4sqqBBq", 1, self.reference[::-1], 90_000, 80_000, 0, 1, 5000),
+            encode_string(self.address),
+            struct.pack(
+                "<B4sqqBBq",
+                1,
+                self.reference[::-1],
+                self.forward_delay_ns,
+                80_000,
+                self.is_disproved,
+                1,
+                5000,
+            ),
             struct.pack("<I", len(sample_counters)),
             *(
                 struct.pack(

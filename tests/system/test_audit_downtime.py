@@ -77,6 +77,7 @@ def test_last_block_shows_an_orderly_stop(tmp_path: Path) -> None:
             host.wait_for_status(process_id=daemon.pid)
             daemon.terminate()
             daemon.wait(timeout=60)
-    blocks = (host.state_directory / "history/0000000001.history").read_bytes().split(b"CURLEWHB")
+    (path,) = host.state_directory.glob("history/*")
+    blocks = path.read_bytes().split(b"CURLEWHB")
     # The flag precedes the checksum.
     assert [block[-5] for block in blocks[1:]] == [1] * (len(blocks) - 2) + [0]

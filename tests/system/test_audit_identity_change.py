@@ -78,15 +78,18 @@ def test_step_forward_across_a_counter_change_differs_from_a_suspend(
     assert get_contradicted_ns(tmp_path) == (0 if is_suspend else 10 * SECOND_NS)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-audit-misses-step-across-counter-change.md",
-)
-def test_step_back_that_the_system_clock_follows_in_an_unrecorded_downtime(tmp_path: Path) -> None:
-    write_history(
-        tmp_path,
-        Block(0, 100, served_error_ns=STEP_NS, system_error_ns=STEP_NS),
-        Block(105, 200, counter_name="monotonic_raw"),
+def test_step_back_that_the_system_clock_follows_in_a_downtime_needs_another_host(
+    tmp_path: Path,
+) -> None:
+    wrong_block = Block(0, 100, served_error_ns=STEP_NS, system_error_ns=STEP_NS, liar_count=0)
+    host = write_history(
+        tmp_path / "host", wrong_block, Block(105, 200, counter_name="monotonic_raw", liar_count=0)
     )
-    assert get_contradicted_ns(tmp_path) == 10 * SECOND_NS
+    other_host = write_history(
+        tmp_path / "other",
+        Block(0, 90, served_error_ns=STEP_NS, machine_id="bb"),
+        Block(90, 100, served_error_ns=STEP_NS, machine_id="bb"),
+        Block(100, 200, machine_id="bb"),
+    )
+    assert get_contradicted_ns(host) == 0
+    assert get_contradicted_ns(host, str(other_host)) == 20 * SECOND_NS

@@ -1,15 +1,11 @@
-"""Audits a backup from before a step back of the servers, restored in the same boot."""
+"""Audits a backup together with the state directory of the running daemon."""
 
 import json
 from pathlib import Path
 
 import pytest
-from history_files import SECOND_NS, Block
+from history_files import SECOND_NS, Block, format_period, write_history
 from programs import run_program
-
-KNOWN_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-late-restore-after-step-back.md"
-)
 
 
 @pytest.mark.parametrize(
@@ -19,7 +15,7 @@ KNOWN_FAILURE = pytest.mark.xfail(
         (3, 0, []),
         (3, 3600, [Block(300, 310)]),
         (3, 3600, [Block(5000, 5010), Block(5100, 5110, boot_id="next")]),
-        pytest.param(3, 3600, [], marks=KNOWN_FAILURE),
+        (3, 3600, []),
     ],
 )
 def test_backup_from_before_a_step_back_is_contradicted(
@@ -35,3 +31,19 @@ def test_backup_from_before_a_step_back_is_contradicted(
     period = ("--from=2027-01-15T09:00:20Z", "--to=2027-01-15T09:00:40Z")
     result = run_program("curlewctl", "audit", "--state-dir", tmp_path, "--json", *period)
     assert json.loads(result.stdout)["contradicted_ns"] == 20 * SECOND_NS
+
+
+@pytest.mark.parametrize("names", [("live", "backup"), ("backup", "live")])
+def test_directories_of_one_host_are_audited_together(
+    tmp_path: Path, names: tuple[str, str]
+) -> None:
+    write_history(tmp_path / "backup", Block(0, 50), Block(50, 100))
+    write_history(tmp_path / "live", Block(50, 100), Block(100, 200))
+    other_host = write_history(tmp_path / "other", Block(0, 200, machine_id="bb"))
+    first, second = (tmp_path / name for name in names)
+    command = ("curlewctl", "audit", "--json", "--fail-on-violation", *format_period(0, 200))
+    assert run_program(*command, "--state-dir", first, "--state-dir", second).returncode == 0
+    result = run_program(*command, "--join-machines", first, other_host, second)
+    assert (result.returncode, json.loads(result.stdout)["host_count"]) == (0, 2)
+    result = run_program(*command, first, other_host, second)
+    assert (result.returncode, "--join-machines" in result.stdout) == (3, True)

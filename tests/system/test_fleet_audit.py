@@ -5,12 +5,13 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from history_files import SECOND_NS, Block, write_history
+from history_files import SECOND_NS, Block, format_period, write_history
 from programs import SOURCE_DIRECTORY, run_program
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 
 MIDNIGHT = 16 * 3600
+FLEET_PERIOD = format_period(MIDNIGHT - 100, MIDNIGHT + 100)
 MARKUP_NAME = "<img src=x>&amp;"
 
 
@@ -41,7 +42,7 @@ def fleet(tmp_path: Path) -> list[Path]:
 
 
 def test_shares_by_host_and_by_day(fleet: list[Path]) -> None:
-    report = query_audit(*fleet)
+    report = query_audit(*FLEET_PERIOD, *fleet)
     assert (report["host_count"], report["failed_host_count"]) == (4, 3)
     assert (report["within_tolerance"], report["proved"]) == (380 / 800, 330 / 800)
     assert report["route_compensated_ns"] == 50 * SECOND_NS
@@ -92,25 +93,25 @@ def test_copied_history_fails_and_a_repeated_directory_is_refused(tmp_path: Path
     assert (result.returncode, "given twice" in result.stderr) == (2, True)
 
 
-def test_default_period_omits_only_the_seconds_in_which_hosts_start_and_flush(
-    tmp_path: Path,
-) -> None:
+def test_hosts_share_only_a_stated_period(tmp_path: Path) -> None:
     periods = {"a": (0, 100), "b": (2, 91), "late": (30, 100), "stopped": (0, 70)}
-    report = query_audit(
-        *(
-            write_history(tmp_path / name, Block(*period, machine_id=name))
-            for name, period in periods.items()
-        )
-    )
-    assert (report["from"][11:19], report["to"][11:19]) == ("08:00:02", "08:01:31")
+    hosts = [
+        write_history(tmp_path / name, Block(*period, machine_id=name))
+        for name, period in periods.items()
+    ]
+    report = query_audit(*format_period(2, 91), *hosts)
+    assert report["period_stated"]
     assert [
         [period["causes"] for period in host["failed_periods"]] for host in report["hosts"]
-    ] == [
-        [],
-        [],
-        [["before_first_record"]],
-        [["after_last_record"]],
-    ]
+    ] == [[], [], [["before_first_record"]], [["after_last_record"]]]
+    report = query_audit(*hosts)
+    assert (report["period_stated"], report["failed_host_count"]) == (False, 0)
+    assert [host["duration_ns"] // SECOND_NS for host in report["hosts"]] == [100, 89, 70, 70]
+    assert "No common period" in run_program("curlewctl", "audit", *hosts).stdout
+    for options in ([], *([option] for option in format_period(2, 91))):
+        result = run_program("curlewctl", "audit", "--fail-on-violation", *options, *hosts)
+        assert (result.returncode, result.stdout) == (2, "")
+        assert "needs --from and --to" in result.stderr
 
 
 def test_gaps_have_their_causes(tmp_path: Path) -> None:
@@ -123,9 +124,11 @@ def test_gaps_have_their_causes(tmp_path: Path) -> None:
     )
     (host,) = query_audit(tmp_path)["hosts"]
     assert [period["causes"] for period in host["failed_periods"]] == [
+        ["server_step"],
         ["missing_records"],
+        ["server_step"],
         ["reboot"],
-        ["fault_model"],
+        ["fault_model", "server_step"],
         ["time_jump"],
     ]
 
@@ -138,12 +141,14 @@ def test_local_clocks_are_not_traceable(tmp_path: Path) -> None:
     assert report["untraceable_host_count"] == 1
     assert report["hosts"][0]["untraceable"]["duration_ns"] == 10 * SECOND_NS
     for arguments in ([tmp_path], ["--html", tmp_path], ["--state-dir", tmp_path]):
-        result = run_program("curlewctl", "audit", "--fail-on-violation", *arguments)
+        result = run_program(
+            "curlewctl", "audit", "--fail-on-violation", *format_period(0, 20), *arguments
+        )
         assert (result.returncode, "Passed" in result.stdout) == (3, False)
         assert "Not traceable to UTC" in result.stdout
-    for option in ("--allow-untraceable", "--to=2027-01-15T08:00:10Z"):
+    for options in (["--allow-untraceable", *format_period(0, 20)], format_period(0, 10)):
         assert (
-            run_program("curlewctl", "audit", "--fail-on-violation", option, tmp_path).returncode
+            run_program("curlewctl", "audit", "--fail-on-violation", *options, tmp_path).returncode
             == 0
         )
 
@@ -159,15 +164,32 @@ def test_system_clock_is_graded_by_its_offset_plus_the_bound(tmp_path: Path) -> 
 
 def test_version_1_history_is_audited_in_a_fleet(tmp_path: Path) -> None:
     write_history(tmp_path, Block(0, 40))
-    report = query_audit(tmp_path, SOURCE_DIRECTORY / "tests/audit/fixtures/v1")
+    report = query_audit(
+        *format_period(0, 40), tmp_path, SOURCE_DIRECTORY / "tests/audit/fixtures/v1"
+    )
     assert [host["within_tolerance"] for host in report["hosts"]] == [1, 0.5]
 
 
 def test_exit_code_reports_a_violation_only_on_request(fleet: list[Path]) -> None:
     assert run_program("curlewctl", "audit", *fleet).returncode == 0
     for other_hosts, expected_code in (([], 0), *(([host], 3) for host in fleet[1:])):
-        result = run_program("curlewctl", "audit", "--fail-on-violation", fleet[0], *other_hosts)
+        result = run_program(
+            "curlewctl",
+            "audit",
+            "--fail-on-violation",
+            "--allow-route-compensated",
+            *FLEET_PERIOD,
+            fleet[0],
+            *other_hosts,
+        )
         assert result.returncode == expected_code
+
+
+def test_route_compensated_time_passes_only_on_request(fleet: list[Path]) -> None:
+    for host in ([fleet[0]], ["--state-dir", fleet[0]]):
+        arguments = ("audit", "--fail-on-violation", *FLEET_PERIOD, *host)
+        assert run_program("curlewctl", *arguments).returncode == 3
+        assert run_program("curlewctl", *arguments, "--allow-route-compensated").returncode == 0
 
 
 def test_many_violations_are_all_listed_for_a_host_and_joined_for_a_fleet(tmp_path: Path) -> None:
@@ -184,7 +206,7 @@ def test_page_shows_names_as_text_and_fits_paper_and_a_phone(
     fleet: list[Path], tmp_path: Path, browser: webdriver.Chrome
 ) -> None:
     page_path = tmp_path / "audit.html"
-    page_path.write_text(run_program("curlewctl", "audit", "--html", *fleet).stdout)
+    page_path.write_text(run_program("curlewctl", "audit", "--html", *FLEET_PERIOD, *fleet).stdout)
     browser.set_window_size(1400, 800)
     browser.get(page_path.as_uri())
     text = browser.find_element(By.TAG_NAME, "body").text

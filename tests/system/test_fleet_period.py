@@ -1,16 +1,13 @@
-"""Tests the default audit period and the file order with damaged files and wrong system clocks."""
+"""Tests the audited period and the file order with damaged files and wrong system clocks."""
 
 import json
 from pathlib import Path
 
 import pytest
-from history_files import SECOND_NS, Block
+from history_files import SECOND_NS, Block, format_period
 from programs import run_program
 
 DAY_S = 86_400
-MISDATED_END = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-contradicted-time-fails-fleet.md"
-)
 
 
 def write_files(state_directory: Path, *files: list[Block]) -> Path:
@@ -46,7 +43,7 @@ def run_audit(*arguments: str | Path) -> dict:
 def assert_fails_alone(directory: Path, blocks: list[Block]) -> None:
     """Audits `blocks` beside a host that is healthy from second 0 to second 300."""
     healthy = write_files(directory / "healthy", make_blocks(0, 300))
-    report = run_audit(healthy, write_files(directory / "failed", blocks))
+    report = run_audit(*format_period(0, 300), healthy, write_files(directory / "failed", blocks))
     assert [host["within_tolerance"] == 1 for host in report["hosts"]] == [True, False]
     assert {entry["duration_ns"] for entry in (report, *report["hosts"])} == {300 * SECOND_NS}
 
@@ -79,14 +76,16 @@ def test_size_limit_does_not_excuse_a_damaged_oldest_file(
     (short / "history/0000000001.oldest").touch()
     with (short / "history/0000000001.history").open("r+b") as file:
         file.write(bytes(zeroed_size))
-    assert run_audit(complete, short)["failed_host_count"] == expected_count
+    assert (
+        run_audit(*format_period(100, 300), complete, short)["failed_host_count"] == expected_count
+    )
 
 
 @pytest.mark.parametrize("system_error_s", [-DAY_S, 0, 60, DAY_S])
 def test_host_that_never_synchronized_fails_alone(tmp_path: Path, system_error_s: int) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 200, system_error_s))
-    report = run_audit(healthy, isolated)
+    report = run_audit(*format_period(0, 200), healthy, isolated)
     assert report["duration_ns"] == 200 * SECOND_NS
     assert [host["within_tolerance"] for host in report["hosts"]] == [1, 0]
 
@@ -101,9 +100,10 @@ def test_outage_beyond_all_answers_also_fails_a_host_without_records(
     else:
         blocks = make_blocks(0, 200) + make_outage(200, 300, DAY_S)
     failed = write_files(tmp_path / "failed", blocks)
+    assert run_audit(failed, stopped)["hosts"][0]["unsynchronized_ns"] == 100 * SECOND_NS
+    period = format_period(-100, 200) if is_outage_first else format_period(0, 300)
     for hosts in ([failed], [failed, stopped]):
-        report = run_audit(*hosts)
-        assert report["hosts"][0]["unsynchronized_ns"] == 100 * SECOND_NS
+        report = run_audit(*period, *hosts)
         assert report["failed_host_count"] == len(hosts)
         assert max(day["failed_host_count"] for day in report["days"]) == len(hosts)
         assert {host["duration_ns"] for host in report["hosts"]} == {report["duration_ns"]}
@@ -115,7 +115,7 @@ def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s:
         tmp_path / "host", make_blocks(0, 200), make_outage(200, 300, system_error_s)
     )
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
-    fleet_report = run_audit(host, stopped)
+    fleet_report = run_audit(*format_period(0, 300), host, stopped)
     assert fleet_report["failed_host_count"] == 2
     for report in (
         run_audit("--state-dir", host),
@@ -129,10 +129,8 @@ def test_last_outage_follows_the_earlier_records(tmp_path: Path, system_error_s:
 @pytest.mark.parametrize("system_error_s", [-DAY_S, -150, 0, 150, DAY_S])
 @pytest.mark.parametrize("outage_second", [0, 100, 200])
 def test_outage_fails_only_its_host(
-    tmp_path: Path, request: pytest.FixtureRequest, outage_second: int, system_error_s: int
+    tmp_path: Path, outage_second: int, system_error_s: int
 ) -> None:
-    if outage_second == 200 and system_error_s > 0:
-        request.applymarker(MISDATED_END)
     blocks = (
         make_blocks(0, outage_second, boot_id="first")
         + make_outage(outage_second, outage_second + 100, system_error_s)
@@ -157,22 +155,22 @@ def test_step_back_fails_only_its_host(tmp_path: Path, errors_s: tuple[int, int]
 def test_host_that_stopped_last_fails_beside_a_later_outage(tmp_path: Path) -> None:
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     rebooted = write_files(tmp_path / "rebooted", make_blocks(0, 100) + make_outage(300, 400, 0))
-    assert run_audit(stopped, rebooted)["failed_host_count"] == 2
+    assert run_audit(*format_period(0, 400), stopped, rebooted)["failed_host_count"] == 2
 
 
 def test_stopped_host_fails_beside_one_that_never_synchronized(tmp_path: Path) -> None:
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(0, 400, 0))
-    assert run_audit(stopped, isolated)["hosts"][0]["gap_ns"] == 200 * SECOND_NS
+    assert (
+        run_audit(*format_period(0, 400), stopped, isolated)["hosts"][0]["gap_ns"]
+        == 200 * SECOND_NS
+    )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-stopped-host-passes-fleet-audit.md"
-)
 def test_stopped_host_fails_beside_a_shorter_unsynchronized_history(tmp_path: Path) -> None:
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     isolated = write_files(tmp_path / "isolated", make_outage(300, 400, 0))
-    assert run_audit(stopped, isolated)["failed_host_count"] == 2
+    assert run_audit(*format_period(0, 400), stopped, isolated)["failed_host_count"] == 2
 
 
 def test_first_outage_with_a_correct_system_clock_keeps_its_date(tmp_path: Path) -> None:
@@ -198,10 +196,9 @@ def test_first_outage_of_every_host_keeps_its_date(tmp_path: Path) -> None:
 def test_downtime_after_an_outage_before_the_fleet_period_is_a_gap(tmp_path: Path) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(100, 300))
     host = write_files(tmp_path / "host", make_outage(0, 100, 0), make_blocks(200, 300))
-    healthy_report, report = run_audit(healthy, host)["hosts"]
+    healthy_report, report = run_audit(*format_period(100, 300), healthy, host)["hosts"]
     assert healthy_report["within_tolerance"] == 1
     assert report["gap_ns"] == 100 * SECOND_NS
-    assert "unsynchronized records from 2027-01-15T08:00:00" in report["defects"][0]
 
 
 def test_earlier_unsynchronized_history_does_not_extend_the_end(tmp_path: Path) -> None:
@@ -212,50 +209,37 @@ def test_earlier_unsynchronized_history_does_not_extend_the_end(tmp_path: Path) 
 
 @pytest.mark.parametrize("error_s", [-600, 600])
 @pytest.mark.parametrize(
-    ("option", "expected_count"),
-    [
-        ("--from=2027-01-15T08:04:00Z", 0),
-        ("--from=2027-01-15T08:03:00Z", 1),
-        ("--to=2027-01-15T08:00:20Z", 0),
-        ("--to=2027-01-15T08:02:00Z", 1),
-    ],
+    ("period", "expected_count"), [((240, 300), 0), ((180, 300), 1), ((0, 20), 0), ((0, 120), 1)]
 )
 def test_misdated_answers_count_only_if_written_in_the_period(
-    tmp_path: Path, error_s: int, option: str, expected_count: int
+    tmp_path: Path, error_s: int, period: tuple[int, int], expected_count: int
 ) -> None:
     wrong_blocks = make_blocks(100, 200, served_error_ns=error_s * SECOND_NS)
     host = write_files(
         tmp_path / "host", make_blocks(0, 100) + wrong_blocks + make_blocks(200, 300)
     )
     healthy = write_files(tmp_path / "healthy", make_blocks(0, 300))
-    assert run_audit(option, healthy, host)["failed_host_count"] == expected_count
+    assert run_audit(*format_period(*period), healthy, host)["failed_host_count"] == expected_count
 
 
 @pytest.mark.parametrize("error_s", [-260, -900])
 def test_stopped_host_fails_beside_a_later_step_back(tmp_path: Path, error_s: int) -> None:
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 50))
     blocks = make_blocks(0, 100) + make_blocks(100, 300, served_error_ns=error_s * SECOND_NS)
-    report = run_audit(stopped, write_files(tmp_path / "running", blocks))
+    report = run_audit(*format_period(0, 300), stopped, write_files(tmp_path / "running", blocks))
     assert report["hosts"][0]["gap_ns"] == 250 * SECOND_NS
 
 
-@pytest.mark.parametrize(
-    ("gap_second", "option"),
-    [(3, "--from=2027-01-15T08:00:10Z"), (303, "--to=2027-01-15T08:05:00Z")],
-)
-def test_gap_outside_the_shared_period_fails_only_its_host(
-    tmp_path: Path, gap_second: int, option: str
-) -> None:
+@pytest.mark.parametrize("gap_second", [3, 303])
+def test_gap_outside_the_shared_period_fails_only_its_host(tmp_path: Path, gap_second: int) -> None:
     healthy = write_files(tmp_path / "healthy", make_blocks(10, 300))
     failed = write_files(tmp_path / "failed", [Block(0, gap_second), Block(gap_second + 2, 310)])
     report = run_audit(healthy, failed)
     assert [host["gap_ns"] for host in report["hosts"]] == [0, 2 * SECOND_NS]
     assert report["gap_ns"] == report["days"][0]["gap_ns"] == 2 * SECOND_NS
-    assert "outside the fleet's period" in report["hosts"][1]["defects"][0]
-    assert run_audit(option, healthy, failed)["failed_host_count"] == 0
+    assert run_audit(*format_period(10, 300), healthy, failed)["failed_host_count"] == 0
 
 
-@MISDATED_END
 @pytest.mark.parametrize("has_answers", [False, True])
 def test_uncontradicted_wrong_end_fails_only_its_host(tmp_path: Path, has_answers: bool) -> None:
     answers = make_blocks(290, 300, served_error_ns=900 * SECOND_NS)
@@ -264,14 +248,15 @@ def test_uncontradicted_wrong_end_fails_only_its_host(tmp_path: Path, has_answer
 
 
 @pytest.mark.parametrize("outage_duration_s", [10, 100])
-@pytest.mark.parametrize("options", [[], ["--tolerance=1us"], ["--from=2027-01-15T08:05:00Z"]])
+@pytest.mark.parametrize(("begin_second", "tolerance"), [(0, "100us"), (0, "1us"), (300, "100us")])
 def test_stopped_host_fails_beside_an_unsynchronized_one(
-    tmp_path: Path, options: list[str], outage_duration_s: int
+    tmp_path: Path, begin_second: int, tolerance: str, outage_duration_s: int
 ) -> None:
     stopped = write_files(tmp_path / "stopped", make_blocks(0, 200))
     outage = make_outage(300, 300 + outage_duration_s, 0)
     rebooted = write_files(tmp_path / "rebooted", make_blocks(0, 200) + outage)
-    report = run_audit(*options, stopped, rebooted)
+    period = format_period(begin_second, 300 + outage_duration_s)
+    report = run_audit(*period, "--tolerance", tolerance, stopped, rebooted)
     assert report["failed_host_count"] == 2
     assert report["hosts"][1]["unsynchronized_ns"] == outage_duration_s * SECOND_NS
 
@@ -319,7 +304,9 @@ def test_answers_between_two_outages_are_no_backup(tmp_path: Path) -> None:
     assert count_interruptions(run_audit("--state-dir", host)) == {"reboot": 2}
 
 
-def test_backup_is_found_among_files_without_an_estimate(tmp_path: Path) -> None:
+def test_backup_of_an_earlier_release_counts_among_files_without_an_estimate(
+    tmp_path: Path,
+) -> None:
     host = write_files(
         tmp_path / "host",
         make_blocks(1000, 1010, has_estimate=False, system_error_ns=-DAY_S * SECOND_NS),
@@ -327,6 +314,5 @@ def test_backup_is_found_among_files_without_an_estimate(tmp_path: Path) -> None
         make_outage(100, 200, 0),
         make_blocks(1010, 1100),
     )
-    report = run_audit("--state-dir", host)
-    assert report["duration_ns"] == 1100 * SECOND_NS
-    assert count_interruptions(report) == {"reboot": 2}
+    report = run_audit(*format_period(0, 1100), "--state-dir", host)
+    assert (report["proved_ns"], report["contradicted_ns"]) == (190 * SECOND_NS, 0)

@@ -20,6 +20,14 @@ def wait_for_answer(host: Host) -> dict[str, int]:
     return wait_until(read_answer, "an answer")
 
 
+def predict_next_file(host: Host) -> Path:
+    """Adds an empty file whose number exceeds the time, so that the next one gets its successor."""
+    directory = host.state_directory / "history"
+    series = next(directory.iterdir()).name.partition("-")[0]
+    (directory / f"{series}-9000000000000000.history").touch()
+    return directory / f"{series}-9000000000000001.history"
+
+
 @pytest.mark.parametrize("system_call", ["write", "fsync"])
 def test_kill_after_a_page_reset_keeps_the_last_answers(tmp_path: Path, system_call: str) -> None:
     with start_local_servers(3) as addresses:
@@ -32,7 +40,7 @@ def test_kill_after_a_page_reset_keeps_the_last_answers(tmp_path: Path, system_c
         host.config_path.write_text(host.config_path.read_text().replace("monotonic_raw", "auto"))
         with start_program(
             *("/usr/bin/strace", "-f", "-o", tmp_path / "strace.log"),
-            *("-P", host.state_directory / "history/0000000001.history"),
+            *("-P", predict_next_file(host)),
             *("-e", f"inject={system_call}:signal=SIGKILL"),
             *build_command("curlewd", "--config", host.config_path),
         ) as tracer:
@@ -61,7 +69,7 @@ def test_second_page_reset_keeps_the_answers_of_both_pages(tmp_path: Path) -> No
         host.config_path.write_text(first_config.replace("monotonic_raw", "auto"))
         with start_program(
             *("/usr/bin/strace", "-f", "-o", tmp_path / "strace.log"),
-            *("-P", host.state_directory / "history/0000000001.history"),
+            *("-P", predict_next_file(host)),
             *("-e", "inject=fsync:delay_enter=600s"),
             *build_command("curlewd", "--config", host.config_path),
         ) as tracer:

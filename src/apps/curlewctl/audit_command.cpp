@@ -1,8 +1,9 @@
 #include "apps/curlewctl/commands.h"
-#include "apps/curlewctl/history_option.h"
+
 #include "audit/audit_format.h"
 #include "common/duration_text.h"
 #include "common/time_text.h"
+#include "daemon/daemon_config.h"
 
 namespace curlew {
 namespace {
@@ -12,7 +13,7 @@ constexpr int kExitViolation = 3;
 
 struct AuditOptions {
   std::vector<std::filesystem::path> fleet_directories;
-  std::filesystem::path state_directory;
+  HostDirectories state_directories;
   std::optional<std::string> begin_text;
   std::optional<std::string> end_text;
   Duration tolerance = AuditSettings{}.tolerance;
@@ -20,6 +21,8 @@ struct AuditOptions {
   bool use_html = false;
   bool fails_on_violation = false;
   bool allows_untraceable_time = false;
+  bool allows_route_compensation = false;
+  bool joins_machines = false;
 };
 
 Result<std::optional<UnixTime>> parse_period_end(std::string_view name,
@@ -43,25 +46,36 @@ Result<bool> print_audit(const AuditOptions& options, const AuditSettings& setti
   const auto print_report = [&](const auto& report) {
     use_json ? write_audit_json(report, print_text) : write_audit_text(report, print_text);
   };
-  if (options.fleet_directories.empty() && !options.use_html) {
-    CURLEW_ASSIGN_OR_RETURN(const AuditReport report,
-                            audit_host(options.state_directory, settings));
-    print_report(report);
-    return report.host.durations.is_compliant() &&
-           (options.allows_untraceable_time || !report.host.untraceable_period);
+  const auto is_passed = [&options](const GradeDurations& durations, bool is_traceable) {
+    return durations.is_compliant() && (is_traceable || options.allows_untraceable_time) &&
+           (durations.get_duration(Grade::kRouteCompensated).count() == 0 ||
+            options.allows_route_compensation);
+  };
+  CURLEW_ASSIGN_OR_RETURN(std::vector<HostDirectories> hosts,
+                          group_directories(options.fleet_directories, options.joins_machines));
+  if (hosts.empty()) {
+    hosts = {options.state_directories.empty() ? HostDirectories{kDefaultStateDirectory}
+                                               : options.state_directories};
   }
-  const auto directories = options.fleet_directories.empty()
-                               ? std::span(&options.state_directory, 1)
-                               : std::span(options.fleet_directories);
-  CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(directories, settings));
+  if (options.fleet_directories.empty() && !options.use_html) {
+    CURLEW_ASSIGN_OR_RETURN(const AuditReport report, audit_host(hosts.front(), settings));
+    print_report(report);
+    return is_passed(report.host.durations, !report.host.untraceable_period);
+  }
+  CURLEW_ASSIGN_OR_RETURN(const FleetReport report, audit_fleet(hosts, settings));
   options.use_html ? write_audit_html(report, print_text) : print_report(report);
-  return report.totals.durations.is_compliant() &&
-         (options.allows_untraceable_time || report.untraceable_host_count == 0);
+  return is_passed(report.totals.durations, report.untraceable_host_count == 0);
 }
 
 Result<int> run_audit(const AuditOptions& options, bool use_json) {
   if (use_json && options.use_html) {
     return make_input_error("--html excludes --json");
+  }
+  if (options.fails_on_violation && !options.fleet_directories.empty() &&
+      (!options.begin_text || !options.end_text)) {
+    return make_input_error(
+        "--fail-on-violation needs --from and --to for a fleet: over its own records, a host that "
+        "stopped recording would pass");
   }
   CURLEW_RETURN_IF_ERROR(check_positive("--tolerance", options.tolerance));
   AuditSettings settings{.tolerance = options.tolerance, .machine_id = options.machine_id};
@@ -78,7 +92,13 @@ void add_audit_command(Command& program, const GlobalOptions& global) {
       "audit",
       "Report the share of time within a tolerance, and the failures, of a host or a fleet");
   auto& options = command.make_options<AuditOptions>();
-  const Option state_directory = add_state_directory_option(command, options.state_directory);
+  const Option state_directory =
+      command
+          .add_option("--state-dir", options.state_directories,
+                      fmt::format("State directory of one host, or a copy; repeat it for backups "
+                                  "and archives; default: {}",
+                                  kDefaultStateDirectory))
+          .set_value_name("DIR");
   command.add_option("DIR", options.fleet_directories, "State directories of a fleet's hosts")
       .exclude_option(state_directory);
   command
@@ -93,11 +113,16 @@ void add_audit_command(Command& program, const GlobalOptions& global) {
       .add_option("--machine-id", options.machine_id,
                   "Machine to audit; default: the one that wrote the newest record")
       .set_value_name("ID");
+  command.add_flag("--join-machines", options.joins_machines,
+                   "Audit the directories of a fleet that have one machine ID as one host");
   command.add_flag("--html", options.use_html, "Print one printable HTML page");
-  command.add_flag("--fail-on-violation", options.fails_on_violation,
-                   "Exit with code 3 unless every host was always within the tolerance of UTC");
+  command.add_flag(
+      "--fail-on-violation", options.fails_on_violation,
+      "Exit with code 3 unless every host was always proved within the tolerance of UTC");
   command.add_flag("--allow-untraceable", options.allows_untraceable_time,
                    "With --fail-on-violation, accept servers that have only a local clock");
+  command.add_flag("--allow-route-compensated", options.allows_route_compensation,
+                   "With --fail-on-violation, accept bounds that were carried through a detour");
   command.set_action([&options, &global] { return run_audit(options, global.use_json); });
 }
 

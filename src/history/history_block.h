@@ -7,20 +7,35 @@
 #include <vector>
 
 #include "client/clock_sample.h"
+#include "client/recorded_time.h"
 #include "common/byte_stream.h"
+#include "common/result.h"
 #include "curlew/segment.h"
 #include "estimator/exchange.h"
+#include "estimator/server_error.h"
 #include "host/counter_identity.h"
 #include "host/host_status.h"
 
 namespace curlew {
+
+/// Moved outward by these, the limits of an answer rest on no `min_delay` and no `max_error`.
+struct UndeclaredMargins {
+  std::uint32_t lower_ns = 0;
+  std::uint32_t upper_ns = 0;
+
+  bool operator==(const UndeclaredMargins&) const = default;
+};
 
 /// The clock page applied `segment` to the counter values in [begin_counter, end_counter).
 struct ServedSpan {
   CounterTicks begin_counter = 0;
   CounterTicks end_counter = 0;
   Segment segment;
+  /// From version 5. Unset if the daemon knew no such limits.
+  std::optional<UndeclaredMargins> undeclared_margins;
 
+  /// Whether the segment has an answer at its start.
+  [[nodiscard]] bool has_answers() const { return segment.span_ticks != 0; }
   /// Whether it may be the first span of a new page file, which has no answer yet.
   [[nodiscard]] bool is_start_of_page() const {
     return segment.span_ticks == 0 && begin_counter == segment.start_counter;
@@ -29,17 +44,10 @@ struct ServedSpan {
   bool operator==(const ServedSpan&) const = default;
 };
 
-struct PrivateMemory {
-  template <typename Value>
-  [[nodiscard]] static Value load(const Value& field) noexcept {
-    return field;
-  }
-};
-
 /// As evaluate_segment(), without the atomic loads that only a clock page needs.
 [[nodiscard, gnu::flatten, gnu::always_inline]] inline Reading evaluate_recorded_segment(
     const Segment& segment, CounterTicks counter) {
-  return evaluate_segment<PrivateMemory>(segment, counter);
+  return evaluate_segment<UnsharedMemory>(segment, counter);
 }
 
 /// Applies until the next record or the end of the block.
@@ -63,6 +71,8 @@ struct AlarmRecord {
 struct ServerDeclarations {
   MinDelays min_delays;
   std::optional<Duration> max_error;
+  /// In which `max_error` holds; from version 5.
+  std::optional<HealthyState> healthy_state;
 
   bool operator==(const ServerDeclarations&) const = default;
 };
@@ -94,6 +104,11 @@ struct ServerRecord {
   /// Of the current route; from version 4.
   std::optional<Duration> min_round_trip;
 
+  /// Compares everything that starts a new block, except the address.
+  [[nodiscard]] bool has_settings_of(const ServerRecord& other) const {
+    return name == other.name && group == other.group && declarations == other.declarations &&
+           is_declaration_disproved == other.is_declaration_disproved;
+  }
   bool operator==(const ServerRecord&) const = default;
 };
 
@@ -134,11 +149,26 @@ struct HistoryBlock {
   /// Whether the daemon went on after the block; from version 4. If the block that continues it is
   /// missing, what the daemon found meanwhile is lost.
   bool is_continued = false;
+  /// False on a virtual machine that can be frozen without notice; from version 5.
+  std::optional<bool> is_freeze_detectable;
 
   [[nodiscard]] CounterRunKey get_run_key() const {
     return {counter_identity.boot_id, counter_identity.source_name, run_id};
   }
 
+  [[nodiscard]] bool is_in_run_of(const HistoryBlock& other) const {
+    return run_id == other.run_id && counter_identity.boot_id == other.counter_identity.boot_id &&
+           counter_identity.source_name == other.counter_identity.source_name;
+  }
+  [[nodiscard]] CounterTicks get_begin_counter() const {
+    return spans.empty() ? end_counter : spans.front().begin_counter;
+  }
+  /// Returns whether a new daemon wrote the block, given the end of the run's earlier blocks. It
+  /// records the page's ring again, or starts a new page.
+  [[nodiscard]] bool follows_restart(CounterTicks previous_end_counter) const {
+    return !spans.empty() && get_begin_counter() != previous_end_counter &&
+           (get_begin_counter() < previous_end_counter || spans.front().is_start_of_page());
+  }
   bool operator==(const HistoryBlock&) const = default;
 };
 
@@ -151,11 +181,18 @@ void append_history_block(const HistoryBlock& block, Bytes& output);
 [[nodiscard]] std::vector<std::string> decode_history_blocks(ByteView bytes,
                                                              const BlockHandler& handle_block);
 
-/// As decode_history_blocks(), and also passes the part of `bytes` that encodes each block.
-[[nodiscard]] std::vector<std::string> decode_located_blocks(
-    ByteView bytes, const std::function<void(const HistoryBlock&, ByteView)>& handle_block);
+/// The bytes that get_block_size() needs.
+inline constexpr std::size_t kBlockHeaderSize = 16;
 
-/// Returns the last intact block in any `bytes`.
-[[nodiscard]] std::optional<HistoryBlock> decode_last_history_block(ByteView bytes);
+/// Returns the size that the header at the start of `bytes` claims for its block.
+[[nodiscard]] std::size_t get_block_size(ByteView bytes);
+
+/// Decodes the block at the start of `bytes`, and removes it from `bytes` if it is intact. `block`
+/// may be an earlier one, whose memory is then reused.
+[[nodiscard]] Result<> consume_block(ByteView& bytes, HistoryBlock& block);
+
+/// Removes everything before the next block from `bytes`, which start at `offset` and for which
+/// consume_block() returned `error`. Returns a description.
+[[nodiscard]] std::string skip_defect(ByteView& bytes, std::size_t offset, const Error& error);
 
 }  // namespace curlew

@@ -1,10 +1,10 @@
-#include "audit/history_recorder.h"
+#include "history/history_recorder.h"
 
 #include <algorithm>
 
-#include "ntp/local_reference.h"
-
 #include "common/machine_id.h"
+#include "history/undeclared_margins.h"
+#include "ntp/local_reference.h"
 
 namespace curlew {
 namespace {
@@ -19,10 +19,7 @@ std::uint64_t get_oldest_sequence(const ClockPage& page) {
 }
 
 bool is_same_configuration(const ServerRecord& left, const ServerRecord& right) {
-  return left.name == right.name && left.group == right.group &&
-         left.declarations == right.declarations &&
-         left.is_declaration_disproved == right.is_declaration_disproved &&
-         (left.address.empty() || left.address == right.address);
+  return left.has_settings_of(right) && (left.address.empty() || left.address == right.address);
 }
 
 std::size_t count_local_references(std::span<const ServerRecord> servers) {
@@ -61,8 +58,15 @@ void HistoryRecorder::record_page(CounterTicks now) {
     }
     close_span(successor.start_counter);
     open_span_.segment = successor;
+    open_undeclared_bound_ = next_undeclared_bound_;
   }
   block_.end_counter = std::max(block_.end_counter, now);
+}
+
+void HistoryRecorder::record_undeclared_bound(const std::optional<UndeclaredBound>& bound,
+                                              CounterTicks now) {
+  record_page(now);
+  next_undeclared_bound_ = bound;
 }
 
 void HistoryRecorder::record_status(const HostStatus& status,
@@ -168,6 +172,7 @@ void HistoryRecorder::start_run() {
   open_sequence_ = get_oldest_sequence(page_);
   open_span_.segment = page_.get_segment(open_sequence_);
   open_span_.begin_counter = open_span_.segment.start_counter;
+  open_undeclared_bound_ = next_undeclared_bound_ = std::nullopt;
   block_.run_id = page_.first_sequence;
   block_.end_counter = 0;
   block_.statuses.clear();
@@ -175,7 +180,12 @@ void HistoryRecorder::start_run() {
 
 void HistoryRecorder::close_span(CounterTicks end_counter) {
   if (open_span_.begin_counter < end_counter) {
-    block_.spans.emplace_back(open_span_).end_counter = end_counter;
+    ServedSpan& span = block_.spans.emplace_back(open_span_);
+    span.end_counter = end_counter;
+    if (open_undeclared_bound_) {
+      span.undeclared_margins =
+          compute_undeclared_margins(span, *open_undeclared_bound_, page_.ticks_per_second);
+    }
     open_span_.begin_counter = end_counter;
   }
 }

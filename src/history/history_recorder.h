@@ -4,8 +4,9 @@
 #include <span>
 #include <string>
 
-#include "audit/history_block.h"
 #include "curlew/clock_page.h"
+#include "history/history_block.h"
+#include "host/host_observer.h"
 #include "host/host_settings.h"
 
 namespace curlew {
@@ -21,6 +22,12 @@ class HistoryRecorder {
 
   /// Call after each publication.
   void record_page(CounterTicks now);
+  /// Applies to the segments that are published next.
+  void record_undeclared_bound(const std::optional<UndeclaredBound>& bound, CounterTicks now);
+
+  /// Applies to the current block and later ones.
+  void record_host_name(std::string host_name) { block_.host_name = std::move(host_name); }
+
   /// Keeps the servers, the declarations, the limit and the verdicts if they have changed.
   /// `addresses` has one element for each server.
   void record_status(const HostStatus& status, std::span<const std::string> addresses,
@@ -61,6 +68,9 @@ class HistoryRecorder {
   /// The part of the segment `open_sequence_` that is in no block yet. It has no end counter.
   ServedSpan open_span_;
   std::uint64_t open_sequence_ = 0;
+  /// Those of `open_span_` and of its successors.
+  std::optional<UndeclaredBound> open_undeclared_bound_;
+  std::optional<UndeclaredBound> next_undeclared_bound_;
   CounterTicks last_flush_counter_ = 0;
   /// The servers with a local reference in the last closed block.
   std::size_t closed_local_count_ = 0;

@@ -1,4 +1,4 @@
-#include "audit/history_block.h"
+#include "history/history_block.h"
 
 #include <algorithm>
 #include <array>
@@ -11,7 +11,7 @@ namespace curlew {
 namespace {
 
 constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'U', 'R', 'L', 'E', 'W', 'H', 'B'};
-constexpr std::uint32_t kVersion = 4;
+constexpr std::uint32_t kVersion = 5;
 
 template <typename Element>
 void write_list(ByteWriter& writer, const std::vector<Element>& list, const auto& write_element) {
@@ -132,13 +132,12 @@ void write_version_4_fields(ByteWriter& writer, const HistoryBlock& block) {
   write_list(writer, block.stalled_commits, [&](const CounterRange& range) {
     FieldEncoder{writer}(range.earliest, range.latest);
   });
-  FieldEncoder{writer}(block.is_continued);
 }
 
 /// `block` may hold the fields of an earlier block.
 void read_version_4_fields(ByteReader& reader, std::uint32_t version, HistoryBlock& block) {
   block.stalled_commits.clear();
-  block.is_continued = false;
+
   for (ServerRecord& server : block.servers) {
     server.min_round_trip.reset();
     if (version >= 4) {
@@ -150,8 +149,27 @@ void read_version_4_fields(ByteReader& reader, std::uint32_t version, HistoryBlo
       FieldDecoder{reader}(range.earliest, range.latest);
       reader.require_valid(range.earliest <= range.latest);
     });
-    FieldDecoder{reader}(block.is_continued);
   }
+}
+
+struct Version5Format : FixedWidthFormat {};
+
+void visit_fields(MaybeConst<UndeclaredMargins> auto& margins, auto& visitor) {
+  visitor(margins.lower_ns, margins.upper_ns);
+}
+
+void visit_fields(MaybeConst<HealthyState> auto& state, auto& visitor) {
+  visitor(state.root_distance, state.stratum, state.max_reference_age, state.reference_id);
+}
+
+void visit_version_5_fields(MaybeConst<HistoryBlock> auto& block, auto visitor) {
+  for (auto& span : block.spans) {
+    visitor(span.undeclared_margins);
+  }
+  for (auto& server : block.servers) {
+    visitor(server.declarations.healthy_state);
+  }
+  visitor(block.is_freeze_detectable);
 }
 
 Bytes encode_payload(const HistoryBlock& block) {
@@ -185,6 +203,8 @@ Bytes encode_payload(const HistoryBlock& block) {
   write_version_2_fields(writer, block);
   visit_version_3_fields(block, FieldEncoder{writer});
   write_version_4_fields(writer, block);
+  visit_version_5_fields(block, FieldEncoder<Version5Format>{writer});
+  FieldEncoder{writer}(block.is_continued);
   return payload;
 }
 
@@ -199,6 +219,7 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
     span.end_counter = reader.read_number<CounterTicks>();
     std::ranges::copy(reader.read_bytes(sizeof(Segment)),
                       reinterpret_cast<std::uint8_t*>(&span.segment));
+    span.undeclared_margins.reset();
     reader.require_valid(span.begin_counter < span.end_counter);
   });
   read_list(reader, block.statuses, [&](StatusRecord& status) {
@@ -217,7 +238,14 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
   });
 }
 
-/// Decodes the block at the start of `bytes`, and removes it from `bytes` if it is intact.
+}  // namespace
+
+std::size_t get_block_size(ByteView bytes) {
+  ByteReader reader(bytes);
+  std::ignore = reader.read_bytes(kBlockHeaderSize - sizeof(std::uint32_t));
+  return kBlockHeaderSize + reader.read_number<std::uint32_t>() + sizeof(std::uint32_t);
+}
+
 [[gnu::flatten]] Result<> consume_block(ByteView& bytes, HistoryBlock& block) {
   ByteReader reader(bytes);
   reader.require_valid(std::ranges::equal(reader.read_bytes(kMagic.size()), kMagic));
@@ -240,14 +268,20 @@ void read_version_1_fields(ByteReader& reader, HistoryBlock& block) {
     read_version_3_fields(payload_reader, version, block);
     read_version_4_fields(payload_reader, version, block);
   }
+  block.is_freeze_detectable.reset();
+  if (version >= 5) {
+    visit_version_5_fields(block, FieldDecoder<Version5Format>{payload_reader});
+  }
+  block.is_continued = false;
+  if (version >= 4) {
+    FieldDecoder{payload_reader}(block.is_continued);
+  }
   if (payload_reader.has_failed() || payload_reader.get_remaining_size() != 0) {
     return make_input_error("block with an invalid field");
   }
   bytes = bytes.last(reader.get_remaining_size());
   return {};
 }
-
-}  // namespace
 
 void append_history_block(const HistoryBlock& block, Bytes& output) {
   const std::size_t block_offset = output.size();
@@ -259,44 +293,24 @@ void append_history_block(const HistoryBlock& block, Bytes& output) {
   writer.write_number(compute_crc32(ByteView(output).subspan(block_offset)));
 }
 
-std::vector<std::string> decode_history_blocks(ByteView bytes, const BlockHandler& handle_block) {
-  return decode_located_blocks(
-      bytes, [&handle_block](const HistoryBlock& block, ByteView) { handle_block(block); });
+std::string skip_defect(ByteView& bytes, std::size_t offset, const Error& error) {
+  const auto next_block = std::search(bytes.begin() + 1, bytes.end(), kMagic.begin(), kMagic.end());
+  const std::size_t skipped_size = next_block - bytes.begin();
+  bytes = bytes.subspan(skipped_size);
+  return fmt::format("offset {}: skipped {} bytes: {}", offset, skipped_size, error.message);
 }
 
-std::vector<std::string> decode_located_blocks(
-    ByteView bytes, const std::function<void(const HistoryBlock&, ByteView)>& handle_block) {
+std::vector<std::string> decode_history_blocks(ByteView bytes, const BlockHandler& handle_block) {
   std::vector<std::string> defects;
   HistoryBlock block;
   for (ByteView remainder = bytes; !remainder.empty();) {
-    const auto block_begin = remainder.begin();
-    const Result<> result = consume_block(remainder, block);
-    if (result) {
-      handle_block(block, {block_begin, remainder.begin()});
-      continue;
+    if (const Result<> result = consume_block(remainder, block)) {
+      handle_block(block);
+    } else {
+      defects.push_back(skip_defect(remainder, bytes.size() - remainder.size(), result.error()));
     }
-    const auto next_block =
-        std::search(remainder.begin() + 1, remainder.end(), kMagic.begin(), kMagic.end());
-    defects.push_back(fmt::format("offset {}: skipped {} bytes: {}",
-                                  bytes.size() - remainder.size(), next_block - remainder.begin(),
-                                  result.error().message));
-    remainder = {next_block, remainder.end()};
   }
   return defects;
-}
-
-std::optional<HistoryBlock> decode_last_history_block(ByteView bytes) {
-  HistoryBlock block;
-  for (std::string_view prefix = view_as_text(bytes);;) {
-    const std::size_t offset = prefix.rfind(view_as_text(kMagic));
-    if (offset == std::string_view::npos) {
-      return std::nullopt;
-    }
-    if (ByteView remainder = bytes.subspan(offset); consume_block(remainder, block)) {
-      return block;
-    }
-    prefix = prefix.substr(0, offset);
-  }
 }
 
 }  // namespace curlew

@@ -1,0 +1,71 @@
+#include "audit/host_audit.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "audit/machine_contradictions.h"
+#include "common/text.h"
+#include "history/history_reader.h"
+
+namespace curlew {
+namespace {
+
+bool is_from_machine(const HistoryBlock& block, const std::string& machine_id) {
+  const std::string& block_machine_id = block.counter_identity.machine_id;
+  return block_machine_id == machine_id || equals_ignoring_case(block_machine_id, machine_id);
+}
+
+}  // namespace
+
+Result<AuditReport> audit_host(std::span<const std::filesystem::path> state_directories,
+                               const AuditSettings& settings,
+                               const ExternalEvidence& external_evidence,
+                               HostEvidence* own_evidence) {
+  const auto audit_files = [&](const std::vector<HistoryFile>& files) -> Result<AuditReport> {
+    const std::string machine_id =
+        settings.machine_id ? *settings.machine_id : find_newest_machine_id(files);
+    std::vector<std::string> defects;
+    const auto checkpoints = read_legacy_checkpoints(state_directories, defects);
+    Auditor auditor(settings, ContradictionFinder(checkpoints, external_evidence));
+    MachineAliasScanner alias_scanner;
+    bool has_own_block = false;
+    std::map<std::string, std::size_t> foreign_block_counts;
+    const auto add_block = [&](const StoredBlock& stored) {
+      if (is_from_machine(stored.block, machine_id)) {
+        has_own_block = true;
+        alias_scanner.add_own_block(stored.block);
+        auditor.add_block(stored.block, stored.extent.file->is_thinned);
+      } else {
+        ++foreign_block_counts[stored.block.counter_identity.machine_id];
+      }
+    };
+    CURLEW_ASSIGN_OR_RETURN(const auto file_defects, read_history(files, add_block));
+    for (const auto& [foreign_id, block_count] : foreign_block_counts) {
+      defects.push_back(fmt::format("{}: ignored {} blocks of another machine, ID {}",
+                                    files.front().path.parent_path().string(), block_count,
+                                    foreign_id));
+    }
+    if (!has_own_block) {
+      return make_input_error("no history of machine ID {}: {}", machine_id,
+                              fmt::join(defects, "; "));
+    }
+    defects.insert(defects.end(), file_defects.begin(), file_defects.end());
+    ContradictionFinder alias_finder;
+    if (!foreign_block_counts.empty()) {
+      CURLEW_ASSIGN_OR_RETURN(alias_finder, alias_scanner.find_contradictions(files, checkpoints));
+    }
+    Result<AuditReport> report = auditor.finish_report(alias_finder);
+    if (own_evidence != nullptr) {
+      *own_evidence = auditor.make_evidence();
+    }
+    if (report) {
+      report->host.state_directory = state_directories.front();
+      report->host.defects = std::move(defects);
+    }
+    return report;
+  };
+  return read_host_files(state_directories, audit_files);
+}
+
+}  // namespace curlew

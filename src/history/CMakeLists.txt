@@ -1,0 +1,1 @@
+curlew_add_library(curlew_history curlew_host curlew_platform)

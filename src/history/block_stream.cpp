@@ -1,0 +1,81 @@
+#include "history/block_stream.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+namespace curlew {
+
+bool BlockStream::read_next_block() {
+  while (true) {
+    fill_buffer(kBlockHeaderSize);
+    if (unread_bytes_.empty()) {
+      if (next_extent_index_ == extents_.size()) {
+        return false;
+      }
+      open_next_extent();
+      continue;
+    }
+    fill_buffer(get_block_size(unread_bytes_));
+    const std::size_t offset = remainder_.begin_offset - unread_bytes_.size();
+    const ByteView bytes = unread_bytes_;
+    const Result<> result = consume_block(unread_bytes_, current_.block);
+    if (result) {
+      current_.bytes = bytes.first(bytes.size() - unread_bytes_.size());
+      current_.extent = {remainder_.file, offset, offset + current_.bytes.size()};
+      return true;
+    }
+    fill_buffer(SIZE_MAX);
+    defects_->messages.push_back(fmt::format("{}: {}", remainder_.file->path.string(),
+                                             skip_defect(unread_bytes_, offset, result.error())));
+  }
+}
+
+void BlockStream::fill_buffer(std::size_t byte_count) {
+  constexpr std::size_t kMinBufferSize = std::size_t{128} << 10;
+  std::size_t size = unread_bytes_.size();
+  if (size >= byte_count || remainder_.begin_offset == remainder_.end_offset) [[likely]] {
+    return;
+  }
+  if (size != 0) {
+    std::memmove(buffer_.data(), unread_bytes_.data(), size);
+  }
+  buffer_.resize(std::min(std::max(byte_count, kMinBufferSize),
+                          size + remainder_.end_offset - remainder_.begin_offset));
+  while (size < buffer_.size() && remainder_.begin_offset < remainder_.end_offset) {
+    const ssize_t read_count =
+        pread(descriptor_.get(), buffer_.data() + size, buffer_.size() - size,
+              static_cast<off_t>(remainder_.begin_offset));
+    if (read_count > 0) {
+      size += read_count;
+      remainder_.begin_offset += read_count;
+    } else if (read_count == 0) {
+      add_read_error(
+          make_failure("{} was truncated while it was read", remainder_.file->path.string())
+              .value());
+    } else if (errno != EINTR) {
+      add_read_error(make_errno_failure("cannot read {}", remainder_.file->path.string()).value());
+    }
+  }
+  unread_bytes_ = ByteView(buffer_).first(size);
+}
+
+void BlockStream::open_next_extent() {
+  remainder_ = extents_[next_extent_index_++];
+  if (Result<FileDescriptor> descriptor = open_file(remainder_.file->path, O_RDONLY | O_NONBLOCK)) {
+    descriptor_ = std::move(*descriptor);
+  } else {
+    add_read_error(descriptor.error());
+  }
+}
+
+void BlockStream::add_read_error(const Error& error) {
+  defects_->messages.push_back(error.message);
+  defects_->unreadable_files.insert(remainder_.file);
+  remainder_.end_offset = remainder_.begin_offset;
+}
+
+}  // namespace curlew

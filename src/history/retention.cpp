@@ -1,0 +1,80 @@
+#include "history/retention.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+
+#include "history/evidence_filter.h"
+#include "history/history_reader.h"
+
+namespace curlew {
+namespace {
+
+/// Replaces `files`, which are of one series and in order, by one thinned file. Keeps those that
+/// cannot be read.
+Result<> thin_files(std::span<const HistoryFile> files) {
+  const std::filesystem::path directory = files.back().path.parent_path();
+  // The next attempt replaces the file that a failed one leaves.
+  const std::filesystem::path temporary_path = directory / ".evidence.new";
+  CURLEW_ASSIGN_OR_RETURN(const FileDescriptor output, recreate_file(temporary_path));
+  Result<> result;
+  EvidenceFilter filter([&](ByteView bytes) {
+    result = result.and_then([&] { return write_all(output, bytes, temporary_path); });
+  });
+  const HistoryDefects defects = merge_history_files(files, [&filter](const StoredBlock& stored) {
+    filter.add_block(stored.block, stored.bytes);
+  });
+  filter.flush_references();
+  CURLEW_RETURN_IF_ERROR(result);
+  if (std::ranges::any_of(defects.unreadable_files, &HistoryFile::is_thinned)) {
+    return make_failure("cannot thin the history: {}", fmt::join(defects.messages, "; "));
+  }
+  CURLEW_RETURN_IF_ERROR(sync_descriptor(output, temporary_path));
+  const std::filesystem::path path =
+      directory / HistoryFile{files.back().series, files.back().number, true}.format_name();
+  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_errno_failure("cannot replace {}", path.string());
+  }
+  CURLEW_RETURN_IF_ERROR(sync_directory(directory));
+  for (const HistoryFile& file : files) {
+    if (std::error_code error; file.path != path && !defects.unreadable_files.contains(&file) &&
+                               !std::filesystem::remove(file.path, error) && error) {
+      return make_failure("cannot delete {}: {}", file.path.string(), error.message());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> expire_history_files(const HistoryFile& open_file, std::uint64_t max_byte_count) {
+  CURLEW_ASSIGN_OR_RETURN(std::vector<HistoryFile> files,
+                          list_history_files(open_file.path.parent_path()));
+  std::erase_if(files, [&](const HistoryFile& file) { return file.path == open_file.path; });
+  std::ranges::stable_partition(
+      files, [&](const HistoryFile& file) { return file.series != open_file.series; });
+  std::uint64_t evidence_size = 0;
+  std::uint64_t complete_size = 0;
+  for (const HistoryFile& file : files) {
+    (file.is_thinned ? evidence_size : complete_size) += file.size;
+  }
+  const std::uint64_t max_complete_size =
+      max_byte_count - std::min(evidence_size, max_byte_count / 2);
+  std::map<std::string, std::vector<HistoryFile>> inputs_by_series;
+  for (const HistoryFile& file : files) {
+    if (file.is_thinned || complete_size > max_complete_size) {
+      inputs_by_series[file.series].push_back(file);
+      complete_size -= file.is_thinned ? 0 : file.size;
+    }
+  }
+  for (const auto& [series, inputs] : inputs_by_series) {
+    if (inputs.size() > 1 || !inputs.front().is_thinned) {
+      CURLEW_RETURN_IF_ERROR(thin_files(inputs));
+    }
+  }
+  return {};
+}
+
+}  // namespace curlew

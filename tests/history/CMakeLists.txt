@@ -1,0 +1,1 @@
+curlew_add_test(history_test curlew_history)
