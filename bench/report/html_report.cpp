@@ -7,6 +7,7 @@
 #include "bench/score/time_series.h"
 #include "common/json.h"
 #include "common/number_text.h"
+#include "common/text.h"
 
 namespace curlew {
 namespace {
@@ -160,6 +161,20 @@ std::string serialize_for_script(const Json& data) {
 }
 
 }  // namespace
+
+Result<> check_report_extension(const std::filesystem::path& path) {
+  const std::string extension = to_lower_case(path.extension().string());
+  // The suffix of "release-0.6" is no format.
+  if (extension.find_first_not_of(".0123456789") == std::string::npos || extension == ".html" ||
+      extension == ".htm") {
+    return {};
+  }
+  return make_input_error(
+      "the report is uncompressed HTML, but {} ends in {}; use .html, and print that page for a "
+      "PDF, "
+      "or use `results export` for CSV and `results show --json` for JSON",
+      path.string(), extension);
+}
 
 std::string format_html_report(std::span<const ScoredRun> runs) {
   Json data;

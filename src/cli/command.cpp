@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include <charconv>
+#include <cmath>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -47,6 +49,18 @@ Integer parse_integer_option(const std::string& name, const std::string& text) {
                                                  Limits::min(), Limits::max(), text));
   }
   return *value;
+}
+
+/// CLI11 would read "0x10" as hexadecimal, and skip an empty value, as of an unset shell variable.
+double parse_number_option(const std::string& name, const std::string& text) {
+  const std::string_view number = trim_whitespace(text);
+  const char* const first = number.begin() + (number.starts_with('+') ? 1 : 0);
+  double value = 0;
+  const auto [end, error] = std::from_chars(first, number.end(), value);
+  if (error != std::errc{} || end != number.end() || !std::isfinite(value)) {
+    throw CLI::ValidationError(name, fmt::format("expected a decimal number, got \"{}\"", text));
+  }
+  return value;
 }
 
 /// Returns the help text of the options that a subcommand of `parent` also accepts.
@@ -175,6 +189,12 @@ Option Command::add_option(const std::string& name, Value& target, const std::st
     };
     option = app_->add_option_function<std::string>(name, parse_text, description);
     option->type_name("INTEGER");
+  } else if constexpr (std::is_floating_point_v<Element<Value>>) {
+    option = app_->add_option_function<std::string>(
+        name,
+        [name, &target](const std::string& text) { target = parse_number_option(name, text); },
+        description);
+    option->type_name("FLOAT");
   } else if constexpr (std::is_same_v<Element<Value>, std::filesystem::path>) {
     option = app_->add_option_function<std::string>(
         name, [&target](const std::string& text) { target = text; }, description);

@@ -25,6 +25,7 @@ class CommandTest : public testing::Test {
                                         command.add_option("--timeout", timeout, "");
                                         command.add_option("--count", count, "").set_range(1, 10);
                                         command.add_option("--seed", seed, "");
+                                        command.add_option("--share", share, "");
                                         command.add_option("FILE", path, "");
                                         command.set_action([this] { return action_result; });
                                       });
@@ -36,6 +37,7 @@ class CommandTest : public testing::Test {
   Duration timeout = 1s;
   std::optional<std::size_t> count;
   std::uint64_t seed = 0;
+  std::optional<double> share;
   std::filesystem::path path;
   Result<int> action_result = kExitSuccess;
   std::string error_output;
@@ -59,9 +61,21 @@ TEST_F(CommandTest, InvalidValueIsBadInputThatNamesTheOption) {
                                                         {"--count", "1.5"},
                                                         {"--seed", "-1"},
                                                         {"--seed", "18446744073709551616"},
+                                                        {"--share", ""},
+                                                        {"--share", "0x.8"},
+                                                        {"--share", "0,9"},
+                                                        {"--share", "inf"},
                                                         {"--unknown", "1"}}) {
     EXPECT_EQ(run_arguments({"run", option, value}), kExitBadInput) << value;
     EXPECT_THAT(error_output, HasSubstr(option));
+  }
+}
+
+TEST_F(CommandTest, NumberIsDecimal) {
+  for (const char* text : {"0.5", ".5", "+5e-1", "00.50"}) {
+    share.reset();
+    EXPECT_EQ(run_arguments({"run", "--share", text}), kExitSuccess) << text;
+    EXPECT_EQ(share, 0.5) << text;
   }
 }
 

@@ -3,6 +3,7 @@
 #include "bench/apps/curlew-bench/commands.h"
 #include "bench/apps/curlew-bench/run_options.h"
 #include "bench/live/live_run.h"
+#include "common/duration_text.h"
 #include "common/text.h"
 
 namespace curlew {
@@ -26,6 +27,8 @@ std::vector<std::string> split_list(const std::string& text) {
 }
 
 Result<int> run_live_command(LiveOptions options) {
+  CURLEW_RETURN_IF_ERROR(check_not_negative("--start-timeout", options.shard.start_timeout));
+  CURLEW_RETURN_IF_ERROR(check_not_negative("--finish-timeout", options.shard.finish_timeout));
   CURLEW_ASSIGN_OR_RETURN(const sim::Scenario scenario, load_selected_scenario(options.scenario));
   options.shard.peers = split_list(options.peer_list);
   for (const std::string_view item : split_list(options.weight_list)) {

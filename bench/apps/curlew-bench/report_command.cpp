@@ -31,7 +31,11 @@ void add_report_command(Command& program) {
   add_results_location_option(command, options.results_location);
   command.add_option("-o,--output", options.output_path, "The file to write")
       .set_value_name("FILE");
-  command.set_action([&options] { return write_report(options); });
+  command.set_action([&options]() -> Result<int> {
+    CURLEW_RETURN_IF_ERROR(check_replaceable(options.output_path, OutputKind::kBenchReport));
+    CURLEW_RETURN_IF_ERROR(check_report_extension(options.output_path));
+    return write_report(options);
+  });
 }
 
 }  // namespace curlew
