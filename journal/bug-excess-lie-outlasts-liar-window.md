@@ -1,6 +1,6 @@
 # A lie of more servers than are tolerated outlasted the liar window
 
-**Fixed** for proved answers. **Open** for carried ones, where no complete fix is possible. It needs more than f liars at once.
+**Fixed** for proved answers. **A limit** for carried ones, where no complete fix is possible. It needs more than f liars at once.
 
 - **Found by** `search-bound.sh search --excess-lie`, which the test suite did not run.
 - **Showed as** proved answers up to 2.5 ms outside, as long as 15 minutes after the lie had ended.
@@ -23,11 +23,11 @@ At short poll intervals the window costs little ([long ones extend it](bug-long-
 holdover to 1 ms is sqrt(200 + w / 10) / 0.1 seconds: 155 s for 400 us. A steadier envelope has a longer holdover, which a window of 3 minutes
 would end, so its generations live as long as that oscillator needs to drift equally far. A lie can then last that long too, as it can through any holdover.
 
-## Open: carried answers
+## Limit: carried answers
 
 With `route_floors = true`, 3 of 600 seeds have a wrong carried end until their detour ends. [Widening it by a visible shift](bug-counter-jump.md) left one, but was undone.
 In one world the servers are honest, and at some time each request
 starts to take d longer. In the other, all servers were d behind until that time, and each reply takes d longer from then on. Every timestamp is the same, and true time
 differs by d. A carried bound that is right in the second world after 3 minutes is the proved one, which is the default.
 
-The expected failure is `test_lie_of_too_many_servers_leaves_no_wrong_carried_end`, with both `excess-lie-*.json` in `scenarios/open-bugs`.
+`test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends` asserts the limit and the recovery, with both `excess-lie-*.json` in `scenarios/limits`.

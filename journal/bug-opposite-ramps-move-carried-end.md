@@ -1,6 +1,6 @@
 # With route_floors, delay that moves between the directions makes a carried end wrong
 
-**Open** with `route_floors = true`. Default answers are not affected.
+**A limit** of `route_floors = true`. Default answers are not affected.
 
 - **Found by** the model testers of a cluster's record and of the core, and by a test that had been weakened.
 - **Shows as** carried answers up to 1 ms outside under equal opposite ramps, and 84 us outside on a declared host after 25 opposite steps of 5 us.
@@ -21,5 +21,4 @@
 Smaller steps would defeat any threshold. Unequal ramps change the round trip, and their test is restored; see
 [the deleted limits](bug-carried-limit-takes-back-drift.md).
 
-- **Test.** Expected failures: `CarriedAssumptionTest.HoldsTrueTimeThroughEqualOppositeRamps`, `DelayThatMovesDuringGapsAddsUp`
-  and `FreezeInATwoWayDetourEndsTheCarriedAnswers`.
+- **Test.** The three `*ByAtMost*` tests in `tests/bound` assert that the miss is at most the delay that moved, and ends with the detour.

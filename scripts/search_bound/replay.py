@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from .scenario import Floats, Mask, Scenario
+from .scenario import Floats, Integers, Mask, Scenario
 from .trace import Trace, build_trace
 
 # A single answer that breaks one of these rules fails the search.
@@ -54,12 +54,28 @@ def run_replay(replay: ReplayCommand, scenario: Scenario, trace: Trace) -> list[
     return rows
 
 
-def check_answers(trace: Trace, rows: list[str]) -> Outcome:
+def parse_answers(rows: list[str]) -> tuple[Mask, Integers, Integers, Integers, Floats, Floats]:
+    """Returns whether each row is an answer, and its time, ends, rate and rate bound."""
     is_answered = np.array([",unsynchronized," not in row for row in rows])
     text = "\n".join(rows).replace("unsynchronized,,,,,", "unsynchronized,0,0,0,0,0")
     time_ns, earliest_ns, latest_ns, rate_ppb, rate_bound_ppb = np.loadtxt(
         io.StringIO(text), dtype="i8,i8,i8,f8,f8", delimiter=",", usecols=range(2, 7), unpack=True
     )
+    return is_answered, time_ns, earliest_ns, latest_ns, rate_ppb, rate_bound_ppb
+
+
+def measure_misses(replay: ReplayCommand, scenario: Scenario) -> tuple[Floats, Integers]:
+    """Returns each answer's time in the trace, and how far true time is outside its interval."""
+    trace = build_trace(scenario)
+    is_answered, _, earliest_ns, latest_ns, _, _ = parse_answers(
+        run_replay(replay, scenario, trace)
+    )
+    outside_ns = np.maximum(earliest_ns - trace.true_time_ns, trace.true_time_ns - latest_ns)
+    return trace.query_s[is_answered], np.maximum(outside_ns[is_answered], 0)
+
+
+def check_answers(trace: Trace, rows: list[str]) -> Outcome:
+    is_answered, time_ns, earliest_ns, latest_ns, rate_ppb, rate_bound_ppb = parse_answers(rows)
     error_ns = np.abs(time_ns - trace.true_time_ns) * is_answered
     bound_ns = np.maximum(latest_ns - time_ns, time_ns - earliest_ns)
     is_accurate = is_answered & (error_ns <= TARGET_NS)

@@ -9,6 +9,7 @@
 
 #include "bound/bound_driver.h"
 #include "support/known_failure.h"
+#include "support/open_bug.h"
 #include "support/saved_sources.h"
 
 namespace curlew {
@@ -320,8 +321,8 @@ TEST_F(AlternatingLiarTest, OneWayDetourThatAlternatesAfterAGapKeepsTheProvedAns
     return unanswered_count;
   };
   EXPECT_EQ(count_unanswered_updates(5s), 0);
-  EXPECT_KNOWN_FAILURE(count_unanswered_updates(10s) == 0,
-                       "journal/bug-detour-swap-ends-answers.md");
+  EXPECT_OPEN_BUG(count_unanswered_updates(10s), testing::Eq(0), testing::Le(180),
+                  "journal/bug-detour-swap-ends-answers.md");
 }
 
 // The limits before and after each lie overlap by the shortest round trip, as those of a swap do.

@@ -39,7 +39,7 @@ void BoundDriver::update_bound() {
   bound = estimate ? std::optional(estimate->bound) : std::nullopt;
   max_error_ =
       bound ? std::max(true_time - bound->earliest, bound->latest - true_time) : Duration::max();
-  is_covered_ = !bound || (bound->earliest <= true_time && true_time <= bound->latest);
+  miss_ = bound ? std::max({bound->earliest - true_time, true_time - bound->latest, 0ns}) : 0ns;
   check_coverage();
 }
 

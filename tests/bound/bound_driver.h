@@ -33,7 +33,10 @@ class BoundDriver : public ScriptedNetwork {
   [[nodiscard]] Duration get_max_error() const { return max_error_; }
 
   /// Returns whether the last bound, if there was one, held true time.
-  [[nodiscard]] bool is_covered() const { return is_covered_; }
+  [[nodiscard]] bool is_covered() const { return miss_ == Duration{}; }
+
+  /// Returns how far true time was outside the last bound; zero if it was inside, or without one.
+  [[nodiscard]] Duration get_miss() const { return miss_; }
 
   [[nodiscard]] EstimatorDiagnostics get_diagnostics() const {
     return estimator->get_diagnostics(counter);
@@ -50,7 +53,7 @@ class BoundDriver : public ScriptedNetwork {
   void check_coverage() const;
 
   Duration max_error_ = Duration::max();
-  bool is_covered_ = true;
+  Duration miss_{};
 };
 
 }  // namespace curlew

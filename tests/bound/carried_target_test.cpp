@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -21,6 +21,14 @@ class CarriedTargetTest : public testing::Test, public BoundDriver {
   void start_detour() {
     add_delay_to_all_paths(3ms, 0ms);
     EXPECT_EQ(run_for(2min), 0);
+  }
+
+  /// Ends the detour, of which `moved` is now in the reverse direction.
+  void expect_recovery(Duration moved) {
+    add_delay_to_all_paths(moved - 3ms, -moved);
+    run_for(5s);
+    checks_coverage = true;
+    EXPECT_EQ(run_for(5min), 0);
   }
 
   void run_ramp(Duration forward, Duration reverse, std::chrono::seconds duration) {
@@ -93,15 +101,17 @@ TEST_F(CarriedTargetTest, DrainIsSeenUnderOppositeFill) {
   run_for(1min);
 }
 
-TEST_F(CarriedTargetTest, SlowEqualOppositeRampsKeepCoverage) {
+TEST_F(CarriedTargetTest, SlowEqualOppositeRampsMoveAnEndByAtMostTheirSizeUntilTheyEnd) {
   start_detour();
   checks_coverage = false;
-  bool has_coverage = true;
+  Duration moved{};
   run_for(400s, [&] {
-    has_coverage &= is_covered();
+    EXPECT_LE(get_miss(), moved);
     add_delay_to_all_paths(-5us, 5us);
+    moved += 5us;
   });
-  EXPECT_KNOWN_FAILURE(has_coverage, "journal/bug-opposite-ramps-move-carried-end.md");
+  EXPECT_FALSE(is_covered());
+  expect_recovery(moved);
 }
 
 TEST_F(CarriedTargetTest, DrainIsSeenWhileOppositeDirectionFlaps) {
@@ -156,10 +166,11 @@ bool run_small_steps_during_gaps(BoundDriver& driver) {
   return is_covered;
 }
 
-TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsAddsUp) {
+TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsMovesAnEndByAtMostItsSizeUntilItEnds) {
   start_detour();
-  EXPECT_KNOWN_FAILURE(run_small_steps_during_gaps(*this),
-                       "journal/bug-opposite-ramps-move-carried-end.md");
+  EXPECT_FALSE(run_small_steps_during_gaps(*this));
+  EXPECT_LE(get_miss(), 125us);
+  expect_recovery(125us);
 }
 
 TEST_F(CarriedTargetTest, DelayThatMovesDuringGapsStaysInsideTheUndeclaredMargin) {
@@ -187,7 +198,8 @@ TEST(CarriedServerErrorTest, DetourInTheFirstMinuteKeepsTheTarget) {
   driver.add_delay_to_all_paths(3ms, 0ms);
   int wide_count = 0;
   driver.run_for(60s, [&] { wide_count += driver.get_max_error() > 50us ? 1 : 0; });
-  EXPECT_KNOWN_FAILURE(wide_count <= 30, "journal/bug-server-error-counts-twice.md");
+  EXPECT_OPEN_BUG(wide_count, testing::Le(30), testing::Le(60),
+                  "journal/bug-server-error-counts-twice.md");
 }
 
 TEST(CarriedServerErrorTest, LargeConstantRootDistanceKeepsTheAnswer) {

@@ -1,5 +1,5 @@
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -10,7 +10,8 @@ TEST_F(HostFixture, EstimateIsWithinTheTargetOnAsymmetricPaths) {
   }
   synchronize_host();
   const Duration error = UnixTime{Duration{read_clock().time_ns}} - get_utc();
-  EXPECT_KNOWN_FAILURE(std::chrono::abs(error) <= 50us, "journal/bug-estimate-misses-target.md");
+  EXPECT_OPEN_BUG(to_microseconds(std::chrono::abs(error)), testing::Le(50),
+                  testing::DoubleNear(100, 5), "journal/bug-estimate-misses-target.md");
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -126,8 +126,8 @@ TEST_F(FastPollingTest, MeasuresANewRouteAndSavesAsUsual) {
 TEST_F(FastPollingTest, MeasuresANewRouteWithinSixSeconds) {
   set_one_way_delay(1600us);
   const double request_rate = measure_request_rate(6s);
-  EXPECT_GT(request_rate, 2);
-  EXPECT_KNOWN_FAILURE(request_rate > 4, "journal/bug-request-rates-miss-first-limits.md");
+  EXPECT_OPEN_BUG(request_rate, testing::Gt(4), testing::Gt(2),
+                  "journal/bug-request-rates-miss-first-limits.md");
 }
 
 TEST_F(FastPollingTest, WideCarriedBoundAddsNoPollsOrSaves) {
@@ -186,7 +186,8 @@ TEST_F(FastPollingTest, SettlesBelowACapacityOfSixRequestsASecond) {
   share_first_server(170ms);
   const double request_rate = measure_request_rate(30min);
   EXPECT_LT(request_rate * 0.17, 0.5);
-  EXPECT_KNOWN_FAILURE(request_rate < 1.03, "journal/bug-request-rates-miss-first-limits.md");
+  EXPECT_OPEN_BUG(request_rate, testing::Lt(1.03), testing::Lt(2.7),
+                  "journal/bug-request-rates-miss-first-limits.md");
 }
 
 TEST_F(FastPollingTest, BacksOffWhenExtraRequestsAreDropped) {

@@ -1,7 +1,7 @@
 #include <random>
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -237,8 +237,8 @@ TEST_F(LongPollRestartTest, KeepsTheServedGeneration) {
 }
 
 TEST_F(LongPollRestartTest, KeepsAGenerationSavedWithinItsBasicLifetime) {
-  EXPECT_KNOWN_FAILURE(measure_restart_growth_ppb(180s + 100ms) < kMaxGrowthPpb,
-                       "journal/bug-restart-expires-served-generation.md");
+  EXPECT_OPEN_BUG(measure_restart_growth_ppb(180s + 100ms), testing::Lt(kMaxGrowthPpb),
+                  testing::Lt(100'000), "journal/bug-restart-expires-served-generation.md");
 }
 
 }  // namespace

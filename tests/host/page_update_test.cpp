@@ -1,7 +1,7 @@
 // What an update of the page does besides a publication, and how often it publishes.
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -60,7 +60,8 @@ TEST_F(PageUpdateTest, BoundAtItsLimitIsNotPublishedAfterEachExchange) {
   run_for(2min);
   publication_count = 0;
   run_for(100s);
-  EXPECT_KNOWN_FAILURE(publication_count < 250, "journal/bug-history-grows-near-bound-limit.md");
+  EXPECT_OPEN_BUG(publication_count, testing::Lt(250), testing::Lt(700),
+                  "journal/bug-history-grows-near-bound-limit.md");
 }
 
 }  // namespace

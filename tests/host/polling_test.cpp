@@ -3,7 +3,7 @@
 
 #include "host/server_set.h"
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -50,7 +50,8 @@ TEST_F(ColdStartPollingTest, WideBoundKeepsAnsweringWithInterleavedServers) {
   ASSERT_LT(run_until_answer(), 1s);
   unanswered_probe_count = 0;
   run_for(15s);
-  EXPECT_KNOWN_FAILURE(unanswered_probe_count == 0, "journal/bug-cold-start-bound-expires.md");
+  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Lt(250),
+                  "journal/bug-cold-start-bound-expires.md");
 }
 
 TEST_F(ColdStartPollingTest, FixedRateHasNoShortRounds) {
@@ -142,7 +143,8 @@ TEST_F(PollingTest, LowAverageLimitOfEveryServerIsFound) {
   const int early_unanswered_count = std::exchange(unanswered_probe_count, 0);
   run_for(30min);
   EXPECT_EQ(unanswered_probe_count, 0);
-  EXPECT_KNOWN_FAILURE(early_unanswered_count == 0, "journal/bug-low-rate-limit-is-never-found.md");
+  EXPECT_OPEN_BUG(early_unanswered_count, testing::Eq(0), testing::Lt(19'000),
+                  "journal/bug-low-rate-limit-is-never-found.md");
 }
 
 class SilentLimitTest : public HostFixture, public testing::WithParamInterface<int> {};
@@ -232,7 +234,8 @@ TEST(RequestBackoffTest, OutagesThatEachEndInAPauseAreNoRateLimit) {
       }
     }
   }
-  EXPECT_KNOWN_FAILURE(!backoff.has_rate_limit(), "journal/bug-link-flaps-become-rate-limit.md");
+  EXPECT_OPEN_BUG(backoff.has_rate_limit(), testing::IsFalse(), testing::IsTrue(),
+                  "journal/bug-link-flaps-become-rate-limit.md");
 }
 
 TEST(RequestBackoffTest, TwoOutagesAndTwoLostRequestsAreNoRateLimit) {
@@ -243,7 +246,8 @@ TEST(RequestBackoffTest, TwoOutagesAndTwoLostRequestsAreNoRateLimit) {
       backoff.handle_valid_reply();
     }
   }
-  EXPECT_KNOWN_FAILURE(!backoff.has_rate_limit(), "journal/bug-link-flaps-become-rate-limit.md");
+  EXPECT_OPEN_BUG(backoff.has_rate_limit(), testing::IsFalse(), testing::IsTrue(),
+                  "journal/bug-link-flaps-become-rate-limit.md");
 }
 
 TEST_F(PollingTest, OnlyALastingOutlierIsReported) {
@@ -306,7 +310,9 @@ TEST_F(PollingTest, StandingQueueThatChangesItsDirectionKeepsTheAnswers) {
     std::swap(server.forward_delay, server.reverse_delay);
   }
   run_for(1min);
-  EXPECT_KNOWN_FAILURE(read_clock().has_time(), "journal/bug-detour-swap-ends-answers.md");
+  EXPECT_OPEN_BUG(get_status().limit, testing::Eq(ServiceLimit::kDistantQuorum),
+                  testing::Eq(ServiceLimit::kBoundTooWide),
+                  "journal/bug-detour-swap-ends-answers.md");
 }
 
 TEST_F(PollingTest, BootBehindADetourReportsTheLimitAndTheRate) {

@@ -1,7 +1,7 @@
 // The host sends each request twice, and only the later copy has a NIC transmit timestamp.
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -171,8 +171,8 @@ TEST_F(RequestCopyTest, DuplicateOfTheFirstRequestKeepsTheAnswers) {
   deliver_duplicate(duplicate);
   run_for(5s);
   // The probes are 20 ms apart.
-  EXPECT_LE(unanswered_probe_count, 5);
-  EXPECT_KNOWN_FAILURE(unanswered_probe_count == 0, "journal/bug-first-duplicate-ends-answers.md");
+  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Le(5),
+                  "journal/bug-first-duplicate-ends-answers.md");
 }
 
 TEST_F(RequestCopyTest, CopiesFromTheStartMakeNoAnswerWrong) {

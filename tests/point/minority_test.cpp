@@ -1,7 +1,7 @@
 // While no quorum is reachable, the servers that answer may all be liars.
 
 #include "point/point_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew::point {
 namespace {
@@ -38,7 +38,8 @@ INSTANTIATE_TEST_SUITE_P(PartitionSeconds, MinorityTest, testing::Values(100, 18
 
 TEST_P(MinorityTest, LiarsMoveNeitherTheTimeNorTheRate) {
   start_partition_after(40min);
-  EXPECT_KNOWN_FAILURE(run_with_lie(100s) < 20, "journal/bug-minority-steers-the-clock.md");
+  EXPECT_OPEN_BUG(run_with_lie(100s), testing::Lt(20), testing::Lt(460),
+                  "journal/bug-minority-steers-the-clock.md");
   run_with_lie(partition_duration - 100s);
   const double rate_error_ppb = std::abs(estimate.rate.ppb - rate.ppb);
   set_distant_reachability(true);
@@ -48,8 +49,10 @@ TEST_P(MinorityTest, LiarsMoveNeitherTheTimeNorTheRate) {
     EXPECT_LE(rate_error_ppb, 200);
     EXPECT_LT(recovery_error_us, 30);
   } else {
-    EXPECT_KNOWN_FAILURE(rate_error_ppb <= 200, "journal/bug-minority-steers-the-clock.md");
-    EXPECT_KNOWN_FAILURE(recovery_error_us < 30, "journal/bug-minority-steers-the-clock.md");
+    EXPECT_OPEN_BUG(rate_error_ppb, testing::Le(200), testing::Lt(16'000),
+                    "journal/bug-minority-steers-the-clock.md");
+    EXPECT_OPEN_BUG(recovery_error_us, testing::Lt(30), testing::Lt(160),
+                    "journal/bug-minority-steers-the-clock.md");
   }
 }
 
@@ -77,7 +80,8 @@ TEST_F(PointEstimatorTest, LiarsThatReturnFirstAfterAnOutageDoNotMoveTheTime) {
   run_for(125s);
   paths[0].is_reachable = paths[1].is_reachable = true;
   shift_near_servers(500us);
-  EXPECT_KNOWN_FAILURE(run_for(10s) < 50, "journal/bug-minority-steers-the-clock.md");
+  EXPECT_OPEN_BUG(run_for(10s), testing::Lt(50), testing::DoubleNear(500, 10),
+                  "journal/bug-minority-steers-the-clock.md");
 }
 
 TEST_P(MinorityTest, DetourAtTheEndOfAPartitionDoesNotMoveTheTime) {
@@ -105,7 +109,8 @@ TEST_F(PointEstimatorTest, TwoWayDetourAtTheEndOfAnOutageDoesNotMoveTheTime) {
   run_for(140s);
   set_on_all_paths(&ScriptedPath::is_reachable, true);
   add_delay_to_all_paths(100us, 700us);
-  EXPECT_KNOWN_FAILURE(run_for(2min) < 50, "journal/bug-outage-adopts-half-detour.md");
+  EXPECT_OPEN_BUG(run_for(2min), testing::Lt(50), testing::DoubleNear(300, 10),
+                  "journal/bug-outage-adopts-half-detour.md");
 }
 
 TEST_F(PointEstimatorTest, SymmetricDetourAtTheEndOfAnOutageDoesNotKeepTheDrift) {
@@ -126,7 +131,8 @@ TEST_F(PointEstimatorTest, TwoPreciseServersOutweighThreeImpreciseOnes) {
     path.server_error = 300us;
   }
   run_for(3min);
-  EXPECT_KNOWN_FAILURE(run_for(1min) < 50, "journal/bug-precise-liars-steer-estimate.md");
+  EXPECT_OPEN_BUG(run_for(1min), testing::Lt(50), testing::DoubleNear(300, 15),
+                  "journal/bug-precise-liars-steer-estimate.md");
 }
 
 }  // namespace

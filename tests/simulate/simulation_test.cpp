@@ -5,7 +5,7 @@
 #include "bench/score/score_format.h"
 #include "bench/sim/host_counter.h"
 #include "host/calibration_store.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 #include "support/test_scenario.h"
 
 namespace curlew {
@@ -27,8 +27,8 @@ TEST(SimulationTest, ScoresQuietFleet) {
   EXPECT_EQ(score.fleet.coverage, 1);
   // Trial pairs, and extra polls after two queued samples in a row.
   EXPECT_NEAR(score.requests_per_path_second.value(), 1.1, 0.05);
-  EXPECT_KNOWN_FAILURE(score.requests_per_path_second.value() <= 1.05,
-                       "journal/bug-request-rates-miss-first-limits.md");
+  EXPECT_OPEN_BUG(score.requests_per_path_second.value(), testing::Le(1.05), testing::Le(1.15),
+                  "journal/bug-request-rates-miss-first-limits.md");
   scenario.min_poll_interval = scenario.poll_interval;
   const Score fixed_score = score_simulation(scenario);
   EXPECT_NEAR(fixed_score.requests_per_path_second.value(), 1, 0.01);
@@ -153,8 +153,8 @@ TEST(SimulationTest, FasterPollsOfAHundredThousandHostsOnTheFastestServers) {
   EXPECT_EQ(score.fleet.coverage, 1);
   fleet.min_poll_interval = fleet.poll_interval;
   const double fixed_swell = score_simulation(fleet).server_queue_swell.value();
-  EXPECT_KNOWN_FAILURE(score.server_queue_swell.value() < 10 * fixed_swell,
-                       "journal/bug-fast-server-overload.md");
+  EXPECT_OPEN_BUG(score.server_queue_swell.value() / fixed_swell, testing::Lt(10),
+                  testing::Lt(30'000), "journal/bug-fast-server-overload.md");
 }
 
 TEST(SimulationTest, FasterPollsLoadServersAsWithoutPredictionAndWithBackgroundHosts) {

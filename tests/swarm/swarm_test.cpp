@@ -6,7 +6,7 @@
 
 #include "bench/swarm/recovery_check.h"
 #include "bench/swarm/scenario_shrinker.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 #include "support/temporary_directory.h"
 #include "support/test_scenario.h"
 
@@ -65,7 +65,10 @@ TEST(RecoveryCheckTest, HostRecoversBetweenTwoNearServersThatDisagree) {
   const sim::Scenario scenario =
       sim::load_scenario(CURLEW_SOURCE_DIRECTORY "/scenarios/open-bugs/near-servers-disagree.toml")
           .value();
-  EXPECT_KNOWN_FAILURE(!check_recovery(scenario), "journal/bug-estimate-recovers-slowly.md");
+  EXPECT_OPEN_BUG(check_recovery(scenario), testing::Eq(std::nullopt),
+                  testing::Optional(testing::ContainsRegex(
+                      "error of -?[0-9][.][0-9] us .without faults: -?1[0-9][.]")),
+                  "journal/bug-estimate-recovers-slowly.md");
 }
 
 TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {
@@ -76,22 +79,6 @@ TEST(SwarmTest, WritesShrunkScenarioThatReproducesPlantedFault) {
   EXPECT_LT(scenario.duration, 20min);
   EXPECT_THAT(list_violations(score_simulation(scenario, options.simulation)),
               testing::Contains(failure.violations.at(0)));
-}
-
-TEST(SwarmTest, HonestWidthAllowsForEveryShiftOfAMultipathRoute) {
-  const sim::Scenario scenario =
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
-                         "/scenarios/open-bugs/multipath-shifts-add-up.toml")
-          .value();
-  EXPECT_THAT(list_violations(score_simulation(scenario, {})), IsEmpty());
-}
-
-TEST(SwarmTest, HonestWidthAllowsForEveryMarginOfAnHonestPath) {
-  const sim::Scenario scenario =
-      sim::load_scenario(CURLEW_SOURCE_DIRECTORY
-                         "/scenarios/open-bugs/honest-width-omits-margin.toml")
-          .value();
-  EXPECT_THAT(list_violations(score_simulation(scenario, {})), IsEmpty());
 }
 
 TEST(SwarmTest, OneWrongAnswerIsAViolation) {

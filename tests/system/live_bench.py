@@ -10,6 +10,7 @@ from programs import start_program, wait_until
 
 HOST_COUNT = 9
 SERVER_COUNT = 6
+FINE_SERVER_SETTINGS = 'transmit_latency = "60us", fine_root_distance = true'
 
 TOPOLOGY = """
 name = "live-test"
@@ -29,6 +30,36 @@ def write_scenario(directory: Path, scored_seconds: int, *events: tuple[int, str
         f'warmup = "70m"\nduration = "70m{scored_seconds}s"\nevent = [{tables}]{TOPOLOGY}'
     )
     return path
+
+
+def write_deployment_scenario(directory: Path, server_settings: str, warmup_s: int) -> Path:
+    """Its bound is narrow only with a priority class, NIC timestamps and a second network."""
+    servers = ", ".join(
+        f'{{name = "{group}-{network}", site = "a", group = "{group}", network = "{network}", '
+        f"{server_settings}}}"
+        for group in "xyz"
+        for network in ("red", "blue")
+    )
+    scenario = directory / "deployment.toml"
+    scenario.write_text(
+        f"""
+        name = "deployment"
+        duration = "{warmup_s + 10}s"
+        warmup = "{warmup_s}s"
+        dscp = 46
+        priority_dscp = 46
+        hardware_timestamps = true
+        site = [{{name = "a", hosts = 8}}]
+        server = [{servers}]
+        link = [{{between = ["a", "a"], delay = "20us"}}]
+        condition = [
+          {{kind = "latency", delay = "300us", awake_delay = "300us"}},
+          {{kind = "congestion", standing = "300us"}},
+          {{kind = "route_change", forward = "3ms", servers = ["x-red", "y-red", "z-blue"]}},
+        ]
+        """
+    )
+    return scenario
 
 
 def start_live_bench(

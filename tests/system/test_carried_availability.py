@@ -4,6 +4,7 @@ import json
 from typing import Any
 
 import pytest
+from open_bug import expect_open_bug
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY
 from search_bound.replay import ReplayCommand, check_answers, run_replay
 from search_bound.scenario import decode_scenario
@@ -41,25 +42,29 @@ def compute_answered_share(poll_interval_s: int, faults: list[Fault]) -> float:
 FLAPS = [make_fault("detour", time_s, time_s + 10, 5e-4, (0, 1)) for time_s in range(112, 360, 20)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-hidden-drift-ends-carried-answers.md"
-)
 @pytest.mark.parametrize(
-    ("poll_interval_s", "control_faults", "added_faults"),
+    ("poll_interval_s", "control_faults", "added_faults", "min_share"),
     [
-        pytest.param(1, [], FLAPS, id="flaps"),
+        pytest.param(1, [], FLAPS, 0.55, id="flaps"),
         pytest.param(
             4,
             [make_fault("detour", 160, 400, 5e-4, (1, 0))],
             [make_crash(163)],
+            0.4,
             id="crash_after_step",
         ),
-        pytest.param(1, [], list(map(make_crash, range(120, 350, 10))), id="crashes"),
+        pytest.param(1, [], list(map(make_crash, range(120, 350, 10))), 0.8, id="crashes"),
     ],
 )
 def test_faults_during_a_detour_keep_the_answers(
-    poll_interval_s: int, control_faults: list[Fault], added_faults: list[Fault]
+    poll_interval_s: int, control_faults: list[Fault], added_faults: list[Fault], min_share: float
 ) -> None:
     control_share = compute_answered_share(poll_interval_s, control_faults)
     answered_share = compute_answered_share(poll_interval_s, control_faults + added_faults)
-    assert answered_share > control_share - 0.05
+    assert control_share > 0.95
+    expect_open_bug(
+        answered_share,
+        is_correct=answered_share > control_share - 0.05,
+        has_symptom=answered_share > min_share,
+        journal_file="journal/bug-hidden-drift-ends-carried-answers.md",
+    )

@@ -16,6 +16,7 @@ from types import ModuleType
 
 import pytest
 from curlew_daemon import Host, start_local_servers
+from open_bug import expect_open_bug
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program
 
 EXAMPLE_DIRECTORY = BUILD_DIRECTORY / "test-bin"
@@ -209,9 +210,6 @@ for descriptor in descriptors:
     assert (result.returncode, result.stderr) == (0, "")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-recent-timestamp-too-old.md"
-)
 def test_recent_timestamp_converts_after_a_daemon_start(curlew: ModuleType, tmp_path: Path) -> None:
     with start_local_servers(6) as addresses:
         host = Host(tmp_path, addresses, 'poll_interval = "125ms"')
@@ -221,12 +219,15 @@ def test_recent_timestamp_converts_after_a_daemon_start(curlew: ModuleType, tmp_
             system_time_ns = time.time_ns()
             converter.convert_system_time(system_time_ns)  # Takes a sample after the timestamp.
             time.sleep(8)
-            assert curlew.Status.TOO_OLD not in converter.convert_system_times([system_time_ns])
+            (result,) = converter.convert_system_times([system_time_ns])
+    expect_open_bug(
+        result,
+        is_correct=not isinstance(result, curlew.Status),
+        has_symptom=result is curlew.Status.TOO_OLD,
+        journal_file="journal/bug-recent-timestamp-too-old.md",
+    )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-pause-widens-declared-slew.md"
-)
 def test_declared_slew_limits_the_margin_after_a_pause(
     curlew: ModuleType, runtime_directory: Path
 ) -> None:
@@ -236,4 +237,9 @@ def test_declared_slew_limits_the_margin_after_a_pause(
     system_time_ns = time.time_ns()
     time.sleep(0.02)  # The kernel's slew limit then exceeds the maximum bound.
     (result,) = converter.convert_system_times([system_time_ns])
-    assert not isinstance(result, curlew.Status), result.name
+    expect_open_bug(
+        result,
+        is_correct=not isinstance(result, curlew.Status),
+        has_symptom=result is curlew.Status.UNSYNCHRONIZED,
+        journal_file="journal/bug-pause-widens-declared-slew.md",
+    )

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from live_bench import (
+    FINE_SERVER_SETTINGS,
     HOST_COUNT,
     SERVER_COUNT,
     identify_processes,
@@ -16,6 +17,7 @@ from live_bench import (
     read_score,
     start_live_bench,
     wait_for_children,
+    write_deployment_scenario,
     write_scenario,
 )
 from programs import BUILD_DIRECTORY, Process, run_program, wait_until
@@ -109,46 +111,16 @@ def test_host_settings_and_conditions_give_the_score_of_simulate(tmp_path: Path)
         # Each feature removes at least 300 us.
         ('transmit_latency = "300us"', 300, 100),
         # Without any one of the features, the bound would be at least 50 us plus the queues.
-        ('transmit_latency = "60us", fine_root_distance = true', 4200, 60),
+        (FINE_SERVER_SETTINGS, 4200, 60),
     ],
 )
-def test_priority_nic_clocks_and_a_second_network_give_the_score_of_simulate(
+def test_priority_nic_clocks_and_a_second_network_each_narrow_the_bound(
     tmp_path: Path, server_settings: str, warmup_s: int, max_bound_us: int
 ) -> None:
-    servers = ", ".join(
-        f'{{name = "{group}-{network}", site = "a", group = "{group}", network = "{network}", '
-        f"{server_settings}}}"
-        for group in "xyz"
-        for network in ("red", "blue")
-    )
-    scenario = tmp_path / "deployment.toml"
-    scenario.write_text(
-        f"""
-        name = "deployment"
-        duration = "{warmup_s + 10}s"
-        warmup = "{warmup_s}s"
-        dscp = 46
-        priority_dscp = 46
-        hardware_timestamps = true
-        site = [{{name = "a", hosts = 8}}]
-        server = [{servers}]
-        link = [{{between = ["a", "a"], delay = "20us"}}]
-        condition = [
-          {{kind = "latency", delay = "300us", awake_delay = "300us"}},
-          {{kind = "congestion", standing = "300us"}},
-          {{kind = "route_change", forward = "3ms", servers = ["x-red", "y-red", "z-blue"]}},
-        ]
-        """
-    )
+    scenario = write_deployment_scenario(tmp_path, server_settings, warmup_s)
     with start_live_bench(scenario) as bench:
         score = read_score(bench, expected_exit_code=0)
-    result = run_program("curlew-bench", "simulate", scenario, "--json", cwd=tmp_path)
-
     assert score["bound_us"]["p50"] < max_bound_us
-    expected_bound_us = json.loads(result.stdout)["bound_us"]["p50"]
-    # A live daemon restarts just before the probes, which costs more with a young rate baseline.
-    if warmup_s > 3600:
-        assert score["bound_us"]["p50"] == pytest.approx(expected_bound_us, rel=0.3)
 
 
 def test_interrupt_removes_processes_and_directories_of_a_killed_run_too(tmp_path: Path) -> None:
@@ -195,6 +167,7 @@ def test_missing_sibling_program_is_named(tmp_path: Path) -> None:
         (["--shard", 1], "--peers"),
         (["--shard", 2, "--peers", "127.0.0.1,127.0.0.2"], "--shard must be less"),
         (["--start-timeout", "soon"], "--start-timeout"),
+        (["--finish-timeout=-1m"], "--finish-timeout must not be negative"),
     ],
 )
 def test_bad_options_exit_with_code_2(

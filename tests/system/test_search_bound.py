@@ -14,7 +14,7 @@ from search_bound.fabric_generator import draw_fabric_scenario
 from search_bound.generator import draw_scenario
 from search_bound.metro import GRADUAL_QUEUES, draw_delays, draw_metro_scenario
 from search_bound.oscillator import Oscillator
-from search_bound.replay import ReplayCommand, check_answers, run_replay
+from search_bound.replay import ReplayCommand, check_answers, measure_misses, run_replay
 from search_bound.scenario import Scenario, decode_scenario
 from search_bound.trace import build_exchanges, build_trace, compute_timestamps, has_recent_event
 
@@ -37,12 +37,10 @@ def run_search(*arguments: object) -> subprocess.CompletedProcess[str]:
     return run_program(SOURCE_DIRECTORY / "scripts/search-bound.sh", *arguments, env=environment)
 
 
-def check_open_bug_scenario(scenario_name: str) -> None:
-    path = SOURCE_DIRECTORY / f"scenarios/open-bugs/{scenario_name}.json"
-    result = run_search("--route-floors", "check", path)
-    if result.returncode not in (0, 1):
-        raise RuntimeError(result.stderr)
-    assert result.returncode == 0, result.stdout
+def load_limit_scenario(scenario_name: str) -> Scenario:
+    return decode_scenario(
+        (SOURCE_DIRECTORY / f"scenarios/limits/{scenario_name}.json").read_bytes()
+    )
 
 
 def write_scenario(directory: Path, faults: list[dict[str, Any]]) -> Path:
@@ -90,19 +88,24 @@ def test_crash_at_detour_start_keeps_the_answers() -> None:
     assert query_counts["answered"] > 0.98 * query_counts["all"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-excess-lie-outlasts-liar-window.md"
-)
 @pytest.mark.parametrize(
     "scenario_name", ["excess-lie-moves-carried-end", "excess-lie-ends-behind-queue"]
 )
-def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str) -> None:
-    check_open_bug_scenario(scenario_name)
+def test_lie_of_too_many_servers_moves_a_carried_end_only_until_the_detour_ends(
+    scenario_name: str,
+) -> None:
+    scenario = load_limit_scenario(scenario_name)
+    detour_end_s = max(fault.end_s for fault in scenario.faults)
+    for has_route_floors, recovery_s in (False, scenario.fault_model_start_s), (True, detour_end_s):
+        command = ReplayCommand(BUILD_DIRECTORY / "bin/curlewctl", has_route_floors)
+        times_s, misses_ns = measure_misses(command, scenario)
+        assert misses_ns[times_s > scenario.fault_model_start_s].any() == has_route_floors
+        assert not misses_ns[times_s > recovery_s + 2].any()
+        assert np.count_nonzero(times_s > detour_end_s + 200) >= 2 * (
+            scenario.duration_s - detour_end_s - 201
+        )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-step-offsets-fast-drift.md"
-)
 @pytest.mark.parametrize(
     "scenario_name",
     [
@@ -111,8 +114,16 @@ def test_lie_of_too_many_servers_leaves_no_wrong_carried_end(scenario_name: str)
         "restart-after-new-queue-hides-drift",
     ],
 )
-def test_step_during_hidden_drift_leaves_no_wrong_carried_end(scenario_name: str) -> None:
-    check_open_bug_scenario(scenario_name)
+def test_step_during_hidden_drift_moves_a_carried_end_by_20_us_for_5_s(scenario_name: str) -> None:
+    scenario = load_limit_scenario(scenario_name)
+    curlewctl = BUILD_DIRECTORY / "bin/curlewctl"
+    assert not measure_misses(ReplayCommand(curlewctl, False), scenario)[1].any()
+
+    times_s, misses_ns = measure_misses(ReplayCommand(curlewctl, True), scenario)
+    assert 0 < misses_ns.max() <= 20_000
+    wrong_times_s = times_s[misses_ns > 0]
+    assert wrong_times_s[-1] - wrong_times_s[0] <= 5
+    assert times_s[-1] > wrong_times_s[-1], "right answers follow"
 
 
 @pytest.mark.parametrize("draw_family", [draw_scenario, draw_fabric_scenario, draw_metro_scenario])

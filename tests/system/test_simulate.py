@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from open_bug import expect_open_bug
 from programs import SOURCE_DIRECTORY, run_program
 
 STORM_PATH = SOURCE_DIRECTORY / "scenarios" / "storm.toml"
@@ -41,13 +42,16 @@ def test_scaled_storm_keeps_every_promise(
     assert score["server_queue_swell"] >= 20
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-request-rates-miss-first-limits.md"
-)
 def test_scaled_storm_adds_at_most_a_tenth_to_the_request_rate(tmp_path: Path) -> None:
     result = run_bench(tmp_path, "simulate", STORM_PATH, "--hosts", 8, "--route-floors", "--json")
     result.check_returncode()
-    assert json.loads(result.stdout)["requests_per_path_second"] <= 1.1
+    rate = json.loads(result.stdout)["requests_per_path_second"]
+    expect_open_bug(
+        rate,
+        is_correct=rate <= 1.1,
+        has_symptom=rate <= 1.13,
+        journal_file="journal/bug-request-rates-miss-first-limits.md",
+    )
 
 
 def test_scaled_storm_keeps_every_promise_with_default_settings(tmp_path: Path) -> None:
@@ -57,6 +61,16 @@ def test_scaled_storm_keeps_every_promise_with_default_settings(tmp_path: Path) 
     assert list(score["promises"].values()) == ["held"] * 5
     assert score["worst_host_coverage"] == 1
     assert 0.75 < score["within_target"] < 0.9
+    assert score["recorded_within_target"] >= 0.9999
+    assert score["wide_interval_count"] > 0.1 * score["probe_count"]
+    assert score["worst_host_wide_coverage"] == 1
+
+
+@pytest.mark.parametrize("name", ["report.pdf", "report.CSV", "report.html.gz"])
+def test_report_refuses_the_extension_of_another_format(tmp_path: Path, name: str) -> None:
+    result = run_bench(tmp_path, "report", "--output", name)
+    assert (result.returncode, "the report is uncompressed HTML" in result.stderr) == (2, True)
+    assert not (tmp_path / name).exists()
 
 
 def test_windows_text_in_upper_case_gives_same_probes(example_path: Path, tmp_path: Path) -> None:
@@ -162,10 +176,14 @@ def test_tuner_moves_the_constants_reproducibly(example_path: Path, tmp_path: Pa
     assert defaults != first == second
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-estimate-misses-target.md"
-)
 def test_estimate_is_within_the_target_behind_busy_queues(tmp_path: Path) -> None:
     scenario = SOURCE_DIRECTORY / "scenarios/realistic/busy-queues.toml"
     result = run_bench(tmp_path, "simulate", scenario, "--hosts", 24, "--seed", 2861, "--json")
-    assert json.loads(result.stdout)["worst_host_within_target"] >= 0.999
+    result.check_returncode()
+    share = json.loads(result.stdout)["worst_host_within_target"]
+    expect_open_bug(
+        share,
+        is_correct=share >= 0.999,
+        has_symptom=share >= 0.97,
+        journal_file="journal/bug-estimate-misses-target.md",
+    )
