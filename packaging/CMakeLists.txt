@@ -51,6 +51,7 @@ foreach(unit curlewd curlew-metrics curlew-server curlew-wait-sync)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
 endforeach()
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME curlew.conf)
+install(FILES systemd/udev.rules DESTINATION lib/udev/rules.d RENAME 60-curlew.rules)
 
 function(curlew_install_compressed source destination component)
   set(output ${CMAKE_CURRENT_BINARY_DIR}/compressed/${destination})

@@ -126,7 +126,10 @@ class CURLEW_EXPORT Clock {
       counter = ticks;
       record_page();
     };
-    if (!try_read_stamp(page, counter_key, Tsc{}, stamp, record_counter) ||
+    const auto get_marker = [this] {
+      return attachments_->disruption_marker.load(std::memory_order_acquire);
+    };
+    if (!try_read_stamp(page, counter_key, Tsc{}, stamp, record_counter, get_marker) ||
         counter < thread_last_answer.counter) [[unlikely]] {
       return false;
     }
@@ -143,6 +146,7 @@ class CURLEW_EXPORT Clock {
   struct PageIdentity {
     std::atomic<std::uint32_t> page_id = 0;
     const std::filesystem::path* runtime_directory = nullptr;
+    std::atomic<const std::uint64_t*> disruption_marker = nullptr;
   };
   class Attachments;
   friend class SystemTimeConverter;
@@ -171,8 +175,8 @@ class CURLEW_EXPORT Clock {
   [[gnu::visibility("hidden")]] bool retry_attachment() const noexcept;
 
   mutable std::atomic<const ClockPage*> page_;
-  /// The inline code of release 0.1.0 does not check for a deleted page. It finds no matching key
-  /// here, and so calls read().
+  /// The negation is part of the ABI: it sends an inline read that lacks the check for a deleted
+  /// page to read().
   mutable std::atomic<std::uint64_t> negated_tsc_key_;
   PageIdentity* attachments_ = nullptr;  ///< Owned.
 };

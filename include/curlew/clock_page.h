@@ -16,13 +16,14 @@ inline constexpr std::uint32_t kClockPageVersion = 1;
 inline constexpr std::uint64_t kSegmentRingSize = 64;
 /// Bit of ClockPage::writer_state that the kernel sets when the writer dies: FUTEX_OWNER_DIED.
 inline constexpr std::uint64_t kWriterExitedFlag = 0x4000'0000;
+/// Bit of ClockPage::writer_state: a VmClockRecord follows the page.
+inline constexpr std::uint64_t kVmClockFlag = std::uint64_t{1} << 32;
 
 enum class CounterKind : std::uint32_t {
   kTsc = 1,
   kMonotonicRaw = 2,
   kExternal = 3,  ///< Supplied by a program that embeds the daemon; libcurlew cannot read it.
-  /// kMonotonicRaw from a writer in a time namespace. Readers of release 0.1.0, which do not
-  /// subtract a namespace's offset, refuse this value.
+  /// The same as kMonotonicRaw. A daemon writes it only to continue such a page.
   kNamespacedMonotonicRaw = 4,
 };
 
@@ -51,6 +52,18 @@ struct alignas(64) ClockPage {
 };
 static_assert(sizeof(ClockPage) == 8256);
 
+/// The page has no answer while the device's disruption marker differs from this one.
+struct VmClockRecord {
+  std::uint64_t disruption_marker = 0;
+  std::array<char, 248> device_path{};  ///< Ends with a zero byte.
+  std::uint64_t verified_counter = 0;   ///< The markers were equal at this counter value.
+};
+
+/// `page` must be the start of a mapped page file. The record shares a memory page with its end.
+[[nodiscard]] inline const VmClockRecord& get_vmclock_record(const ClockPage& page) noexcept {
+  return *reinterpret_cast<const VmClockRecord*>(&page + 1);
+}
+
 /// Compares counter values modulo 2^64.
 [[nodiscard]] constexpr bool is_counter_before(std::uint64_t left, std::uint64_t right) noexcept {
   return static_cast<std::int64_t>(left - right) < 0;
@@ -60,14 +73,20 @@ struct NoWork {
   void operator()(std::uint64_t /*ticks*/) const noexcept {}
 };
 
+struct NoMarker {
+  const std::uint64_t* operator()() const noexcept { return nullptr; }
+};
+
 /// The common case of a read: the newest segment answers, no commit is in progress and the writer
 /// has not exited. Returns false otherwise. `counter.read_ticks()` must follow earlier loads, and
 /// `counter.order_load()` must return its argument such that a load from it follows the counter
 /// read. `overlapped_work(ticks)` runs while the counter read is in flight, and adds no latency.
-template <typename Memory = SharedMemory, typename Counter, typename Work = NoWork>
+/// `get_marker()` returns the mapped disruption marker of the page's VMClock, or nullptr.
+template <typename Memory = SharedMemory, typename Counter, typename Work = NoWork,
+          typename GetMarker = NoMarker>
 [[nodiscard, gnu::always_inline]] inline bool try_read_stamp(
     const ClockPage& page, std::uint64_t counter_key, const Counter& counter, Stamp& stamp,
-    const Work& overlapped_work = {}) noexcept {
+    const Work& overlapped_work = {}, const GetMarker& get_marker = {}) noexcept {
   const std::uint64_t head = Memory::load(page.head);
   if (Memory::load(page.counter_key) != counter_key) [[unlikely]] {
     return false;
@@ -75,9 +94,20 @@ template <typename Memory = SharedMemory, typename Counter, typename Work = NoWo
   const std::uint64_t ticks = counter.read_ticks();
   overlapped_work(ticks);
   const Segment& segment = page.get_segment(head / 2);
-  const auto is_page_unchanged = [&] {
-    return Memory::load(counter.order_load(page.head, ticks)) == (head & ~std::uint64_t{1}) &&
-           (Memory::load(page.writer_state) & kWriterExitedFlag) == 0;
+  const auto is_page_unchanged = [&]() __attribute__((always_inline)) {
+    if (Memory::load(counter.order_load(page.head, ticks)) != (head & ~std::uint64_t{1}))
+        [[unlikely]] {
+      return false;
+    }
+    const std::uint64_t writer_state = Memory::load(page.writer_state);
+    if (writer_state < kWriterExitedFlag) [[likely]] {
+      return true;
+    }
+    // The writer ends the segment before it accepts a new marker, which the last load detects.
+    const std::uint64_t* marker = get_marker();
+    return (writer_state & kWriterExitedFlag) == 0 && marker != nullptr &&
+           Memory::load(*marker) == Memory::load(get_vmclock_record(page).disruption_marker) &&
+           Memory::load(page.head) == head;
   };
   return evaluate_stamp<Memory>(segment, ticks - Memory::load(segment.start_counter), stamp,
                                 is_page_unchanged);

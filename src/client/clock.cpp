@@ -15,6 +15,7 @@
 #include "client/recorded_span.h"
 #include "client/runtime_directory_registry.h"
 #include "client/segment_builder.h"
+#include "client/vmclock.h"
 
 namespace curlew {
 namespace {
@@ -37,6 +38,10 @@ struct Attachment {
   /// boot identifier.
   std::uint64_t counter_key = 0;
   bool is_tsc = false;
+  /// As the page named it at the time of the attachment.
+  std::string vmclock_path;
+  /// Null if this process cannot map the device. Only the daemon then notices a disruption.
+  DisruptionMarker disruption_marker;
   /// Stays mapped, because another thread may still be reading it.
   std::unique_ptr<const Attachment> predecessor;
   /// The counter before the last check for deletion, with bit 0 set if the file was present.
@@ -44,6 +49,37 @@ struct Attachment {
 
   [[nodiscard]] const ClockPage& get_page() const {
     return *static_cast<const ClockPage*>(mapping.address.get());
+  }
+
+  /// Returns the word that must equal the page's marker, or nullptr if the page had none.
+  [[nodiscard]] const std::uint64_t* get_marker_address() const {
+    if (disruption_marker || vmclock_path.empty()) {
+      return disruption_marker.get();
+    }
+    return &get_vmclock_record(get_page()).disruption_marker;
+  }
+
+  /// Whether a daemon has started to use a device since the attachment.
+  [[nodiscard]] bool lacks_vmclock() const {
+    return uses_vmclock(get_page()) && vmclock_path.empty();
+  }
+
+  /// If false after a counter read, later loads from the page show any disruption before that read.
+  [[nodiscard]] bool is_disrupted() const {
+    return disruption_marker && uses_vmclock(get_page()) &&
+           SharedMemory::load(*disruption_marker) !=
+               SharedMemory::load(get_vmclock_record(get_page()).disruption_marker);
+  }
+
+  [[nodiscard]] Reading read_time() const {
+    const ClockPage& page = get_page();
+    if (!disruption_marker || !uses_vmclock(page)) [[likely]] {
+      return read_page(page, counter_key, counter);
+    }
+    const std::uint64_t marker = SharedMemory::load(get_vmclock_record(page).disruption_marker);
+    const Reading reading = read_page(page, counter_key, counter);
+    return SharedMemory::load(*disruption_marker) == marker ? reading
+                                                            : Reading{.counter = reading.counter};
   }
 };
 
@@ -72,7 +108,7 @@ bool has_writer_exited(const ClockPage& page) {
 bool is_safe_successor(const Attachment& current, const Attachment& successor) {
   const ClockPage& old_page = current.get_page();
   const Segment& last_segment = old_page.get_segment(SharedMemory::load(old_page.head) / 2);
-  const Reading reading = read_page(successor.get_page(), successor.counter_key, successor.counter);
+  const Reading reading = successor.read_time();
   std::uint64_t end_counter = current.counter.read_ticks();
   if (has_writer_exited(old_page)) {
     // The old file stopped answering at least this long before the new one started.
@@ -114,23 +150,59 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
 
   [[nodiscard]] const Attachment* get_current() const { return current_.load(); }
 
-  /// Returns a page without answers instead of one that is orphaned or defined on another counter.
-  /// Loads from it follow the caller's counter reads.
-  [[nodiscard]] const ClockPage& get_usable_page() const {
+  /// Returns the current attachment, or nullptr if its page is defined on another counter. Later
+  /// loads follow the caller's counter reads.
+  [[nodiscard]] const Attachment* get_usable() const {
 #if defined(__x86_64__)
     __builtin_ia32_lfence();
 #endif
     const Attachment* current = get_current();
-    if (!is_usable(current)) {
+    return is_usable(current) ? current : nullptr;
+  }
+
+  /// As get_usable(), but returns a page without answers instead of an orphaned or disrupted one.
+  [[nodiscard]] const ClockPage& get_usable_page() const {
+    const Attachment* current = get_usable();
+    if (current == nullptr || current->is_disrupted()) {
       return kBlankPage;
     }
     return is_orphaned(*current) ? kExpiredPage : current->get_page();
+  }
+
+  [[nodiscard]] RecordedSpan find_recorded_span(std::uint64_t counter) const {
+    const Attachment* current = get_usable();
+    if (current == nullptr) {
+      return curlew::find_recorded_span(kBlankPage, counter);
+    }
+    const ClockPage& page = current->get_page();
+    const std::optional<std::uint64_t> verified_counter =
+        current->is_disrupted()
+            ? std::optional{SharedMemory::load(get_vmclock_record(page).verified_counter)}
+            : std::nullopt;
+    RecordedSpan span = curlew::find_recorded_span(page, counter);
+    if (verified_counter) [[unlikely]] {
+      if (!is_counter_before(counter, *verified_counter)) {
+        return {.begin_counter = *verified_counter, .tick_count = counter - *verified_counter + 1};
+      }
+      span.tick_count = std::min(span.tick_count, *verified_counter - span.begin_counter);
+    }
+    // A later daemon cannot end the intervals of an orphaned page.
+    if (is_orphaned(*current)) {
+      span.max_evidence = TimeEvidence::kEstimate;
+    }
+    return span;
   }
 
   /// Returns whether the page has neither a writer nor its name. A later daemon cannot find such a
   /// page, so its answers are not ordered with new ones. Call it after an ordered counter read.
   [[nodiscard]] bool is_orphaned(const Attachment& attachment) const {
     return has_writer_exited(attachment.get_page()) && is_deleted(attachment);
+  }
+
+  /// Returns whether a conversion should look for the page file again.
+  [[nodiscard]] bool needs_retry(bool has_answer) const {
+    const Attachment* current = get_current();
+    return !has_answer || (current != nullptr && current->lacks_vmclock());
   }
 
   /// Returns true to one caller in each retry interval.
@@ -154,7 +226,9 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
       return PageState::kInvalid;
     }
     const Attachment* current = get_current();
-    if (is_usable(current) && current->mapping.file == mapping.file) {
+    const bool is_same_file = is_usable(current) && current->mapping.file == mapping.file;
+    const std::string vmclock_path = read_vmclock_path(*page);
+    if (is_same_file && current->vmclock_path == vmclock_path) {
       return PageState::kAttached;
     }
     const std::uint64_t counter_key = SharedMemory::load(page->counter_key);
@@ -174,9 +248,10 @@ class __attribute__((visibility("hidden"))) Clock::Attachments : public PageIden
         !has_writer_exited(*page)) {
       return is_usable(current) ? PageState::kAttached : PageState::kInvalid;
     }
-    std::unique_ptr<Attachment> successor(new Attachment{std::move(mapping), std::move(*counter),
-                                                         counter_key, kind == CounterKind::kTsc});
-    if (is_usable(current) && !is_safe_successor(*current, *successor)) {
+    std::unique_ptr<Attachment> successor(new Attachment{
+        std::move(mapping), std::move(*counter), counter_key, kind == CounterKind::kTsc,
+        vmclock_path, vmclock_path.empty() ? nullptr : map_disruption_marker(vmclock_path)});
+    if (is_usable(current) && !is_same_file && !is_safe_successor(*current, *successor)) {
       return PageState::kAttached;
     }
     Attachment* const attachment = successor.release();
@@ -243,6 +318,7 @@ PageState Clock::attach_page() const {
   for (const Attachment* stored = nullptr; stored != get_attachments().get_current();) {
     stored = get_attachments().get_current();
     get_attachments().page_id = compute_page_id(stored->mapping);
+    get_attachments().disruption_marker = stored->get_marker_address();
     page_ = &stored->get_page();
     negated_tsc_key_ = stored->is_tsc ? 0 - stored->counter_key : kUnmatchableKey;
   }
@@ -259,15 +335,14 @@ bool Clock::retry_attachment() const noexcept {
 
 Reading Clock::read() const noexcept {
   const auto read_attachment = [](const Attachment* attachment) {
-    return attachment != nullptr
-               ? read_page(attachment->get_page(), attachment->counter_key, attachment->counter)
-               : Reading{};
+    return attachment != nullptr ? attachment->read_time() : Reading{};
   };
   // A signal handler may read the clock between the counter read and the comparison with it.
   const LastAnswer last_answer = thread_last_answer;
   const Attachment* current = get_attachments().get_current();
   Reading reading = read_attachment(current);
-  if (!reading.has_time() || get_attachments().is_orphaned(*current)) [[unlikely]] {
+  if (!reading.has_time() || get_attachments().is_orphaned(*current) || current->lacks_vmclock())
+      [[unlikely]] {
     retry_attachment();
     current = get_attachments().get_current();
     reading = read_attachment(current);
@@ -309,23 +384,17 @@ Reading Clock::convert_counter(std::uint64_t counter) const noexcept {
     return convert_past_counter(get_attachments().get_usable_page(), counter);
   };
   const Reading reading = convert();
-  return reading.has_time() || !retry_attachment() ? reading : convert();
+  return get_attachments().needs_retry(reading.has_time()) && retry_attachment() ? convert()
+                                                                                 : reading;
 }
 
 RecordedSpan Clock::find_recorded_span(std::uint64_t counter) const noexcept {
-  const auto find_span = [&] {
-    const ClockPage& page = get_attachments().get_usable_page();
-    if (&page != &kExpiredPage) {
-      return curlew::find_recorded_span(page, counter);
-    }
-    // A later daemon cannot end the intervals of an orphaned page.
-    RecordedSpan span =
-        curlew::find_recorded_span(get_attachments().get_current()->get_page(), counter);
-    span.max_evidence = TimeEvidence::kEstimate;
-    return span;
-  };
+  const auto find_span = [&] { return get_attachments().find_recorded_span(counter); };
   const RecordedSpan span = find_span();
-  return span.evaluate_counter(counter).has_answer() || !retry_attachment() ? span : find_span();
+  return get_attachments().needs_retry(span.evaluate_counter(counter).has_answer()) &&
+                 retry_attachment()
+             ? find_span()
+             : span;
 }
 
 std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,
@@ -336,7 +405,9 @@ std::size_t Clock::convert_counters(std::span<const std::uint64_t> counters,
                                  statuses.data());
   };
   const std::size_t unanswered_count = convert();
-  return unanswered_count == 0 || !retry_attachment() ? unanswered_count : convert();
+  return get_attachments().needs_retry(unanswered_count == 0) && retry_attachment()
+             ? convert()
+             : unanswered_count;
 }
 
 }  // namespace curlew

@@ -50,7 +50,10 @@ template <typename Memory = SharedMemory>
       range.segment = &segment;
       break;
     }
-    range = {.end_counter = start_counter, .has_end = true};
+    // A segment that follows a counter disruption can start before its predecessor.
+    if (!range.has_end || is_counter_before(start_counter, range.end_counter)) {
+      range = {.end_counter = start_counter, .has_end = true};
+    }
   }
   return range;
 }

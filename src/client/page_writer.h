@@ -90,6 +90,33 @@ class BasicPageWriter {
     return end_estimate(find_served_time(max_counter));
   }
 
+  /// Takes back every estimate from the past value `begin_counter` on, where the counter may have
+  /// been disrupted. Call it after end_estimate().
+  const Segment& end_estimate_since(std::uint64_t begin_counter) {
+    return replace_segment(false, [begin_counter](const SegmentStart& start) {
+      return build_unsynchronized_segment(
+          {.counter =
+               is_counter_before(begin_counter, start.counter) ? begin_counter : start.counter,
+           .min_time_ns = start.min_time_ns});
+    });
+  }
+
+  /// Ends the newest segment's answers and interval at `end_counter`, or now if that has passed.
+  /// Readers have no answer during the commit.
+  const Segment& shorten_segment(std::uint64_t end_counter) {
+    const Segment& previous = get_newest_segment();
+    if (build_shortened_segment(previous, end_counter) == previous) {
+      return previous;
+    }
+    prepare_successor(build_shortened_segment(previous, end_counter));
+    Memory::store_and_fence(page_->head, page_->head + 1);
+    if (const std::uint64_t now = read_ticks_(); !is_counter_before(now, end_counter)) {
+      prepare_successor(build_shortened_segment(previous, now + 1));
+    }
+    commit_successor();
+    return get_newest_segment();
+  }
+
   /// Stops answering, and allows the next publication to go below the times already served. Call it
   /// only with the operator's consent.
   const Segment& forget_served_time() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace curlew {
 
@@ -31,6 +32,8 @@ struct Publication {
   std::int64_t leap_time_ns = 0;
   /// If nonzero, the segment ends where its interval reaches this time.
   std::int64_t expiry_time_ns = 0;
+  /// The answers end where their interval reaches this time, but the wide interval continues.
+  std::optional<std::int64_t> ceiling_ns;
 };
 
 }  // namespace curlew

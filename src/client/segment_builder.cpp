@@ -82,7 +82,8 @@ void apply_leap_second(const Publication& input, Segment& segment) {
   }
 }
 
-/// Ends the answers of `segment` at the expiry and before the leap, or moves it past the leap.
+/// Ends the answers of `segment` at the expiry, the ceiling and the leap, or moves it past the
+/// leap.
 void limit_answers(const Publication& input, const Parabola& latest, Segment& segment) {
   const auto end_at = [&](std::int64_t time_ns) {
     segment.span_ticks =
@@ -90,6 +91,9 @@ void limit_answers(const Publication& input, const Parabola& latest, Segment& se
   };
   if (input.expiry_time_ns != 0) {
     end_at(input.expiry_time_ns);
+  }
+  if (input.ceiling_ns) {
+    end_at(std::clamp(*input.ceiling_ns, -kMaxTimeNs, kMaxTimeNs));
   }
   if (input.leap_seconds == 0) {
     return;
@@ -320,6 +324,19 @@ Segment build_segment(const SegmentStart& start, const Publication& publication,
     segment.start_time_ns = std::max(segment.start_time_ns, previous_ns);
   }
   plan_slew(start.is_continuous, 1 / slope, segment);
+  segment.checksum = compute_segment_checksum(segment);
+  return segment;
+}
+
+Segment build_shortened_segment(Segment segment, std::uint64_t end_counter) {
+  const std::uint64_t max_ticks = is_counter_before(segment.start_counter, end_counter)
+                                      ? end_counter - segment.start_counter
+                                      : 1;
+  WideExtension extension = WideExtension::decode_flags(segment.flags);
+  segment.flags ^= extension.encode_flags();
+  extension.span_ticks = std::min(extension.span_ticks, max_ticks);
+  segment.flags |= extension.encode_flags();
+  segment.span_ticks = std::min(segment.span_ticks, max_ticks);
   segment.checksum = compute_segment_checksum(segment);
   return segment;
 }

@@ -33,6 +33,10 @@ struct SegmentStart {
 [[nodiscard]] Segment build_segment(const SegmentStart& start, const Publication& publication,
                                     double nominal_ns_per_tick);
 
+/// Returns `segment` without answers or an interval from `end_counter` on. It still covers its
+/// start.
+[[nodiscard]] Segment build_shortened_segment(Segment segment, std::uint64_t end_counter);
+
 /// Returns the value of Segment::checksum, which covers the other fields.
 [[nodiscard]] std::uint32_t compute_segment_checksum(const Segment& segment);
 

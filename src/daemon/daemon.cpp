@@ -9,6 +9,7 @@
 #include "daemon/history_output.h"
 #include "daemon/nic_monitor.h"
 #include "daemon/nts_session_output.h"
+#include "daemon/runtime_link.h"
 #include "daemon/status_log.h"
 #include "daemon/trace_output.h"
 
@@ -57,7 +58,8 @@ Daemon::Daemon(DaemonContext& context, PublishedPage page, SteadyTime load_deadl
               .start_time = read_host_monotonic_clock(),
               .counter_name = host_settings_.counter_identity.source_name,
               .ticks_per_second = scale_.get_ticks_per_second(),
-              .program_version = CURLEW_VERSION} {
+              .program_version = CURLEW_VERSION,
+              .freeze_detection = page_.get_freeze_detection()} {
   links_.start_lookups(config_);
   links_.wait_for_lookups(steady_clock::now() + kLookupTimeout);
   links_.assign_servers(config_);
@@ -94,7 +96,7 @@ Result<Daemon::StopReason> Daemon::serve_time() {
 
 bool Daemon::shut_down(SteadyTime deadline) {
   if (!is_descriptor_at_path(page_.file, page_.path)) {
-    // No later daemon can reach this page, and libcurlew 0.1.0 would keep reading it.
+    // No later daemon can reach this page, which a container may still have mounted.
     handle_publication(page_writer_.publish_unsynchronized());
   }
   const auto finish_save = [&] {
@@ -124,6 +126,11 @@ void Daemon::send_packet(std::size_t server_index, FlowId flow_id, ByteView pack
 }
 
 void Daemon::start_save(ByteView encoded_calibration) {
+  // Only a host that has passed the wait for a moved page saves.
+  std::ignore = storage_.get_worker().post_task(
+      [runtime = config_.runtime_directory, state = config_.state_directory] {
+        link_runtime_directory(runtime, state);
+      });
   storage_.start_save(encoded_calibration, [this](const Result<>& result) {
     host_->handle_save_result(result, read_event_counter());
     next_status_time_ = {};
@@ -176,6 +183,9 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
     host_settings_.system_time = read_system_clock();
     host_settings_.read_system_time = read_system_clock;
   }
+  host_settings_.guards.may_have_moved_page =
+      !calibrations.generations.empty() &&
+      may_have_moved(config_.runtime_directory, config_.state_directory);
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
   distrust_file_.derive_missing_record(config_, calibrations);
   host_settings_.distrust_record = distrust_file_.get_record();
@@ -250,6 +260,15 @@ CounterTicks Daemon::read_event_counter() {
     // The next daemon must not find this jump again.
     next_file_check_time_ = {};
   };
+  const auto report_disruption = [&](CounterTicks begin_counter) {
+    // The counter may have been read before the disruption.
+    last_event_ = sample_counter();
+    host_->handle_counter_disruption(begin_counter, last_event_.ticks,
+                                     get_max_counter_advance(previous, last_event_.sample));
+    previous = last_event_.sample;
+    next_file_check_time_ = {};
+  };
+  page_.vmclock.check_marker(last_event_.ticks, report_disruption);
   while (const std::optional<Duration> suspension = suspend_monitor_.take_suspension()) {
     last_event_ = sample_counter();
     report_discontinuity(*suspension);

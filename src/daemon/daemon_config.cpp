@@ -170,6 +170,10 @@ class ConfigReader {
     read_hardware_timestamps(root.find_key("hardware_timestamps"));
     config_.nics.is_single_link = root.find_key("single_link").get_boolean(false);
     read_virtual_clock(root.find_key("virtual_clock"));
+    config_.guards.max_forward_jump =
+        read_optional_duration(root.find_key("max_forward_jump"), 10ms, 24h);
+    config_.guards.requires_durable_ceiling = root.find_key("durable_ceiling").get_boolean(false);
+    read_path(find_path_key(root, "vmclock"), config_.guards.vmclock_path);
     config_.use_route_floors = root.find_key("route_floors").get_boolean(false);
     config_.tolerance = root.find_key("tolerance").get_duration(1us, 1ms, config_.tolerance);
     config_.log_level =

@@ -10,6 +10,7 @@
 
 #include "common/result.h"
 #include "curlew/clock_page.h"
+#include "daemon/guard_config.h"
 #include "daemon/nic_settings.h"
 #include "estimator/estimator.h"
 #include "ntp/client_association.h"
@@ -68,6 +69,7 @@ struct DaemonConfig {
   /// The operator's limit on slews of the system clock.
   std::optional<std::uint32_t> max_slew_ppm;
   NicSettings nics;
+  GuardConfig guards;
   OscillatorEnvelope envelope;
   /// See EstimatorSettings::use_route_floors.
   bool use_route_floors = false;

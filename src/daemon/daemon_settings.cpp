@@ -13,7 +13,9 @@ HostSettings Daemon::make_host_settings() const {
       .poll_interval = config_.poll_interval,
       .min_poll_interval = config_.min_poll_interval,
       .tolerated_liars = config_.tolerated_liars,
-      .seed = SecureNonceSource().generate_nonce()};
+      .seed = SecureNonceSource().generate_nonce(),
+      .guards = config_.guards.make_settings(page_.get_freeze_detection()),
+      .freeze_detection = page_.get_freeze_detection()};
   for (const ServerConfig& server : config_.servers) {
     settings.servers.push_back({.name = server.name,
                                 .association = server.association,
@@ -86,6 +88,9 @@ void Daemon::finish_reload(const Result<DaemonConfig>& config) {
 }
 
 void Daemon::log_config_warnings() {
+  if (const std::string& warning = page_.vmclock.get_warning(); !warning.empty()) {
+    log_.write_line(LogLevel::kWarn, "{}", warning);
+  }
   for (const std::string& warning : config_.warnings) {
     log_.write_line(LogLevel::kWarn, "{}", warning);
   }

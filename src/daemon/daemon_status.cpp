@@ -81,6 +81,9 @@ void visit_extension(MaybeConst<DaemonStatus> auto& status, std::uint32_t versio
       visitor(use.has_send, use.has_receive, use.reply_count, use.send_count, use.receive_count);
     }
   }
+  if (version > 3) {
+    visitor(status.freeze_detection);
+  }
 }
 
 struct StatusFormat : FixedWidthFormat {
@@ -98,6 +101,7 @@ struct StatusFormat : FixedWidthFormat {
   static bool is_defined(ServerVerdict verdict) {
     return static_cast<std::size_t>(verdict) < kServerVerdictCount;
   }
+  static bool is_defined(FreezeDetection detection) { return detection <= FreezeDetection::kNone; }
   static bool is_defined(DeclarationState state) { return curlew::is_defined(state); }
   static bool is_defined(SourceVerdict verdict) {
     return verdict <= SourceVerdict::kSelfContradictory;

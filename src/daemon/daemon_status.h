@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "common/byte_stream.h"
+#include "host/freeze_detection.h"
 #include "host/host_status.h"
 
 namespace curlew {
 
-inline constexpr std::uint32_t kStatusVersion = 3;
+inline constexpr std::uint32_t kStatusVersion = 4;
 /// The previous release, whose daemon runs until an upgrade restarts it.
 inline constexpr std::uint32_t kOldestStatusVersion = 2;
 
@@ -62,6 +63,8 @@ struct DaemonStatus {
   std::string reload_error;
   /// Of the configuration. Version 2 has none.
   std::optional<Duration> tolerance;
+  /// From version 4.
+  std::optional<FreezeDetection> freeze_detection;
 };
 
 /// Appends the payload that docs/reference/status-file.md specifies.

@@ -33,7 +33,7 @@ std::string describe_bound_settings(const DaemonConfig& config) {
 
 PageSettingsFile::PageSettingsFile(const DaemonConfig& config)
     : path_(config.runtime_directory / "settings") {
-  // Release 0.1.0 has no record.
+  // A new runtime directory has no record.
   if (std::error_code error; std::filesystem::exists(path_, error) || error) {
     const std::string text = read_text_file(path_, kMaxRecordSize).value_or("");
     if (const std::vector<std::string_view> lines = split_lines(text); lines.size() == 2) {

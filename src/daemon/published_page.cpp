@@ -5,7 +5,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstddef>
 #include <cstdio>
+#include <cstring>
 #include <stdexcept>
 #include <thread>
 
@@ -14,9 +16,9 @@
 #include "client/time_namespace.h"
 #include "curlew/clock.h"
 #include "daemon/counter_file.h"
-#include "daemon/status_file.h"
 #include "host/counter_identification.h"
 #include "platform/directory_lock.h"
+#include "platform/machine.h"
 
 namespace curlew {
 namespace {
@@ -31,6 +33,10 @@ constexpr auto kSegmentStartDelay = std::chrono::milliseconds{2};
 thread_local robust_list_head futex_list;
 thread_local robust_list futex_entry;
 
+std::uint64_t get_exited_state(const ClockPage& page) {
+  return (page.writer_state & kVmClockFlag) | kWriterExitedFlag;
+}
+
 /// Makes the kernel set kWriterExitedFlag when the calling thread exits, also by SIGKILL.
 void register_writer(ClockPage& page) {
   futex_entry.next = &futex_list.list;
@@ -38,8 +44,9 @@ void register_writer(ClockPage& page) {
                 .futex_offset = reinterpret_cast<std::intptr_t>(&page.writer_state) -
                                 reinterpret_cast<std::intptr_t>(&futex_entry)};
   const bool is_registered = ::syscall(SYS_set_robust_list, &futex_list, sizeof futex_list) == 0;
-  SharedMemory::store(page.writer_state,
-                      is_registered ? static_cast<std::uint64_t>(::gettid()) : kWriterExitedFlag);
+  SharedMemory::store(page.writer_state, (page.writer_state & kVmClockFlag) |
+                                             (is_registered ? static_cast<std::uint64_t>(::gettid())
+                                                            : kWriterExitedFlag));
 }
 
 /// Proves to readers with a private boot identifier that the page is from this boot. It fails only
@@ -60,10 +67,10 @@ Result<> replace_page_file(PublishedPage& page, PageWriter& writer) {
     CURLEW_RETURN_IF_ERROR(page.reserve_file());
   }
   FileDescriptor file = std::exchange(page.reserved_file, {});
-  ClockPage copy = page.get_page();
-  copy.writer_state = kWriterExitedFlag;
-  CURLEW_RETURN_IF_ERROR(
-      write_all(file, {reinterpret_cast<const std::uint8_t*>(&copy), sizeof copy}, new_path));
+  Bytes copy(page.mapping.get_bytes().begin(), page.mapping.get_bytes().end());
+  const std::uint64_t writer_state = get_exited_state(page.get_page());
+  std::memcpy(&copy[offsetof(ClockPage, writer_state)], &writer_state, sizeof writer_state);
+  CURLEW_RETURN_IF_ERROR(write_all(file, copy, new_path));
   lock_page_file(file);
   if (std::rename(new_path.c_str(), page.path.c_str()) != 0) {
     return make_errno_failure("cannot create {}", page.path.string());
@@ -103,14 +110,6 @@ Result<> check_renamed_pages(const DaemonConfig& config) {
   return {};
 }
 
-/// Release 0.1.0 leaves the offset of its time namespace in the values of kMonotonicRaw. Before its
-/// first exchange, it creates a status file that read_daemon_status() rejects.
-bool may_have_shifted_counter(const ClockPage& page,
-                              const std::filesystem::path& runtime_directory) {
-  return page.counter_kind == CounterKind::kMonotonicRaw &&
-         read_daemon_status(runtime_directory).value_or(DaemonReport{}).status.counter_name.empty();
-}
-
 /// Only the page's own counter tells how far it has run, so this precedes a change of counter.
 /// Returns nullptr unless the page is known to be defined on that counter.
 std::unique_ptr<EndedPage> end_answers(ClockPage& page,
@@ -130,26 +129,9 @@ std::unique_ptr<EndedPage> end_answers(ClockPage& page,
   }
   PageWriter writer(page, description, read_ticks, max_counter);
   writer.publish_unsynchronized();
-  if (may_have_shifted_counter(page, runtime_directory)) {
-    return nullptr;
-  }
   return std::make_unique<EndedPage>(
       EndedPage{page, description, writer.take_stalled_commit(),
                 sample_system_clock(read_ticks, description.ticks_per_second)});
-}
-
-/// Both kinds of CLOCK_MONOTONIC_RAW have the same values, so the segments of one hold for the
-/// other.
-bool has_equivalent_counter(const ClockPage& page, const CounterDescription& counter) {
-  return is_monotonic_raw(page.counter_kind) && is_monotonic_raw(counter.kind) &&
-         page.counter_key == compute_counter_key(page.counter_kind, counter.boot_id);
-}
-
-/// Keeps the segments. The new key makes readers attach again.
-void set_counter_kind(ClockPage& page, const CounterDescription& counter) {
-  SharedMemory::store_and_fence(page.counter_key, 0);
-  SharedMemory::store(page.counter_kind, counter.kind);
-  SharedMemory::store(page.counter_key, compute_counter_key(counter.kind, counter.boot_id));
 }
 
 Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
@@ -161,21 +143,34 @@ Result<CounterKind> select_counter_kind(const DaemonConfig& config) {
   if (kind && *kind != CounterKind::kMonotonicRaw) {
     return *kind;
   }
-  return pin_namespace_offset() == 0 ? CounterKind::kMonotonicRaw
-                                     : CounterKind::kNamespacedMonotonicRaw;
+  std::ignore = pin_namespace_offset();
+  // Both kinds have the same values, and a change of kind would reset the page.
+  return Clock(config.runtime_directory).get_counter_kind() == CounterKind::kNamespacedMonotonicRaw
+             ? CounterKind::kNamespacedMonotonicRaw
+             : CounterKind::kMonotonicRaw;
 }
 
 }  // namespace
 
 void PageReleaser::operator()(ClockPage* page) const noexcept {
-  SharedMemory::store_and_fence(page->writer_state, kWriterExitedFlag);
+  SharedMemory::store_and_fence(page->writer_state, get_exited_state(*page));
   futex_list.list.next = &futex_list.list;
+}
+
+FreezeDetection PublishedPage::get_freeze_detection() const {
+  if (vmclock.has_device()) {
+    return FreezeDetection::kVmClock;
+  }
+  // The program that supplies an external counter can stop it, as a hypervisor can.
+  return description.kind == CounterKind::kExternal || may_have_hypervisor()
+             ? FreezeDetection::kNone
+             : FreezeDetection::kBareMetal;
 }
 
 Result<> PublishedPage::reserve_file() {
   const std::filesystem::path new_path = get_new_path(*this);
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor new_file, recreate_file(new_path));
-  errno = ::posix_fallocate(new_file.get(), 0, sizeof(ClockPage));
+  errno = ::posix_fallocate(new_file.get(), 0, std::ssize(mapping.get_bytes()));
   if (errno != 0) {
     return make_errno_failure("cannot allocate {}", new_path.string());
   }
@@ -222,22 +217,24 @@ Result<PublishedPage> open_published_page(const DaemonConfig& config) {
   if (kind != CounterKind::kExternal) {
     CURLEW_RETURN_IF_ERROR(check_renamed_pages(config));
   }
+  CURLEW_ASSIGN_OR_RETURN(VmClockMonitor vmclock,
+                          VmClockMonitor::open_device(config.guards.vmclock_path));
+  const std::size_t size = sizeof(ClockPage) + (vmclock.has_device() ? sizeof(VmClockRecord) : 0);
   CURLEW_ASSIGN_OR_RETURN(FileDescriptor file, open_owned_file(path, kPublicFileMode));
-  CURLEW_ASSIGN_OR_RETURN(MappedFile mapping,
-                          MappedFile::allocate_and_map(file, sizeof(ClockPage), path));
+  CURLEW_ASSIGN_OR_RETURN(MappedFile mapping, MappedFile::allocate_and_map(file, size, path));
   // The measurement of the TSC takes as long as this delay.
   const auto start_time = std::chrono::steady_clock::now() + kNewPageDelay;
   const CounterDescription description = counter->measure_description();
   std::this_thread::sleep_until(start_time);
-  PublishedPage page{std::move(*counter), description, path, std::move(file), std::move(mapping)};
+  PublishedPage page{std::move(*counter), description,        path,
+                     std::move(file),     std::move(mapping), std::move(vmclock)};
   if (page.get_page().counter_kind != kind) {
-    if (has_equivalent_counter(page.get_page(), description) &&
-        !may_have_shifted_counter(page.get_page(), config.runtime_directory)) {
-      set_counter_kind(page.get_page(), description);
-    } else if (auto ended_page = end_answers(page.get_page(), config.runtime_directory)) {
+    if (auto ended_page = end_answers(page.get_page(), config.runtime_directory)) {
       page.ended_pages.push_back(std::move(ended_page));
     }
   }
+  page.vmclock.attach_page(page.get_page(), page.get_page().counter_key == page.counter.get_key(),
+                           page.counter.read_ticks());
   return page;
 }
 

@@ -5,6 +5,7 @@
 #include "client/counter_source.h"
 #include "client/page_writer.h"
 #include "daemon/daemon_config.h"
+#include "daemon/vmclock_monitor.h"
 #include "platform/mapped_file.h"
 
 namespace curlew {
@@ -30,6 +31,7 @@ struct PublishedPage {
   std::filesystem::path path;
   FileDescriptor file;
   MappedFile mapping;
+  VmClockMonitor vmclock;
   std::unique_ptr<ClockPage, PageReleaser> ownership;
   /// Makes claim_file() treat the file as deleted, and throw if it cannot replace it: the next
   /// answer would put a backward jump into the old file.
@@ -42,6 +44,8 @@ struct PublishedPage {
   [[nodiscard]] ClockPage& get_page() {
     return *reinterpret_cast<ClockPage*>(mapping.get_writable_bytes().data());
   }
+
+  [[nodiscard]] FreezeDetection get_freeze_detection() const;
 
   /// Allocates the file for the next replacement, which a full file system then cannot prevent.
   [[nodiscard]] Result<> reserve_file();

@@ -176,6 +176,15 @@ void Host::handle_counter_discontinuity(Duration suspended_duration, CounterTick
   state_->handle_counter_discontinuity(suspended_duration, now, idle_duration);
 }
 
+void Host::handle_counter_disruption(CounterTicks begin_counter, CounterTicks now,
+                                     Duration idle_duration) {
+  state_->alarms.clear_alarm(AlarmKind::kCounterDiscontinuity);
+  state_->alarms.raise_alarm(AlarmKind::kCounterDiscontinuity,
+                             "VMClock reported a disruption of the counter");
+  state_->handle_counter_discontinuity(Duration::zero(), now, idle_duration);
+  state_->timekeeper.handle_counter_disruption(state_->settings, begin_counter);
+}
+
 bool Host::accept_time_jump(const std::string& operator_name, CounterTicks now) {
   state_->advance_counter(now);
   if (!state_->timekeeper.accept_time_jump(operator_name)) {

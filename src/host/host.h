@@ -75,6 +75,11 @@ class Host {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                     Duration idle_duration = {});
 
+  /// As handle_counter_discontinuity(), for a disruption that the hypervisor has reported. It
+  /// lasted an unknown time from `begin_counter` or later, and may have changed the rate.
+  void handle_counter_disruption(CounterTicks begin_counter, CounterTicks now,
+                                 Duration idle_duration = {});
+
   /// The operator's consent to follow the servers now, across a forward jump or below the ceiling.
   /// `operator_name` goes into the alarm that records it. Returns false, with no effect, if the
   /// host is refusing nothing.

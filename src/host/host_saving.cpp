@@ -76,6 +76,7 @@ void Host::handle_save_result(const Result<>& result, CounterTicks now) {
     return;
   }
   state.progress.saved_calibration = {state.calibration.sequence, state.calibration.rate};
+  state.timekeeper.record_durable_ceiling(state.calibration.ceiling);
   state.last_save_end = counter_time;
   state.alarms.clear_alarm(AlarmKind::kSaveFailed);
   // The first answer causes an extra save, and an operator must have time to see a rejection.

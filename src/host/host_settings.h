@@ -10,6 +10,8 @@
 
 #include "estimator/estimator.h"
 #include "host/counter_identity.h"
+#include "host/freeze_detection.h"
+#include "host/guard_settings.h"
 #include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
 
@@ -61,6 +63,10 @@ struct HostSettings {
   std::optional<std::size_t> tolerated_liars;
   /// Seeds the poll jitter and the save phase. It must differ between hosts.
   std::uint64_t seed = 0;
+  /// Host::reconfigure() ignores it.
+  GuardSettings guards;
+  /// Only for the history.
+  FreezeDetection freeze_detection = FreezeDetection::kBareMetal;
   /// The system clock at start-up. It is evidence of the date and the downtime, and is never
   /// served.
   std::optional<UnixTime> system_time;

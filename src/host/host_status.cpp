@@ -31,13 +31,16 @@ constexpr auto kLimitLabels = std::to_array<Label>({
     {"contradiction",
      "no time fits the fault model: too many servers lie, or the counter stopped, jumped or left "
      "its envelope"},
-    {"commit_wait", "the first answer waits until any earlier answer is in the past"},
+    {"commit_wait",
+     "the first answer waits until any earlier answer is in the past, or durable_ceiling waits for "
+     "a "
+     "save"},
     {"behind_served_time",
      "the servers are behind time that may already have been served; the host waits for it to pass "
      "or for the operator's consent"},
     {"forward_jump",
-     "the servers are more than 1000 s ahead; the host waits for them to return or for the "
-     "operator's consent"},
+     "the servers are more than max_forward_jump ahead; the host waits for them to return or for "
+     "the operator's consent"},
     {"leap_second", "a leap second is in progress"},
     {"implausible_time",
      "the servers' date is implausible, or too few of them contradict the system clock; the host "

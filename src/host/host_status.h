@@ -25,7 +25,7 @@ inline constexpr Duration kTargetBound = std::chrono::microseconds{50};
 
 enum class AlarmKind : std::uint8_t {
   kContradiction,         ///< No time is consistent with the fault model.
-  kForwardJump,           ///< The servers are more than 1,000 s ahead of the host's own time.
+  kForwardJump,           ///< The servers are over max_forward_jump ahead of the host's time.
   kBehindServedTime,      ///< The servers are behind time that the host may already have served.
   kCounterDiscontinuity,  ///< The counter stopped, restarted or ran backward.
   kQuorumLost,            ///< The host was synchronized and no longer has a fresh quorum.

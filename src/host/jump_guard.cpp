@@ -1,14 +1,13 @@
 #include "host/jump_guard.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "curlew/reading.h"
 
 namespace curlew {
 namespace {
 
-/// The panic threshold of RFC 5905.
-constexpr Duration kMaxForwardJump = std::chrono::seconds{1000};
 /// A reboot is evidence of downtime of unknown length. This covers a repair, and is far below the
 /// typical errors of a server's date: a year, or a GPS week rollover.
 constexpr Duration kMaxUnverifiedDowntime = std::chrono::days{90};
@@ -39,9 +38,9 @@ UnixTime extrapolate_with_drift(const TimeAnchor& anchor, CounterTime now) {
 
 void JumpGuard::restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now) {
   const Calibration& calibration = *plan.calibration;
-  ceiling_ = saved_ceiling_ = calibration.ceiling;
+  ceiling_ = saved_ceiling_ = durable_ceiling_ = calibration.ceiling;
   has_accurate_system_clock_ = calibration.has_accurate_system_clock;
-  disputed_jump_ = std::min(calibration.disputed_jump, kMaxForwardJump);
+  disputed_jump_ = std::min(calibration.disputed_jump, settings_.max_forward_jump);
   // Up to version 3, the saved anchor could be an allowance.
   const std::optional<TimeAnchor> last_answer =
       calibration.format_version > 3 ? calibration.anchor : std::nullopt;
@@ -90,8 +89,9 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
         std::chrono::abs(answer.time - advance_time(clock->time, elapsed)) <=
         kSystemClockTolerance + std::chrono::abs(elapsed) / kMaxDriftDivisor;
   }
-  disputed_jump_ =
-      std::min(disputed_jump_ + measure_jump(answer.time, answer.counter), kMaxForwardJump);
+  disputed_jump_ = std::min(disputed_jump_ + measure_jump(answer.time, answer.counter),
+                            settings_.max_forward_jump);
+  has_counter_gap_ = false;
   anchor_ = answer;
   allowance_.reset();
   ceiling_ = advance_time(answer.time, kCeilingLead);
@@ -99,6 +99,22 @@ void JumpGuard::record_answer(const TimeAnchor& answer) {
   // From here on, the page keeps time monotonic.
   inherited_ceiling_ = {};
   unextended_ceiling_.reset();
+}
+
+void JumpGuard::raise_ceiling(UnixTime time) {
+  ceiling_ = std::max(ceiling_, advance_time(time, kCeilingLead));
+  needs_save_ = needs_save_ || ceiling_ - saved_ceiling_ > kCeilingLead / 2;
+}
+
+void JumpGuard::wait_for_moved_page(const Calibration& calibration) {
+  // The limit on the rate's change alone widens a bound to 1 ms in this time.
+  const double holdover_s =
+      std::sqrt(2 * kMaxBoundNs /
+                calibration.envelope.value_or(OscillatorEnvelope{}).rate_change_limit_ppb_per_s);
+  // No valid envelope reaches this cap.
+  const Duration holdover = round_to_duration(1e9 * std::min(3600.0, holdover_s));
+  moved_page_end_ = advance_time(calibration.ceiling, holdover);
+  inherited_ceiling_ = std::max(inherited_ceiling_, moved_page_end_);
 }
 
 void JumpGuard::check_saved_ceiling(CounterTime now) {
@@ -119,6 +135,12 @@ void JumpGuard::record_past_time(UnixTime time, CounterTime now) {
 
 void JumpGuard::permit_unverified_downtime() {
   if (!anchor_ && allowance_) {
+    allowance_->time = advance_time(allowance_->time, kMaxUnverifiedDowntime);
+  }
+}
+
+void JumpGuard::permit_disruption() {
+  if (allowance_) {
     allowance_->time = advance_time(allowance_->time, kMaxUnverifiedDowntime);
   }
 }
@@ -173,6 +195,7 @@ void JumpGuard::accept_backward_jump(const TimeAnchor& estimate) {
 
 void JumpGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
                                              Duration suspended_duration) {
+  has_counter_gap_ = true;
   const CounterTime latest_counter = std::max(last_counter, now);
   if (const std::optional<UnixTime> permitted_time = find_permitted_time(latest_counter)) {
     allowance_ = {now, advance_time(*permitted_time, suspended_duration)};
@@ -189,7 +212,10 @@ void JumpGuard::handle_counter_discontinuity(CounterTime last_counter, CounterTi
 
 std::optional<Duration> JumpGuard::find_refused_jump(UnixTime time, CounterTime now) const {
   const Duration jump = measure_jump(time, now) + disputed_jump_;
-  return jump > kMaxForwardJump ? std::optional{jump} : std::nullopt;
+  const Duration limit = anchor_ && !has_counter_gap_
+                             ? settings_.max_forward_jump
+                             : std::max(settings_.max_forward_jump, kVirtualMachineForwardJump);
+  return jump > limit ? std::optional{jump} : std::nullopt;
 }
 
 Duration JumpGuard::measure_jump(UnixTime time, CounterTime now) const {

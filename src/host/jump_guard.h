@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "host/guard_settings.h"
 #include "host/resume_plan.h"
 
 namespace curlew {
@@ -12,11 +13,14 @@ namespace curlew {
 ///
 /// - No answer is earlier than a time that the calibration shows to have been served. The page
 ///   orders its own answers, so this matters only if it has not seen that time.
-/// - No answer is over 1,000 s ahead of the host's own time, which is its last answer plus the
-///   counter's advance, or of an allowance. Each allowance ends at the next answer.
+/// - No answer is over `max_forward_jump` ahead of the host's own time, which is its last answer
+///   plus the counter's advance, or of an allowance. Each allowance ends at the next answer. While
+///   the counter cannot measure the time since that answer, the limit is at least 1,000 s.
 /// - Smaller jumps add up for as long as a server stays with an earlier time of the host.
 class JumpGuard {
  public:
+  explicit JumpGuard(const GuardSettings& settings = {}) : settings_(settings) {}
+
   /// `plan` must have a calibration. `page_time` is the latest time that the page has served.
   void restore_state(const ResumePlan& plan, UnixTime page_time, CounterTime now);
 
@@ -25,6 +29,24 @@ class JumpGuard {
 
   /// Returns true once after each answer that the last saved ceiling does not fit.
   [[nodiscard]] bool take_save_request() { return std::exchange(needs_save_, false); }
+
+  /// Records that a calibration with `ceiling` is durable.
+  void record_durable_ceiling(UnixTime ceiling) { durable_ceiling_ = ceiling; }
+
+  /// Returns the time that no answer may reach, if the settings require a durable ceiling.
+  [[nodiscard]] std::optional<UnixTime> get_answer_ceiling() const {
+    return settings_.requires_durable_ceiling ? std::optional{durable_ceiling_} : std::nullopt;
+  }
+
+  /// Moves the ceiling ahead of `time`, and requests a save if the last one does not fit.
+  void raise_ceiling(UnixTime time);
+
+  /// Waits until the holdover of a page that has moved out of reach is over.
+  void wait_for_moved_page(const Calibration& calibration);
+
+  [[nodiscard]] bool is_waiting_for_moved_page(UnixTime time) const {
+    return time <= moved_page_end_;
+  }
 
   /// Requests a save if holdover since the last answer has brought the saved ceiling near.
   void check_saved_ceiling(CounterTime now);
@@ -69,6 +91,10 @@ class JumpGuard {
   void handle_counter_discontinuity(CounterTime last_counter, CounterTime now,
                                     Duration suspended_duration);
 
+  /// Permits one jump of 90 days. Call after handle_counter_discontinuity(), if the hypervisor has
+  /// reported a disruption of unknown length.
+  void permit_disruption();
+
   /// Returns how far `time` is ahead of the host's own time and any allowance, plus the disputed
   /// jumps, if that exceeds the limit.
   [[nodiscard]] std::optional<Duration> find_refused_jump(UnixTime time, CounterTime now) const;
@@ -83,8 +109,13 @@ class JumpGuard {
   /// Returns how far `time` is ahead of find_permitted_time(), or zero if that is no jump.
   [[nodiscard]] Duration measure_jump(UnixTime time, CounterTime now) const;
 
+  GuardSettings settings_;
   /// The last answer on this counter.
   std::optional<TimeAnchor> anchor_;
+  /// Whether the counter has had a discontinuity since that answer.
+  bool has_counter_gap_ = false;
+  UnixTime durable_ceiling_;
+  UnixTime moved_page_end_;
   std::optional<TimeAnchor> allowance_;
   UnixTime ceiling_;
   UnixTime inherited_ceiling_;

@@ -19,7 +19,7 @@ PagePublisher::PagePublisher(PageWriter& page_writer, HostObserver& observer, Co
       reported_sequence_(page_writer.get_sequence()) {}
 
 void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& leap_state,
-                                     CounterTicks now) {
+                                     std::optional<UnixTime> ceiling, CounterTicks now) {
   constexpr Duration kLeapDuration = std::chrono::seconds{1};
   const auto to_page_time = [&leap_state](UnixTime time) {
     return (time - leap_state.offset).time_since_epoch().count();
@@ -52,7 +52,8 @@ void PagePublisher::publish_estimate(const Estimate& estimate, const LeapState& 
        .is_untraceable = is_untraceable_,
        .leap_seconds = leap_state.direction,
        .leap_time_ns = leap_state.leap_time.time_since_epoch().count(),
-       .expiry_time_ns = expiry_time ? to_page_time(*expiry_time) : 0});
+       .expiry_time_ns = expiry_time ? to_page_time(*expiry_time) : 0,
+       .ceiling_ns = ceiling ? std::optional{to_page_time(*ceiling)} : std::nullopt});
   report_new_segment();
 }
 
@@ -61,8 +62,18 @@ void PagePublisher::publish_unsynchronized() {
   report_new_segment();
 }
 
-void PagePublisher::end_estimate() {
-  page_writer_.end_estimate();
+void PagePublisher::end_estimate(std::int64_t served_time_ns) {
+  page_writer_.end_estimate(served_time_ns);
+  report_new_segment();
+}
+
+void PagePublisher::end_estimate_since(CounterTicks begin_counter) {
+  page_writer_.end_estimate_since(begin_counter);
+  report_new_segment();
+}
+
+void PagePublisher::shorten_segment(CounterTicks end_counter) {
+  page_writer_.shorten_segment(end_counter);
   report_new_segment();
 }
 

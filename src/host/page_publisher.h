@@ -21,11 +21,15 @@ class PagePublisher {
   PagePublisher(PageWriter& page_writer, HostObserver& observer, CounterScale scale,
                 std::uint64_t page_ticks_per_second);
 
-  /// `estimate` is on the continuous scale, and applies at `now`.
-  void publish_estimate(const Estimate& estimate, const LeapState& leap_state, CounterTicks now);
+  /// `estimate` applies at `now`, and no answer reaches `ceiling`. Both are on the continuous
+  /// scale.
+  void publish_estimate(const Estimate& estimate, const LeapState& leap_state,
+                        std::optional<UnixTime> ceiling, CounterTicks now);
   /// As the functions of PageWriter with the same names.
   void publish_unsynchronized();
-  void end_estimate();
+  void end_estimate(std::int64_t served_time_ns = -kMaxTimeNs);
+  void end_estimate_since(CounterTicks begin_counter);
+  void shorten_segment(CounterTicks end_counter);
   void end_counter_run(CounterTicks max_counter);
   void forget_served_time();
 

@@ -141,10 +141,12 @@ void Timekeeper::handle_counter_discontinuity(Duration suspended_duration, Count
   jump_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
   plausibility_guard_.handle_counter_discontinuity(last_counter, now_, suspended_duration);
   exchange_deadline_ = timer_deadline_ = now_ + kCommitWait;
-  alarms_.raise_alarm(
-      AlarmKind::kCounterDiscontinuity,
-      fmt::format("the counter moved by {} and the machine was suspended for {}",
-                  format_duration(now_ - last_counter), format_duration(suspended_duration)));
+  if (!alarms_.is_active(AlarmKind::kCounterDiscontinuity)) {
+    alarms_.raise_alarm(
+        AlarmKind::kCounterDiscontinuity,
+        fmt::format("the counter moved by {} and the machine was suspended for {}",
+                    format_duration(now_ - last_counter), format_duration(suspended_duration)));
+  }
 }
 
 void Timekeeper::update_calibration(Calibration& calibration) {

@@ -99,6 +99,10 @@ class Timekeeper {
   void handle_counter_discontinuity(Duration suspended_duration, CounterTicks now,
                                     Duration idle_duration);
   bool accept_time_jump(std::string_view operator_name);
+  /// Call after handle_counter_discontinuity(). Also discards the rate, and the page's times from
+  /// `begin_counter` on.
+  void handle_counter_disruption(const HostSettings& settings, CounterTicks begin_counter);
+  void record_durable_ceiling(UnixTime ceiling) { jump_guard_.record_durable_ceiling(ceiling); }
 
   /// Writes the fields of `calibration` from `saved_counter` on, except `servers`.
   void update_calibration(Calibration& calibration);
@@ -185,7 +189,8 @@ class Timekeeper {
   [[nodiscard]] bool is_saved_bound_superseded(CounterTime saved_counter);
   [[nodiscard]] static bool can_answer_after(const Estimate& estimate, Duration delay);
   [[nodiscard]] bool is_inherited_segment_better(const Estimate& estimate) const;
-  [[nodiscard]] CounterTime find_inherited_segment_deadline() const;
+  void end_inherited_segment_at_dispute();
+  void check_unattended_page(const Bound* bound);
   [[nodiscard]] bool ignores_leap_second(const Segment& segment) const;
   [[nodiscard]] bool agrees_with_page(const Bound& bound) const;
   [[nodiscard]] bool defer_withdrawal(const Estimate& estimate);
@@ -194,6 +199,10 @@ class Timekeeper {
   /// Returns the latest time that the page may have served when `segment` started.
   [[nodiscard]] UnixTime get_start_time(const Segment& segment) const {
     return UnixTime{Duration{segment.start_time_ns} + leap_tracker_.get_state().offset};
+  }
+
+  [[nodiscard]] bool is_at_answer_ceiling(UnixTime time) const {
+    return time + kWaitMargin >= jump_guard_.get_answer_ceiling().value_or(UnixTime::max());
   }
 
   /// Returns the estimated true time from the published estimate to `counter`.
@@ -222,6 +231,12 @@ class Timekeeper {
   ServiceLimit withholding_limit_ = ServiceLimit::kCommitWait;
   /// Whether the page still holds the last segment of an earlier process or estimator.
   bool has_inherited_segment_ = false;
+  /// The last segment of an earlier process, and the end of the restored bound's freshness.
+  struct UnattendedPage {
+    Segment segment;
+    CounterTime fresh_until;
+  };
+  std::optional<UnattendedPage> unattended_page_;
   bool has_restored_estimator_ = false;
   /// A restored estimator may have only a rate.
   bool has_restored_bound_ = false;

@@ -8,13 +8,23 @@
 namespace curlew {
 
 void Timekeeper::restore_guards(const HostSettings& settings, const ResumePlan& plan) {
+  jump_guard_ = JumpGuard(settings.guards);
   const UnixTime page_time = get_start_time(publisher_.get_segment());
+  if (has_inherited_segment_) {
+    const std::optional<Estimate> estimate =
+        has_restored_bound_ ? estimator_->update_estimate(now_) : std::nullopt;
+    unattended_page_ = {publisher_.get_segment(),
+                        estimate ? estimate->bound.fresh_until : CounterTime::min()};
+  }
   if (plan.calibration != nullptr) {
     // A page that was reset shows a backward jump of the counter that did not reach the last save.
     ResumePlan page_plan = plan;
     page_plan.is_same_counter_run &=
         !publisher_.is_page_new() || publisher_.get_segment().start_time_ns <= 0;
     jump_guard_.restore_state(page_plan, page_time, now_);
+    if (settings.guards.may_have_moved_page && plan.is_same_boot && publisher_.is_page_new()) {
+      jump_guard_.wait_for_moved_page(*plan.calibration);
+    }
     if (plan.is_same_counter_run) {
       plausibility_guard_.disable_checks();
     }
@@ -58,6 +68,38 @@ void Timekeeper::record_segment(const Segment& segment) {
   }
 }
 
+/// Until a quorum confirms the page of an earlier daemon, the counter may have run through all of
+/// its last segment and jumped back unnoticed. `bound` is null after a contradiction.
+void Timekeeper::check_unattended_page(const Bound* bound) {
+  if (!unattended_page_) [[likely]] {
+    return;
+  }
+  const Segment& segment = unattended_page_->segment;
+  const RecordedTime page_time = evaluate_recorded_time(segment, now_ticks_);
+  if (bound == nullptr ||
+      (page_time.has_answer() && !page_time.route_compensated &&
+       (UnixTime{Duration{page_time.latest_ns}} < leap_tracker_.to_utc(bound->earliest) ||
+        UnixTime{Duration{page_time.earliest_ns}} > leap_tracker_.to_utc(bound->latest)))) {
+    publisher_.end_estimate(
+        find_successor_start(segment, segment.start_counter + segment.span_ticks).min_time_ns);
+    has_inherited_segment_ = false;
+    unattended_page_.reset();
+  } else if (bound->fresh_until > unattended_page_->fresh_until) {
+    unattended_page_.reset();
+  }
+}
+
+void Timekeeper::handle_counter_disruption(const HostSettings& settings,
+                                           CounterTicks begin_counter) {
+  publisher_.end_estimate_since(begin_counter);
+  jump_guard_.permit_disruption();
+  // Another machine's oscillator can differ by 100 ppm, so nothing that was learned applies.
+  check_contradictions(estimator_->get_diagnostics(now_));
+  earlier_contradiction_count_ += std::exchange(contradiction_count_, 0);
+  estimator_ = settings.estimator_factory(make_estimator_settings(settings));
+  has_restored_bound_ = false;
+}
+
 /// Returns whether `time` may be served, and otherwise withholds it.
 bool Timekeeper::apply_guards(UnixTime time) {
   last_estimate_ = {now_, time};
@@ -85,6 +127,11 @@ bool Timekeeper::apply_guards(UnixTime time) {
     // A short wait is the normal result of a fast reboot.
     if (*wait <= kCeilingLead) {
       schedule_update(*wait + kWaitMargin);
+    } else if (jump_guard_.is_waiting_for_moved_page(time)) {
+      alarms_.raise_alarm(AlarmKind::kBehindServedTime,
+                          fmt::format("the previous clock page may have been moved, and can answer "
+                                      "for another {}; a runtime_dir on tmpfs avoids this wait",
+                                      format_duration(*wait)));
     } else {
       alarms_.raise_alarm(
           AlarmKind::kBehindServedTime,

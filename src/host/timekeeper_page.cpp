@@ -53,6 +53,7 @@ void Timekeeper::update_page() {
     withhold_time(ServiceLimit::kLeapSecond);
     return;
   }
+  check_unattended_page(&estimate->proved_bound);
   if (!apply_guards(estimate->time)) {
     return;
   }
@@ -70,10 +71,11 @@ void Timekeeper::handle_missing_estimate() {
   if (alarms_.is_active(AlarmKind::kContradiction)) {
     leap_tracker_.forget_month_end();
     withhold_time(ServiceLimit::kContradiction);
-  } else if (const CounterTime deadline = find_inherited_segment_deadline();
+  } else if (const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
              has_inherited_segment_ && now_ < deadline) {
     withholding_limit_ = ServiceLimit::kNoQuorum;
     timer_deadline_ = deadline;
+    end_inherited_segment_at_dispute();
   } else {
     if (published_estimate_) {
       alarms_.raise_alarm(AlarmKind::kQuorumLost, get_description(ServiceLimit::kNoQuorum));
@@ -82,18 +84,23 @@ void Timekeeper::handle_missing_estimate() {
   }
 }
 
-/// Returns the counter value at which a host without an estimate must withdraw that segment.
-CounterTime Timekeeper::find_inherited_segment_deadline() const {
+/// The page, not a timer, holds that end, so that it also applies after a crash.
+void Timekeeper::end_inherited_segment_at_dispute() {
   // Covers the counter's frequency error since the start of a segment that crosses a month end.
   constexpr Duration kRateMargin = std::chrono::milliseconds{100};
-  const CounterTime deadline = withdrawal_deadline_.value_or(CounterTime::max());
   const Segment& segment = publisher_.get_segment();
   const UnixTime start_time = get_start_time(segment);
-  const std::optional<UnixTime> disputed_time =
-      has_inherited_segment_ ? leap_tracker_.find_disputed_time(start_time, now_) : std::nullopt;
-  return disputed_time ? std::min(deadline, scale_.to_counter_time(segment.start_counter) +
-                                                (*disputed_time - start_time) - kRateMargin)
-                       : deadline;
+  const std::optional<UnixTime> disputed_time = leap_tracker_.find_disputed_time(start_time, now_);
+  if (!disputed_time) {
+    return;
+  }
+  const Duration span = std::max(*disputed_time - start_time - kRateMargin, Duration::zero());
+  if (const CounterTicks end_counter = segment.start_counter + scale_.to_ticks(span);
+      is_counter_before(now_ticks_, end_counter)) {
+    publisher_.shorten_segment(end_counter);
+  } else {
+    withhold_time(ServiceLimit::kNoQuorum);
+  }
 }
 
 void Timekeeper::publish_estimate(const Estimate& estimate) {
@@ -113,7 +120,17 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
   withdrawal_deadline_.reset();
   if (!is_redundant) {
     report_undeclared_bound();
-    publisher_.publish_estimate(estimate, leap_tracker_.get_state(), now_ticks_);
+    publisher_.publish_estimate(estimate, leap_tracker_.get_state(),
+                                jump_guard_.get_answer_ceiling(), now_ticks_);
+  }
+  const bool is_awaiting_save =
+      is_at_answer_ceiling(estimate.time) && can_answer_after(estimate, {});
+  if (is_awaiting_save) {
+    jump_guard_.raise_ceiling(estimate.time);
+  }
+  // The host saves nothing before this is set.
+  if (!first_published_rate_ && (is_awaiting_save || publisher_.get_segment().span_ticks != 0)) {
+    first_published_rate_ = publisher_.to_page_rate(estimate.rate);
   }
 
   if (estimate.bound.fresh_until < now_ && now_ >= acquisition_end_) {
@@ -129,9 +146,6 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
     return;
   }
   record_segment(publisher_.get_segment());
-  if (!first_published_rate_) {
-    first_published_rate_ = publisher_.to_page_rate(estimate.rate);
-  }
   schedule_update(kUpdateTimeout);
 
   const bool has_lasting_answer =
@@ -158,6 +172,11 @@ void Timekeeper::publish_estimate(const Estimate& estimate) {
 }
 
 void Timekeeper::withhold_time(ServiceLimit limit) {
+  if (limit == ServiceLimit::kContradiction) {
+    check_unattended_page(nullptr);
+  } else if (limit == ServiceLimit::kCommitWait) {
+    unattended_page_.reset();
+  }
   withholding_limit_ = limit;
   published_estimate_.reset();
   has_inherited_segment_ = false;

@@ -20,6 +20,9 @@ ServiceLimit Timekeeper::find_limit(CounterTicks now) const {
       leap_start && std::chrono::abs(time - *leap_start) <= std::chrono::seconds{1}) {
     return ServiceLimit::kLeapSecond;
   }
+  if (is_at_answer_ceiling(time) && can_answer_after(*published_estimate_, {})) {
+    return ServiceLimit::kCommitWait;
+  }
   if (const Segment& segment = publisher_.get_segment();
       segment.span_ticks != 0 && segment.start_time_ns > segment.latest_ns) {
     return ServiceLimit::kBehindServedTime;

@@ -1,5 +1,8 @@
 #include "platform/machine.h"
 
+#if defined(__x86_64__)
+#include <cpuid.h>
+#endif
 #include "client/clock_sample.h"
 #include "client/counter_source.h"
 #include "client/time_namespace.h"
@@ -35,6 +38,19 @@ Result<std::string> read_machine_id() {
   const Result<std::string> machine_id = read_identifier("/etc/machine-id");
   return machine_id && machine_id->empty() ? read_identifier(kHostNamePath).map(make_host_name_id)
                                            : machine_id;
+}
+
+bool may_have_hypervisor() {
+#if defined(__x86_64__)
+  constexpr unsigned kHypervisorBit = 1U << 31;
+  unsigned eax = 0;
+  unsigned ebx = 0;
+  unsigned ecx = 0;
+  unsigned edx = 0;
+  return __get_cpuid(1, &eax, &ebx, &ecx, &edx) == 0 || (ecx & kHypervisorBit) != 0;
+#else
+  return true;
+#endif
 }
 
 Duration read_host_monotonic_clock() {

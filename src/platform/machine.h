@@ -13,6 +13,9 @@ namespace curlew {
 /// error is a failure, because another identifier would discard the calibration.
 [[nodiscard]] Result<std::string> read_machine_id();
 
+/// Returns whether the processor reports a hypervisor, and true on one that has no such report.
+[[nodiscard]] bool may_have_hypervisor();
+
 /// Returns CLOCK_MONOTONIC of the initial time namespace, which all processes can compare.
 [[nodiscard]] Duration read_host_monotonic_clock();
 

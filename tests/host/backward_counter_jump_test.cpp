@@ -1,7 +1,6 @@
 // The order of served time across a backward jump of the counter.
 
 #include "host/jump_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -82,17 +81,27 @@ TEST_F(JumpInvariantTest, BackwardCounterJumpAfterHoldoverPastTheCeilingKeepsThe
 }
 
 TEST_F(JumpInvariantTest, UndetectedCounterJumpWithinADowntimeKeepsTheOrder) {
-  expected_error.reset();
-  kill_host();
-  run_for(20s);
-  const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
-  counter_origin -= Duration{10s}.count();
-  set_server_errors(6, -30s);
-  start_host();
-  run_for(3s);
-  run_until_answer();
-  EXPECT_KNOWN_FAILURE(read_clock().time_ns >= last_time_ns,
-                       "journal/bug-counter-jump-lowers-served-time.md");
+  for (const Duration server_error : {-30s, -5s}) {
+    for (const bool has_calibration : {true, false}) {
+      set_server_errors(6, 0s);
+      reboot_machine(10min);
+      synchronize_host();
+      expected_error.reset();
+      kill_host();
+      run_for(20s);
+      const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
+      counter_origin -= Duration{10s}.count();
+      set_server_errors(6, server_error);
+      if (!has_calibration) {
+        disk.restore_image({});
+      }
+      start_host();
+      run_for(3s);
+      restart_host();
+      EXPECT_LT(run_until_answer(), 3min);
+      EXPECT_GE(read_clock().time_ns, last_time_ns);
+    }
+  }
 }
 
 }  // namespace

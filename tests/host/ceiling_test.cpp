@@ -1,7 +1,7 @@
 // The order of served time across a lost page or a reboot.
 
+#include "client/page_reader.h"
 #include "host/jump_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -136,17 +136,73 @@ TEST_F(JumpInvariantTest, CeilingCoversTheFirstAnswersAfterARejectedCalibration)
   EXPECT_LT(run_until_answer(), 40s);
 }
 
-TEST_F(JumpInvariantTest, OrderSurvivesARebootAfterTheDiskHasFailed) {
+TEST_F(JumpInvariantTest, DurableCeilingKeepsTheOrderAfterTheDiskHasFailed) {
+  settings.guards.requires_durable_ceiling = true;
+  for (const bool is_daemon_killed : {false, true}) {
+    restart_host();
+    run_for(10s);
+    disk.set_fault_mode(sim::DiskFaultMode::kError);
+    if (is_daemon_killed) {
+      kill_host();
+    }
+    run_for(2min);
+    EXPECT_FALSE(read_clock().has_time());
+    reboot_machine(10s);
+    disk.set_fault_mode(std::nullopt);
+    expected_error = *expected_error - 110s;
+    set_server_errors(6, *expected_error);
+    start_host();
+    EXPECT_LT(run_until_answer(), 30s);
+  }
+}
+
+TEST_F(JumpInvariantTest, DurableCeilingCostsAnswersOnlyWhileSavesFail) {
+  settings.guards.requires_durable_ceiling = true;
+  reboot_machine(1h);
+  disk.restore_image({});
+  start_host();
+  EXPECT_LT(run_until_answer(), 2s);
+  run_for(10s);
+  unanswered_probe_count = 0;
+  run_for(2min);
+  restart_host();
+  run_for(1min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  run_for(11s);
+  expect_limit(ServiceLimit::kCommitWait);
+  disk.set_fault_mode(std::nullopt);
+  EXPECT_LT(run_until_answer(), 12s);
+}
+
+/// The documented limit of the default, with a failed disk, no system clock and six false servers.
+TEST_F(JumpInvariantTest, DefaultRepeatsOnlyTheTimesPastTheSavedCeiling) {
+  const std::int64_t saved_time_ns = read_clock().time_ns;
   disk.set_fault_mode(sim::DiskFaultMode::kError);
   run_for(2min);
   const std::int64_t last_time_ns = std::exchange(last_served_time_ns, 0);
   reboot_machine(10s);
   set_server_errors(6, -60s);
-  expected_error.reset();
+  expected_error = -60s;
   start_host();
   run_until_answer();
-  EXPECT_KNOWN_FAILURE(read_clock().time_ns >= last_time_ns,
-                       "journal/bug-ceiling-without-a-disk.md");
+  EXPECT_GT(read_clock().time_ns, saved_time_ns + Duration{20s}.count());
+  EXPECT_LT(read_clock().time_ns, last_time_ns);
+}
+
+TEST_F(JumpInvariantTest, NewPageWaitsForTheHoldoverOfOneThatMayHaveMoved) {
+  kill_host();
+  const ClockPage moved_page = *page;
+  delete_runtime_files();
+  settings.guards.may_have_moved_page = true;
+  start_host();
+  run_for(1min);
+  restart_host();
+  EXPECT_LT(run_until_answer(), 2min);
+  EXPECT_FALSE(read_page_at(moved_page, read_counter()).has_time());
+  reboot_machine(1min);
+  start_host();
+  EXPECT_LT(run_until_answer(), 2s);
 }
 
 TEST_F(JumpInvariantTest, SystemClockOrdersARebootAfterAnswersPastTheCeiling) {

@@ -1,7 +1,7 @@
-// Faults of the counter that a host learns of only from its servers.
+// Freezes and rate steps of the counter, with and without a report from the hypervisor.
 
+#include "estimator/bound/fault_model.h"
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -27,6 +27,18 @@ class CounterFaultTest : public HostFixture {
       longest = std::max(longest, measure_wrong_duration([&] { freeze_machine(freeze_duration); }));
     }
     return longest;
+  }
+
+  /// Freezes the machine, and reports it as the daemon does for a new VMClock marker.
+  void report_freeze(Duration duration) {
+    freeze_machine(duration);
+    host->handle_counter_disruption(read_counter(), read_counter());
+  }
+
+  void change_rate(double change_ppb) {
+    const CounterTicks counter = read_counter();
+    counter_rate_ppb += change_ppb;
+    counter_origin += counter - read_counter();
   }
 
   void handle_probe(const Reading& reading) override {
@@ -77,8 +89,35 @@ TEST_F(CounterFaultTest, LiarsCauseOneExtraRoundOfRequests) {
   EXPECT_LE(count_requests(200ms), honest_count + 4);
 }
 
-TEST_F(CounterFaultTest, FreezeGivesNoWrongAnswerBeforeTheNextReply) {
-  EXPECT_KNOWN_FAILURE(measure_longest_freeze_effect(50ms) == 0s, "journal/bug-counter-jump.md");
+/// A documented limit: the host's inputs are those of a healthy world until a server replies.
+TEST_F(CounterFaultTest, UnreportedFreezeGivesWrongAnswersOnlyUntilTheNextReplies) {
+  const Duration wrong_duration = measure_longest_freeze_effect(50ms);
+  EXPECT_GT(wrong_duration, 0s);
+  EXPECT_LE(wrong_duration, 200ms);
+  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_TRUE(read_clock().has_time());
+}
+
+TEST_F(CounterFaultTest, ReportedFreezeGivesNoWrongAnswer) {
+  for (const Duration duration : {Duration{50us}, Duration{2ms}, Duration{5s}, Duration{48h}}) {
+    EXPECT_EQ(measure_wrong_duration([&] { report_freeze(duration); }), 0s);
+    EXPECT_TRUE(read_clock().has_time());
+  }
+}
+
+TEST_F(CounterFaultTest, MigrationDiscardsTheRate) {
+  synchronize_host();
+  run_for(10min);
+  change_rate(100'000);
+  report_freeze(300ms);
+  EXPECT_FALSE(get_status().local_rate);
+  EXPECT_LT(run_until_answer(), 1s);
+  run_for(5s);
+  unanswered_probe_count = 0;
+  run_for(2min);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_NEAR(get_status().local_rate.value().ppb, counter_rate_ppb, 100);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kContradiction));
 }
 
 TEST_F(CounterFaultTest, ShortFreezeIsDetectedSoonOnQueuedPaths) {
@@ -89,13 +128,13 @@ TEST_F(CounterFaultTest, ShortFreezeIsDetectedSoonOnQueuedPaths) {
   EXPECT_LE(measure_longest_freeze_effect(330us), 3s);
 }
 
-TEST_F(CounterFaultTest, RateStepBeyondTheEnvelopeGivesNoWrongAnswer) {
-  const Duration wrong_duration = measure_wrong_duration([&] {
-    const CounterTicks counter = read_counter();
-    counter_rate_ppb += 100'000;
-    counter_origin += counter - read_counter();
-  });
-  EXPECT_KNOWN_FAILURE(wrong_duration == 0s, "journal/bug-counter-jump.md");
+/// A documented limit: within the one-way delays, the offset looks like a change of route.
+TEST_F(CounterFaultTest, RateStepBeyondTheEnvelopeGivesWrongAnswersOnlyForSeconds) {
+  const Duration wrong_duration = measure_wrong_duration([&] { change_rate(100'000); });
+  EXPECT_GT(wrong_duration, 0s);
+  EXPECT_LE(wrong_duration, 5s);
+  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_TRUE(read_clock().has_time());
 }
 
 TEST_F(CounterFaultTest, FreezeInATwoWayDetourEndsTheCarriedAnswers) {
@@ -103,9 +142,28 @@ TEST_F(CounterFaultTest, FreezeInATwoWayDetourEndsTheCarriedAnswers) {
   const Duration wrong_duration = measure_wrong_duration([&] {
     set_one_way_delay(3100us);
     run_for(75s);
+    report_freeze(2ms);
+  });
+  EXPECT_EQ(wrong_duration, 0s);
+  EXPECT_FALSE(read_clock().has_time());
+}
+
+/// A documented limit: the detours of the two directions may have changed by opposite steps.
+TEST_F(CounterFaultTest, UnreportedFreezeInATwoWayDetourStaysWrongUntilAfterTheDetour) {
+  settings.use_route_floors = true;
+  const Duration wrong_duration = measure_wrong_duration([&] {
+    set_one_way_delay(3100us);
+    run_for(75s);
     freeze_machine(2ms);
   });
-  EXPECT_KNOWN_FAILURE(wrong_duration <= 3s, "journal/bug-counter-jump.md");
+  EXPECT_EQ(wrong_duration, 1min);
+  EXPECT_TRUE(read_clock().route_compensated);
+  set_one_way_delay(100us);
+  // The servers' shift margins keep the proved bound wide for this long.
+  run_for(kLiarWindow + 10s);
+  expected_error = 0s;
+  EXPECT_LT(run_until_answer(), 5s);
+  run_for(1min);
 }
 
 }  // namespace

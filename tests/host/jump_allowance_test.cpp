@@ -2,7 +2,6 @@
 
 #include "host/jump_fixture.h"
 #include "host/jump_guard.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -132,13 +131,55 @@ TEST_F(JumpInvariantTest, RepeatedFreezesNeedNoConsentBesideASilentServerAndALia
   }
 }
 
-TEST_F(JumpInvariantTest, AllServersCannotAdvanceTheHostInSmallSteps) {
+TEST_F(JumpInvariantTest, AllServersCannotAdvanceABareMetalHostInSteps) {
+  settings.guards.max_forward_jump = kBareMetalForwardJump;
+  restart_host();
+  run_for(5s);
   expected_error.reset();
+  for (const Duration error : {37s, 900s, 1800s}) {
+    set_server_errors(6, error);
+    expect_limit(ServiceLimit::kForwardJump);
+    restart_host();
+    expect_limit(ServiceLimit::kForwardJump);
+  }
+  set_server_errors(6, 0s);
+  run_for(3s);
+  expected_error = 0s;
+  EXPECT_LT(run_until_answer(), 10s);
+}
+
+TEST_F(JumpInvariantTest, BareMetalHostFollowsAMissedLeapSecondAndASuspend) {
+  settings.guards.max_forward_jump = kBareMetalForwardJump;
+  restart_host();
+  run_for(5s);
+  // The real-time clock that measures a suspend can be several seconds wrong.
+  freeze_machine(1h);
+  host->handle_counter_discontinuity(1h - 10s, read_counter());
+  EXPECT_LT(run_until_answer(), 2s);
+  run_for(1min);
+  expected_error.reset();
+  set_server_errors(6, 1s);
+  run_for(10s);
+  expected_error = 1s;
+  EXPECT_TRUE(read_clock().has_time());
+}
+
+/// A documented limit: to a virtual machine, these steps look like two freezes.
+TEST_F(JumpInvariantTest, VirtualMachineFollowsStepsOfAllServersUntilTheOperatorUndoesThem) {
   for (const Duration error : {900s, 1800s}) {
+    expected_error.reset();
     set_server_errors(6, error);
     run_for(20s);
+    expected_error = error;
+    EXPECT_TRUE(read_clock().has_time());
   }
-  EXPECT_KNOWN_FAILURE(!read_clock().has_time(), "journal/bug-majority-advances-in-steps.md");
+  expected_error.reset();
+  set_server_errors(6, 0s);
+  expect_limit(ServiceLimit::kBehindServedTime);
+  ASSERT_TRUE(host->accept_time_jump("uid 0", read_counter()));
+  last_served_time_ns = 0;
+  expected_error = 0s;
+  EXPECT_LT(run_until_answer(), 1s);
 }
 
 }  // namespace

@@ -305,6 +305,37 @@ TEST_P(LateAnnouncementTest, TwoAnnouncersEndAnInheritedSegment) {
   expect_no_answer_across_midnight();
 }
 
+TEST_P(LateAnnouncementTest, DisputeOfAnInheritedSegmentOutlastsASecondCrash) {
+  kill_host();
+  disk.restore_image({});
+  stop_servers(4);
+  leap_second.direction = GetParam();
+  start_host();
+  run_for(3s);
+  kill_host();
+  run_for(14s);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  expect_no_answer_across_midnight();
+}
+
+/// A documented limit: the host has the packets of a month end without a leap second.
+TEST_P(LateAnnouncementTest, OutageAfterTheDenialsIsOneSecondWrongUntilTheServersReturn) {
+  stop_servers(6);
+  leap_second.direction = GetParam();
+  run_for(17s);
+  expected_error.reset();
+  run_for(5s);
+  expected_error = GetParam() * 1s;
+  run_for(20s);
+  EXPECT_EQ(read_clock().status, ClockStatus::kHoldover);
+  expected_error.reset();
+  servers.assign(6, {});
+  run_for(10s);
+  expected_error = 0s;
+  EXPECT_TRUE(was_alarm_raised(AlarmKind::kContradiction));
+  EXPECT_TRUE(read_clock().has_time());
+}
+
 TEST_P(LateAnnouncementTest, AdoptionIsSavedAtOnce) {
   ASSERT_TRUE(host->request_save(read_counter()));
   leap_second.direction = GetParam();

@@ -279,9 +279,6 @@ def test_restart_accepts_a_runtime_directory_mounted_from_the_same_tmpfs() -> No
             host.wait_for_status(process_id=daemon.pid)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-two-pages-of-one-path.md"
-)
 def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
     host: Host, tmp_path: Path
 ) -> None:
@@ -292,8 +289,15 @@ def test_page_moved_to_another_parent_stops_before_a_new_one_starts(
     old_clock = curlew.Clock(host.runtime_directory.rename(tmp_path / "parent" / "moved"))
     new_clock = curlew.Clock(host.runtime_directory)
     with host.start_daemon() as daemon:
-        wait_until(lambda: new_clock.now() or daemon.poll(), "an answer or a refusal")
-        assert not (new_clock.now() and old_clock.now())
+        host.wait_for_status(process_id=daemon.pid, limit="behind_served_time")
+        assert old_clock.now()
+        assert not new_clock.now()
+        daemon.kill()
+    # A deleted page gives no answers, so the next daemon need not wait.
+    shutil.rmtree(tmp_path / "parent")
+    with host.start_daemon():
+        wait_until(new_clock.now, "an answer")
+        assert not old_clock.now()
 
 
 def test_change_of_counter_keeps_the_order_of_holdover_answers(tmp_path: Path) -> None:

@@ -140,6 +140,11 @@ void add_daemon_rows(const ServiceSnapshot& snapshot, Rows& rows) {
   }
   rows.push_back(
       {"Counter", fmt::format("{} at {} Hz", status.counter_name, status.ticks_per_second)});
+  if (status.freeze_detection == FreezeDetection::kNone) {
+    rows.push_back({"Freezes", "not detectable: this virtual machine has no usable VMClock"});
+  } else if (status.freeze_detection == FreezeDetection::kVmClock) {
+    rows.push_back({"Freezes", "reported by VMClock"});
+  }
   rows.push_back({"Process", fmt::format("{}, version {}, uptime {}", status.process_id,
                                          status.program_version,
                                          format_rounded(status.update_time - status.start_time))});

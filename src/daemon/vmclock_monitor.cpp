@@ -1,0 +1,48 @@
+#include "daemon/vmclock_monitor.h"
+
+#include <cerrno>
+#include <system_error>
+
+namespace curlew {
+
+Result<VmClockMonitor> VmClockMonitor::open_device(const std::filesystem::path& path) {
+  VmClockMonitor monitor;
+  // Readers have other working directories.
+  std::error_code error;
+  monitor.path_ = path.empty() ? "/dev/vmclock0" : std::filesystem::absolute(path, error).string();
+  if (constexpr std::size_t kMaxSize = sizeof(VmClockRecord::device_path) - 1;
+      monitor.path_.size() > kMaxSize) {
+    return make_input_error("vmclock: the path has at most {} bytes, got {}", kMaxSize,
+                            monitor.path_.size());
+  }
+  monitor.marker_ = map_disruption_marker(monitor.path_);
+  if (monitor.has_device() || (path.empty() && errno == ENOENT)) {
+    return monitor;
+  }
+  const std::string cause =
+      errno == EPROTO ? "it is not a VMClock of version 1" : std::generic_category().message(errno);
+  monitor.warning_ = fmt::format("vmclock: cannot map {}: {}", monitor.path_, cause);
+  if (!path.empty()) {
+    return make_input_error("{}", monitor.warning_);
+  }
+  return monitor;
+}
+
+void VmClockMonitor::attach_page(ClockPage& page, bool is_same_counter, CounterTicks now) {
+  record_ = const_cast<VmClockRecord*>(&get_vmclock_record(page));
+  if (has_device() && is_same_counter && read_vmclock_path(page) == path_) {
+    return;
+  }
+  SharedMemory::store(page.writer_state, page.writer_state & ~kVmClockFlag);
+  if (has_device()) {
+    for (std::size_t index = 0; index < record_->device_path.size(); ++index) {
+      SharedMemory::store(record_->device_path[index], index < path_.size() ? path_[index] : '\0');
+    }
+    SharedMemory::store(record_->disruption_marker, SharedMemory::load(*marker_));
+    SharedMemory::store(record_->verified_counter, now);
+    // Without a writer's ID or the exit flag, readers would take the page for a copy.
+    SharedMemory::store(page.writer_state, kVmClockFlag | kWriterExitedFlag);
+  }
+}
+
+}  // namespace curlew
