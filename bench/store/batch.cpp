@@ -1,6 +1,9 @@
 #include "bench/store/batch.h"
 
+#include <fmt/core.h>
+
 #include <chrono>
+#include <random>
 
 #include "bench/score/tally_data.h"
 #include "bench/store/batch_format.h"
@@ -41,10 +44,25 @@ bool is_within_limits(const RunDescription& run) {
 
 }  // namespace
 
+BatchKey get_header_key(BatchKey key) {
+  key.sequence = 0;
+  return key;
+}
+
+std::string describe_batch(const BatchKey& key) {
+  return fmt::format("batch {} of shard {} of run {}", key.sequence, key.shard_index, key.run_id);
+}
+
+std::string generate_random_id() {
+  std::random_device device("/dev/urandom");
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
 std::uint32_t compute_checksum(const Batch& batch) {
   Bytes bytes =
       encode_fields(batch.key.run_id, batch.key.shard_index, batch.key.sequence, batch.is_last);
   ByteWriter(bytes).write_bytes(batch.payload);
+  bytes.insert(bytes.end(), batch.key.start_id.begin(), batch.key.start_id.end());
   return compute_crc32(bytes);
 }
 

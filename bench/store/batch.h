@@ -13,10 +13,21 @@ namespace curlew {
 struct BatchKey {
   std::string run_id;
   std::uint32_t shard_index = 0;
+  /// Distinguishes two starts of one shard. Empty in batches of store versions 1 and 2.
+  std::string start_id;
   std::uint32_t sequence = 0;
 
   auto operator<=>(const BatchKey&) const = default;
 };
+
+/// Returns the key of the header that precedes `key`, which identifies one start of a shard.
+[[nodiscard]] BatchKey get_header_key(BatchKey key);
+
+/// Returns text such as "batch 3 of shard 0 of run 20270108-041953-7f3a9c".
+[[nodiscard]] std::string describe_batch(const BatchKey& key);
+
+/// Returns 128 random bits as hexadecimal text.
+[[nodiscard]] std::string generate_random_id();
 
 /// The unit that a store commits. A shard's batch 0 holds a ShardHeader, its last batch holds its
 /// wall time, and each one between holds a Tally.
@@ -25,6 +36,8 @@ struct Batch {
   bool is_last = false;
   std::uint32_t checksum = 0;
   Bytes payload;
+
+  bool operator==(const Batch&) const = default;
 };
 
 struct ShardHeader {

@@ -11,7 +11,7 @@
 #include "bench/score/run_description.h"
 #include "common/field_codec.h"
 
-// The encoding of batch payloads that bench/docs/results.md specifies. Every element takes at
+// The encoding of batch payloads that bench/docs/store-format.md specifies. Every element takes at
 // least one byte, so a decoder allocates in proportion to its input.
 namespace curlew::batch_format {
 

@@ -1,12 +1,12 @@
 #include "bench/store/batch_sender.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <algorithm>
 #include <utility>
 
 #include "bench/console/progress_display.h"
+#include "bench/store/store_thread.h"
 
 namespace curlew {
 namespace {
@@ -14,111 +14,231 @@ namespace {
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds{50};
 constexpr Duration kMaxRetryDelay = std::chrono::seconds{1};
 
-/// Starts a thread that receives no signals, which belong to the runner's own threads.
-std::jthread start_thread_without_signals(const std::function<void(std::stop_token)>& function) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::jthread thread(function);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
+Result<> refuse_other_start(ResultStore& store, const BatchKey& header_key) {
+  CURLEW_ASSIGN_OR_RETURN(const auto references, store.list_batches(header_key.run_id));
+  std::set<std::string> start_ids;
+  for (const BatchReference& reference : references) {
+    if (reference.key.shard_index == header_key.shard_index) {
+      start_ids.insert(reference.key.start_id);
+    }
+  }
+  if (!start_ids.empty() && !start_ids.contains(header_key.start_id)) {
+    return make_input_error("{}: run {} already has another start of shard {}", store.get_name(),
+                            header_key.run_id, header_key.shard_index);
+  }
+  return {};
+}
+
+bool needs_user(const std::optional<Error>& error) {
+  return error && error->kind == ErrorKind::kBadInput;
 }
 
 }  // namespace
 
-BatchSender::BatchSender(StoreLocation location, AcknowledgementHandler on_acknowledgement)
-    : location_(std::move(location)),
-      on_acknowledgement_(std::move(on_acknowledgement)),
-      thread_(start_thread_without_signals(std::bind_front(&BatchSender::send_batches, this))) {}
+BatchSender::BatchSender(const StoreLocations& locations, Options options)
+    : options_(std::move(options)), run_stores_{locations.size(), join_names(locations)} {
+  for (const StoreLocation& location : locations) {
+    members_.push_back({.location = location});
+  }
+}
+
+Result<> BatchSender::start_sending(Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (Member& member : members_) {
+    threads_.push_back(start_thread_without_signals(
+        std::bind_front(&BatchSender::serve_store, this, std::ref(member))));
+  }
+  std::unique_lock lock(mutex_);
+  const auto has_tried_all = [this] {
+    return count_members([](auto& member) { return member.state == StoreState::kOpening; }) == 0;
+  };
+  state_changed_.wait_until(lock, deadline, [&] {
+    return has_tried_all() || !is_majority_excluded([](const Member& member) {
+             return member.state != StoreState::kConnected;
+           });
+  });
+  state_changed_.wait_until(
+      lock, std::min(deadline, std::chrono::steady_clock::now() + kStragglerTimeout),
+      has_tried_all);
+  if (alias_error_) {
+    return tl::unexpected(*alias_error_);
+  }
+
+  if (is_refused()) {
+    return join_errors();
+  }
+  may_commit_ = true;
+  state_changed_.notify_all();
+  state_changed_.wait_until(lock, deadline, [this] {
+    return acknowledged_count_ == end_index_ ||
+           is_majority_excluded([](auto& member) { return member.last_error.has_value(); });
+  });
+  return is_refused() ? join_errors() : Result<>{};
+}
 
 void BatchSender::enqueue_batch(Batch batch) {
   const std::scoped_lock lock(mutex_);
-  queue_.push_back(std::move(batch));
+  queue_.push_back(std::make_shared<const Batch>(std::move(batch)));
+  ++end_index_;
   state_changed_.notify_all();
 }
 
 Result<> BatchSender::wait_until_acknowledged(Duration timeout) {
   std::unique_lock lock(mutex_);
-  // The operator may have repaired the store since an earlier attempt.
+  // The operator may have repaired a store since an earlier attempt.
   state_changed_.wait_for(lock, timeout, [this, earlier_attempt_count = attempt_count_] {
-    return queue_.empty() || (last_error_ && last_error_->kind == ErrorKind::kBadInput &&
-                              last_error_attempt_ > earlier_attempt_count);
+    return acknowledged_count_ == end_index_ || is_majority_excluded([&](const Member& member) {
+             return needs_user(member.last_error) &&
+                    member.last_error_attempt > earlier_attempt_count;
+           });
   });
-  return get_outcome();
+  return acknowledged_count_ == end_index_ ? Result<>{} : join_errors();
 }
 
-Result<> BatchSender::wait_for_attempt(Duration timeout) {
+void BatchSender::stop_sending() {
   std::unique_lock lock(mutex_);
-  state_changed_.wait_for(lock, timeout, [this] { return queue_.empty() || last_error_; });
-  return get_outcome();
+  state_changed_.wait_for(lock, kStragglerTimeout, [this] {
+    return threads_.empty() || count_members([this](const Member& member) {
+                                 return member.state == StoreState::kConnected &&
+                                        member.next_index < acknowledged_count_;
+                               }) == 0;
+  });
+  lock.unlock();
+  std::ranges::for_each(threads_, &std::jthread::request_stop);
+  threads_.clear();
 }
 
-Result<> BatchSender::get_outcome() const {
-  if (queue_.empty()) {
-    return {};
-  }
-  if (last_error_) {
-    return tl::unexpected(*last_error_);
-  }
-  return make_failure("{}: a commit is still in progress", location_.get_name());
+std::size_t BatchSender::count_members(const std::function<bool(const Member&)>& predicate) const {
+  return static_cast<std::size_t>(std::ranges::count_if(members_, predicate));
 }
 
-void BatchSender::stop_sending() { thread_ = {}; }
+bool BatchSender::is_majority_excluded(
+    const std::function<bool(const Member&)>& is_excluded) const {
+  return members_.size() - count_members(is_excluded) < get_majority(members_.size());
+}
 
-void BatchSender::send_batches(const std::stop_token& stop_token) {
-  std::optional<ResultStore> store;
+bool BatchSender::is_refused() const {
+  return is_majority_excluded([](const Member& member) { return needs_user(member.last_error); });
+}
+
+tl::unexpected<Error> BatchSender::join_errors() const {
+  std::string message;
+  for (const Member& member : members_) {
+    if (member.last_error || member.next_index < end_index_) {
+      message += message.empty() ? "" : "; ";
+      message += member.last_error ? member.last_error->message
+                                   : member.location.get_name() + ": a commit is still in progress";
+    }
+  }
+  return tl::unexpected(Error{is_refused() ? ErrorKind::kBadInput : ErrorKind::kFailure, message});
+}
+
+// A failed store holds no acknowledged batch in memory, however long its outage lasts.
+void BatchSender::release_batches() {
+  std::uint32_t needed_index = acknowledged_count_;
+  for (Member& member : members_) {
+    if (member.state == StoreState::kFailed) {
+      // The store may return without what it has committed, so those commits no longer count.
+      member.next_index = acknowledged_count_;
+    }
+    needed_index = std::min(needed_index, member.next_index);
+  }
+  for (; first_index_ < needed_index; ++first_index_) {
+    queue_.pop_front();
+  }
+  state_changed_.notify_all();
+}
+
+void BatchSender::serve_store(Member& member, const std::stop_token& stop_token) {
   Duration retry_delay{};
-  std::unique_lock lock(mutex_);
-  while (state_changed_.wait(lock, stop_token, [this] { return !queue_.empty(); }) &&
-         !stop_token.stop_requested()) {
-    const Batch& batch = queue_.front();  // std::deque::push_back() keeps references valid.
-    ++attempt_count_;
-    lock.unlock();
-    const Result<> outcome = send_batch(batch, store, stop_token);
-    if (!outcome && stop_token.stop_requested()) {
+  while (!stop_token.stop_requested()) {
+    const Result<> outcome = send_batches(member, retry_delay, stop_token);
+    if (outcome || stop_token.stop_requested()) {
       return;
     }
-    if (!outcome) {
-      store.reset();
-      log_new_failure(outcome.error());
+    // Only this thread writes `last_error`. The caller reports an input error of a single store.
+    const Error& error = outcome.error();
+    if ((error.kind == ErrorKind::kFailure || members_.size() > 1) &&
+        (!member.last_error || member.last_error->message != error.message)) {
+      print_log_line("retrying in the background: " + error.message);
     }
-    retry_delay =
-        outcome ? Duration{} : std::clamp(2 * retry_delay, kFirstRetryDelay, kMaxRetryDelay);
-
-    lock.lock();
-    if (outcome) {
-      queue_.pop_front();
-      ++acknowledged_count_;
-      last_error_.reset();
-    } else {
-      last_error_ = outcome.error();
-      last_error_attempt_ = attempt_count_;
-    }
-    state_changed_.notify_all();
+    std::unique_lock lock(mutex_);
+    member.state = StoreState::kFailed;
+    member.last_error = error;
+    member.last_error_attempt = member.attempt_index;
+    release_batches();
+    retry_delay = std::clamp(2 * retry_delay, kFirstRetryDelay, kMaxRetryDelay);
     state_changed_.wait_for(lock, stop_token, retry_delay, [] { return false; });
   }
 }
 
-// Only the calling thread writes `last_error_`, so it needs no lock to read it.
-void BatchSender::log_new_failure(const Error& error) const {
-  if (error.kind == ErrorKind::kFailure &&
-      (!last_error_ || last_error_->message != error.message)) {
-    print_log_line("retrying in the background: " + error.message);
+/// Uses one connection until it fails, or until a stop request.
+Result<> BatchSender::send_batches(Member& member, Duration& retry_delay,
+                                   const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const auto begin_attempt = [&] {
+    member.attempt_index = ++attempt_count_;
+    lock.unlock();
+  };
+  begin_attempt();
+  CURLEW_ASSIGN_OR_RETURN(ResultStore store, connect_to_store(member, stop_token));
+  for (bool is_first_commit = true;; is_first_commit = false) {
+    lock.lock();
+    state_changed_.wait(lock, stop_token,
+                        [&] { return may_commit_ && member.next_index < end_index_; });
+    if (stop_token.stop_requested()) {
+      lock.unlock();  // Closing `store` can wait for the disk.
+      return {};
+    }
+    const std::shared_ptr<const Batch> batch = queue_[member.next_index - first_index_];
+    begin_attempt();
+    CURLEW_RETURN_IF_ERROR(store.commit_batches({batch.get(), 1}, run_stores_));
+    retry_delay = {};
+    lock.lock();
+    ++member.next_index;
+    member.last_error.reset();
+    lock.unlock();
+    acknowledge_batches();
+    if (is_first_commit && options_.on_connection) {
+      options_.on_connection();
+    }
   }
 }
 
-Result<> BatchSender::send_batch(const Batch& batch, std::optional<ResultStore>& store,
-                                 const std::stop_token& stop_token) const {
-  if (!store) {
-    CURLEW_ASSIGN_OR_RETURN(store,
-                            ResultStore::open_store(location_, StoreAccess::kWrite, stop_token));
+Result<ResultStore> BatchSender::connect_to_store(Member& member,
+                                                  const std::stop_token& stop_token) {
+  CURLEW_ASSIGN_OR_RETURN(
+      ResultStore store, ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token));
+  if (options_.new_header_key) {
+    CURLEW_RETURN_IF_ERROR(refuse_other_start(store, *options_.new_header_key));
   }
-  CURLEW_RETURN_IF_ERROR(store->commit_batch(batch));
-  if (on_acknowledgement_) {
-    on_acknowledgement_(batch);
+  const std::scoped_lock lock(mutex_);
+  for (const Member& other : members_) {
+    if (&other != &member && other.store_id == store.get_store_id()) {
+      return tl::unexpected(
+          alias_error_.emplace(make_alias_error(other.location, member.location)));
+    }
   }
-  return {};
+  member.store_id = store.get_store_id();
+  member.state = StoreState::kConnected;
+  state_changed_.notify_all();
+  return store;
+}
+
+void BatchSender::acknowledge_batches() {
+  const std::scoped_lock order_lock(acknowledgement_mutex_);
+  std::unique_lock lock(mutex_);
+  while (!is_majority_excluded(
+      [this](const Member& member) { return member.next_index <= acknowledged_count_; })) {
+    const std::shared_ptr<const Batch> batch = queue_[acknowledged_count_ - first_index_];
+    lock.unlock();
+    if (options_.on_acknowledgement) {
+      options_.on_acknowledgement(*batch);
+    }
+    lock.lock();
+    ++acknowledged_count_;
+  }
+  release_batches();
 }
 
 void log_acknowledgement(const Batch& batch) {

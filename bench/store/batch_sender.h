@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -12,48 +13,84 @@
 
 namespace curlew {
 
-/// Commits batches to a store from its own thread, one at a time and in order, and retries each
-/// until it is acknowledged. A stored batch therefore proves that all earlier ones were
-/// acknowledged. Thread-safe, except for stop_sending().
+/// Acknowledges batches in order, each once a majority of distinct stores has committed it.
+///
+/// Each store has a thread that commits one batch at a time and retries after an error, so a slow
+/// store delays no other. A store that has failed resumes at the first unacknowledged batch, and
+/// gets the earlier ones from a repair. Thread-safe, except for starting and stopping.
 class BatchSender {
  public:
-  using AcknowledgementHandler = std::function<void(const Batch&)>;
+  /// The handlers run on the sender's threads, and may be empty.
+  struct Options {
+    std::function<void(const Batch&)> on_acknowledgement;
+    /// Follows the first commit on each new connection, whose store may lack earlier batches.
+    std::function<void()> on_connection;
+    /// If set, a store that has only another start of this header's shard is refused.
+    std::optional<BatchKey> new_header_key;
+  };
 
-  /// `on_acknowledgement` may be empty. It runs on the sender's thread.
-  BatchSender(StoreLocation location, AcknowledgementHandler on_acknowledgement);
+  BatchSender(const StoreLocations& locations, Options options);
+  ~BatchSender() { stop_sending(); }
+
+  /// Opens the stores, and then makes one attempt to commit what is queued, for up to `timeout` in
+  /// all. Fails if two stores are aliases, or if input errors rule out a majority.
+  [[nodiscard]] Result<> start_sending(Duration timeout);
 
   void enqueue_batch(Batch batch);
 
-  /// Succeeds once every queued batch is acknowledged. Returns the last error when `timeout`
-  /// expires, or at once if it is an input error.
+  /// Succeeds once every queued batch is acknowledged. Returns the stores' last errors when
+  /// `timeout` expires, or at once if input errors rule out a majority.
   [[nodiscard]] Result<> wait_until_acknowledged(Duration timeout);
 
-  /// Like wait_until_acknowledged(), but returns any error at once.
-  [[nodiscard]] Result<> wait_for_attempt(Duration timeout);
-
-  /// Ends the thread.
+  /// Gives the connected stores up to kStragglerTimeout for the batches that are acknowledged
+  /// already, and ends the threads.
   void stop_sending();
 
   [[nodiscard]] std::uint32_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
-  /// The caller holds `mutex_`.
-  Result<> get_outcome() const;
-  void send_batches(const std::stop_token& stop_token);
-  void log_new_failure(const Error& error) const;
-  Result<> send_batch(const Batch& batch, std::optional<ResultStore>& store,
-                      const std::stop_token& stop_token) const;
+  enum class StoreState { kOpening, kConnected, kFailed };
 
-  StoreLocation location_;
-  AcknowledgementHandler on_acknowledgement_;
+  struct Member {
+    StoreLocation location;
+    std::string store_id;
+    StoreState state = StoreState::kOpening;
+    /// The store has committed every unacknowledged batch before this one.
+    std::uint32_t next_index = 0;
+    /// The value of `attempt_count_` at the start of the latest connection or commit.
+    std::uint64_t attempt_index = 0;
+    std::optional<Error> last_error;
+    std::uint64_t last_error_attempt = 0;
+  };
+
+  // The caller of these five holds `mutex_`.
+  std::size_t count_members(const std::function<bool(const Member&)>& predicate) const;
+  bool is_majority_excluded(const std::function<bool(const Member&)>& is_excluded) const;
+  bool is_refused() const;
+  tl::unexpected<Error> join_errors() const;
+  void release_batches();
+
+  void serve_store(Member& member, const std::stop_token& stop_token);
+  Result<> send_batches(Member& member, Duration& retry_delay, const std::stop_token& stop_token);
+  Result<ResultStore> connect_to_store(Member& member, const std::stop_token& stop_token);
+  void acknowledge_batches();
+
+  const Options options_;
+  const RunStores run_stores_;
+  /// Keeps the calls of `on_acknowledgement` in order. Locked before `mutex_`.
+  std::mutex acknowledgement_mutex_;
   std::mutex mutex_;
   std::condition_variable_any state_changed_;
-  std::deque<Batch> queue_;
+  std::vector<Member> members_;
+  bool may_commit_ = false;
+  std::optional<Error> alias_error_;
+  /// Holds the batches from `first_index_` to `end_index_`.
+  std::deque<std::shared_ptr<const Batch>> queue_;
+  std::uint32_t first_index_ = 0;
+  std::uint32_t end_index_ = 0;
   std::uint64_t attempt_count_ = 0;
-  std::uint64_t last_error_attempt_ = 0;
-  std::optional<Error> last_error_;
   std::atomic<std::uint32_t> acknowledged_count_ = 0;
-  std::jthread thread_;  // Last, so that it ends before the other members.
+  std::vector<std::jthread> threads_;
 };
 
 /// Writes the acknowledgement line of bench/docs/results.md, unless standard error is a

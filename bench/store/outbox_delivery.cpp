@@ -1,133 +1,173 @@
 #include "bench/store/outbox_delivery.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "bench/console/progress_display.h"
 #include "bench/store/batch_sender.h"
+#include "bench/store/store_set.h"
 
 namespace curlew {
 namespace {
 
-Result<Batch> read_intact_batch(ResultStore& store, const BatchReference& reference) {
-  const BatchKey& key = reference.key;
-  Result<Batch> batch = store.read_batch(key, reference.row_id);
-  if (batch && batch->checksum == compute_checksum(*batch)) {
-    return batch;
-  }
-  return make_input_error("{}: batch {} of shard {} of run {} {}", store.get_name(), key.sequence,
-                          key.shard_index, key.run_id,
-                          batch ? "is damaged" : "cannot be read: " + batch.error().message);
-}
-
-/// Returns whether the row under the key of `batch` is damaged and belongs to the same run.
-bool has_damaged_copy(ResultStore& target, const Batch& batch, bool has_matching_header) {
-  const Result<Batch> stored = target.read_batch(batch.key);
-  return stored && stored->checksum != compute_checksum(*stored) &&
-         (has_matching_header || stored->checksum == batch.checksum ||
-          (batch.key.sequence == 0 && stored->payload == batch.payload));
-}
-
 class OutboxDelivery {
  public:
-  OutboxDelivery(const StoreLocation& target, Duration timeout)
-      : target_(target), timeout_(timeout) {}
+  OutboxDelivery(const StoreLocations& targets, Duration timeout)
+      : targets_(targets), timeout_(timeout) {}
 
-  Result<DeliveryReport> deliver_store(const StoreLocation& source) {
+  Result<> deliver_store(const StoreLocation& source) {
     Result<ResultStore> store = ResultStore::open_store(source, StoreAccess::kRead);
     if (!store) {
-      return DeliveryReport{.errors = {store.error()}};
+      report_error(store.error());
+      return {};
     }
-    RunBatches runs = list_indexed_batches(*store);
-    if (const Result<> integrity = store->check_integrity(); !integrity) {
-      report_.errors.push_back(integrity.error());
-      // Either the index or the table may be the damaged one, so both lists are delivered.
-      for (const BatchReference& reference : report_error(store->scan_table())) {
-        runs[reference.key.run_id].push_back(reference);
+    count_replica(*store);
+    std::optional<BatchKey> refused_header;
+    for (const auto& [key, references] : list_copies(*store)) {
+      if (refused_header == get_header_key(key)) {
+        continue;
       }
-    } else if (runs.empty() && report_.errors.empty()) {
-      print_log_line(source.get_name() + ": no run is recorded");
+      const Result<std::vector<Batch>> batches = read_intact_copies(*store, references);
+      if (!batches) {
+        report_error(batches.error());
+        if (source.is_remote() && batches.error().kind == ErrorKind::kFailure) {
+          break;
+        }
+        continue;
+      }
+      for (const Batch& batch : *batches) {
+        CURLEW_ASSIGN_OR_RETURN(const bool is_accepted, deliver_batch(batch));
+        if (!is_accepted) {
+          // The targets have another shard under this key, which the later batches must not extend.
+          refused_header = get_header_key(key);
+        }
+      }
     }
-    for (const auto& [run_id, references] : runs) {
-      CURLEW_RETURN_IF_ERROR(deliver_run(*store, references));
+    return {};
+  }
+
+  DeliveryReport finish_delivery() {
+    sender_.reset();
+    if (replica_ids_.size() < replicated_stores_.store_count) {
+      report_error(make_input_error(
+                       "the sources may lack batches, because they are {} of the {} stores of a "
+                       "run: {}",
+                       replica_ids_.size(), replicated_stores_.store_count,
+                       replicated_stores_.store_names)
+                       .value());
+    }
+    if (targets_.size() > 1) {
+      if (auto stores = StoreSet::open_stores(targets_, {.waits_for_every_store = false})) {
+        stores->repair_stores();
+      }
     }
     return report_;
   }
 
  private:
-  using RunBatches = std::map<std::string, std::vector<BatchReference>>;
+  using Copies = std::map<BatchKey, std::vector<BatchReference>>;
 
-  /// Returns an empty list after adding the error of `list` to the report.
-  template <typename Element>
-  std::vector<Element> report_error(Result<std::vector<Element>> list) {
-    if (!list) {
-      report_.errors.push_back(list.error());
-      return {};
-    }
-    return std::move(*list);
+  void report_error(const Error& error) {
+    print_log_line("not delivered: " + error.message);
+    ++report_.error_count;
   }
 
-  RunBatches list_indexed_batches(ResultStore& store) {
-    RunBatches runs;
-    for (const std::string& run_id : report_error(store.list_run_ids())) {
-      for (const BatchKey& key : report_error(store.list_batch_keys(run_id))) {
-        runs[run_id].push_back({key, std::nullopt});
+  /// A run that was committed to several stores is whole only in their union.
+  void count_replica(ResultStore& store) {
+    const Result<RunStores> stores = store.read_largest_store_set();
+    if (!stores) {
+      report_error(stores.error());
+    } else if (stores->store_count > 1) {
+      replica_ids_.insert(store.get_store_id());
+      if (stores->store_count > replicated_stores_.store_count) {
+        replicated_stores_ = *stores;
       }
     }
-    return runs;
   }
 
-  Result<> deliver_run(ResultStore& store, const std::vector<BatchReference>& references) {
-    bool has_matching_header = false;
-    std::set<BatchKey> intact_keys;
+  Copies list_copies(ResultStore& store) {
+    Copies copies;
+    const auto add_copies = [&](const Result<std::vector<BatchReference>>& references) {
+      if (!references) {
+        report_error(references.error());
+        return;
+      }
+      for (const BatchReference& reference : *references) {
+        copies[reference.key].push_back(reference);
+      }
+    };
+    const auto indexed_references = store.list_batches();
+    add_copies(indexed_references);
+    if (const Result<> integrity = store.check_integrity(); !integrity) {
+      report_error(integrity.error());
+      // Either the index or the table may be the damaged one, so both lists are delivered.
+      add_copies(store.scan_table());
+    } else if (indexed_references && copies.empty()) {
+      print_log_line(store.get_name() + ": no run is recorded");
+    }
+    return copies;
+  }
+
+  /// Returns each distinct intact batch of one key. Only a node's archive can have several.
+  static Result<std::vector<Batch>> read_intact_copies(
+      ResultStore& store, const std::vector<BatchReference>& references) {
+    std::vector<Batch> batches;
+    const std::string name = store.get_name() + ": " + describe_batch(references.front().key);
+    Error error{ErrorKind::kBadInput, name + " is damaged"};
     for (const BatchReference& reference : references) {
-      const BatchKey& key = reference.key;
-      if (intact_keys.contains(key)) {
-        continue;
+      if (auto batch = store.read_batch(reference); !batch) {
+        error = {batch.error().kind, name + " cannot be read: " + batch.error().message};
+      } else if (*batch && std::ranges::count(batches, **batch) == 0) {
+        batches.push_back(std::move(**batch));
       }
-      const Result<Batch> batch = read_intact_batch(store, reference);
-      if (!batch) {
-        report_.errors.push_back(batch.error());
-        continue;
-      }
-      intact_keys.insert(key);
-      BatchSender& sender = sender_ ? *sender_ : sender_.emplace(target_, log_acknowledgement);
-      sender.enqueue_batch(*batch);
-      Result<> outcome = sender.wait_until_acknowledged(timeout_);
-      if (outcome) {
-        ++report_.batch_count;
-      } else {
-        sender_.reset();
-        if (outcome.error().kind != ErrorKind::kBadInput) {
-          return outcome;
-        }
-        Result<ResultStore> target = ResultStore::open_store(target_, StoreAccess::kWrite);
-        if (!target) {
-          return outcome;
-        }
-        report_.errors.push_back(outcome.error());
-        if (!has_damaged_copy(*target, *batch, has_matching_header)) {
-          // The target may have another run under this id, which the later batches must not extend.
-          return {};
-        }
-      }
-      has_matching_header = has_matching_header || key.sequence == 0;
     }
-    return {};
+    if (batches.empty()) {
+      return tl::unexpected(error);
+    }
+    return batches;
   }
 
-  const StoreLocation& target_;
+  /// Returns false if the targets are usable, but refuse `batch`.
+  Result<bool> deliver_batch(const Batch& batch) {
+    const auto deadline = std::chrono::steady_clock::now() + timeout_;
+    if (!sender_) {
+      sender_.emplace(targets_, BatchSender::Options{.on_acknowledgement = log_acknowledgement});
+      CURLEW_RETURN_IF_ERROR(sender_->start_sending(timeout_));
+    }
+    sender_->enqueue_batch(batch);
+    const Result<> outcome =
+        sender_->wait_until_acknowledged(deadline - std::chrono::steady_clock::now());
+    if (outcome) {
+      ++report_.batch_count;
+      return true;
+    }
+    if (outcome.error().kind != ErrorKind::kBadInput) {
+      return tl::unexpected(outcome.error());
+    }
+    sender_.reset();
+    report_error(outcome.error());
+    return false;
+  }
+
+  const StoreLocations& targets_;
   Duration timeout_;
   std::optional<BatchSender> sender_;
+  std::set<std::string> replica_ids_;
+  RunStores replicated_stores_;
   DeliveryReport report_;
 };
 
 }  // namespace
 
-Result<DeliveryReport> deliver_outbox(const StoreLocation& source, const StoreLocation& target,
-                                      Duration timeout) {
-  return OutboxDelivery(target, timeout).deliver_store(source);
+Result<DeliveryReport> deliver_outboxes(const StoreLocations& sources,
+                                        const StoreLocations& targets, Duration timeout) {
+  OutboxDelivery delivery(targets, timeout);
+  for (const StoreLocation& source : sources) {
+    CURLEW_RETURN_IF_ERROR(delivery.deliver_store(source));
+  }
+  return delivery.finish_delivery();
 }
 
 }  // namespace curlew

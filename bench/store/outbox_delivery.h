@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "bench/store/store_location.h"
 #include "common/units.h"
@@ -10,14 +9,16 @@ namespace curlew {
 
 struct DeliveryReport {
   std::int64_t batch_count = 0;
-  /// One for each source, run or batch that was left out.
-  std::vector<Error> errors;
+  /// Counts each source, run or batch that was left out.
+  std::int64_t error_count = 0;
 };
 
-/// Commits every intact batch of `source`, an outbox or any other store, to `target`. Batches that
-/// `target` has already are acknowledged again. Fails only if `target` is unusable, or does not
-/// acknowledge a batch within `timeout`. Leaves `source` unchanged.
-[[nodiscard]] Result<DeliveryReport> deliver_outbox(const StoreLocation& source,
-                                                    const StoreLocation& target, Duration timeout);
+/// Commits every intact batch of `sources` to a majority of `targets`, and then repairs those. A
+/// source is an outbox, any other store or a node's archive, and stays unchanged. Batches that the
+/// targets have already are acknowledged again. Logs each error of the report. Fails only if the
+/// targets are unusable, or do not acknowledge a batch within `timeout`.
+[[nodiscard]] Result<DeliveryReport> deliver_outboxes(const StoreLocations& sources,
+                                                      const StoreLocations& targets,
+                                                      Duration timeout);
 
 }  // namespace curlew

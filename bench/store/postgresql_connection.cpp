@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "common/text.h"
+#include "common/units.h"
 
 namespace curlew {
 namespace {
@@ -19,7 +20,7 @@ using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
 /// No server setting limits the wait for a standby, and a lost machine sends no TCP reset.
 constexpr std::chrono::seconds kInactivityTimeout{10};
-constexpr std::chrono::milliseconds kStopCheckInterval{100};
+constexpr std::chrono::milliseconds kStopCheckInterval{20};
 constexpr Oid kByteaType = 17;
 
 // A connection pooler may run each transaction in another session, so none relies on a session's
@@ -34,14 +35,9 @@ constexpr const char* kTransactionSettings =
 // This statement changes no table, and writes the log record without which a commit does not wait.
 constexpr const char* kReadBarrier = "SELECT pg_logical_emit_message(true, 'curlew', '')";
 
-// Only the replicated store has them. See deploy/postgres_cluster/read_confirmation.py.
-constexpr const char* kFindReaderFunctions =
-    "SELECT 1 FROM pg_proc WHERE proname IN ('curlew_get_repair_token', 'curlew_confirm_read')";
-
-/// curlew_confirm_read sends INFO messages while it waits, which only reset kInactivityTimeout.
 void save_warning(void* warning, const PGresult* notice) {
   const char* severity = PQresultErrorField(notice, PG_DIAG_SEVERITY_NONLOCALIZED);
-  if (severity == nullptr || std::string_view(severity) != "INFO") {
+  if (severity == nullptr || std::string_view(severity) == "WARNING") {
     *static_cast<std::string*>(warning) = PQresultErrorMessage(notice);
   }
 }
@@ -83,6 +79,78 @@ std::vector<SqlRow> read_rows(const PGresult& result) {
   return rows;
 }
 
+/// Damaged data (class XX) and a missing privilege need the user.
+Error convert_error_result(const PGresult& result) {
+  const char* field = PQresultErrorField(&result, PG_DIAG_SQLSTATE);
+  const std::string_view state = field == nullptr ? "" : field;
+  return {state.starts_with("XX") || state == "42501" ? ErrorKind::kBadInput : ErrorKind::kFailure,
+          join_lines(PQresultErrorMessage(&result))};
+}
+
+/// Returns false if `timeout` expires, or on a stop request.
+bool wait_for_socket(const PGconn& connection, int events, Duration timeout,
+                     const std::stop_token& stop_token) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  pollfd descriptor{.fd = PQsocket(&connection), .events = static_cast<short>(events)};
+  while (!stop_token.stop_requested()) {
+    if (poll(&descriptor, 1, static_cast<int>(kStopCheckInterval.count())) > 0) {
+      return true;
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      break;
+    }
+  }
+  return false;
+}
+
+std::string get_connection_option(PGconn& connection, std::string_view keyword) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfo(&connection), PQconninfoFree);
+  for (const auto* option = options.get(); option != nullptr && option->keyword != nullptr;
+       ++option) {
+    if (option->keyword == keyword && option->val != nullptr) {
+      return option->val;
+    }
+  }
+  return "";
+}
+
+Result<ConnectionHandle> open_handle(const std::string& url, const std::stop_token& stop_token) {
+  // The URL overrides the keywords before "dbname", and not those after it.
+  const std::array<const char*, 5> keywords{"connect_timeout", "application_name", "dbname",
+                                            "target_session_attrs", nullptr};
+  const std::array<const char*, 5> values{"3", "curlew-bench", url.c_str(), "primary", nullptr};
+  ConnectionHandle handle(PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish);
+  if (!handle) {
+    return make_failure("libpq cannot allocate a connection");
+  }
+  const int timeout_seconds =
+      parse_integer<int>(get_connection_option(*handle, "connect_timeout")).value_or(0);
+  const Duration timeout =
+      timeout_seconds > 0 ? std::chrono::seconds{timeout_seconds} : std::chrono::hours{24};
+  PostgresPollingStatusType status = PGRES_POLLING_WRITING;
+  while (PQstatus(handle.get()) != CONNECTION_BAD && status != PGRES_POLLING_OK) {
+    if (wait_for_socket(*handle, status == PGRES_POLLING_READING ? POLLIN : POLLOUT, timeout,
+                        stop_token)) {
+      status = PQconnectPoll(handle.get());
+    } else if (stop_token.stop_requested() ||
+               get_connection_option(*handle, "host") == PQhostaddr(handle.get())) {
+      return make_failure("the server does not answer");
+    } else {
+      // Only the blocking call, which ignores a stop request, tries the next address on a timeout.
+      handle.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
+      break;
+    }
+  }
+  if (PQstatus(handle.get()) != CONNECTION_OK) {
+    const bool is_refused = handle && is_login_refused(*handle);
+    return tl::unexpected(Error{is_refused ? ErrorKind::kBadInput : ErrorKind::kFailure,
+                                join_lines(PQerrorMessage(handle.get()))});
+  }
+  return handle;
+}
+
+/// Sends all statements of a call as one pipeline, which takes one round trip.
 class PostgresqlConnection final : public SqlConnection {
  public:
   PostgresqlConnection(ConnectionHandle connection, StoreAccess access, std::stop_token stop_token)
@@ -93,84 +161,47 @@ class PostgresqlConnection final : public SqlConnection {
     PQsetNoticeReceiver(connection_.get(), save_warning, &warning_);
   }
 
-  Result<> begin_reads() {
-    CURLEW_RETURN_IF_ERROR(run_statement(kReadBarrier, {}));
-    CURLEW_ASSIGN_OR_RETURN(std::vector<SqlRow> rows, run_statement(kFindReaderFunctions, {}));
-    if (!rows.empty()) {
-      CURLEW_ASSIGN_OR_RETURN(rows, run_statement("SELECT curlew_get_repair_token()", {}));
-      repair_token_ = rows.at(0).at(0);
-    }
-    return {};
+  Result<std::vector<SqlRow>> run_query(const SqlStatement& statement) override {
+    CURLEW_RETURN_IF_ERROR(send_statement(statement));
+    CURLEW_ASSIGN_OR_RETURN(auto results, receive_results());
+    return std::move(results.at(0));
   }
 
-  Result<> confirm_reads() override {
-    if (repair_token_) {
-      CURLEW_RETURN_IF_ERROR(run_statement("SELECT curlew_confirm_read($1)", {*repair_token_}));
+  Result<std::vector<std::vector<SqlRow>>> commit_transaction(
+      std::span<const SqlStatement> statements) override {
+    warning_.clear();
+    CURLEW_RETURN_IF_ERROR(send_statement({"BEGIN ISOLATION LEVEL READ COMMITTED"}));
+    CURLEW_RETURN_IF_ERROR(send_statement({kTransactionSettings}));
+    for (const SqlStatement& statement : statements) {
+      CURLEW_RETURN_IF_ERROR(send_statement(statement));
     }
-    return {};
-  }
-
-  Result<std::vector<SqlRow>> execute_statement(
-      const char* statement, std::initializer_list<SqlParameter> parameters) override {
-    return run_statement(statement, parameters);
-  }
-
-  const char* get_table_lookup_statement() const override {
-    return "SELECT 1 WHERE to_regclass($1) IS NOT NULL";
-  }
-
- private:
-  Result<std::vector<SqlRow>> run_statement(const char* statement,
-                                            std::initializer_list<SqlParameter> parameters) {
-    CURLEW_RETURN_IF_ERROR(send_statement("BEGIN ISOLATION LEVEL READ COMMITTED", {}));
-    CURLEW_RETURN_IF_ERROR(send_statement(kTransactionSettings, {}));
-    CURLEW_RETURN_IF_ERROR(send_statement(statement, parameters));
-    CURLEW_RETURN_IF_ERROR(send_statement("COMMIT", {}));
-    CURLEW_RETURN_IF_ERROR(send_statement("SHOW fsync", {}));
-    if (PQpipelineSync(connection_.get()) == 0) {
-      return make_connection_failure();
-    }
-    std::vector<std::vector<SqlRow>> results;
-    while (true) {
-      CURLEW_RETURN_IF_ERROR(wait_for_result());
-      const ResultHandle result(PQgetResult(connection_.get()), PQclear);
-      if (!result) {
-        continue;
-      }
-      const ExecStatusType status = PQresultStatus(result.get());
-      if (status == PGRES_PIPELINE_SYNC) {
-        break;
-      }
-      if (status != PGRES_TUPLES_OK && status != PGRES_COMMAND_OK) {
-        return make_connection_failure();
-      }
-      results.push_back(read_rows(*result));
-    }
-    // A session cannot override this setting, and a reload changes it for open sessions too.
-    if (access_ == StoreAccess::kWrite &&
-        (results.at(1).at(0).at(0) != "on" || results.back().at(0).at(0) != "on")) {
-      return make_input_error("the server has fsync = off, so its commits are not durable");
-    }
-    if (PQtransactionStatus(connection_.get()) != PQTRANS_IDLE) {
-      return make_connection_failure();
-    }
+    CURLEW_RETURN_IF_ERROR(send_statement({"COMMIT"}));
+    CURLEW_RETURN_IF_ERROR(send_statement({"SHOW fsync"}));
+    CURLEW_ASSIGN_OR_RETURN(const auto results, receive_results());
     // A cancelled wait for the standby reports success, and differs only by a warning.
     if (!warning_.empty()) {
       return make_failure("the commit is not confirmed: {}", join_lines(warning_));
     }
-    return std::move(results.at(2));
+    // A session cannot override this setting, and a reload changes it between any two statements.
+    if (access_ == StoreAccess::kWrite &&
+        (results.at(1).at(0).at(0) != "on" || results.back().at(0).at(0) != "on")) {
+      return make_input_error("the server has fsync = off, so its commits are not durable");
+    }
+    return std::vector(results.begin() + 2, results.end() - 2);
   }
 
+ private:
   tl::unexpected<Error> make_connection_failure() const {
     return make_failure("{}", join_lines(PQerrorMessage(connection_.get())));
   }
 
-  Result<> send_statement(const char* statement, std::initializer_list<SqlParameter> parameters) {
-    std::vector<std::string> texts(parameters.size());
-    std::vector<const char*> values(parameters.size());
-    std::vector<int> lengths(parameters.size());
-    std::vector<int> binary_flags(parameters.size());
-    for (std::size_t index = 0; const SqlParameter& parameter : parameters) {
+  Result<> send_statement(const SqlStatement& statement) {
+    const std::size_t count = statement.parameters.size();
+    std::vector<std::string> texts(count);
+    std::vector<const char*> values(count);
+    std::vector<int> lengths(count);
+    std::vector<int> binary_flags(count);
+    for (std::size_t index = 0; const SqlParameter& parameter : statement.parameters) {
       if (const auto* bytes = std::get_if<ByteView>(&parameter)) {
         values[index] = reinterpret_cast<const char*>(bytes->data());
         lengths[index] = static_cast<int>(bytes->size());
@@ -182,16 +213,49 @@ class PostgresqlConnection final : public SqlConnection {
       }
       ++index;
     }
-    if (PQsendQueryParams(connection_.get(), statement, static_cast<int>(values.size()), nullptr,
+    if (PQsendQueryParams(connection_.get(), statement.text, static_cast<int>(count), nullptr,
                           values.data(), lengths.data(), binary_flags.data(), 0) == 0) {
       return make_connection_failure();
     }
     return {};
   }
 
+  /// Ends the pipeline, and returns the rows of each of its statements.
+  Result<std::vector<std::vector<SqlRow>>> receive_results() {
+    if (PQpipelineSync(connection_.get()) == 0) {
+      return make_connection_failure();
+    }
+    std::vector<std::vector<SqlRow>> results;
+    std::optional<Error> error;
+    while (true) {
+      if (const Result<> outcome = wait_for_result(); !outcome) {
+        return make_failure("{}", error.value_or(outcome.error()).message);
+      }
+      const ResultHandle result(PQgetResult(connection_.get()), PQclear);
+      if (!result) {
+        continue;  // A null result separates two statements.
+      }
+      const ExecStatusType status = PQresultStatus(result.get());
+      if (status == PGRES_PIPELINE_SYNC) {
+        break;
+      }
+      if (status == PGRES_TUPLES_OK || status == PGRES_COMMAND_OK) {
+        results.push_back(read_rows(*result));
+      } else if (!error) {
+        error = convert_error_result(*result);
+      }
+    }
+    if (PQtransactionStatus(connection_.get()) == PQTRANS_INERROR) {
+      CURLEW_RETURN_IF_ERROR(run_query({"ROLLBACK"}));
+    }
+    if (error) {
+      return tl::unexpected(*error);
+    }
+    return results;
+  }
+
   Result<> wait_for_result() {
-    auto last_activity_time = std::chrono::steady_clock::now();
-    while (!stop_token_.stop_requested()) {
+    while (true) {
       const int flush_status = PQflush(connection_.get());
       if (flush_status < 0 || PQconsumeInput(connection_.get()) == 0) {
         return make_connection_failure();
@@ -199,20 +263,18 @@ class PostgresqlConnection final : public SqlConnection {
       if (flush_status == 0 && PQisBusy(connection_.get()) == 0) {
         return {};
       }
-      pollfd descriptor{.fd = PQsocket(connection_.get()),
-                        .events = static_cast<short>(POLLIN | (flush_status > 0 ? POLLOUT : 0))};
-      if (poll(&descriptor, 1, static_cast<int>(kStopCheckInterval.count())) > 0) {
-        last_activity_time = std::chrono::steady_clock::now();
-      } else if (std::chrono::steady_clock::now() - last_activity_time > kInactivityTimeout) {
-        return make_failure("no reply for {} s: the primary or its synchronous standby is down",
-                            kInactivityTimeout.count());
+      if (!wait_for_socket(*connection_, POLLIN | (flush_status > 0 ? POLLOUT : 0),
+                           kInactivityTimeout, stop_token_)) {
+        return stop_token_.stop_requested()
+                   ? make_failure("the server does not answer")
+                   : make_failure(
+                         "no reply for {} s: the server or its synchronous standby is down",
+                         kInactivityTimeout.count());
       }
     }
-    return make_failure("the statement was abandoned on a stop request");
   }
 
   std::string warning_;
-  std::optional<std::string> repair_token_;
   ConnectionHandle connection_;
   StoreAccess access_;
   std::stop_token stop_token_;
@@ -223,20 +285,12 @@ class PostgresqlConnection final : public SqlConnection {
 Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(const std::string& url,
                                                              StoreAccess access,
                                                              const std::stop_token& stop_token) {
-  // The URL overrides the keywords before "dbname", and not those after it.
-  const std::array<const char*, 5> keywords{"connect_timeout", "application_name", "dbname",
-                                            "target_session_attrs", nullptr};
-  const std::array<const char*, 5> values{"3", "curlew-bench", url.c_str(), "primary", nullptr};
-  ConnectionHandle handle(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
-  if (PQstatus(handle.get()) != CONNECTION_OK) {
-    const bool is_refused = handle && is_login_refused(*handle);
-    return tl::unexpected(Error{is_refused ? ErrorKind::kBadInput : ErrorKind::kFailure,
-                                join_lines(PQerrorMessage(handle.get()))});
-  }
+  CURLEW_ASSIGN_OR_RETURN(ConnectionHandle handle, open_handle(url, stop_token));
   auto connection = std::make_unique<PostgresqlConnection>(std::move(handle), access, stop_token);
-  if (access == StoreAccess::kRead) {
-    CURLEW_RETURN_IF_ERROR(connection->begin_reads());
-  }
+  // For a writer, the empty transaction only checks the server's settings.
+  const std::array barrier{SqlStatement{kReadBarrier}};
+  CURLEW_RETURN_IF_ERROR(connection->commit_transaction(
+      std::span(barrier).first(access == StoreAccess::kRead ? 1 : 0)));
   return connection;
 }
 

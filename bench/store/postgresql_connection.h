@@ -8,7 +8,7 @@
 
 namespace curlew {
 
-/// Connects to the primary among the hosts of `url`. A stop request ends the wait for a statement.
+/// Connects to the primary among the hosts of `url`. A stop request ends the wait for the server.
 /// A connection for kRead sees every commit that was acknowledged before the call.
 [[nodiscard]] Result<std::unique_ptr<SqlConnection>> connect_to_postgresql(
     const std::string& url, StoreAccess access, const std::stop_token& stop_token);

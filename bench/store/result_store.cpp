@@ -1,220 +1,268 @@
 #include "bench/store/result_store.h"
 
 #include <array>
-#include <charconv>
+#include <functional>
+
+#include "bench/store/node_archive.h"
+#include "common/text.h"
 
 namespace curlew {
 namespace {
 
-/// Covers the tables and the encoding of payloads. Each version reads the payloads of the earlier
-/// ones.
-constexpr std::uint32_t kSchemaVersion = 2;
-
-// Each statement is idempotent and the version is inserted last, so the next writer completes an
-// interrupted creation.
-constexpr std::array kCreateTables{
-    "CREATE TABLE IF NOT EXISTS curlew_batches ("
-    "run_id TEXT NOT NULL, shard BIGINT NOT NULL, sequence BIGINT NOT NULL, "
-    "is_last BIGINT NOT NULL, checksum BIGINT NOT NULL, commit_count BIGINT NOT NULL, "
-    "payload BYTEA NOT NULL, PRIMARY KEY (run_id, shard, sequence))",
-    "CREATE TABLE IF NOT EXISTS curlew_schema (version BIGINT PRIMARY KEY)"};
+/// A store that damages this many copies of one batch needs to be replaced.
+constexpr std::uint32_t kMaxCopyCount = 16;
 
 // A row that an unacknowledged attempt left is visible before it is durable. DO NOTHING would write
 // no log record and so wait for no disk or standby. The update does wait, and the log is flushed
 // and replicated in order, so its commit covers the earlier insert.
-constexpr const char* kCommitBatch =
-    "INSERT INTO curlew_batches (run_id, shard, sequence, is_last, checksum, commit_count, payload)"
-    " VALUES ($1, $2, $3, $4, $5, 1, $6) ON CONFLICT (run_id, shard, sequence)"
-    " DO UPDATE SET commit_count = curlew_batches.commit_count + 1"
-    " WHERE curlew_batches.is_last = excluded.is_last"
-    " AND curlew_batches.checksum = excluded.checksum AND curlew_batches.payload = excluded.payload"
-    " RETURNING 1";
+SqlStatement make_insert_statement(const Batch& batch, std::uint32_t copy_index) {
+  const BatchKey& key = batch.key;
+  return {
+      "INSERT INTO curlew_batches"
+      " (run_id, shard, start_id, sequence, copy_index, is_last, checksum, commit_count, payload)"
+      " VALUES ($1, $2, $3, $4, $5, $6, $7, 1, $8)"
+      " ON CONFLICT (run_id, shard, start_id, sequence, copy_index)"
+      " DO UPDATE SET commit_count = curlew_batches.commit_count + 1"
+      " WHERE curlew_batches.is_last = excluded.is_last"
+      " AND curlew_batches.checksum = excluded.checksum"
+      " AND curlew_batches.payload = excluded.payload RETURNING 1",
+      {key.run_id, key.shard_index, key.start_id, key.sequence, copy_index, batch.is_last,
+       batch.checksum, batch.payload}};
+}
 
 /// Returns 0 for a damaged column, which then fails the checksum.
 std::uint32_t parse_column(const std::string& text) {
-  std::uint32_t value = 0;
-  std::from_chars(text.data(), text.data() + text.size(), value);
-  return value;
+  return parse_integer<std::uint32_t>(text).value_or(0);
+}
+
+/// Each row has the columns of get_key_columns(), and optionally the row id.
+std::vector<BatchReference> parse_references(const std::vector<SqlRow>& rows) {
+  std::vector<BatchReference> references;
+  references.reserve(rows.size());
+  for (const SqlRow& row : rows) {
+    references.push_back({.key = {row[0], parse_column(row[1]), row[2], parse_column(row[3])},
+                          .copy_index = parse_column(row[4]),
+                          .row_id = row.size() > 5 ? std::optional{row[5]} : std::nullopt});
+  }
+  return references;
 }
 
 }  // namespace
 
+ResultStore::ResultStore(const StoreLocation& location)
+    : name_(location.get_name()),
+      dialect_(location.is_remote() ? SqlDialect::kPostgresql : SqlDialect::kSqlite) {}
+
 Result<ResultStore> ResultStore::open_store(const StoreLocation& location, StoreAccess access,
                                             const std::stop_token& stop_token) {
-  ResultStore store(location.get_name());
-  auto connection = location.open_connection(access, stop_token);
-  if (!connection) {
-    return tl::unexpected(store.add_name_to_error(connection.error()));
+  if (std::error_code error; access == StoreAccess::kWrite && !location.is_remote() &&
+                             std::filesystem::exists(location.get_name(), error)) {
+    CURLEW_ASSIGN_OR_RETURN(ResultStore reader, open_store(location, StoreAccess::kRead));
+    if (Result<> integrity = reader.check_integrity(); !integrity) {
+      if (integrity.error().kind == ErrorKind::kBadInput) {
+        integrity.error().message += "; keep the file, and deliver to a new store";
+      }
+      return tl::unexpected(integrity.error());
+    }
   }
-  store.connection_ = std::move(*connection);
-  CURLEW_RETURN_IF_ERROR(store.prepare_schema(access));
+  ResultStore store(location);
+  if (const Result<> outcome = store.connect_to_database(location, access, stop_token); !outcome) {
+    return tl::unexpected(store.add_name_to_error(outcome.error()));
+  }
   return store;
+}
+
+Result<> ResultStore::connect_to_database(const StoreLocation& location, StoreAccess access,
+                                          const std::stop_token& stop_token) {
+  CURLEW_ASSIGN_OR_RETURN(connection_, location.open_connection(access, stop_token));
+  if (access == StoreAccess::kWrite) {
+    CURLEW_RETURN_IF_ERROR(prepare_schema(*connection_, dialect_));
+    layout_ = StoreLayout::kCurrent;
+  } else {
+    CURLEW_ASSIGN_OR_RETURN(layout_, detect_layout(*connection_, dialect_));
+  }
+  if (layout_ != StoreLayout::kCurrent) {
+    return {};
+  }
+  // Without its identifier, a store is still readable, but cannot count toward a majority.
+  const auto rows = connection_->run_query({"SELECT store_id FROM curlew_identity"});
+  if (!rows && (access == StoreAccess::kWrite || rows.error().kind == ErrorKind::kFailure)) {
+    return tl::unexpected(rows.error());
+  }
+  store_id_ = rows && !rows->empty() ? rows->front()[0] : "";
+  if (access == StoreAccess::kWrite && store_id_.empty()) {
+    return make_input_error("curlew_identity has lost its row; deliver to a new store");
+  }
+  return {};
 }
 
 Error ResultStore::add_name_to_error(const Error& error) const {
   return {error.kind, fmt::format("{}: {}", name_, error.message)};
 }
 
-Result<std::vector<SqlRow>> ResultStore::execute_statement(
-    const char* statement, std::initializer_list<SqlParameter> parameters) {
-  return connection_->execute_statement(statement, parameters)
-      .map_error([this](const Error& error) {
-        return statement_error_.emplace(add_name_to_error(error));
-      });
+Result<std::vector<SqlRow>> ResultStore::run_query(const std::string& text,
+                                                   std::vector<SqlParameter> parameters) {
+  return connection_->run_query({text.c_str(), std::move(parameters)})
+      .map_error(std::bind_front(&ResultStore::add_name_to_error, this));
 }
 
-Result<> ResultStore::confirm_reads() {
-  if (statement_error_) {
-    return tl::unexpected(*statement_error_);
-  }
-  return connection_->confirm_reads().map_error(
-      [this](const Error& error) { return add_name_to_error(error); });
-}
-
-Result<> ResultStore::prepare_schema(StoreAccess access) {
-  CURLEW_ASSIGN_OR_RETURN(
-      std::vector<SqlRow> rows,
-      execute_statement(connection_->get_table_lookup_statement(), {"curlew_schema"}));
-  if (!rows.empty()) {
-    CURLEW_ASSIGN_OR_RETURN(
-        rows, execute_statement("SELECT version FROM curlew_schema ORDER BY version DESC"));
-  }
-  if (!rows.empty()) {
-    const std::uint32_t version = parse_column(rows[0][0]);
-    if (version < 1 || version > kSchemaVersion) {
-      return make_input_error(
-          "{}: the schema has version {}, and this program supports versions 1 to {}", name_,
-          rows[0][0], kSchemaVersion);
-    }
-    if (version == kSchemaVersion || access == StoreAccess::kRead) {
-      return {};
-    }
-  } else if (access == StoreAccess::kRead) {
-    // A damaged name of the other table must not hide the batches.
-    CURLEW_ASSIGN_OR_RETURN(
-        rows, execute_statement(connection_->get_table_lookup_statement(), {"curlew_batches"}));
-    has_tables_ = !rows.empty();
-    return {};
-  } else {
-    for (const char* statement : kCreateTables) {
-      CURLEW_RETURN_IF_ERROR(execute_statement(statement));
+Result<> ResultStore::commit_batches(std::span<const Batch> batches, const RunStores& stores) {
+  std::vector<SqlStatement> statements;
+  std::set<std::string> run_ids;
+  for (const Batch& batch : batches) {
+    if (stores.store_count > 1 && run_ids.insert(batch.key.run_id).second) {
+      statements.push_back(
+          {"INSERT INTO curlew_run_stores VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+           {batch.key.run_id, static_cast<std::int64_t>(stores.store_count), stores.store_names}});
     }
   }
-  CURLEW_RETURN_IF_ERROR(execute_statement(
-      "INSERT INTO curlew_schema (version) VALUES ($1) ON CONFLICT DO NOTHING", {kSchemaVersion}));
+  for (const Batch& batch : batches) {
+    statements.push_back(make_insert_statement(batch, 0));
+  }
+  const auto results = connection_->commit_transaction(statements);
+  if (!results) {
+    return tl::unexpected(add_name_to_error(results.error()));
+  }
+  for (std::size_t index = run_ids.size(); const Batch& batch : batches) {
+    if (results->at(index++).empty()) {
+      CURLEW_RETURN_IF_ERROR(commit_another_copy(batch));
+    }
+  }
   return {};
 }
 
-Result<> ResultStore::commit_batch(const Batch& batch) {
+// The row under the key is not replaced, because a damaged index may lead to another batch's row.
+Result<> ResultStore::commit_another_copy(const Batch& batch) {
   const BatchKey& key = batch.key;
-  CURLEW_ASSIGN_OR_RETURN(
-      const std::vector<SqlRow> rows,
-      execute_statement(kCommitBatch, {key.run_id, key.shard_index, key.sequence, batch.is_last,
-                                       batch.checksum, batch.payload}));
-  if (!rows.empty()) {
-    return {};
+  for (std::uint32_t copy_index = 1; copy_index < kMaxCopyCount; ++copy_index) {
+    CURLEW_ASSIGN_OR_RETURN(const auto stored, read_batch({key, copy_index - 1}));
+    if (stored && *stored != batch) {
+      return make_input_error("{}: run {} already has a different batch {} of shard {}", name_,
+                              key.run_id, key.sequence, key.shard_index);
+    }
+    const auto results =
+        connection_->commit_transaction(std::array{make_insert_statement(batch, copy_index)});
+    if (!results) {
+      return tl::unexpected(add_name_to_error(results.error()));
+    }
+    if (!results->front().empty()) {
+      return {};
+    }
   }
-  CURLEW_ASSIGN_OR_RETURN(const Batch stored, read_batch(key));
-  // The row is never replaced: a damaged index may have returned an intact row of another run.
-  if (stored.checksum != compute_checksum(stored)) {
-    return make_input_error(
-        "{}: batch {} of shard {} of run {} is damaged, or its index entry is; deliver to a new "
-        "store",
-        name_, key.sequence, key.shard_index, key.run_id);
-  }
-  return make_input_error("{}: run {} already has a different batch {} of shard {}", name_,
-                          key.run_id, key.sequence, key.shard_index);
+  return make_input_error("{}: {} has {} damaged copies; deliver to a new store", name_,
+                          describe_batch(key), kMaxCopyCount);
 }
 
-Result<Batch> ResultStore::read_batch(const BatchKey& key,
-                                      const std::optional<std::string>& row_id) {
-  const std::string statement =
-      fmt::format("SELECT is_last, checksum, payload FROM curlew_batches WHERE {}",
-                  row_id ? "rowid = $1" : "run_id = $1 AND shard = $2 AND sequence = $3");
-  CURLEW_ASSIGN_OR_RETURN(
-      const std::vector<SqlRow> rows,
-      row_id ? execute_statement(statement.c_str(), {*row_id})
-             : execute_statement(statement.c_str(), {key.run_id, key.shard_index, key.sequence}));
-  if (rows.empty()) {
-    return make_failure("{}: run {} has no batch {} of shard {}", name_, key.run_id, key.sequence,
-                        key.shard_index);
-  }
-  const SqlRow& row = rows[0];
-  return Batch{.key = key,
-               .is_last = parse_column(row[0]) != 0,
-               .checksum = parse_column(row[1]),
-               .payload = Bytes(row[2].begin(), row[2].end())};
-}
-
-Result<std::vector<std::string>> ResultStore::list_run_ids() {
-  if (!has_tables_) {
-    return {};
+Result<std::optional<Batch>> ResultStore::read_batch(const BatchReference& reference) {
+  const BatchKey& key = reference.key;
+  const std::string select = layout_ == StoreLayout::kNodeArchive
+                                 ? "SELECT compressed_row FROM rows"
+                                 : "SELECT is_last, checksum, payload FROM curlew_batches";
+  std::string condition = "run_id = $1 AND shard = $2 AND sequence = $3";
+  std::vector<SqlParameter> parameters{key.run_id, key.shard_index, key.sequence};
+  if (reference.row_id) {
+    condition = "rowid = $1";
+    parameters = {*reference.row_id};
+  } else if (layout_ == StoreLayout::kCurrent) {
+    condition += " AND start_id = $4 AND copy_index = $5";
+    parameters.insert(parameters.end(), {key.start_id, reference.copy_index});
   }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          execute_statement("SELECT DISTINCT run_id FROM curlew_batches"));
-  std::vector<std::string> run_ids;
-  run_ids.reserve(rows.size());
+                          run_query(select + " WHERE " + condition, std::move(parameters)));
   for (const SqlRow& row : rows) {
-    run_ids.push_back(row[0]);
+    std::optional<Batch> batch = layout_ == StoreLayout::kNodeArchive
+                                     ? decode_archived_batch(row[0])
+                                     : Batch{.key = key,
+                                             .is_last = parse_column(row[0]) != 0,
+                                             .checksum = parse_column(row[1]),
+                                             .payload = Bytes(row[2].begin(), row[2].end())};
+    if (batch && batch->key == key && batch->checksum == compute_checksum(*batch)) {
+      return batch;
+    }
   }
-  return run_ids;
+  return std::nullopt;
 }
 
-Result<std::vector<BatchKey>> ResultStore::list_batch_keys(const std::string& run_id) {
-  if (!has_tables_) {
+const char* ResultStore::get_key_columns() const {
+  return layout_ == StoreLayout::kCurrent ? "run_id, shard, start_id, sequence, copy_index"
+                                          : "run_id, shard, '', sequence, 0";
+}
+
+Result<std::vector<BatchReference>> ResultStore::list_batches(
+    const std::optional<std::string>& run_id) {
+  if (layout_ == StoreLayout::kEmpty) {
     return {};
   }
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          execute_statement("SELECT shard, sequence FROM curlew_batches"
-                                            " WHERE run_id = $1 ORDER BY shard, sequence",
-                                            {run_id}));
-  std::vector<BatchKey> keys;
-  keys.reserve(rows.size());
-  for (const SqlRow& row : rows) {
-    keys.push_back({run_id, parse_column(row[0]), parse_column(row[1])});
+  if (layout_ == StoreLayout::kNodeArchive) {
+    return list_archived_batches(run_id);
   }
-  return keys;
+  const std::string select = fmt::format("SELECT {} FROM curlew_batches", get_key_columns());
+  return (run_id ? run_query(select + " WHERE run_id = $1", {*run_id}) : run_query(select))
+      .map(parse_references);
 }
 
-Result<std::vector<BatchReference>> ResultStore::scan_table() {
+Result<std::vector<BatchReference>> ResultStore::list_archived_batches(
+    const std::optional<std::string>& run_id) {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          execute_statement("SELECT run_id, shard, sequence, rowid"
-                                            " FROM curlew_batches NOT INDEXED ORDER BY 1, 2, 3"));
+                          run_query("SELECT identity, rowid FROM rows ORDER BY rowid"));
   std::vector<BatchReference> references;
-  references.reserve(rows.size());
   for (const SqlRow& row : rows) {
-    references.push_back({{row[0], parse_column(row[1]), parse_column(row[2])}, row[3]});
+    if (row[0].starts_with("[\"public.curlew_schema\"")) {
+      continue;
+    }
+    // The row itself has the key too, so a damaged identity does not hide it.
+    CURLEW_ASSIGN_OR_RETURN(
+        const auto contents,
+        run_query("SELECT compressed_row FROM rows WHERE rowid = $1", {row[1]}));
+    const auto batch = contents.empty() ? std::nullopt : decode_archived_batch(contents[0][0]);
+    const BatchKey key = batch ? batch->key : parse_archived_key(row[0]).value_or(BatchKey{});
+    if (key.run_id == run_id.value_or(key.run_id)) {
+      references.push_back({.key = key, .row_id = row[1]});
+    }
   }
   return references;
 }
 
-Result<> ResultStore::check_integrity() {
+Result<std::vector<BatchReference>> ResultStore::scan_table() {
+  if (layout_ == StoreLayout::kEmpty || layout_ == StoreLayout::kNodeArchive) {
+    return {};
+  }
+  return run_query(
+             fmt::format("SELECT {}, rowid FROM curlew_batches NOT INDEXED", get_key_columns()))
+      .map(parse_references);
+}
+
+Result<std::set<std::uint32_t>> ResultStore::list_finished_shards(const std::string& run_id) {
+  CURLEW_ASSIGN_OR_RETURN(
+      const std::vector<SqlRow> rows,
+      run_query("SELECT shard FROM curlew_batches WHERE run_id = $1 AND is_last = 1", {run_id}));
+  std::set<std::uint32_t> shard_indexes;
+  for (const SqlRow& row : rows) {
+    shard_indexes.insert(parse_column(row[0]));
+  }
+  return shard_indexes;
+}
+
+Result<RunStores> ResultStore::read_largest_store_set() {
+  if (layout_ != StoreLayout::kCurrent) {
+    return {};
+  }
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
-                          execute_statement("PRAGMA integrity_check(1)"));
+                          run_query("SELECT store_count, store_names FROM curlew_run_stores"
+                                    " ORDER BY store_count DESC, run_id DESC LIMIT 1"));
+  return rows.empty() ? RunStores{} : RunStores{parse_column(rows[0][0]), rows[0][1]};
+}
+
+Result<> ResultStore::check_integrity() {
+  if (dialect_ != SqlDialect::kSqlite) {
+    return {};
+  }
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows, run_query("PRAGMA integrity_check(1)"));
   if (rows.at(0).at(0) != "ok") {
     return make_input_error("{}: the file is damaged, which can hide batches: {}", name_,
                             rows[0][0]);
   }
   return {};
-}
-
-Result<std::size_t> ResultStore::count_finished_shards(const std::string& run_id) {
-  return execute_statement("SELECT shard FROM curlew_batches WHERE run_id = $1 AND is_last = 1",
-                           {run_id})
-      .map([](const std::vector<SqlRow>& rows) { return rows.size(); });
-}
-
-Result<> check_delivery_target(const StoreLocation& target) {
-  if (target.is_remote()) {
-    return {};
-  }
-  // The delivery creates, waits for or reports a file that cannot be opened.
-  Result<ResultStore> store = ResultStore::open_store(target, StoreAccess::kRead);
-  Result<> integrity = store ? store->check_integrity() : Result<>();
-  if (!integrity && integrity.error().kind == ErrorKind::kBadInput) {
-    return make_input_error("{}; deliver to a new store", integrity.error().message);
-  }
-  return integrity;
 }
 
 }  // namespace curlew

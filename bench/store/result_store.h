@@ -3,76 +3,91 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <vector>
 
 #include "bench/store/batch.h"
 #include "bench/store/store_location.h"
+#include "bench/store/store_schema.h"
 
 namespace curlew {
 
-/// Where to read a batch: in the SQLite row `row_id` if that is set, and otherwise through the
-/// index.
+/// One stored copy of a batch. It is in the SQLite row `row_id` if that is set, and otherwise is
+/// found through the index.
 struct BatchReference {
   BatchKey key;
+  std::uint32_t copy_index = 0;
   std::optional<std::string> row_id;
 };
 
+/// The stores that a command has committed a run to.
+struct RunStores {
+  std::size_t store_count = 0;
+  std::string store_names;
+};
+
 /// The batches in a SQLite or PostgreSQL database, through one connection. Not thread-safe. Error
-/// messages start with the location's name; after an error, open the store again.
+/// messages start with the location's name. After an ErrorKind::kFailure, open the store again.
 class ResultStore {
  public:
-  /// StoreAccess::kWrite creates the tables if they are absent. A reader then finds no run.
+  /// StoreAccess::kWrite creates or upgrades the tables. It refuses a SQLite file with a damaged
+  /// structure, in which any write may overwrite intact batches, and reads the whole file for that.
   [[nodiscard]] static Result<ResultStore> open_store(const StoreLocation& location,
                                                       StoreAccess access,
                                                       const std::stop_token& stop_token = {});
 
-  /// Success is the acknowledgement: `batch` is durable, on the synchronous standby too. Committing
-  /// a batch again is harmless. Different contents under a stored key are an input error, and are
-  /// never replaced, even if they fail their checksum.
-  [[nodiscard]] Result<> commit_batch(const Batch& batch);
+  /// Success means that the store durably has an intact copy of each batch. Committing a batch
+  /// again is harmless. No row is ever replaced: a damaged copy gets another beside it, and
+  /// different intact contents under the same key are an input error.
+  [[nodiscard]] Result<> commit_batches(std::span<const Batch> batches, const RunStores& stores);
 
-  /// Does not verify the checksum.
-  [[nodiscard]] Result<Batch> read_batch(const BatchKey& key,
-                                         const std::optional<std::string>& row_id = std::nullopt);
+  /// Returns std::nullopt if the copy is absent or fails its checksum.
+  [[nodiscard]] Result<std::optional<Batch>> read_batch(const BatchReference& reference);
 
-  [[nodiscard]] Result<std::vector<std::string>> list_run_ids();
+  /// Lists the batches of `run_id` or of all runs from the index, in no order.
+  [[nodiscard]] Result<std::vector<BatchReference>> list_batches(
+      const std::optional<std::string>& run_id = std::nullopt);
 
-  /// Returns the keys in order of shard and sequence.
-  [[nodiscard]] Result<std::vector<BatchKey>> list_batch_keys(const std::string& run_id);
-
-  /// Lists all batches in the order of their keys, without using the index. SQLite only.
+  /// Lists all batches without using the index. SQLite only.
   [[nodiscard]] Result<std::vector<BatchReference>> scan_table();
 
-  [[nodiscard]] Result<std::size_t> count_finished_shards(const std::string& run_id);
+  [[nodiscard]] Result<std::set<std::uint32_t>> list_finished_shards(const std::string& run_id);
 
-  /// Fails if the file's structure is damaged, so that the lists may omit batches. SQLite only.
+  /// Returns the largest set that any run here was committed to, or no store if that is only this.
+  [[nodiscard]] Result<RunStores> read_largest_store_set();
+
+  /// Fails if a SQLite file's structure is damaged, so that the lists may omit batches.
   [[nodiscard]] Result<> check_integrity();
-
-  /// Call it after the reads and before reporting that a run or a batch is absent, because the
-  /// primary of a replicated store may have lost rows. Waits for the nodes to rule that out. After
-  /// a failed statement, returns its error.
-  [[nodiscard]] Result<> confirm_reads();
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
 
- private:
-  explicit ResultStore(std::string name) : name_(std::move(name)) {}
+  /// Returns true if no writer has created the tables.
+  [[nodiscard]] bool is_empty() const { return layout_ == StoreLayout::kEmpty; }
 
+  /// Returns the store's random identifier. It is empty until a writer has opened the store.
+  [[nodiscard]] const std::string& get_store_id() const { return store_id_; }
+
+ private:
+  explicit ResultStore(const StoreLocation& location);
+
+  Result<> connect_to_database(const StoreLocation& location, StoreAccess access,
+                               const std::stop_token& stop_token);
   Error add_name_to_error(const Error& error) const;
-  Result<std::vector<SqlRow>> execute_statement(
-      const char* statement, std::initializer_list<SqlParameter> parameters = {});
-  Result<> prepare_schema(StoreAccess access);
+  Result<std::vector<SqlRow>> run_query(const std::string& text,
+                                        std::vector<SqlParameter> parameters = {});
+  Result<std::vector<BatchReference>> list_archived_batches(
+      const std::optional<std::string>& run_id);
+  const char* get_key_columns() const;
+  Result<> commit_another_copy(const Batch& batch);
 
   std::string name_;
+  SqlDialect dialect_;
   std::unique_ptr<SqlConnection> connection_;
-  std::optional<Error> statement_error_;
-  bool has_tables_ = true;
+  StoreLayout layout_ = StoreLayout::kEmpty;
+  std::string store_id_;
 };
-
-/// Fails if `target` is a SQLite file with a damaged structure, in which any write may overwrite
-/// the pages of intact batches. That error is an ErrorKind::kBadInput. Reads the whole file.
-[[nodiscard]] Result<> check_delivery_target(const StoreLocation& target);
 
 }  // namespace curlew

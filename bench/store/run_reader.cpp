@@ -1,33 +1,57 @@
 #include "bench/store/run_reader.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "bench/console/progress_display.h"
 #include "bench/score/tally_data.h"
+#include "bench/store/store_set.h"
 #include "common/duration_text.h"
 
 namespace curlew {
 namespace {
 
 /// Returns the first intact header among the run's shards.
-Result<std::optional<ShardHeader>> read_header(ResultStore& store, std::span<const BatchKey> keys) {
+std::optional<ShardHeader> read_header(StoreSet& stores, std::span<const BatchKey> keys) {
   for (const BatchKey& key : keys) {
-    if (key.sequence != 0) {
-      continue;
-    }
-    CURLEW_ASSIGN_OR_RETURN(const Batch batch, store.read_batch(key));
-    if (auto header = decode_shard_header(batch.payload);
-        header && batch.checksum == compute_checksum(batch)) {
+    const std::optional<Batch> batch = key.sequence == 0 ? stores.read_batch(key) : std::nullopt;
+    if (auto header = batch ? decode_shard_header(batch->payload) : std::nullopt) {
       return header;
     }
   }
   return std::nullopt;
 }
 
-tl::unexpected<Error> make_header_failure(const ResultStore& store, const std::string& run_id) {
+tl::unexpected<Error> make_header_failure(const StoreSet& stores, const std::string& run_id) {
   return make_failure("{}: run {} is incomplete: batch 0 of every shard is absent or damaged",
-                      store.get_name(), run_id);
+                      stores.get_name(), run_id);
+}
+
+/// The keys of the one start of a shard that is scored, in order.
+struct ShardStart {
+  std::vector<BatchKey> keys;
+  std::size_t other_start_count = 0;
+};
+
+/// Selects the start `preferred_id` if there is one, and otherwise that with the most batches.
+ShardStart select_start(StoreSet& stores, std::map<std::string, std::vector<BatchKey>> starts,
+                        const std::string& preferred_id) {
+  if (starts.size() > 1) {
+    // A damaged identifier does not make a start.
+    std::erase_if(starts, [&](const auto& start) {
+      return std::ranges::none_of(start.second,
+                                  [&](auto& key) { return stores.read_batch(key).has_value(); });
+    });
+  }
+  if (starts.empty()) {
+    return {};
+  }
+  const auto start = std::ranges::max_element(starts, {}, [&](const auto& candidate) {
+    return std::pair{!preferred_id.empty() && candidate.first == preferred_id,
+                     candidate.second.size()};
+  });
+  return {std::move(start->second), starts.size() - 1};
 }
 
 /// Merges one shard's batches, given in sequence order, into the run's tally.
@@ -43,21 +67,27 @@ class ShardReader {
                               shard.first_host_index + shard.host_count - 1);
   }
 
-  void add_batch(const Batch& batch) {
-    if (is_foreign_) {
+  /// `batch` is empty if no copy is intact.
+  void add_batch(const BatchKey& key, const std::optional<Batch>& batch) {
+    // Only a damaged key can follow the last batch.
+    if (is_foreign_ || is_finished_) {
       return;
     }
-    report_absent_batches(batch.key.sequence);
-    next_sequence_ = batch.key.sequence + 1;
-    if (batch.checksum == compute_checksum(batch) && merge_payload(batch)) {
+    report_absent_batches(key.sequence);
+    next_sequence_ = key.sequence + 1;
+    if (batch && merge_payload(*batch)) {
       ++storage_.batch_count;
     } else {
-      storage_.lost_batches.push_back(
-          fmt::format("{}: batch {} is damaged", name_, batch.key.sequence));
+      storage_.lost_batches.push_back(fmt::format("{}: batch {} is damaged", name_, key.sequence));
     }
   }
 
-  void finish_shard(const ShardDelivery& delivery) {
+  void finish_shard(const ShardStart& start, const ShardDelivery& delivery) {
+    if (start.other_start_count > 0) {
+      storage_.missing.push_back(fmt::format("{} has {} starts, and only \"{}\" is scored", name_,
+                                             start.other_start_count + 1,
+                                             start.keys.front().start_id));
+    }
     report_absent_batches(delivery.acknowledged_count);
     if (is_foreign_) {
       storage_.missing.push_back(name_ + " ran a different scenario, seed or set of shards");
@@ -115,17 +145,32 @@ class ShardReader {
   bool is_finished_ = false;
 };
 
-}  // namespace
+/// A batch that an unread store may have is not known to be lost.
+void mark_unconfirmed(StorageSummary& storage, const Error& error) {
+  storage.missing.insert(storage.missing.end(), storage.lost_batches.begin(),
+                         storage.lost_batches.end());
+  storage.lost_batches.clear();
+  storage.missing.push_back(error.message);
+}
 
-Result<ScoredRun> read_run(ResultStore& store, const std::string& run_id,
+Result<ScoredRun> read_run(StoreSet& stores, const std::string& run_id,
                            const ShardDelivery& delivery) {
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<BatchKey> keys, store.list_batch_keys(run_id));
+  const std::vector<BatchKey> keys = stores.list_batch_keys(run_id);
   if (keys.empty() && delivery.acknowledged_count == 0) {
-    return make_input_error("{}: no run has the id \"{}\"", store.get_name(), run_id);
+    return make_input_error("{}: no run has the id \"{}\"", stores.get_name(), run_id);
   }
-  CURLEW_ASSIGN_OR_RETURN(const std::optional<ShardHeader> header, read_header(store, keys));
+  std::map<std::uint32_t, std::map<std::string, std::vector<BatchKey>>> shard_keys;
+  for (const BatchKey& key : keys) {
+    shard_keys[key.shard_index][key.start_id].push_back(key);
+  }
+  std::map<std::uint32_t, ShardStart> starts;
+  std::optional<ShardHeader> header;
+  for (auto& [shard_index, start_keys] : shard_keys) {
+    starts[shard_index] = select_start(stores, std::move(start_keys), delivery.start_id);
+    header = header ? header : read_header(stores, starts[shard_index].keys);
+  }
   if (!header) {
-    return make_header_failure(store, run_id);
+    return make_header_failure(stores, run_id);
   }
 
   const RunDescription& run = header->run;
@@ -134,32 +179,29 @@ Result<ScoredRun> read_run(ResultStore& store, const std::string& run_id,
   const std::size_t shard_count = list_shards(run).size();
   for (std::uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     ShardReader shard(run, shard_index, tally, storage);
-    for (const BatchKey& key : keys) {
-      if (key.shard_index == shard_index) {
-        CURLEW_ASSIGN_OR_RETURN(const Batch batch, store.read_batch(key));
-        shard.add_batch(batch);
-      }
+    const ShardStart& start = starts[shard_index];
+    for (const BatchKey& key : start.keys) {
+      shard.add_batch(key, stores.read_batch(key));
     }
-    shard.finish_shard(shard_index == delivery.shard_index ? delivery : ShardDelivery{});
+    shard.finish_shard(start, shard_index == delivery.shard_index ? delivery : ShardDelivery{});
+  }
+  if (const Result<> completeness = stores.check_completeness();
+      !completeness && !is_complete(storage)) {
+    mark_unconfirmed(storage, completeness.error());
   }
   Score score = compute_score(run, tally, storage);
   return ScoredRun{.score = std::move(score), .tally = std::move(tally)};
 }
 
-bool has_every_batch(const ScoredRun& run) {
-  return run.score.storage.lost_batches.empty() && run.score.storage.missing.empty();
-}
-
-Result<std::vector<std::string>> find_latest_runs(ResultStore& store, std::size_t run_count) {
-  CURLEW_ASSIGN_OR_RETURN(const std::vector<std::string> run_ids, store.list_run_ids());
+/// Returns the ids of the `run_count` runs that started last, oldest first. A run with no intact
+/// header is logged and omitted.
+std::vector<std::string> find_latest_runs(StoreSet& stores, std::size_t run_count) {
   std::vector<std::pair<UnixTime, std::string>> starts;
-  for (const std::string& run_id : run_ids) {
-    CURLEW_ASSIGN_OR_RETURN(const std::vector<BatchKey> keys, store.list_batch_keys(run_id));
-    CURLEW_ASSIGN_OR_RETURN(const std::optional<ShardHeader> header, read_header(store, keys));
-    if (header) {
+  for (const std::string& run_id : stores.list_run_ids()) {
+    if (const auto header = read_header(stores, stores.list_batch_keys(run_id))) {
       starts.emplace_back(header->start_time, run_id);
     } else {
-      print_log_line(make_header_failure(store, run_id).value().message);
+      print_log_line(make_header_failure(stores, run_id).value().message);
     }
   }
   std::ranges::sort(starts);
@@ -168,6 +210,58 @@ Result<std::vector<std::string>> find_latest_runs(ResultStore& store, std::size_
     latest_ids.push_back(std::move(run_id));
   }
   return latest_ids;
+}
+
+Result<std::vector<ScoredRun>> score_runs(StoreSet& stores, const RunSelection& selection,
+                                          const ShardDelivery& delivery) {
+  std::vector<ScoredRun> runs;
+  for (const std::string& run_id : selection.run_ids.empty()
+                                       ? find_latest_runs(stores, selection.latest_count)
+                                       : selection.run_ids) {
+    CURLEW_ASSIGN_OR_RETURN(ScoredRun run, read_run(stores, run_id, delivery));
+    runs.push_back(std::move(run));
+  }
+  if (runs.empty()) {
+    return make_input_error("{}: no run is recorded", stores.get_name());
+  }
+  return runs;
+}
+
+Result<StoredRuns> attempt_read(const StoreLocations& locations, const RunSelection& selection,
+                                const ShardDelivery& delivery, bool waits_for_every_store) {
+  // A repair needs the keys of all runs.
+  CURLEW_ASSIGN_OR_RETURN(
+      StoreSet stores,
+      StoreSet::open_stores(
+          locations,
+          {.run_ids = locations.size() == 1 ? selection.run_ids : std::vector<std::string>{},
+           .waits_for_every_store = waits_for_every_store}));
+  stores.repair_stores();
+  Result<std::vector<ScoredRun>> runs = score_runs(stores, selection, delivery);
+  stores.flush_repairs();
+  const Result<> completeness = stores.check_completeness();
+  if (!runs) {
+    return completeness
+               ? tl::unexpected(runs.error())
+               : make_failure("{}; {}", runs.error().message, completeness.error().message);
+  }
+  const bool is_self_evident =
+      !selection.run_ids.empty() &&
+      std::ranges::all_of(*runs, [](auto& run) { return is_complete(run.score.storage); });
+  return StoredRuns{std::move(*runs), is_self_evident ? Result<>{} : completeness};
+}
+
+}  // namespace
+
+Result<StoredRuns> read_runs(const StoreLocations& locations, const RunSelection& selection,
+                             const ShardDelivery& delivery) {
+  if (locations.size() > 1 && !selection.run_ids.empty()) {
+    if (auto runs = attempt_read(locations, selection, delivery, false);
+        runs && runs->completeness) {
+      return runs;
+    }
+  }
+  return attempt_read(locations, selection, delivery, true);
 }
 
 }  // namespace curlew

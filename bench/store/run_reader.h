@@ -5,27 +5,36 @@
 #include <vector>
 
 #include "bench/score/score.h"
-#include "bench/store/result_store.h"
+#include "bench/store/store_location.h"
 
 namespace curlew {
 
-/// What a recorder knows about its own shard, and the store's contents do not show.
+/// The recorded runs that a command reads: those in `run_ids`, or else the latest ones.
+struct RunSelection {
+  std::vector<std::string> run_ids;
+  std::uint32_t latest_count = 1;
+};
+
+/// What a recorder knows about its own shard, and the stores' contents do not show.
 struct ShardDelivery {
   std::uint32_t shard_index = 0;
+  std::string start_id;
   std::uint32_t acknowledged_count = 0;
   std::uint32_t unacknowledged_count = 0;
 };
 
-/// Merges and scores the intact batches of a run. The score names those that are lost or missing.
-[[nodiscard]] Result<ScoredRun> read_run(ResultStore& store, const std::string& run_id,
-                                         const ShardDelivery& delivery = {});
+struct StoredRuns {
+  /// The latest runs are in the order of their start.
+  std::vector<ScoredRun> runs;
+  /// Fails if a store that was not read may have a later run, or a batch that a run lacks.
+  Result<> completeness;
+};
 
-/// Such a run needs no ResultStore::confirm_reads.
-[[nodiscard]] bool has_every_batch(const ScoredRun& run);
-
-/// Returns the ids of the `run_count` runs that started last, oldest first. A run with no intact
-/// header is logged and omitted.
-[[nodiscard]] Result<std::vector<std::string>> find_latest_runs(ResultStore& store,
-                                                                std::size_t run_count);
+/// Merges and scores the intact batches of the selected runs, from the union of the stores, and
+/// repairs the stores. Each score names the batches that are lost or missing. A run that is
+/// selected by its id and has every batch needs no particular store.
+[[nodiscard]] Result<StoredRuns> read_runs(const StoreLocations& locations,
+                                           const RunSelection& selection,
+                                           const ShardDelivery& delivery = {});
 
 }  // namespace curlew

@@ -8,8 +8,10 @@
 #include <random>
 
 #include "bench/console/progress_display.h"
+#include "bench/store/background_repair.h"
 #include "bench/store/batch_sender.h"
 #include "bench/store/run_reader.h"
+#include "bench/store/store_set.h"
 #include "common/number_text.h"
 #include "common/system_clock.h"
 
@@ -23,7 +25,7 @@ constexpr std::size_t kMaxRunIdLength = 100;
 /// An fsync can take seconds on a loaded disk.
 constexpr Duration kLocalCommitTimeout = std::chrono::seconds{30};
 
-/// How long an interrupted bench waits for the store before it leaves the rest in the outbox.
+/// How long an interrupted bench waits for the stores before it leaves the rest in the outbox.
 constexpr Duration kInterruptionTimeout = std::chrono::seconds{2};
 
 constexpr Duration kReadRetryInterval = std::chrono::milliseconds{250};
@@ -39,38 +41,37 @@ Result<> check_run_id(const std::string& run_id) {
   return {};
 }
 
-bool is_input_error(const Result<>& outcome) {
-  return !outcome && outcome.error().kind == ErrorKind::kBadInput;
-}
-
 std::filesystem::path select_outbox_directory(const RecorderOptions& options,
-                                              const StoreLocation& location) {
+                                              const StoreLocations& locations) {
   if (options.retained_outbox_directory) {
     return *options.retained_outbox_directory;
   }
-  if (location.is_remote() || access(options.outbox_directory.c_str(), W_OK) == 0) {
+  const auto file = std::ranges::find(locations, false, &StoreLocation::is_remote);
+  if (file == locations.end() || access(options.outbox_directory.c_str(), W_OK) == 0) {
     return options.outbox_directory;
   }
-  return std::filesystem::path(location.get_name()).parent_path();
+  return std::filesystem::path(file->get_name()).parent_path();
 }
 
 /// The outbox is a SQLite store of its own. It receives each batch at once, so no way of ending the
 /// process has to write it.
 class ShardRecorder final : public RunRecorder {
  public:
-  ShardRecorder(const StoreLocation& location, BatchKey first_key, std::size_t shard_count,
+  ShardRecorder(const StoreLocations& locations, BatchKey first_key, std::size_t shard_count,
                 std::filesystem::path outbox_path, bool is_outbox_retained)
-      : location_(location),
+      : locations_(locations),
         next_key_(std::move(first_key)),
         shard_count_(shard_count),
         outbox_path_(std::move(outbox_path)),
         is_outbox_retained_(is_outbox_retained),
-        store_sender_(location, log_acknowledgement),
-        outbox_sender_(std::in_place, StoreLocation(outbox_path_), [this](const Batch& batch) {
-          if (is_outbox_retained_) {
-            store_sender_.enqueue_batch(batch);
-          }
-        }) {}
+        repair_(locations),
+        store_sender_(locations, {.on_acknowledgement = log_acknowledgement,
+                                  .on_connection = [this] { repair_.request_repair(); },
+                                  .new_header_key = next_key_}),
+        outbox_sender_(std::in_place, StoreLocations{StoreLocation(outbox_path_)},
+                       BatchSender::Options{.on_acknowledgement = std::bind_front(
+                                                &ShardRecorder::forward_batch, this),
+                                            .new_header_key = next_key_}) {}
 
   ~ShardRecorder() override {
     if (is_recording_) {
@@ -80,19 +81,14 @@ class ShardRecorder final : public RunRecorder {
 
   Result<> start_recording(const RunDescription& run, Duration timeout) {
     const auto deadline = SteadyClock::now() + timeout;
-    const Batch header = make_next_batch(encode_shard_header({read_system_clock(), run}));
-    outbox_sender_->enqueue_batch(header);
+    enqueue_payload(encode_shard_header({read_system_clock(), run}), false);
     // This fails if an earlier run left an outbox under the same name, which is then kept.
-    if (Result<> outcome = outbox_sender_->wait_for_attempt(timeout); is_input_error(outcome)) {
-      return outcome;
+    CURLEW_RETURN_IF_ERROR(outbox_sender_->start_sending(timeout));
+    Duration remaining_time = deadline - SteadyClock::now();
+    if (std::ranges::any_of(locations_, &StoreLocation::is_remote)) {
+      remaining_time = std::min(remaining_time, kShortOpenTimeout);
     }
-    if (!is_outbox_retained_) {
-      store_sender_.enqueue_batch(header);
-    }
-    const Duration remaining_time = deadline - SteadyClock::now();
-    Result<> outcome = store_sender_.wait_for_attempt(
-        location_.is_remote() ? std::min(remaining_time, kShortOpenTimeout) : remaining_time);
-    if (is_input_error(outcome)) {
+    if (Result<> outcome = store_sender_.start_sending(remaining_time); !outcome) {
       remove_outbox();
       return outcome;
     }
@@ -114,17 +110,19 @@ class ShardRecorder final : public RunRecorder {
     }
 
     const ShardDelivery delivery{.shard_index = next_key_.shard_index,
+                                 .start_id = next_key_.start_id,
                                  .acknowledged_count = next_key_.sequence - unacknowledged_count,
                                  .unacknowledged_count = unacknowledged_count};
-    Result<ScoredRun> run = read_back_run(delivery);
-    while (!run && wait_before_retry(deadline)) {
-      run = read_back_run(delivery);
+    Result<StoredRuns> stored;
+    do {
+      stored = read_runs(locations_, {.run_ids = {get_run_id()}}, delivery);
+    } while (!(stored && stored->completeness) && wait_before_retry(deadline));
+    close_outbox(!stored || !stored->completeness || unacknowledged_count > 0 ||
+                 !stored->runs[0].score.storage.lost_batches.empty());
+    if (!stored) {
+      return make_failure("run {} cannot be scored: {}", get_run_id(), stored.error().message);
     }
-    close_outbox(!run || unacknowledged_count > 0 || !run->score.storage.lost_batches.empty());
-    if (!run) {
-      return make_failure("run {} cannot be scored: {}", get_run_id(), run.error().message);
-    }
-    return std::move(run->score);
+    return std::move(stored->runs[0].score);
   }
 
  private:
@@ -136,23 +134,25 @@ class ShardRecorder final : public RunRecorder {
     return true;
   }
 
-  Batch make_next_batch(Bytes payload, bool is_last = false) {
+  void enqueue_payload(Bytes payload, bool is_last) {
+    const std::scoped_lock lock(mutex_);
     Batch batch{.key = next_key_, .is_last = is_last, .payload = std::move(payload)};
     batch.checksum = compute_checksum(batch);
     ++next_key_.sequence;
-    return batch;
-  }
-
-  void enqueue_payload(Bytes payload, bool is_last) {
-    const std::scoped_lock lock(mutex_);
-    Batch batch = make_next_batch(std::move(payload), is_last);
     if (!is_outbox_retained_) {
       store_sender_.enqueue_batch(batch);
     }
     outbox_sender_->enqueue_batch(std::move(batch));
   }
 
-  /// Returns the number of batches that the store has not acknowledged after `timeout`.
+  /// Runs once the outbox has `batch`.
+  void forward_batch(const Batch& batch) {
+    if (is_outbox_retained_) {
+      store_sender_.enqueue_batch(batch);
+    }
+  }
+
+  /// Returns the number of batches that the stores have not acknowledged after `timeout`.
   std::uint32_t stop_recording(Duration timeout) {
     is_recording_ = false;
     const auto deadline = SteadyClock::now() + timeout;
@@ -161,6 +161,7 @@ class ShardRecorder final : public RunRecorder {
     const Result<> store_outcome =
         store_sender_.wait_until_acknowledged(deadline - SteadyClock::now());
     store_sender_.stop_sending();
+    repair_.stop_repairs();
     const std::uint32_t count = next_key_.sequence - store_sender_.get_acknowledged_count();
     if (count > 0) {
       print_log_line(fmt::format("{} not acknowledged: {}", format_count(count, "batch", "es"),
@@ -198,27 +199,19 @@ class ShardRecorder final : public RunRecorder {
   }
 
   bool are_all_shards_finished() const {
-    Result<ResultStore> store = ResultStore::open_store(location_, StoreAccess::kRead);
-    return store && store->count_finished_shards(get_run_id()).value_or(0) >= shard_count_;
+    auto stores = StoreSet::open_stores(
+        locations_, {.run_ids = {get_run_id()}, .waits_for_every_store = false});
+    return stores && stores->count_finished_shards(get_run_id()) >= shard_count_;
   }
 
-  Result<ScoredRun> read_back_run(const ShardDelivery& delivery) const {
-    CURLEW_ASSIGN_OR_RETURN(ResultStore store,
-                            ResultStore::open_store(location_, StoreAccess::kRead));
-    Result<ScoredRun> run = read_run(store, get_run_id(), delivery);
-    if (!run || !has_every_batch(*run)) {
-      CURLEW_RETURN_IF_ERROR(store.confirm_reads());
-    }
-    return run;
-  }
-
-  StoreLocation location_;
+  StoreLocations locations_;
   BatchKey next_key_;
   std::size_t shard_count_;
   std::filesystem::path outbox_path_;
   bool is_outbox_retained_;
   SteadyClock::time_point start_time_ = SteadyClock::now();
   std::mutex mutex_;
+  BackgroundRepair repair_;
   BatchSender store_sender_;
   std::optional<BatchSender> outbox_sender_;
   bool is_recording_ = false;
@@ -228,8 +221,8 @@ class ShardRecorder final : public RunRecorder {
 
 Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& options,
                                                        const RunDescription& run) {
-  CURLEW_ASSIGN_OR_RETURN(const StoreLocation location,
-                          StoreLocation::parse_location(options.results_location));
+  CURLEW_ASSIGN_OR_RETURN(const StoreLocations locations,
+                          parse_locations(options.results_locations));
   const std::string run_id = options.run_id.empty() ? generate_run_id() : options.run_id;
   CURLEW_RETURN_IF_ERROR(check_run_id(run_id));
   const std::size_t shard_count = list_shards(run).size();
@@ -237,13 +230,11 @@ Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& op
     return make_input_error("the shard index must be less than {}, got {}", shard_count,
                             options.shard_index);
   }
-  // The recorder waits for a store that is only locked or unavailable.
-  if (const Result<> integrity = check_delivery_target(location); is_input_error(integrity)) {
-    return tl::unexpected(integrity.error());
-  }
+  const BatchKey header_key{
+      .run_id = run_id, .shard_index = options.shard_index, .start_id = generate_random_id()};
   auto recorder = std::make_unique<ShardRecorder>(
-      location, BatchKey{.run_id = run_id, .shard_index = options.shard_index}, shard_count,
-      select_outbox_directory(options, location) /
+      locations, header_key, shard_count,
+      select_outbox_directory(options, locations) /
           fmt::format("curlew-outbox-{}-{}.db", run_id, options.shard_index),
       options.retained_outbox_directory.has_value());
   CURLEW_RETURN_IF_ERROR(recorder->start_recording(run, options.open_timeout));

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "bench/score/score.h"
 #include "common/result.h"
@@ -15,24 +16,24 @@ namespace curlew {
 
 inline constexpr std::string_view kDefaultResultsLocation = "curlew-results.db";
 
-/// Several times the duration of a PostgreSQL failover.
+/// Covers the restart of a store's machine.
 inline constexpr Duration kDefaultFinishTimeout = std::chrono::minutes{2};
 
 /// Long enough for a reachable server to refuse a login, and short enough not to delay a live run.
 inline constexpr Duration kShortOpenTimeout = std::chrono::seconds{2};
 
 struct RecorderOptions {
-  /// The path of a SQLite file, or a postgresql:// URL.
-  std::string results_location{kDefaultResultsLocation};
+  /// Each is the path of a SQLite file, or a postgresql:// URL. A majority acknowledges a batch.
+  std::vector<std::string> results_locations{std::string(kDefaultResultsLocation)};
   /// Up to 100 of the characters A-Z a-z 0-9 . _ -, equal on all shards. Generated if empty.
   std::string run_id;
   std::uint32_t shard_index = 0;
-  /// Holds batches until the store acknowledges them. It must outlast a crash of the bench.
+  /// Holds batches until the stores acknowledge them. It must outlast a crash of the bench.
   std::filesystem::path outbox_directory = ".";
   /// Replaces `outbox_directory`. An outbox here is a second copy: it gets each batch before the
-  /// store does, and is never deleted.
+  /// stores do, and is never deleted.
   std::optional<std::filesystem::path> retained_outbox_directory;
-  /// Limits the wait for the outbox or the store to refuse the run. An fsync can take seconds.
+  /// Limits the wait for the outbox or the stores to refuse the run. An fsync can take seconds.
   Duration open_timeout = std::chrono::seconds{30};
 };
 
@@ -49,12 +50,13 @@ class RunRecorder {
 
   /// Records the end of this shard, waits up to `timeout` for acknowledgements and for the other
   /// shards, and scores what a new connection reads back. The score names whatever is missing.
-  /// Fails if the store is unreadable. The wall time runs from open_run_recorder() to this call.
+  /// Fails if no store is readable. The wall time runs from open_run_recorder() to this call.
   [[nodiscard]] virtual Result<Score> finish_run(Duration timeout) = 0;
 };
 
-/// Fails on a malformed location, an unusable SQLite file or a run id and shard that are already
-/// recorded. An unreachable or locked store is no error: batches wait in the outbox.
+/// Fails on a malformed location, on two aliases of one store, and if no majority of the stores can
+/// accept the run, as with a damaged file or a run id and shard that are already recorded. An
+/// unreachable or locked store is no error: batches wait in the outbox.
 [[nodiscard]] Result<std::unique_ptr<RunRecorder>> open_run_recorder(const RecorderOptions& options,
                                                                      const RunDescription& run);
 

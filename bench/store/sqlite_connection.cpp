@@ -3,10 +3,13 @@
 #include <SQLiteCpp/Column.h>
 #include <SQLiteCpp/Database.h>
 #include <SQLiteCpp/Statement.h>
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <mutex>
 #include <optional>
 
 namespace curlew {
@@ -82,9 +85,6 @@ std::optional<std::string> format_read_only_uri(const std::filesystem::path& rea
   return uri + (state.has_log ? "?vfs=unix-none" : "?immutable=1");
 }
 
-constexpr const char* kSqliteTableLookupStatement =
-    "SELECT 1 FROM sqlite_schema WHERE name = $1 COLLATE NOCASE";
-
 /// Without this, SQLite reads nothing from a file that is shorter than its header says.
 constexpr const char* kPermitTruncatedFile = "PRAGMA writable_schema = ON";
 
@@ -120,6 +120,24 @@ int checkpoint_whole_log(void* /*context*/, sqlite3* database, const char* name,
     sqlite3_busy_timeout(database, kBusyTimeoutMilliseconds);
   }
   return SQLITE_OK;
+}
+
+/// SQLite allocates only the last block of each page that it maps from the "-shm" file. With blocks
+/// that are smaller than a page, a store to the rest of the page raises SIGBUS on a full disk.
+void* map_allocated_range(void* address, std::size_t size, int protection, int flags,
+                          int descriptor, off_t offset) {
+  if ((protection & PROT_WRITE) != 0 &&
+      fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, static_cast<off_t>(size)) != 0 &&
+      errno != EOPNOTSUPP) {
+    return MAP_FAILED;
+  }
+  return mmap(address, size, protection, flags, descriptor, offset);
+}
+
+void install_allocating_mmap() {
+  sqlite3_vfs* file_system = sqlite3_vfs_find("unix");
+  file_system->xSetSystemCall(file_system, "mmap",
+                              reinterpret_cast<sqlite3_syscall_ptr>(map_allocated_range));
 }
 
 class SqliteConnection final : public SqlConnection {
@@ -165,30 +183,52 @@ class SqliteConnection final : public SqlConnection {
     }
   }
 
-  const char* get_table_lookup_statement() const override { return kSqliteTableLookupStatement; }
-
-  Result<std::vector<SqlRow>> execute_statement(
-      const char* statement, std::initializer_list<SqlParameter> parameters) override {
+  Result<std::vector<SqlRow>> run_query(const SqlStatement& statement) override {
     try {
-      SQLite::Statement query(database_, statement);
-      for (int index = 0; const SqlParameter& parameter : parameters) {
-        bind_parameter(query, ++index, parameter);
-      }
-      // The commit happens in the step after the last row.
-      std::vector<SqlRow> rows;
-      while (query.executeStep()) {
-        SqlRow& row = rows.emplace_back();
-        for (int index = 0; index < query.getColumnCount(); ++index) {
-          row.push_back(query.getColumn(index).getString());
-        }
-      }
-      return rows;
+      return fetch_rows(statement);
     } catch (const SQLite::Exception& exception) {
       return convert_exception(exception);
     }
   }
 
+  Result<std::vector<std::vector<SqlRow>>> commit_transaction(
+      std::span<const SqlStatement> statements) override {
+    std::vector<std::vector<SqlRow>> results;
+    try {
+      database_.exec("BEGIN IMMEDIATE");
+      for (const SqlStatement& statement : statements) {
+        results.push_back(fetch_rows(statement));
+      }
+      database_.exec("COMMIT");
+    } catch (const SQLite::Exception& exception) {
+      database_.tryExec("ROLLBACK");
+      return convert_exception(exception);
+    }
+    // In WAL mode, SQLite goes on committing to a file that no longer has a name.
+    int has_moved = 0;
+    sqlite3_file_control(database_.getHandle(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
+    if (has_moved != 0) {
+      return make_failure("the file was deleted or replaced while it was open");
+    }
+    return results;
+  }
+
  private:
+  std::vector<SqlRow> fetch_rows(const SqlStatement& statement) {
+    SQLite::Statement query(database_, statement.text);
+    for (int index = 0; const SqlParameter& parameter : statement.parameters) {
+      bind_parameter(query, ++index, parameter);
+    }
+    std::vector<SqlRow> rows;
+    while (query.executeStep()) {
+      SqlRow& row = rows.emplace_back();
+      for (int index = 0; index < query.getColumnCount(); ++index) {
+        row.push_back(query.getColumn(index).getString());
+      }
+    }
+    return rows;
+  }
+
   /// Linux marks the pages of a failed fsync as clean, and SQLite's recovery accepts their frames
   /// from the page cache. On the disk, the log would end before them and before every later commit.
   /// Only the first connection recovers, so one rewrite covers the lifetime of this connection.
@@ -217,12 +257,14 @@ class SqliteReader final : public SqlConnection {
  public:
   explicit SqliteReader(std::filesystem::path real_path) : real_path_(std::move(real_path)) {}
 
-  const char* get_table_lookup_statement() const override { return kSqliteTableLookupStatement; }
+  Result<std::vector<std::vector<SqlRow>>> commit_transaction(
+      std::span<const SqlStatement> /*statements*/) override {
+    return make_failure("the file is open for reading only");
+  }
 
-  Result<std::vector<SqlRow>> execute_statement(
-      const char* statement, std::initializer_list<SqlParameter> parameters) override {
+  Result<std::vector<SqlRow>> run_query(const SqlStatement& statement) override {
     for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
-      Result<std::vector<SqlRow>> rows = run_query(statement, parameters);
+      Result<std::vector<SqlRow>> rows = attempt_query(statement);
       if (!rows) {
         // Closing removes this reader's own log files, which are no sign of a writer.
         connection_.reset();
@@ -237,8 +279,7 @@ class SqliteReader final : public SqlConnection {
   }
 
  private:
-  Result<std::vector<SqlRow>> run_query(const char* statement,
-                                        std::initializer_list<SqlParameter> parameters) {
+  Result<std::vector<SqlRow>> attempt_query(const SqlStatement& statement) {
     try {
       if (!connection_) {
         file_state_ = read_database_file_state(real_path_);
@@ -247,7 +288,7 @@ class SqliteReader final : public SqlConnection {
                           ? std::make_unique<SqliteConnection>(*read_only_uri_)
                           : std::make_unique<SqliteConnection>(real_path_, StoreAccess::kRead);
       }
-      return connection_->execute_statement(statement, parameters);
+      return connection_->run_query(statement);
     } catch (const SQLite::Exception& exception) {
       return convert_exception(exception);
     }
@@ -264,6 +305,8 @@ class SqliteReader final : public SqlConnection {
 
 Result<std::unique_ptr<SqlConnection>> connect_to_sqlite(const std::filesystem::path& path,
                                                          StoreAccess access) {
+  static std::once_flag installation_flag;
+  std::call_once(installation_flag, install_allocating_mmap);
   // SQLite's own message for these cases does not name the cause.
   if (::access(path.c_str(), F_OK) != 0) {
     if (access != StoreAccess::kWrite) {

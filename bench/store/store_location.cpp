@@ -11,10 +11,14 @@
 namespace curlew {
 namespace {
 
+std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parse_options(
+    const std::string& text) {
+  return {PQconninfoParse(text.c_str(), nullptr), PQconninfoFree};
+}
+
 /// No error message quotes `url`, and that excludes the messages of libpq's parser.
 Result<std::string> describe_url(const std::string& url) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
-      PQconninfoParse(url.c_str(), nullptr), PQconninfoFree);
+  const auto options = parse_options(url);
   std::map<std::string, std::string> values;
   for (const auto* option = options.get(); option != nullptr && option->keyword != nullptr;
        ++option) {
@@ -36,6 +40,14 @@ Result<std::string> describe_url(const std::string& url) {
   return name;
 }
 
+/// Recognizes a malformed string too, by a first word that libpq knows.
+bool is_keyword_string(const std::string& text) {
+  const std::size_t keyword_end = text.find('=');
+  return keyword_end != std::string::npos &&
+         (text.find("password=") != std::string::npos ||
+          parse_options(text.substr(0, keyword_end) + "=''") != nullptr);
+}
+
 }  // namespace
 
 StoreLocation::StoreLocation(const std::filesystem::path& sqlite_path) : name_(sqlite_path) {}
@@ -51,10 +63,13 @@ Result<StoreLocation> StoreLocation::parse_location(const std::string& text) {
     CURLEW_ASSIGN_OR_RETURN(std::string name, describe_url(url));
     return StoreLocation(std::move(name), std::move(url));
   }
-  // A mistyped URL or a libpq keyword string must not become a file name with a password in it.
+  // A mistyped URL must not become a file name, which may have a password in it.
   if (text.empty() || scheme_end != std::string::npos || scheme.starts_with("postgresql:") ||
-      scheme.starts_with("postgres:") || scheme.find("password=") != std::string::npos) {
-    return make_input_error("--results: expected the path of a SQLite file or a postgresql:// URL");
+      scheme.starts_with("postgres:") || scheme.starts_with("file:") ||
+      scheme.starts_with("sqlite:") || is_keyword_string(scheme)) {
+    return make_input_error(
+        "--results: expected the path of a SQLite file or a URL such as "
+        "postgresql://USER@HOST:PORT/DATABASE, got another kind of connection string");
   }
   return StoreLocation(text);
 }
@@ -63,6 +78,49 @@ Result<std::unique_ptr<SqlConnection>> StoreLocation::open_connection(
     StoreAccess access, const std::stop_token& stop_token) const {
   return is_remote() ? connect_to_postgresql(url_, access, stop_token)
                      : connect_to_sqlite(name_, access);
+}
+
+bool StoreLocation::is_same_as(const StoreLocation& other) const {
+  if (is_remote() || other.is_remote()) {
+    return url_ == other.url_;
+  }
+  std::error_code error;
+  const auto resolve_path = [&error](const std::string& name) {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
+  };
+  const std::filesystem::path path = resolve_path(name_);
+  return std::filesystem::equivalent(name_, other.name_, error) ||
+         (!path.empty() && path == resolve_path(other.name_));
+}
+
+Result<StoreLocations> parse_locations(const std::vector<std::string>& texts) {
+  StoreLocations locations;
+  for (const std::string& text : texts) {
+    CURLEW_ASSIGN_OR_RETURN(StoreLocation location, StoreLocation::parse_location(text));
+    for (const StoreLocation& earlier_location : locations) {
+      if (earlier_location.is_same_as(location)) {
+        return tl::unexpected(make_alias_error(earlier_location, location));
+      }
+    }
+    locations.push_back(std::move(location));
+  }
+  return locations;
+}
+
+std::string join_names(const StoreLocations& locations) {
+  std::string names;
+  for (const StoreLocation& location : locations) {
+    names += (names.empty() ? "" : ", ") + location.get_name();
+  }
+  return names;
+}
+
+Error make_alias_error(const StoreLocation& first, const StoreLocation& second) {
+  return make_input_error(
+             "--results: {} and {} are the same store, or one is a copy of the other's files; name "
+             "an empty store instead, which is then filled",
+             first.get_name(), second.get_name())
+      .value();
 }
 
 }  // namespace curlew

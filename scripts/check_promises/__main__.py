@@ -45,7 +45,7 @@ def start_tasks(session: Session, arguments: argparse.Namespace) -> None:
                 store, lambda: postgres_store.run_remote_benches(session, arguments.results)
             )
         case "read-store":
-            session.start_task(store, BenchClient(session, store, arguments.results).read_back)
+            session.start_task(store, BenchClient(session, store, *arguments.results).read_back)
         case form:
             one_machine.start_form(session, form)
 

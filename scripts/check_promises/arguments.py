@@ -60,7 +60,9 @@ def parse_arguments() -> argparse.Namespace:
     benches = add_command("benches", "run benches against a local SQLite store and PostgreSQL")
     add_machine_options(benches)
     for command in (benches, add_command("read-store", "record what PostgreSQL holds")):
-        command.add_argument("--results", required=True, metavar="URL", help="the PostgreSQL store")
+        command.add_argument(
+            "--results", required=True, action="append", metavar="URL", help="each PostgreSQL store"
+        )
     commands.add_parser("check", help="check collected records").add_argument(
         "directories", type=Path, nargs="+", metavar="RECORD_DIR"
     )

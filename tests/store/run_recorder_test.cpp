@@ -8,6 +8,7 @@
 #include "bench/score/score_format.h"
 #include "bench/score/tally_data.h"
 #include "bench/store/outbox_delivery.h"
+#include "bench/store/result_store.h"
 #include "bench/store/run_reader.h"
 #include "score/example_run.h"
 #include "support/temporary_directory.h"
@@ -23,7 +24,7 @@ constexpr std::uint32_t kTallyCount = 3;
 class RunRecorderTest : public testing::Test {
  protected:
   Result<std::unique_ptr<RunRecorder>> open_shard(std::uint32_t shard_index) const {
-    return open_run_recorder({.results_location = location.get_name(),
+    return open_run_recorder({.results_locations = {location.get_name()},
                               .run_id = "run",
                               .shard_index = shard_index,
                               .outbox_directory = directory.get_path()},
@@ -45,14 +46,13 @@ class RunRecorderTest : public testing::Test {
   }
 
   Score read_score(const ShardDelivery& delivery = {}) const {
-    ResultStore store = open_store().value();
-    return read_run(store, "run", delivery).value().score;
+    return read_runs({location}, {.run_ids = {"run"}}, delivery).value().runs[0].score;
   }
 
   /// Returns the connection, which keeps a transaction open.
   std::unique_ptr<SqlConnection> execute_sql(const char* statement) const {
     auto connection = location.open_connection(StoreAccess::kWrite, {}).value();
-    EXPECT_TRUE(connection->execute_statement(statement, {}));
+    EXPECT_TRUE(connection->run_query({statement}));
     return connection;
   }
 
@@ -147,6 +147,21 @@ TEST_F(RunRecorderTest, RefusesARecordedRunIdAndKeepsThatRun) {
   expect_complete_score(read_score());
 }
 
+TEST_F(RunRecorderTest, TwoStartsOfAShardAreReportedAndNotMixed) {
+  const StoreLocation first_location = location;
+  record_run();
+  execute_sql("DELETE FROM curlew_batches WHERE sequence = 4");
+  location = StoreLocation(directory.get_path() / "second.db");
+  record_run();
+  execute_sql("DELETE FROM curlew_batches WHERE sequence IN (1, 2)");
+  ASSERT_EQ(deliver_outboxes({first_location}, {location}, 1min).value().error_count, 0);
+
+  const Score score = read_score();
+  EXPECT_EQ(score.storage.batch_count, 4);
+  EXPECT_THAT(score.storage.missing,
+              ElementsAre(HasSubstr("has 2 starts"), HasSubstr("did not finish")));
+}
+
 TEST_F(RunRecorderTest, BatchesForALockedStoreGoToTheOutboxAndAreDeliveredOnce) {
   const std::unique_ptr<RunRecorder> recorder = open_shard(0).value();
   std::unique_ptr<SqlConnection> lock_holder = execute_sql("BEGIN IMMEDIATE");
@@ -158,7 +173,7 @@ TEST_F(RunRecorderTest, BatchesForALockedStoreGoToTheOutboxAndAreDeliveredOnce) 
 
   const StoreLocation outbox(directory.get_path() / "curlew-outbox-run-0.db");
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_EQ(deliver_outbox(outbox, location, kDefaultFinishTimeout).value().batch_count,
+    EXPECT_EQ(deliver_outboxes({outbox}, {location}, kDefaultFinishTimeout).value().batch_count,
               kTallyCount + 2);
     expect_complete_score(read_score());
   }
@@ -166,15 +181,14 @@ TEST_F(RunRecorderTest, BatchesForALockedStoreGoToTheOutboxAndAreDeliveredOnce) 
 
 TEST_F(RunRecorderTest, RefusesANewerSchema) {
   record_run();
-  execute_sql("UPDATE curlew_schema SET version = 3");
+  execute_sql("UPDATE curlew_schema SET version = 4");
   ASSERT_FALSE(open_store());
-  EXPECT_THAT(open_store().error().message, HasSubstr("results.db: the schema has version 3"));
+  EXPECT_THAT(open_store().error().message, HasSubstr("results.db: the schema has version 4"));
 }
 
 TEST_F(RunRecorderTest, SqliteSynchronizesItsLogAtEveryCommit) {
   const auto rows =
-      execute_sql("SELECT 1")
-          ->execute_statement("SELECT * FROM pragma_journal_mode, pragma_synchronous", {});
+      execute_sql("SELECT 1")->run_query({"SELECT * FROM pragma_journal_mode, pragma_synchronous"});
   EXPECT_THAT(rows.value(), ElementsAre(ElementsAre("wal", "3")));
 }
 
@@ -183,20 +197,20 @@ TEST_F(RunRecorderTest, ReadsTheVersion1Fixture) {
                              location.get_name());
   const auto read_version = [&] {
     return execute_sql("SELECT 1")
-        ->execute_statement("SELECT max(version) FROM curlew_schema", {})
+        ->run_query({"SELECT max(version) FROM curlew_schema"})
         .value()
         .at(0)
         .at(0);
   };
-  ResultStore store = ResultStore::open_store(location, StoreAccess::kRead).value();
-  const Score score = read_run(store, "run", {}).value().score;
+  const Score score = read_score();
   expect_complete_score(score, true);
   EXPECT_FALSE(score.fleet.bound_within_100us);
   EXPECT_EQ(read_version(), "1");
 
   // Opening the store for writing migrates it.
+  ASSERT_TRUE(open_store());
   expect_complete_score(read_score(), true);
-  EXPECT_EQ(read_version(), "2");
+  EXPECT_EQ(read_version(), "3");
 }
 
 }  // namespace

@@ -24,12 +24,28 @@ TEST(StoreLocationTest, MalformedLocationIsRefusedWithoutQuotingIt) {
            "postgresql:/user:secret@127.0.0.1/runs",
            "mysql://user:secret@127.0.0.1/runs",
            "host=127.0.0.1 password=secret",
+           "host=127.0.0.1 user=secret",
+           " dbname = secret unknown=1",
+           "service=secret",
+           "file:secret.db?mode=ro",
        }) {
     const Result<StoreLocation> location = StoreLocation::parse_location(text);
     ASSERT_FALSE(location) << text;
     EXPECT_EQ(location.error().kind, ErrorKind::kBadInput);
     EXPECT_THAT(location.error().message, testing::Not(testing::HasSubstr("secret")));
   }
+}
+
+TEST(StoreLocationTest, PathMayContainAnEqualsSign) {
+  for (const char* text : {"seed=1.db", "./host=a/results.db"}) {
+    EXPECT_EQ(StoreLocation::parse_location(text).value().get_name(), text);
+  }
+}
+
+TEST(StoreLocationTest, RepeatedLocationIsRefused) {
+  EXPECT_FALSE(parse_locations({"a.db", "b.db", "./a.db"}));
+  EXPECT_FALSE(parse_locations({"postgresql://127.0.0.1/a", "postgresql://127.0.0.1/a"}));
+  EXPECT_TRUE(parse_locations({"postgresql://127.0.0.1/a", "postgresql://127.0.0.1/b", "a"}));
 }
 
 }  // namespace

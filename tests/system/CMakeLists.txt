@@ -9,15 +9,7 @@ foreach(test_file IN LISTS test_files)
 endforeach()
 
 # CTest knows no durations in a new build directory, and the longest tests must start first.
-set_tests_properties(system.test_postgres_store system.test_postgres_recovery
-                     system.test_postgres_overlapping_faults system.test_postgres_damage
-                     system.test_postgres_restarts system.test_postgres_replay
-                     system.test_postgres_copies system.test_postgres_role_faults
-                     system.test_postgres_comparison system.test_postgres_pages
-                     system.test_postgres_archive system.test_postgres_running_primary
-                     system.test_postgres_stale_pages system.test_postgres_readers
-                     system.test_postgres_standbys system.test_postgres_blocking_sessions
-                     system.test_check_promises system.test_search_bound
+set_tests_properties(system.test_check_promises system.test_search_bound
                      PROPERTIES COST 200)
 set_tests_properties(system.test_alerts system.test_daemon_storage system.test_live
                      system.test_live_shards PROPERTIES COST 100)

@@ -1,13 +1,11 @@
-"""The fixtures of several test files: a headless browser and a replicated store."""
+"""The fixtures of several test files: a headless browser and three PostgreSQL stores."""
 
 import os
 import shutil
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
-from postgres_nodes import Cluster, record_batches, start_cluster, wait_for_batches_on_every_node
-from recorded_runs import BatchRow
+from postgres_nodes import NODE_INDEXES, Cluster, create_cluster
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
@@ -35,14 +33,19 @@ def browser(chromium: webdriver.Chrome) -> Iterator[webdriver.Chrome]:
     assert chromium.get_log("browser") == []
 
 
-@pytest.fixture
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
+@pytest.fixture(scope="module")
+def shared_cluster() -> Iterator[Cluster]:
+    with create_cluster() as new_cluster:
+        new_cluster.resume_nodes()
+        for index in NODE_INDEXES:
+            new_cluster.copy_disk(index, new_cluster.directory / f"initial{index}")
+        yield new_cluster
 
 
 @pytest.fixture
-def batches(cluster: Cluster, tmp_path: Path) -> set[BatchRow]:
-    acknowledged_batches = record_batches(tmp_path, "first", cluster.wait_for_url())
-    wait_for_batches_on_every_node(cluster, acknowledged_batches)
-    return acknowledged_batches
+def cluster(shared_cluster: Cluster) -> Cluster:
+    """Three running servers without tables. Restoring a snapshot is faster than initdb."""
+    for index in NODE_INDEXES:
+        shared_cluster.replace_disk(index, shared_cluster.directory / f"initial{index}")
+    shared_cluster.resume_nodes()
+    return shared_cluster

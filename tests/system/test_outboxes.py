@@ -1,6 +1,7 @@
 """Outboxes, `results deliver`, and the backup and restore of a SQLite store."""
 
 import contextlib
+import json
 import os
 import shlex
 import shutil
@@ -85,16 +86,16 @@ def test_empty_outbox_is_no_error(tmp_path: Path) -> None:
 
 def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Path) -> None:
     expected_batches = record_store(tmp_path, "reused", "curlew-results.db")
-    record_store(tmp_path, "reused", "source.db")
+    source_batches = record_store(tmp_path, "reused", "source.db")
     with execute_sql(
         tmp_path / "curlew-results.db", "DELETE FROM curlew_batches WHERE sequence > 9"
     ):
         expected_batches = {row for row in expected_batches if int(row[2]) <= 9}
-    source_batches = record_store(tmp_path, "second", "source.db")
+    source_batches |= record_store(tmp_path, "second", "source.db")
     with execute_sql(
         tmp_path / "source.db", "UPDATE curlew_batches SET payload = x'00' WHERE sequence = 3"
     ):
-        expected_batches |= {row for row in source_batches if row[0] == "second" and row[2] != "3"}
+        expected_batches |= {row for row in source_batches if row[2] != "3"}
     expected_batches |= record_store(tmp_path, "third", "last.db")
 
     names = ("absent.db", "second.log", "source.db", "last.db")
@@ -103,26 +104,27 @@ def test_bad_files_and_batches_are_named_and_the_rest_is_delivered(tmp_path: Pat
     for text in (
         "absent.db: cannot read",
         "second.log: file is not a database",
-        "run reused already has a different batch 0",
+        "batch 3 of shard 0 of run reused is damaged",
         "batch 3 of shard 0 of run second is damaged",
     ):
         assert text in errors
+    assert "has 2 starts" in run_bench(tmp_path, "results", "show", "reused", exit_code=1)
 
 
 @pytest.mark.parametrize(
-    ("damage", "is_run_identified"),
+    "damage",
     [
-        ("payload = x'00'", True),
-        ("checksum = checksum + 1", True),
-        ("is_last = 1 - is_last", True),
-        ("payload = x'00', checksum = 0 WHERE sequence = 1", True),
-        ("payload = x'00', checksum = 0 WHERE sequence = 0", False),
+        "payload = x'00'",
+        "checksum = checksum + 1",
+        "is_last = 1 - is_last",
+        "payload = x'00', checksum = 0 WHERE sequence = 1",
+        "payload = x'00', checksum = 0 WHERE sequence = 0",
     ],
 )
-def test_damaged_batches_of_a_backup_are_named_and_kept(
-    tmp_path: Path, damage: str, is_run_identified: bool
+def test_damaged_batches_of_a_backup_are_kept_and_get_intact_copies(
+    tmp_path: Path, damage: str
 ) -> None:
-    batches = record_store(tmp_path, "run", "source.db")
+    score = record_run(tmp_path, "run", "--results", "source.db")
     backup_path = tmp_path / "backup.db"
     arguments = ("results", "deliver", "source.db", "--results", backup_path)
     run_bench(tmp_path, *arguments)
@@ -131,31 +133,24 @@ def test_damaged_batches_of_a_backup_are_named_and_kept(
         execute_sql(backup_path, f"UPDATE curlew_batches SET {damage}"),
     ):
         damaged_rows = read_contents(backup_path)
-        errors = run_bench(tmp_path, *arguments, exit_code=2)
-    assert "of run run is damaged" in errors
-    assert damaged_rows <= read_contents(backup_path)
-    assert len(read_contents(backup_path)) == len(batches if is_run_identified else damaged_rows)
-    added_batches = {row for row in batches if is_run_identified and int(row[2]) > 2}
+    copy_arguments = ("results", "deliver", backup_path, "--results", "copy.db")
+    assert "of run run is damaged" in run_bench(tmp_path, *copy_arguments, exit_code=2)
+
+    run_bench(tmp_path, *arguments)
     source_rows = read_contents(tmp_path / "source.db")
-    added_rows = {row for row in source_rows if is_run_identified and row[2] > 2}
-    assert read_contents(backup_path) == damaged_rows | added_rows
-    assert added_batches <= parse_acknowledgements(errors)
-    if is_run_identified:
-        run_bench(tmp_path, "results", "deliver", backup_path, "--results", "copy.db", exit_code=2)
-        assert read_contents(tmp_path / "copy.db") == (damaged_rows & source_rows) | added_rows
-    else:
-        assert not parse_acknowledgements(errors)
-    names = ("source.db", backup_path)
-    run_bench(tmp_path, "results", "deliver", *names, "--results", "new.db", exit_code=2)
-    assert read_sqlite_batches(tmp_path / "new.db") == batches
+    assert read_contents(backup_path) == damaged_rows | source_rows
+    output = run_bench(tmp_path, "results", "show", "--json", "--results", backup_path)
+    assert json.loads(output) == score
+    run_bench(tmp_path, *copy_arguments)
+    assert read_contents(tmp_path / "copy.db") == source_rows
 
 
 def redirect_index_entry(path: Path) -> None:
     """Points the index entry of batch 2 of the newer run to the row of the older run."""
-    statement = "SELECT rowid, run_id FROM curlew_batches WHERE sequence = 2 ORDER BY rowid"
-    (old_row_id, _), (new_row_id, run_id) = query_rows(path, statement)
-    entry = run_id.encode() + bytes([2, new_row_id])
-    damaged_entry = run_id.encode() + bytes([2, old_row_id])
+    statement = "SELECT rowid, start_id FROM curlew_batches WHERE sequence = 2 ORDER BY rowid"
+    (old_row_id, _), (new_row_id, start_id) = query_rows(path, statement)
+    entry = start_id.encode() + bytes([2, new_row_id])
+    damaged_entry = start_id.encode() + bytes([2, old_row_id])
     assert entry in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(entry, damaged_entry))
 
@@ -284,7 +279,7 @@ def test_reader_without_write_permission_leaves_no_file(tmp_path: Path) -> None:
 def test_misplaced_url_does_not_reveal_its_password(tmp_path: Path, url: str) -> None:
     record_run(tmp_path, "run")
     for arguments in (
-        ["results", "deliver", url],
+        ["results", "deliver", f"mysql://{url}"],
         ["--results", url, "results"],
         ["results", f"--result={url}"],
         ["results", "show", url],
@@ -374,7 +369,7 @@ def read_documented_commands(start_comment: str, end_comment: str) -> str:
 def test_documented_restore_requires_a_backup_but_no_outbox(
     tmp_path: Path, outbox_count: int
 ) -> None:
-    script = read_documented_commands("# Restore:", "# PostgreSQL\n")
+    script = read_documented_commands("# Restore:", "# Several stores are")
     assert run_program("/bin/bash", "-ec", script, cwd=tmp_path).returncode == 2
     batches = record_store(tmp_path, "backed-up", "results.db")
     for index in range(outbox_count):

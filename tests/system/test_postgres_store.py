@@ -1,255 +1,195 @@
-"""The result store on three real PostgreSQL nodes. Each test leaves all nodes running."""
+"""The durability of one PostgreSQL URL, and deploy/postgres-cluster.sh."""
 
 import contextlib
-import functools
-import json
 import os
-import shutil
 import signal
-import ssl
-import urllib.request
+import socket
+import subprocess
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import pytest
-from postgres_nodes import (
-    Cluster,
-    find_child_ids,
-    list_other_indexes,
-    read_command_line,
-    start_cluster,
-    wait_for_batches_on_every_node,
-)
-from programs import pause_processes, run_program, wait_until
+from postgres_nodes import NODE_INDEXES, PSQL, SCRIPT, Cluster, create_cluster, run_query
+from programs import SOURCE_DIRECTORY, find_free_port, run_program, start_program, wait_until
 from recorded_runs import (
-    PROBES_PER_BATCH,
+    SELECT_BATCHES,
     read_sqlite_batches,
     record_run,
     run_bench,
     start_recording,
 )
 
-
-@pytest.fixture(scope="module")
-def cluster() -> Iterator[Cluster]:
-    with start_cluster() as running_cluster:
-        yield running_cluster
+POOL_SIZE = 4
+SELECT_STANDBY_WAITS = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
 
-def test_score_equals_that_from_sqlite(cluster: Cluster, tmp_path: Path) -> None:
-    url = cluster.wait_for_url()
-    expected_score = record_run(tmp_path, "copied")
-    run_bench(tmp_path, "results", "deliver", "curlew-results.db", "--results", url)
-    output = run_bench(tmp_path, "results", "show", "copied", "--json", "--results", url)
-    assert json.loads(output) == expected_score
+def change_setting(cluster: Cluster, name: str, value: str) -> None:
+    cluster.query_as_superuser(0, f"ALTER SYSTEM SET {name} = '{value}'")
+    cluster.query_as_superuser(0, "SELECT pg_reload_conf()")
+    wait_until(lambda: cluster.query_as_superuser(0, f"SHOW {name}") == [(value,)], "the reload")
 
 
-def test_more_than_100_shards_hold_connections(cluster: Cluster, tmp_path: Path) -> None:
-    url = cluster.wait_for_url()
+def build_unprivileged_command(*command: object) -> list[str]:
+    user_options = ["--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+    return ["/usr/bin/setpriv", *(user_options if os.geteuid() == 0 else []), *map(str, command)]
+
+
+@contextlib.contextmanager
+def start_pooler(cluster: Cluster) -> Iterator[str]:
+    """Yields the URL of a PgBouncer in front of node 0, which rotates through several sessions."""
+    installer = SOURCE_DIRECTORY / "scripts/install-packages.sh"
+    run_program(installer, "postgres-pooler", "unpacked-postgres-pooler").check_returncode()
+    port, path = find_free_port(socket.SOCK_STREAM), cluster.directory / "pooler.ini"
+    path.write_text(
+        f"[databases]\ncurlew = host={cluster.get_data_directory(0)} port={cluster.ports[0]}"
+        f" user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\n"
+        "unix_socket_dir =\nauth_type = any\npool_mode = transaction\nserver_round_robin = 1\n"
+    )
+    url = f"postgresql://postgres@127.0.0.1:{port}/curlew"
+    user_options = ["--user=nobody"] if os.geteuid() == 0 else []
+    with start_program(SOURCE_DIRECTORY / "build/tools/usr/sbin/pgbouncer", *user_options, path):
+        wait_until(lambda: run_program(PSQL, url, "-c", "").returncode == 0, "the pooler")
+        command = [str(PSQL), url, "-c", "SELECT pg_sleep(1)"]
+        for client in [subprocess.Popen(command) for _ in range(POOL_SIZE)]:
+            assert client.wait() == 0
+        yield url
+
+
+def test_crash_behind_a_pooler_loses_no_batch(cluster: Cluster, tmp_path: Path) -> None:
+    record_run(tmp_path, "run")
+    change_setting(cluster, "synchronous_commit", "off")
+    change_setting(cluster, "wal_writer_delay", "10s")
+    with start_pooler(cluster) as url:
+        run_bench(tmp_path, "results", "deliver", "curlew-results.db", "--results", url)
+        cluster.kill_node(0)
+    cluster.resume_nodes()
+    expected_batches = read_sqlite_batches(tmp_path / "curlew-results.db")
+    assert set(cluster.query_as_superuser(0, SELECT_BATCHES)) == expected_batches
+
+
+def test_nothing_is_acknowledged_without_the_synchronous_standby(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with start_recording(tmp_path, "run", cluster.options[0]) as recording:
+        recording.wait_for_acknowledgements()
+        change_setting(cluster, "synchronous_standby_names", "absent")
+        # The checkpointer publishes the setting to the sessions.
+        cluster.query_as_superuser(0, "CHECKPOINT")
+        recording.submit_batches(1)
+        # After the first interruption, each retry finds its row.
+        for function in ("pg_cancel_backend", "pg_terminate_backend", "pg_cancel_backend"):
+            statement = SELECT_STANDBY_WAITS.replace("pid", f"{function}(pid)")
+            wait_until(partial(cluster.query_as_superuser, 0, statement), "a commit")
+        wait_until(lambda: cluster.query_as_superuser(0, SELECT_STANDBY_WAITS), "the next retry")
+        assert len(recording.get_acknowledgements()) == 1
+        # The server may be a deposed primary, so a reader waits too.
+        with pytest.raises(subprocess.TimeoutExpired):
+            run_program("curlew-bench", "results", cluster.options[0], timeout=2)
+        change_setting(cluster, "synchronous_standby_names", "")
+        recording.submit_batches(59)
+        assert recording.finish_run()["verdict"] == "passed"
+
+
+@pytest.fixture
+def plain_server_url(cluster: Cluster) -> Iterator[str]:
+    """Runs node 0 without the script, which overrides `fsync = off`."""
+    cluster.kill_node(0)
+    options = ("-p", cluster.ports[0], "-k", ".", "--ssl=on", "--jit=off")
+    command = build_unprivileged_command(
+        PSQL.with_name("postgres"), "-D", cluster.get_data_directory(0), *options
+    )
+    with start_program(*command, cwd="/") as server:
+        wait_until(lambda: run_program(PSQL, cluster.urls[0], "-c", "").returncode == 0, "a login")
+        yield cluster.urls[0]
+        server.send_signal(signal.SIGQUIT)
+        server.wait()
+
+
+def test_commits_require_fsync_and_reads_do_not(
+    cluster: Cluster, plain_server_url: str, tmp_path: Path
+) -> None:
+    with start_recording(tmp_path, "unsynced", "--results", plain_server_url) as recording:
+        recording.wait_for_acknowledgements()
+        change_setting(cluster, "fsync", "off")
+        recording.submit_batches(1)
+        statement = "SELECT 1 FROM curlew_batches WHERE sequence = 1"
+        wait_until(lambda: run_query(plain_server_url, statement), "the row")
+        delivery = ("results", "deliver", "curlew-outbox-unsynced-0.db", cluster.options[0])
+        assert "fsync = off" in run_bench(tmp_path, *delivery, exit_code=2)
+        assert "unsynced" in run_bench(tmp_path, "results", cluster.options[0])
+        assert len(recording.get_acknowledgements()) == 1
+        change_setting(cluster, "fsync", "on")
+        assert recording.finish_run()["verdict"] == "passed"
+
+
+def test_url_with_several_hosts_skips_one_that_never_answers(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    record_run(tmp_path, "run", cluster.options[0])
+    cluster.pause_node(1)
+    option = cluster.options[0].replace("@", f"@127.0.0.1:{cluster.ports[1]},")
+    assert "passed" in run_bench(tmp_path, "results", f"{option}&connect_timeout=2")
+
+
+def test_servers_require_tls_and_the_password_and_keep_their_settings(cluster: Cluster) -> None:
+    for index in NODE_INDEXES:
+        url = cluster.urls[index].replace("channel_binding=require", "channel_binding=prefer")
+        assert run_query(url, "SHOW max_connections") == [("1000",)]
+        for suffix in ("sslmode=disable", "password=wrong", "user=postgres"):
+            assert run_program(PSQL, f"{url}&{suffix}", "-wc", "").returncode != 0
+    for name in ("fsync", "full_page_writes"):
+        cluster.query_as_superuser(0, f"ALTER SYSTEM SET {name} = off")
+    cluster.kill_node(0)
+    cluster.resume_nodes()
+    statement = "SELECT current_setting('fsync'), current_setting('full_page_writes')"
+    assert run_query(cluster.urls[0], statement) == [("on", "on")]
+
+
+def test_more_than_100_benches_hold_connections(cluster: Cluster, tmp_path: Path) -> None:
     with contextlib.ExitStack() as stack:
-        for index in range(110):
-            recording = start_recording(tmp_path, f"shard{index}", "--results", url)
-            stack.enter_context(recording).wait_for_acknowledgements()
-
-
-def test_no_node_can_turn_off_fsync(cluster: Cluster) -> None:
-    cluster.wait_for_url()
-    statement = (
-        "SELECT current_setting('fsync'), current_setting('full_page_writes')"
-        " WHERE current_setting('log_temp_files') = '1TB'"
-    )
-    for index in (cluster.find_primary(), cluster.find_standby("sync")):
-        # The last setting shows that the reload has taken effect.
-        for setting in ("fsync = off", "full_page_writes = off", "log_temp_files = '1TB'"):
-            assert cluster.query_node(index, f"ALTER SYSTEM SET {setting}")
-        cluster.query_node(index, "SELECT pg_reload_conf()")
-        rows = wait_until(functools.partial(cluster.query_node, index, statement), "the reload")
-        assert rows == [("on", "on")]
-
-
-def test_etcd_compacts_its_history(cluster: Cluster) -> None:
-    cluster.wait_for_url()
-    child_ids = find_child_ids({process.pid for process in cluster.processes.values()})
-    commands = [text for text in map(read_command_line, child_ids) if b"--data-dir" in text]
-    assert [b"--auto-compaction-retention=1h" in text for text in commands] == [True] * 3
-
-
-def test_every_port_requires_credentials(cluster: Cluster, tmp_path: Path) -> None:
-    url = cluster.wait_for_url().replace("curlew@", "curlew:mistyped@")
-    message = run_bench(tmp_path, "results", "--results", url, exit_code=2)
-    assert "authentication failed" in message
-    assert "mistyped" not in message
-
-    context = ssl.create_default_context(cafile=cluster.get_node_directory(0) / "authority.pem")
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-    )
-    urls = [
-        f"https://127.0.0.1:{cluster.ports[0] + offset}/{path}"
-        for offset, path in enumerate(["patroni", "version", "version"], start=1)
-    ]
-    for service_url in urls:
-        with pytest.raises(OSError):
-            opener.open(service_url, timeout=60)
-    context.load_cert_chain(cluster.directory / "client" / "node.pem")
-    assert [opener.open(service_url, timeout=60).status for service_url in urls] == [200] * 3
-
-
-def test_nothing_is_acknowledged_without_a_standby(cluster: Cluster, tmp_path: Path) -> None:
-    url = cluster.wait_for_url()
-    primary = cluster.find_primary()
-    standbys = list_other_indexes(primary)
-    cancel_wait = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-    count_commits = "SELECT 1 FROM curlew_batches WHERE run_id = 'stalled' AND commit_count >= 2"
-    with start_recording(tmp_path, "stalled", "--results", url) as recording:
-        recording.wait_for_acknowledgements()
-        wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
-        with pause_processes(cluster.find_receiver_ids(standbys)):
-            recording.submit_batches(3)
-            wait_until(lambda: cluster.query_node(primary, cancel_wait), "a waiting commit")
-            recording.wait_for_log_text("the commit is not confirmed")
-            # The row is now visible on the primary alone. The retry finds it, and waits too.
-            wait_until(lambda: cluster.query_node(primary, cancel_wait), "a waiting retry")
-            wait_until(lambda: cluster.query_node(primary, count_commits), "the retry's update")
-            recording.wait_for_log_text("no reply for 10 s")
-            assert len(recording.get_acknowledgements()) == 1
-            outbox_path = tmp_path / "curlew-outbox-stalled-0.db"
-            wait_until(lambda: len(read_sqlite_batches(outbox_path)) == 4, "the outbox")
-            recording.kill_bench()
-
-    run_bench(tmp_path, "results", "deliver", outbox_path, "--results", url)
-    wait_for_batches_on_every_node(cluster, read_sqlite_batches(outbox_path))
-    score = json.loads(
-        run_bench(tmp_path, "results", "show", "stalled", "--json", "--results", url, exit_code=1)
-    )
-    assert (score["verdict"], score["probe_count"]) == ("incomplete", 3 * PROBES_PER_BATCH)
-
-
-@pytest.mark.parametrize("disk", ["empty", "stale"])
-def test_failover_loses_nothing(cluster: Cluster, tmp_path: Path, disk: str) -> None:
-    url = cluster.wait_for_url()
-    primary = cluster.find_primary()
-    replacement_disk = cluster.directory / "replacement"
-    if disk == "stale":
-        cluster.copy_node_directory(primary, replacement_disk)
-    else:
-        replacement_disk.mkdir()
-    with start_recording(tmp_path, disk, "--results", url) as recording:
-        recording.submit_batches(20)
-        recording.wait_for_acknowledgements()
-        cluster.wait_for_url()
-        recording.submit_batches(300)
-        cluster.kill_node(primary)
-        recording.submit_batches(20)
-        shutil.rmtree(cluster.get_node_directory(primary))
-        replacement_disk.rename(cluster.get_node_directory(primary))
-        cluster.start_node(primary)
-        score = recording.finish_run()
-
-    assert score["promises"]["results"] == "held"
-    assert len(recording.get_acknowledgements()) == score["batch_count"]
-    assert list(tmp_path.glob("curlew-outbox-*")) == []
-    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
-    assert cluster.find_primary() != primary
-
-
-@pytest.mark.parametrize("leader_key", ["held", "expired"])
-def test_resumed_primary_loses_nothing(cluster: Cluster, tmp_path: Path, leader_key: str) -> None:
-    url = cluster.wait_for_url()
-    old_primary = cluster.find_primary()
-    standbys = list_other_indexes(old_primary)
-    if leader_key == "held":
-        cluster.pause_patroni_before_renewal(old_primary)
-    else:
-        cluster.pause_patroni_between_cycles(old_primary)
-    with contextlib.ExitStack() as patroni_pause:
-        with pause_processes(cluster.pause_node(old_primary)):
-            cluster.expire_leader_lease(old_primary, standbys[0])
-            with start_recording(tmp_path, leader_key, "--results", url) as recording:
-                recording.submit_batches(20)
-                recording.wait_for_acknowledgements()
-            if leader_key == "expired":
-                (new_primary,) = filter(cluster.is_primary, standbys)
-                patroni_pause.enter_context(pause_processes(cluster.find_patroni_ids(standbys)))
-                cluster.expire_leader_lease(new_primary, standbys[0])
-        wait_until(lambda: not cluster.is_primary(old_primary), "the old primary's demotion")
-    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
-
-
-def test_commits_resume_while_the_patroni_of_a_deposed_primary_hangs(
-    cluster: Cluster, tmp_path: Path
-) -> None:
-    url = cluster.wait_for_url()
-    primary = cluster.find_primary()
-    url = url.replace("curlew@", f"curlew@127.0.0.1:{cluster.ports[primary]},")
-    with pause_processes(cluster.find_patroni_ids([primary])):
-        cluster.expire_leader_lease(primary, primary)
-        wait_until(lambda: any(map(cluster.is_primary, list_other_indexes(primary))), "a failover")
-        with start_recording(tmp_path, "hung", "--results", url) as recording:
-            recording.submit_batches(20)
+        recordings = [
+            stack.enter_context(start_recording(tmp_path, f"run{index}", cluster.options[0]))
+            for index in range(110)
+        ]
+        for recording in recordings:
             recording.wait_for_acknowledgements()
-    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
 
 
-def test_only_a_promotable_standby_confirms_commits(cluster: Cluster, tmp_path: Path) -> None:
-    url = cluster.wait_for_url()
-    primary = cluster.find_primary()
-    standbys = list_other_indexes(primary)
-
-    def has_named_standby() -> bool:
-        return "store" in cluster.query_node(primary, "SHOW synchronous_standby_names")[0][0]
-
-    with start_recording(tmp_path, "unlisted", "--results", url) as recording:
-        recording.wait_for_acknowledgements()
-        wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
-        # Like pg_basebackup, these standbys flush the log but are not members of the cluster.
-        with pause_processes(cluster.find_patroni_ids(standbys)):
-            for index in standbys:
-                cluster.run_etcdctl(primary, "del", f"/service/curlew/members/store{index}")
-            wait_until(lambda: not has_named_standby(), "the removal of the synchronous standby")
-            recording.submit_batches(1)
-            # Without a standby the primary may be a deposed one, so reads time out too.
-            read_result = run_program("curlew-bench", "results", "list", "--results", url)
-            assert "no reply for 10 s" in read_result.stderr
-            recording.wait_for_log_text("no reply for 10 s")
-            assert len(recording.get_acknowledgements()) == 1
-            # The only node that Patroni would promote loses its disk.
-            cluster.kill_node(primary)
-            shutil.rmtree(cluster.get_node_directory(primary))
-            cluster.expire_leader_lease(primary, standbys[0])
-        cluster.start_node(primary)
-        assert recording.finish_run()["promises"]["results"] == "held"
-    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
+def test_one_command_starts_restarts_and_stops_three_servers(tmp_path: Path) -> None:
+    with create_cluster() as cluster:
+        cluster.directory /= "a b&c"
+        options = (*cluster.script_options, "--directory", cluster.directory)
+        # An interrupted first start leaves this directory.
+        (cluster.directory / "store1/data.new/base").mkdir(parents=True)
+        with start_program(SCRIPT, "start", *options) as script:
+            results_options = run_program(SCRIPT, "urls", *options).stdout.split()
+            record_run(tmp_path, "run", *results_options)
+            pid_path = cluster.get_data_directory(0) / "postmaster.pid"
+            os.kill(int(pid_path.read_text().split()[0]), signal.SIGQUIT)
+            wait_until(lambda: not pid_path.exists(), "the exit of a server")
+            wait_until(lambda: run_program(SCRIPT, "status", *options).returncode == 0, "a restart")
+            run_bench(tmp_path, "results", "repair", *results_options)
+            script.terminate()
+            assert script.wait(60) == 0
+        assert not list(cluster.directory.glob("store?/data/postmaster.pid"))
 
 
-def test_standby_that_cannot_start_is_copied_again(cluster: Cluster) -> None:
-    cluster.wait_for_url()
-    standby = cluster.find_standby("async")
-    data_directory = cluster.get_node_directory(standby) / "postgresql"
-    shutil.rmtree(data_directory.with_suffix(".failed"), ignore_errors=True)
-    (data_directory / "backup_label").write_text("invalid\n")
-    os.kill(int((data_directory / "postmaster.pid").read_text().split()[0]), signal.SIGQUIT)
-    wait_until(data_directory.with_suffix(".failed").exists, "the renamed data directory")
-    assert (data_directory.with_suffix(".failed") / "curlew-uncompared").exists()
-    assert cluster.find_standby("async") == standby
-
-
-def test_standby_whose_log_the_primary_lacks_is_copied_again(
-    cluster: Cluster, tmp_path: Path
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["url"], "use urls"),
+        (["start", "--bootstrap"], "omit --bootstrap"),
+        (["start"], "results deliver"),
+        (["start", "--nodes", "127.0.0.1:1,127.0.0.1:1,127.0.0.1:2"], "three different addresses"),
+        (["start", "--node-index", "3"], "must be 0, 1 or 2"),
+        (["status"], "cannot read the secret"),
+    ],
+)
+def test_script_refuses_bad_input(
+    tmp_path: Path, arguments: list[str], expected_message: str
 ) -> None:
-    url = cluster.wait_for_url()
-    primary, standby = cluster.find_primary(), cluster.find_standby("async")
-    cluster.kill_node(standby)
-    for _ in range(2):
-        cluster.query_node(primary, "CHECKPOINT; SELECT pg_switch_wal()")
-    with start_recording(tmp_path, "missed", "--results", url) as recording:
-        recording.wait_for_acknowledgements()
-    # A primary that started as a copy has no earlier segments either.
-    ((segment_name,),) = cluster.query_node(primary, "SELECT pg_walfile_name(pg_current_wal_lsn())")
-    for path in (cluster.get_node_directory(primary) / "postgresql/pg_wal").glob("[0-9A-F]" * 24):
-        if path.name < segment_name:
-            path.unlink()
-    cluster.start_node(standby)
-    wait_for_batches_on_every_node(cluster, recording.get_acknowledgements())
-    assert cluster.find_standby("async") == standby
-    assert "copying the data" in (cluster.get_node_directory(standby) / "patroni.log").read_text()
+    (tmp_path / "store0").mkdir()
+    (tmp_path / "store0/patroni.yml").touch()
+    result = run_program(SCRIPT, *arguments, "--directory", tmp_path)
+    assert (result.returncode, expected_message in result.stderr) == (2, True), result.stderr

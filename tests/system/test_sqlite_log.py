@@ -1,15 +1,17 @@
 """After a failed fsync, SQLite's pages may be only in the page cache until they are rewritten."""
 
 import contextlib
+import os
 import re
+import signal
 import sqlite3
 import sys
 from pathlib import Path
 
 import pytest
-from postgres_cluster.row_archive import open_archive
-from programs import SOURCE_DIRECTORY, run_program
-from recorded_runs import SYNTHETIC_BENCH, start_recording
+from namespaces import requires_mount_namespace
+from programs import run_program
+from recorded_runs import SYNTHETIC_BENCH, record_run, start_recording
 
 BEGIN_READ = "BEGIN; SELECT count(*) FROM sqlite_master"
 # Exceeds the 1000 frames that start a checkpoint.
@@ -22,18 +24,9 @@ for version in range(300):
     database.execute(f"PRAGMA user_version = {version}")
 os._exit(0)
 """
-WRITE_ARCHIVE = f"""
-import pathlib, sys
-sys.path.append("{SOURCE_DIRECTORY}/deploy")
-from postgres_cluster.row_archive import open_archive
-with open_archive(pathlib.Path(), 1) as archive:
-    archive.add_row(b'{{"version": 2}}')
-    archive.save_changes()
-"""
 WRITER_COMMANDS = {
     "curlew-results.db": (SYNTHETIC_BENCH, "--run-id", "run"),
     "curlew-outbox-run-0.db": (SYNTHETIC_BENCH, "--run-id", "run", "--outbox-dir", "."),
-    "archive-1.db": (sys.executable, "-Bc", WRITE_ARCHIVE),
 }
 
 
@@ -72,9 +65,21 @@ def test_store_checkpoints_the_whole_log_or_nothing(tmp_path: Path) -> None:
         assert path.stat().st_size > initial_size
 
 
-def test_archive_has_no_partial_checkpoint(tmp_path: Path) -> None:
-    with open_archive(tmp_path, 1) as archive, open_archive(tmp_path, 1) as reader:
-        initial_size = archive.path.stat().st_size
-        reader.database.executescript(BEGIN_READ)
-        archive.database.executescript(FILL_LOG)
-        assert archive.path.stat().st_size == initial_size
+@requires_mount_namespace
+@pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="there is no loop device")
+def test_nearly_full_disk_with_small_blocks_raises_no_sigbus(tmp_path: Path) -> None:
+    record_run(tmp_path, "earlier")
+    script = """
+        mkdir disk; truncate -s 16m image; mkfs.ext4 -q -m 0 -b 1024 image; mount -o loop image disk
+        cd disk
+        for free_kib in 32 40 48 56; do
+          rm -f curlew* filler; cp ../curlew-results.db .
+          for attempt in 1 2; do cat /dev/zero >>filler || sync -f .; done
+          truncate -s -${free_kib}K filler; sync -f .
+          seq 60 | timeout 1 "$0" >/dev/null && echo 0 || echo $?
+        done"""
+    command = ("/usr/bin/unshare", "--mount", "bash", "-ec", script, SYNTHETIC_BENCH)
+    result = run_program(*command, cwd=tmp_path)
+    exit_codes = list(map(int, result.stdout.split()))
+    assert len(exit_codes) == 4, result.stderr
+    assert 128 + signal.SIGBUS not in exit_codes

@@ -29,7 +29,7 @@ void add_route_floors_option(Command& command, bool& use_route_floors) {
 }
 
 void add_result_options(Command& command, ResultOptions& options) {
-  add_results_location_option(command, options.recorder.results_location);
+  add_results_location_option(command, options.recorder.results_locations);
   command.add_option("--outbox-dir", options.recorder.retained_outbox_directory,
                      "Keep a second copy of every batch in this directory");
   command.add_flag("--json", options.use_json, "Print the score as JSON");

@@ -1,4 +1,4 @@
-"""Runs bench processes against one result store, and records their acknowledgements."""
+"""Runs bench processes against one set of result stores, and records their acknowledgements."""
 
 import contextlib
 import json
@@ -24,13 +24,17 @@ _ACKNOWLEDGEMENT = re.compile(r"acknowledged run=(\S+) shard=(\d+) sequence=(\d+
 Fault = Callable[[programs.Process], None]
 
 
-class BenchClient:
-    """`name` identifies the store in the record, and `location` is the value of --results."""
+def _format_options(locations: Sequence[str]) -> list[str]:
+    return [f"--results={location}" for location in locations]
 
-    def __init__(self, session: Session, name: str, location: str) -> None:
+
+class BenchClient:
+    """`name` identifies the store in the record, and `locations` are the values of --results."""
+
+    def __init__(self, session: Session, name: str, *locations: str) -> None:
         self.session = session
         self.name = name
-        self.location = location
+        self.locations = locations
         self.acknowledged_count = 0
         self._generator = session.make_random(f"{session.recorder.name} {name}")
         session.recorder.add_event("store", name)
@@ -43,7 +47,7 @@ class BenchClient:
         prefix: Sequence[object] = (),
     ) -> Iterator[programs.Process]:
         """Runs a bench until the context exits, with `fault` after one of its first batches."""
-        command = [*prefix, BENCH, *arguments, "--results", self.location]
+        command = [*prefix, BENCH, *arguments, *_format_options(self.locations)]
         command += ["--outbox-dir", self.session.directory]
         command += ["--seed", self._generator.getrandbits(31)]
         with programs.start_process(
@@ -74,16 +78,20 @@ class BenchClient:
                 self.session.recorder.add_fault(self.name, "bench pause")
                 self.session.sleep(self._generator.uniform(0.1, 2))
 
-    def read_back(self, location: str | None = None) -> None:
-        """Records the rows at `location`, by default the store's, and each run's verdict."""
-        location = location or self.location
-        rows = read_rows(location)
+    def repair_stores(self) -> None:
+        programs.read_output([BENCH, "results", "repair", *_format_options(self.locations)])
+
+    def read_back(self, *locations: str) -> None:
+        """Records the rows at `locations`, by default the client's, and each run's verdict."""
+        locations = locations or self.locations
+        options = _format_options(locations)
+        rows = read_rows(locations)
         command = [BENCH, "results", "list", "--json", "--last", _MAX_LISTED_RUNS]
-        runs = json.loads(programs.read_output([*command, "--results", location]))
+        runs = json.loads(programs.read_output([*command, *options]))
         verdicts = {run["run_id"]: run["verdict"] for run in runs}
         if len(runs) == _MAX_LISTED_RUNS:
             for run_id in {row["key"][0] for row in rows} - verdicts.keys():
-                command = [BENCH, "results", "show", run_id, "--json", "--results", location]
+                command = [BENCH, "results", "show", run_id, "--json", *options]
                 verdicts[run_id] = json.loads(programs.read_output(command, check=False))["verdict"]
         self.session.recorder.add_event("read_back", self.name, rows=rows, verdicts=verdicts)
 

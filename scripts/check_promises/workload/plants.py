@@ -49,9 +49,9 @@ def plant_store_violations(session: Session) -> None:
     client = sqlite_store.create_client(session, "store-rolled-back")
     old_copy = session.directory / "old.db"
     client.run_bench()
-    sqlite_store.copy_store(client.location, old_copy)
+    sqlite_store.copy_store(client.locations[0], old_copy)
     client.run_bench(client.kill_bench)
-    sqlite_store.copy_store(old_copy, client.location)
+    sqlite_store.copy_store(old_copy, client.locations[0])
     client.read_back()
 
     client = sqlite_store.create_client(session, "commit-not-synced")

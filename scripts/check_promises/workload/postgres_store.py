@@ -1,88 +1,62 @@
-"""Bench runs against the three-node PostgreSQL store under faults."""
+"""Bench runs against three PostgreSQL stores under faults."""
 
-import secrets
-
-import programs
+from postgres_nodes import NODE_INDEXES, Cluster
 
 from check_promises.workload.bench import BenchClient
-from check_promises.workload.postgres_node import CLUSTER_SCRIPT, PostgresNode
 from check_promises.workload.relays import Link, start_tcp_relay
 from check_promises.workload.session import Session
 
 STORE_NAME = "postgresql"
-_NODE_PORTS = (9400, 9404, 9408)
 # More than one process can have in flight, so these were committed after the fault.
 _PROGRESS_BATCH_COUNT = 25
 
 
-def run_remote_benches(session: Session, url: str) -> None:
-    """Loads a store whose nodes and faults are the operator's."""
-    client = BenchClient(session, STORE_NAME, url)
+def run_remote_benches(session: Session, urls: list[str]) -> None:
+    """Loads stores whose servers and faults are the operator's."""
+    client = BenchClient(session, STORE_NAME, *urls)
     client.run_bench(client.kill_bench)
     while session.has_time_left():
         client.run_random_bench()
 
 
 class LocalCluster:
-    """Three nodes on the loopback address `host`. Benches reach them through relays."""
+    """Three servers on the loopback address `host`. Benches reach them through relays."""
 
     def __init__(self, session: Session, host: str) -> None:
         self._session = session
-        self._host = host
+        self._cluster = Cluster(session.directory, host)
         self._link = Link()
         self._is_loaded = True
-        secret_path = session.directory / "secret"
-        secret_path.touch(mode=0o600)
-        secret_path.write_text(secrets.token_hex(32))
-        addresses = ",".join(f"{host}:{port}" for port in _NODE_PORTS)
-        self._options: list[object] = ["--nodes", addresses, "--secret-file", secret_path]
-        self._nodes = [
-            PostgresNode(
-                session.directory / f"postgres{index}",
-                [*self._options, "--node-index", index],
-                session.recorder.directory / f"postgres{index}.log",
-            )
-            for index in range(len(_NODE_PORTS))
-        ]
 
     def run_faults(self) -> None:
         try:
-            self._run_script("--help")  # Unpacks the packages once, before three nodes need them.
-            for node in self._nodes:
-                node.start("--bootstrap")
-            url = self._run_script("url").strip()
-            client = BenchClient(self._session, STORE_NAME, self._start_relays(url))
+            self._cluster.resume_nodes()
+            client = BenchClient(self._session, STORE_NAME, *map(self._start_relay, NODE_INDEXES))
             load = self._session.start_task(STORE_NAME, lambda: self._run_benches(client))
             for apply_fault in (
                 self._cut_off_benches,
                 self._kill_all_nodes,
-                self._destroy_primary,
-                self._pause_primary,
-                self._roll_back_primary,
+                self._empty_disk,
+                self._pause_node,
+                self._roll_back_disk,
             ):
                 self._wait_for_progress(client)
                 apply_fault(client)
+                self._cluster.resume_nodes()
+                client.repair_stores()  # At most one store at a time lacks batches.
             self._wait_for_progress(client)
             self._is_loaded = False
             load.join()
-            self._wait_for_all_nodes()  # A returning node could still displace the primary.
             # No outbox is delivered, because that would hide a lost batch.
-            client.read_back(url)
+            client.read_back(*self._cluster.urls)
         finally:
             self._is_loaded = False
-            for node in self._nodes:
-                node.kill()
+            self._cluster.kill_nodes()
 
-    def _run_script(self, command: str, check: bool = True) -> str:
-        directory = self._session.directory / "postgres-client"
-        arguments = [CLUSTER_SCRIPT, command, "--directory", directory, *self._options]
-        return programs.read_output(arguments, check)
-
-    def _start_relays(self, url: str) -> str:
-        for port in _NODE_PORTS:
-            relay_host, relay_port = start_tcp_relay(self._session, (self._host, port), self._link)
-            url = url.replace(f"{self._host}:{port}", f"{relay_host}:{relay_port}")
-        return url
+    def _start_relay(self, index: int) -> str:
+        host, port = self._cluster.host, self._cluster.ports[index]
+        relay_host, relay_port = start_tcp_relay(self._session, (host, port), self._link)
+        return self._cluster.urls[index].replace(f"{host}:{port}", f"{relay_host}:{relay_port}")
 
     def _run_benches(self, client: BenchClient) -> None:
         client.run_bench(client.kill_bench)
@@ -94,25 +68,6 @@ class LocalCluster:
         self._session.wait_until(
             lambda: client.acknowledged_count >= expected_count, "the store to acknowledge batches"
         )
-
-    def _wait_for_all_nodes(self) -> list[str]:
-        """Returns the status line of each node."""
-        members: list[str] = []
-
-        def is_healthy() -> bool:
-            status = self._run_script("status", check=False)
-            members[:] = [line for line in status.splitlines() if " running " in line]
-            has_roles = all(role in status for role in ("Leader", "Sync Standby"))
-            return has_roles and len(members) == len(self._nodes)
-
-        self._session.wait_until(is_healthy, "three running PostgreSQL nodes")
-        return members
-
-    def _find_primary(self, client: BenchClient) -> PostgresNode:
-        """Returns once the previous fault is over, and just after a commit."""
-        leader = next(line for line in self._wait_for_all_nodes() if "Leader" in line)
-        self._wait_for_progress(client, 1)
-        return self._nodes[[f":{port} " in leader for port in _NODE_PORTS].index(True)]
 
     def _add_fault(self, fault: str) -> None:
         self._session.recorder.add_fault(STORE_NAME, f"PostgreSQL {fault}")
@@ -126,29 +81,24 @@ class LocalCluster:
             self._wait_for_progress(client, 1)
 
     def _kill_all_nodes(self, _: BenchClient) -> None:
-        for node in self._nodes:
-            node.kill()
+        self._cluster.copy_disk(1, self._cluster.directory / "old-disk")
+        self._cluster.kill_nodes()
         self._add_fault("kill of all nodes")
-        for node in self._nodes:
-            node.back_up_disk()
-            node.start()
 
-    def _destroy_primary(self, client: BenchClient) -> None:
-        primary = self._find_primary(client)
-        primary.kill()
-        self._add_fault("primary disk empty")
-        primary.empty_disk()
-        primary.start()
+    def _empty_disk(self, client: BenchClient) -> None:
+        """Only node 1 keeps the batches that were acknowledged while node 2 was down."""
+        self._cluster.kill_node(2)
+        self._wait_for_progress(client)
+        self._cluster.replace_disk(0)
+        self._add_fault("disk empty")
 
-    def _pause_primary(self, client: BenchClient) -> None:
-        with programs.pause_processes(self._find_primary(client).find_process_ids()):
-            self._add_fault("primary pause until failover")
-            self._wait_for_progress(client)
+    def _pause_node(self, client: BenchClient) -> None:
+        self._cluster.pause_node(0)
+        self._add_fault("pause")
+        self._wait_for_progress(client)
 
-    def _roll_back_primary(self, client: BenchClient) -> None:
-        """The node returns within its lease, as the leader of a cluster that is ahead of it."""
-        primary = self._find_primary(client)
-        primary.kill()
-        self._add_fault("primary disk old")
-        primary.restore_disk()
-        primary.start()
+    def _roll_back_disk(self, client: BenchClient) -> None:
+        self._cluster.kill_node(0)
+        self._wait_for_progress(client)
+        self._cluster.replace_disk(1, self._cluster.directory / "old-disk")
+        self._add_fault("disk old")

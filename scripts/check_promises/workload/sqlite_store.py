@@ -27,7 +27,7 @@ def create_client(session: Session, name: str) -> BenchClient:
 def run_sqlite_faults(session: Session) -> None:
     client = create_client(session, "sqlite")
     old_copy = session.directory / f"old-{time.time_ns()}.db"
-    client.run_bench(lambda _: copy_store(client.location, old_copy))
+    client.run_bench(lambda _: copy_store(client.locations[0], old_copy))
     client.read_back()  # After a power loss, this covers the batches from before it.
     for fault in [*[client.kill_bench] * 4, client.pause_bench, lambda _: _lock_store(client)]:
         client.run_bench(fault)
@@ -38,7 +38,7 @@ def run_sqlite_faults(session: Session) -> None:
     # SQLite has one disk. An old or empty store catches up by delivery from a surviving file.
     for disk, path in {"old": old_copy, "empty": old_copy.with_suffix(".empty.db")}.items():
         session.recorder.add_fault(client.name, f"SQLite disk {disk}")
-        programs.read_output([BENCH, "results", "deliver", client.location, "--results", path])
+        programs.read_output([BENCH, "results", "deliver", client.locations[0], "--results", path])
         client.read_back(str(path))
 
 
@@ -58,10 +58,10 @@ def fail_syncs(client: BenchClient, injection: str) -> None:
     """Records how many batches a bench acknowledges when few syncs of the log complete."""
     session = client.session
     session.recorder.add_fault(client.name, "SQLite fsync failure")
-    trace_path = Path(f"{client.location}.trace")
+    trace_path = Path(f"{client.locations[0]}.trace")
     trace_path.write_text("")
     prefix = sync_faults.build_sync_fault_prefix(
-        Path(f"{client.location}-wal"), f"{injection}:when={_FIRST_FAILING_SYNC}+", trace_path
+        Path(f"{client.locations[0]}-wal"), f"{injection}:when={_FIRST_FAILING_SYNC}+", trace_path
     )
     initial_count = client.acknowledged_count
     with client.start_bench(prefix=prefix) as process:
@@ -88,7 +88,7 @@ def _connect(path: str | Path) -> contextlib.closing[sqlite3.Connection]:
 
 
 def _lock_store(client: BenchClient) -> None:
-    with _connect(client.location) as connection:
+    with _connect(client.locations[0]) as connection:
         connection.execute("BEGIN EXCLUSIVE")
         client.session.recorder.add_fault(client.name, "SQLite lock")
         client.session.sleep(8)

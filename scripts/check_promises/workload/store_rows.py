@@ -3,12 +3,13 @@
 import contextlib
 import sqlite3
 import zlib
+from collections.abc import Sequence
 from typing import Any
 
 from programs import SOURCE_DIRECTORY, read_output
 
 _PSQL = SOURCE_DIRECTORY / "build/tools/usr/lib/postgresql/15/bin/psql"
-_QUERY = "SELECT run_id, shard, sequence, is_last, checksum, {} FROM curlew_batches"
+_QUERY = "SELECT run_id, start_id, shard, sequence, is_last, checksum, {} FROM curlew_batches"
 
 
 def query_primary(url: str, query: str) -> list[list[str]]:
@@ -18,17 +19,20 @@ def query_primary(url: str, query: str) -> list[list[str]]:
     return [line.split("|") for line in output.splitlines()]
 
 
-def read_rows(location: str) -> list[dict[str, Any]]:
+def read_rows(locations: Sequence[str]) -> list[dict[str, Any]]:
     """Returns each batch's key, its stored checksum, and the checksum of its contents."""
+    union = {tuple(map(str, row)) for location in locations for row in _query_rows(location)}
+    return [_describe_row(*row) for row in sorted(union)]
+
+
+def _query_rows(location: str) -> list[Any]:
     if location.startswith("postgresql://"):
-        rows = query_primary(location, _QUERY.format("encode(payload, 'hex')"))
-    else:
-        with contextlib.closing(sqlite3.connect(location)) as connection:
-            rows = connection.execute(_QUERY.format("hex(payload)")).fetchall()
-    return [_describe_row(*row) for row in rows]
+        return query_primary(location, _QUERY.format("encode(payload, 'hex')"))
+    with contextlib.closing(sqlite3.connect(location)) as connection:
+        return connection.execute(_QUERY.format("lower(hex(payload))")).fetchall()
 
 
-def _describe_row(run_id: str, *columns: Any) -> dict[str, Any]:
+def _describe_row(run_id: str, start_id: str, *columns: Any) -> dict[str, Any]:
     shard, sequence, is_last, checksum = map(int, columns[:-1])
     contents = _encode_leb128(len(run_id.encode())) + run_id.encode()
     contents += b"".join(map(_encode_leb128, (shard, sequence, is_last)))
@@ -36,7 +40,7 @@ def _describe_row(run_id: str, *columns: Any) -> dict[str, Any]:
         "key": [run_id, shard, sequence],
         "is_last": bool(is_last),
         "checksum": checksum,
-        "computed_checksum": zlib.crc32(contents + bytes.fromhex(columns[-1])),
+        "computed_checksum": zlib.crc32(contents + bytes.fromhex(columns[-1]) + start_id.encode()),
     }
 
 

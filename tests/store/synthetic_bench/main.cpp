@@ -35,7 +35,7 @@ Result<int> record_run(const Options& options) {
 
 void define_program(Command& program) {
   auto& options = program.make_options<Options>();
-  program.add_option("--results", options.recorder.results_location, "The store");
+  program.add_option("--results", options.recorder.results_locations, "A store").take_one_value();
   program.add_option("--outbox-dir", options.recorder.retained_outbox_directory, "A second copy");
   program.add_option("--run-id", options.recorder.run_id, "The run's id");
   program.add_option("--text", options.text, "A prefix for every name in the run");

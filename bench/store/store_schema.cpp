@@ -1,0 +1,127 @@
+#include "bench/store/store_schema.h"
+
+#include "bench/store/batch.h"
+#include "common/text.h"
+
+namespace curlew {
+namespace {
+
+/// Covers the tables and the encoding of payloads. Each version reads the payloads of the earlier
+/// ones.
+constexpr std::int64_t kSchemaVersion = 3;
+
+constexpr const char* kCreateBatchTable =
+    "CREATE TABLE curlew_batches (run_id TEXT NOT NULL, shard BIGINT NOT NULL,"
+    " start_id TEXT NOT NULL, sequence BIGINT NOT NULL, copy_index BIGINT NOT NULL,"
+    " is_last BIGINT NOT NULL, checksum BIGINT NOT NULL, commit_count BIGINT NOT NULL,"
+    " payload BYTEA NOT NULL, PRIMARY KEY (run_id, shard, start_id, sequence, copy_index))";
+
+/// SQLite cannot change a primary key, so the table is copied.
+std::vector<SqlStatement> list_upgrade_statements(SqlDialect dialect) {
+  if (dialect == SqlDialect::kPostgresql) {
+    return {
+        {"ALTER TABLE curlew_batches ADD start_id TEXT NOT NULL DEFAULT '',"
+         " ADD copy_index BIGINT NOT NULL DEFAULT 0, DROP CONSTRAINT curlew_batches_pkey,"
+         " ADD PRIMARY KEY (run_id, shard, start_id, sequence, copy_index)"}};
+  }
+  return {{"ALTER TABLE curlew_batches RENAME TO curlew_batches_version_2"},
+          {kCreateBatchTable},
+          {"INSERT INTO curlew_batches SELECT run_id, shard, '', sequence, 0, is_last, checksum,"
+           " commit_count, payload FROM curlew_batches_version_2"},
+          {"DROP TABLE curlew_batches_version_2"}};
+}
+
+Result<bool> has_column(SqlConnection& connection, SqlDialect dialect, const char* table,
+                        const char* column) {
+  const char* text =
+      dialect == SqlDialect::kSqlite
+          ? "SELECT 1 FROM pragma_table_info($1) WHERE name = $2 COLLATE NOCASE"
+          : "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname = $2";
+  CURLEW_ASSIGN_OR_RETURN(const auto rows, connection.run_query({text, {table, column}}));
+  return !rows.empty();
+}
+
+Result<> check_version(SqlConnection& connection) {
+  CURLEW_ASSIGN_OR_RETURN(const auto rows,
+                          connection.run_query({"SELECT version FROM curlew_schema"}));
+  for (const SqlRow& row : rows) {
+    if (const auto version = parse_integer<std::int64_t>(row[0]).value_or(0);
+        version < 1 || version > kSchemaVersion) {
+      return make_input_error(
+          "the schema has version {}, and this program supports versions 1 to {}", row[0],
+          kSchemaVersion);
+    }
+  }
+  return {};
+}
+
+/// The nodes of that store would take the rows of an upgraded table for damage.
+Result<> refuse_patroni_cluster(SqlConnection& connection) {
+  CURLEW_ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.run_query({"SELECT 1 FROM pg_proc WHERE proname = 'curlew_confirm_read'"}));
+  if (!rows.empty()) {
+    return make_input_error(
+        "this is a replicated store of release 0.5.0, which takes no new batches; copy it to new "
+        "stores with `curlew-bench results deliver`");
+  }
+  return {};
+}
+
+}  // namespace
+
+// The layout follows from the columns, so that damage to curlew_schema hides no batch.
+Result<StoreLayout> detect_layout(SqlConnection& connection, SqlDialect dialect) {
+  CURLEW_ASSIGN_OR_RETURN(const bool has_version,
+                          has_column(connection, dialect, "curlew_schema", "version"));
+  if (has_version) {
+    CURLEW_RETURN_IF_ERROR(check_version(connection));
+  }
+  // In this order, a concurrent creation of the tables is not taken for version 2.
+  CURLEW_ASSIGN_OR_RETURN(const bool has_batches,
+                          has_column(connection, dialect, "curlew_batches", "run_id"));
+  if (has_batches) {
+    CURLEW_ASSIGN_OR_RETURN(const bool has_start_ids,
+                            has_column(connection, dialect, "curlew_batches", "start_id"));
+    return has_start_ids ? StoreLayout::kCurrent : StoreLayout::kVersion2;
+  }
+  CURLEW_ASSIGN_OR_RETURN(const bool is_archive,
+                          has_column(connection, dialect, "rows", "compressed_row"));
+  return is_archive ? StoreLayout::kNodeArchive : StoreLayout::kEmpty;
+}
+
+Result<> prepare_schema(SqlConnection& connection, SqlDialect dialect) {
+  CURLEW_ASSIGN_OR_RETURN(const StoreLayout layout, detect_layout(connection, dialect));
+  if (layout == StoreLayout::kCurrent) {
+    return {};
+  }
+  if (layout == StoreLayout::kNodeArchive) {
+    return make_input_error(
+        "this is a node's archive of release 0.5.0, which takes no new batches; copy it to a new "
+        "store with `curlew-bench results deliver`");
+  }
+  if (dialect == SqlDialect::kPostgresql) {
+    CURLEW_RETURN_IF_ERROR(refuse_patroni_cluster(connection));
+  }
+  // Of two concurrent transactions, the second fails at its first statement.
+  std::vector<SqlStatement> statements{
+      {"CREATE TABLE curlew_run_stores (run_id TEXT NOT NULL, store_count BIGINT NOT NULL,"
+       " store_names TEXT NOT NULL, PRIMARY KEY (run_id, store_count))"},
+      {"CREATE TABLE IF NOT EXISTS curlew_identity (store_id TEXT NOT NULL)"},
+      {"INSERT INTO curlew_identity VALUES ($1)", {generate_random_id()}},
+      {"CREATE TABLE IF NOT EXISTS curlew_schema (version BIGINT PRIMARY KEY)"},
+      {"INSERT INTO curlew_schema VALUES ($1) ON CONFLICT DO NOTHING", {kSchemaVersion}}};
+  for (const SqlStatement& statement : layout == StoreLayout::kEmpty
+                                           ? std::vector<SqlStatement>{{kCreateBatchTable}}
+                                           : list_upgrade_statements(dialect)) {
+    statements.push_back(statement);
+  }
+  const auto outcome = connection.commit_transaction(statements);
+  if (!outcome && (outcome.error().kind == ErrorKind::kFailure ||
+                   detect_layout(connection, dialect) != StoreLayout::kCurrent)) {
+    return tl::unexpected(outcome.error());
+  }
+  return {};
+}
+
+}  // namespace curlew

@@ -1,0 +1,335 @@
+#include "bench/store/store_set.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <tuple>
+#include <utility>
+
+#include "bench/console/progress_display.h"
+#include "bench/store/store_thread.h"
+#include "common/number_text.h"
+
+namespace curlew {
+namespace {
+
+// A repair's transactions are short, because they hold locks that a recorder may wait for.
+constexpr std::size_t kMaxRepairBatchCount = 64;
+constexpr std::size_t kMaxRepairBytes = 1 << 20;
+
+bool is_absent_file(const StoreLocation& location) {
+  std::error_code error;
+  return !location.is_remote() && std::filesystem::status(location.get_name(), error).type() ==
+                                      std::filesystem::file_type::not_found;
+}
+
+}  // namespace
+
+StoreSet::StoreSet(const StoreLocations& locations, const Options& options)
+    : run_stores_{locations.size(), join_names(locations)}, stop_token_(options.stop_token) {
+  for (const StoreLocation& location : locations) {
+    members_.push_back({.location = location});
+  }
+}
+
+Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Options& options) {
+  StoreSet stores(locations, options);
+  stores.open_members(options);
+  if (std::ranges::none_of(stores.members_, [](auto& member) { return bool{member.reader}; })) {
+    return tl::unexpected(stores.join_read_errors());
+  }
+  CURLEW_RETURN_IF_ERROR(stores.check_aliases());
+  for (const Member& member : stores.members_) {
+    for (const auto& [key, reference] : member.references) {
+      stores.keys_.insert(key);
+    }
+  }
+  return stores;
+}
+
+void StoreSet::open_members(const Options& options) {
+  std::mutex mutex;
+  std::condition_variable state_changed;
+  std::set<Member*> connecting_members;
+  std::size_t connected_count = 0;
+  const auto open_member = [&](Member& member) -> Result<> {
+    auto store = ResultStore::open_store(member.location, StoreAccess::kRead,
+                                         member.stop_source.get_token());
+    member.is_absent = !store && is_absent_file(member.location);
+    {
+      const std::scoped_lock lock(mutex);
+      connecting_members.erase(&member);
+      connected_count += store ? 1 : 0;
+      state_changed.notify_all();
+    }
+    CURLEW_ASSIGN_OR_RETURN(member.reader, std::move(store));
+    return list_batches(member, options.run_ids);
+  };
+
+  const std::stop_callback forward_stop(options.stop_token, [this] {
+    std::ranges::for_each(members_, [](Member& member) { member.stop_source.request_stop(); });
+  });
+  std::vector<std::jthread> threads;
+  std::unique_lock lock(mutex);
+  for (Member& member : members_) {
+    connecting_members.insert(&member);
+    threads.push_back(start_thread_without_signals([&](const std::stop_token& /*stop_token*/) {
+      if (const Result<> outcome = open_member(member); !outcome) {
+        member.reader.reset();
+        member.read_error = outcome.error();
+      }
+    }));
+  }
+  if (!options.waits_for_every_store) {
+    state_changed.wait(lock, [&] {
+      return connecting_members.empty() || connected_count >= get_majority(members_.size());
+    });
+    state_changed.wait_for(lock, kStragglerTimeout, [&] { return connecting_members.empty(); });
+    for (Member* member : connecting_members) {
+      member->stop_source.request_stop();
+    }
+  }
+}
+
+Result<> StoreSet::list_batches(Member& member, const std::vector<std::string>& run_ids) {
+  std::vector<std::optional<std::string>> filters(run_ids.begin(), run_ids.end());
+  filters.resize(std::max<std::size_t>(filters.size(), 1));
+  for (const std::optional<std::string>& run_id : filters) {
+    CURLEW_ASSIGN_OR_RETURN(const auto references, member.reader->list_batches(run_id));
+    for (const BatchReference& reference : references) {
+      member.references.emplace(reference.key, reference);
+    }
+  }
+  if (auto stores = member.reader->read_largest_store_set()) {
+    member.recorded_stores = std::move(*stores);
+  } else {
+    member.read_error = stores.error();  // The batches remain readable.
+  }
+  return {};
+}
+
+Result<> StoreSet::check_aliases() const {
+  std::map<std::string, const StoreLocation*> locations;
+  for (const Member& member : members_) {
+    if (member.reader && !member.reader->get_store_id().empty()) {
+      const auto [entry, is_new] =
+          locations.emplace(member.reader->get_store_id(), &member.location);
+      if (!is_new) {
+        return tl::unexpected(make_alias_error(*entry->second, member.location));
+      }
+    }
+  }
+  return {};
+}
+
+std::vector<std::string> StoreSet::list_run_ids() const {
+  std::vector<std::string> run_ids;
+  for (const BatchKey& key : keys_) {
+    if (run_ids.empty() || run_ids.back() != key.run_id) {
+      run_ids.push_back(key.run_id);
+    }
+  }
+  return run_ids;
+}
+
+std::vector<BatchKey> StoreSet::list_batch_keys(const std::string& run_id) const {
+  return {keys_.lower_bound({.run_id = run_id}), keys_.lower_bound({.run_id = run_id + '\0'})};
+}
+
+std::optional<Batch> StoreSet::read_intact_copy(Member& member, const BatchKey& key) {
+  auto [entry, end] = member.references.equal_range(key);
+  for (; member.reader && entry != end; ++entry) {
+    Result<std::optional<Batch>> batch = member.reader->read_batch(entry->second);
+    if (batch && *batch) {
+      return std::move(*batch);
+    }
+    if (!batch && batch.error().kind == ErrorKind::kFailure) {
+      member.read_error = batch.error();
+      member.reader.reset();
+    } else if (!batch) {
+      print_log_line(describe_batch(key) + " cannot be read: " + batch.error().message);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Batch> StoreSet::read_batch(const BatchKey& key) {
+  std::optional<Batch> batch;
+  std::vector<Member*> lacking_members;
+  for (Member& member : members_) {
+    std::optional<Batch> copy = read_intact_copy(member, key);
+    if (!copy) {
+      lacking_members.push_back(&member);
+    } else if (!batch) {
+      batch = std::move(copy);
+    } else if (*copy != *batch && conflicting_headers_.insert(get_header_key(key)).second) {
+      print_log_line(fmt::format("{} has a different {} than another store, so it is not read",
+                                 member.location.get_name(), describe_batch(key)));
+    }
+  }
+  if (!batch || conflicting_headers_.contains(get_header_key(key))) {
+    return std::nullopt;
+  }
+  for (Member* member : lacking_members) {
+    if (is_repairable(*member) && member->queued_keys.insert(key).second) {
+      member->queued_batches.push_back(*batch);
+      member->queued_bytes += batch->payload.size();
+    }
+    if (member->queued_batches.size() >= kMaxRepairBatchCount ||
+        member->queued_bytes >= kMaxRepairBytes) {
+      commit_queued_batches(*member);
+    }
+  }
+  return batch;
+}
+
+std::size_t StoreSet::count_finished_shards(const std::string& run_id) {
+  std::set<std::uint32_t> shard_indexes;
+  for (Member& member : members_) {
+    if (member.reader) {
+      shard_indexes.merge(
+          member.reader->list_finished_shards(run_id).value_or(std::set<std::uint32_t>{}));
+    }
+  }
+  return shard_indexes.size();
+}
+
+bool StoreSet::is_repairable(const Member& member) {
+  return (member.reader || member.is_absent) && !member.write_error;
+}
+
+void StoreSet::commit_queued_batches(Member& member) {
+  std::vector<Batch> batches = std::exchange(member.queued_batches, {});
+  member.queued_bytes = 0;
+  if (batches.empty()) {
+    return;
+  }
+  // Two repairs that lock their rows in the same order cannot deadlock.
+  std::ranges::sort(batches, {}, &Batch::key);
+  const auto commit_batches = [&]() -> Result<> {
+    if (!member.writer) {
+      CURLEW_ASSIGN_OR_RETURN(
+          member.writer,
+          ResultStore::open_store(member.location, StoreAccess::kWrite, stop_token_));
+    }
+    return member.writer->commit_batches(batches, get_largest_store_set());
+  };
+  // The first attempt fails if another process creates the tables at the same time.
+  Result<> outcome = commit_batches();
+  if (!outcome && !member.writer) {
+    outcome = commit_batches();
+  }
+  if (outcome) {
+    member.copied_count += std::ssize(batches);
+  } else {
+    member.write_error = outcome.error();
+    if (!stop_token_.stop_requested()) {
+      print_log_line("not repaired: " + outcome.error().message);
+    }
+  }
+}
+
+void StoreSet::repair_stores() {
+  std::optional<BatchKey> compared_header;
+  for (const BatchKey& key : keys_) {
+    const auto lacks_batch = [&](const Member& member) {
+      return is_repairable(member) && !member.references.contains(key) &&
+             !member.queued_keys.contains(key);
+    };
+    if (stop_token_.stop_requested()) {
+      return;
+    }
+    if (std::ranges::any_of(members_, lacks_batch)) {
+      // The header shows whether the stores have different shards under one key.
+      if (const BatchKey header_key = get_header_key(key); compared_header != header_key) {
+        std::ignore = read_batch(compared_header.emplace(header_key));
+      }
+      std::ignore = read_batch(key);
+    }
+  }
+  flush_repairs();
+}
+
+void StoreSet::flush_repairs() {
+  for (Member& member : members_) {
+    commit_queued_batches(member);
+    if (const std::int64_t count = std::exchange(member.copied_count, 0); count > 0) {
+      print_log_line(fmt::format("copied {} to {}", format_count(count, "batch", "es"),
+                                 member.location.get_name()));
+    }
+  }
+}
+
+Result<std::int64_t> StoreSet::scrub_stores() {
+  std::int64_t damaged_count = 0;
+  for (const BatchKey& key : keys_) {
+    if (!read_batch(key)) {
+      print_log_line(describe_batch(key) + " is damaged in every store that has it");
+      ++damaged_count;
+    }
+  }
+  flush_repairs();
+  for (Member& member : members_) {
+    if (member.write_error) {
+      return make_failure("{}", member.write_error->message);
+    }
+    if (member.reader) {
+      CURLEW_RETURN_IF_ERROR(member.reader->check_integrity());
+    }
+  }
+  CURLEW_RETURN_IF_ERROR(check_completeness());
+  if (damaged_count > 0) {
+    return make_failure("{} cannot be repaired", format_count(damaged_count, "batch", "es"));
+  }
+  return std::ssize(keys_);
+}
+
+Result<> StoreSet::check_completeness() const {
+  constexpr std::string_view kPrefix = "the read may lack batches";
+  std::size_t empty_count = 0;
+  for (const Member& member : members_) {
+    // A file that a repair could create was an empty store.
+    if (member.read_error && !(member.is_absent && member.writer)) {
+      return make_failure("{}, because it needs every store: {}", kPrefix,
+                          member.read_error->message);
+    }
+    empty_count += !member.reader || member.reader->is_empty() ? 1 : 0;
+  }
+  const RunStores stores = get_largest_store_set();
+  if (stores.store_count > members_.size()) {
+    return make_failure("{}, because --results names {} of the {} stores of a run: {}", kPrefix,
+                        members_.size(), stores.store_count, stores.store_names);
+  }
+  const bool was_replicated = std::ranges::any_of(
+      members_, [](const Member& member) { return member.recorded_stores.store_count > 1; });
+  if (was_replicated && empty_count >= get_majority(members_.size())) {
+    return make_failure("{}, because {} of the {} stores were empty; deliver the outboxes", kPrefix,
+                        empty_count, members_.size());
+  }
+  return {};
+}
+
+RunStores StoreSet::get_largest_store_set() const {
+  RunStores stores = run_stores_;
+  for (const Member& member : members_) {
+    if (member.recorded_stores.store_count > stores.store_count) {
+      stores = member.recorded_stores;
+    }
+  }
+  return stores;
+}
+
+Error StoreSet::join_read_errors() const {
+  Error joined{ErrorKind::kBadInput, ""};
+  for (const Member& member : members_) {
+    if (member.read_error) {
+      joined.message += (joined.message.empty() ? "" : "; ") + member.read_error->message;
+      if (member.read_error->kind == ErrorKind::kFailure) {
+        joined.kind = ErrorKind::kFailure;
+      }
+    }
+  }
+  return joined;
+}
+
+}  // namespace curlew

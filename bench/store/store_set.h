@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "bench/store/result_store.h"
+
+namespace curlew {
+
+/// Reads the union of several stores, and copies to each the batches that it lacks. Not
+/// thread-safe.
+///
+/// Batches are immutable and checksummed, so any intact copy is right. A store that is old, empty,
+/// damaged or down can only make the union incomplete, which check_completeness() reports.
+class StoreSet {
+ public:
+  struct Options {
+    /// Restricts the listed batches to these runs, unless it is empty.
+    std::vector<std::string> run_ids;
+    /// If false, a store that takes kStragglerTimeout longer to connect than a majority is left
+    /// out.
+    bool waits_for_every_store = true;
+    std::stop_token stop_token;
+  };
+
+  /// Lists the batches of all stores concurrently. Fails if none is readable, or two are aliases.
+  [[nodiscard]] static Result<StoreSet> open_stores(const StoreLocations& locations,
+                                                    const Options& options);
+
+  [[nodiscard]] const std::string& get_name() const { return run_stores_.store_names; }
+
+  [[nodiscard]] std::vector<std::string> list_run_ids() const;
+
+  /// Returns the keys in order.
+  [[nodiscard]] std::vector<BatchKey> list_batch_keys(const std::string& run_id) const;
+
+  /// Verifies the batch in every store, and queues it for those without an intact copy. Returns
+  /// std::nullopt if none has one, or if two have different ones.
+  [[nodiscard]] std::optional<Batch> read_batch(const BatchKey& key);
+
+  [[nodiscard]] std::size_t count_finished_shards(const std::string& run_id);
+
+  /// Copies to each store the batches that only others list, and calls flush_repairs().
+  void repair_stores();
+
+  /// Commits what read_batch() has queued. Logs the number of copied batches.
+  void flush_repairs();
+
+  /// Verifies every batch, repairs the stores, and fails unless each then has every batch.
+  /// Returns the number of batches.
+  [[nodiscard]] Result<std::int64_t> scrub_stores();
+
+  /// Call it after the reads. Fails if a store that was not read may have further batches.
+  [[nodiscard]] Result<> check_completeness() const;
+
+ private:
+  struct Member {
+    StoreLocation location;
+    std::stop_source stop_source;
+    /// Empty if the store has failed, or is a SQLite file that does not exist.
+    std::optional<ResultStore> reader;
+    std::optional<Error> read_error;
+    bool is_absent = false;
+    RunStores recorded_stores;
+    std::multimap<BatchKey, BatchReference> references;
+    std::optional<ResultStore> writer;
+    std::optional<Error> write_error;
+    /// Includes the keys of batches that have left `queued_batches`.
+    std::set<BatchKey> queued_keys;
+    std::vector<Batch> queued_batches;
+    std::size_t queued_bytes = 0;
+    std::int64_t copied_count = 0;
+  };
+
+  StoreSet(const StoreLocations& locations, const Options& options);
+
+  void open_members(const Options& options);
+  static Result<> list_batches(Member& member, const std::vector<std::string>& run_ids);
+  Result<> check_aliases() const;
+  static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);
+  static bool is_repairable(const Member& member);
+  void commit_queued_batches(Member& member);
+  RunStores get_largest_store_set() const;
+  Error join_read_errors() const;
+
+  RunStores run_stores_;
+  std::stop_token stop_token_;
+  std::vector<Member> members_;
+  std::set<BatchKey> keys_;
+  /// The headers of shards with different contents under one key, which needs an empty start id.
+  std::set<BatchKey> conflicting_headers_;
+};
+
+}  // namespace curlew

@@ -1,1 +1,0 @@
-"""Three PostgreSQL nodes with strict synchronous replication, under Patroni and etcd."""

@@ -1,0 +1,277 @@
+"""Injects random overlapping faults into three PostgreSQL stores under load, and checks a record.
+
+`run` needs root, and uses private network, mount and process namespaces. It writes one JSON event
+on each line of the record, and then checks that. `check` only checks a record:
+
+- "fault": what was done to which store.
+- "acknowledged": a batch [run, shard, sequence, checksum] that a bench has logged.
+- "read": the exit code of `results list`, and each listed run's batch count and lost batches.
+- "rows": the batches that psql finds in one store after a repair.
+
+A read or a list of rows is compared with the acknowledgements above it, which preceded its start.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, TextIO
+
+from postgres_nodes import NODE_INDEXES, Cluster, create_cluster, damage_page, run_query
+from programs import run_program, wait_until
+from recorded_runs import SELECT_BATCHES, BatchRow, Recording, start_recording
+
+BENCH_COUNT = 3
+BATCH_INTERVAL_SECONDS = 0.02
+DISK_SIZE = "200m"
+OUTAGES = ("kill", "pause", "partition", "lose replies", "full disk")
+DATA_LOSSES = ("empty disk", "old disk", "flipped", "zeroed", "truncated")
+RELATIONS = ("'curlew_batches'", "'curlew_batches_pkey'")
+
+
+def run_command(text: str) -> None:
+    subprocess.run(text.split(), check=True)
+
+
+def enter_namespaces() -> None:
+    """Restarts this program in namespaces whose processes and mounts end with it."""
+    if os.getpid() != 1:
+        options = ("--net", "--mount", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc")
+        os.execvp("unshare", ["unshare", *options, *sys.orig_argv])
+    run_command("ip link set lo up")
+    # The rules of a partition must precede the table of local addresses.
+    run_command("ip rule add priority 100 lookup local")
+    run_command("ip rule delete priority 0")
+
+
+class FaultyCluster:
+    """Stores with small disks of their own, and with outages that can overlap."""
+
+    def __init__(self, cluster: Cluster, stack: contextlib.ExitStack) -> None:
+        self.cluster = cluster
+        self.route_rules: dict[int, set[str]] = {index: set() for index in NODE_INDEXES}
+        for index in NODE_INDEXES:
+            directory = cluster.get_data_directory(index).parent
+            directory.mkdir()
+            run_command(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {directory}")
+            stack.callback(run_command, f"umount --lazy {directory}")
+        cluster.resume_nodes()
+
+    def get_filler_path(self, index: int) -> Path:
+        return self.cluster.get_data_directory(index).with_name("filler")
+
+    def begin_outage(self, index: int, kind: str) -> None:
+        if kind == "kill":
+            self.cluster.kill_node(index)
+        elif kind == "pause":
+            self.cluster.pause_node(index)
+        elif kind == "full disk":
+            with contextlib.suppress(OSError), self.get_filler_path(index).open("ab", 0) as file:
+                while file.write(bytes(1 << 20)):
+                    pass
+        else:
+            sides = ("sport", "dport") if kind == "partition" else ("sport",)
+            port = self.cluster.ports[index]
+            rules = {f"priority 10 ipproto tcp {side} {port} blackhole" for side in sides}
+            for rule in rules - self.route_rules[index]:
+                run_command(f"ip rule add {rule}")
+            self.route_rules[index] |= rules
+
+    def end_outages(self, index: int) -> None:
+        self.get_filler_path(index).unlink(missing_ok=True)
+        while self.route_rules[index]:
+            run_command(f"ip rule delete {self.route_rules[index].pop()}")
+        self.cluster.resume_node(index)
+
+
+class FaultRun:
+    def __init__(self, stores: FaultyCluster, record: TextIO, seed: int) -> None:
+        self.stores = stores
+        self.cluster = stores.cluster
+        self.record = record
+        self.generator = random.Random(seed)
+        self.recordings: list[Recording] = []
+        self.acknowledged: set[BatchRow] = set()
+
+    def add_event(self, kind: str, **fields: object) -> None:
+        print(json.dumps({"kind": kind, "time": time.time(), **fields}), file=self.record)
+
+    def collect_acknowledgements(self) -> int:
+        for recording in self.recordings:
+            for batch in sorted(recording.get_acknowledgements() - self.acknowledged):
+                self.acknowledged.add(batch)
+                self.add_event("acknowledged", batch=batch)
+        return len(self.acknowledged)
+
+    @contextlib.contextmanager
+    def generate_load(self, episode_index: int) -> Iterator[None]:
+        """Kills the benches at the end. No outbox is delivered, because that would hide a loss."""
+        stop_event = threading.Event()
+
+        def submit_until_stopped() -> None:
+            while not stop_event.wait(BATCH_INTERVAL_SECONDS):
+                for recording in self.recordings:
+                    recording.submit_batches(1)
+
+        with contextlib.ExitStack() as stack:
+            directory, options = self.cluster.directory, self.cluster.options
+            self.recordings = [
+                stack.enter_context(
+                    start_recording(directory, f"{episode_index}-{index}", *options)
+                )
+                for index in range(BENCH_COUNT)
+            ]
+            thread = threading.Thread(target=submit_until_stopped)
+            thread.start()
+            stack.callback(thread.join)
+            stack.callback(stop_event.set)
+            yield
+        self.collect_acknowledgements()
+
+    def wait_for_commits(self) -> None:
+        expected_count = self.collect_acknowledgements() + 5 * BENCH_COUNT
+        wait_until(lambda: self.collect_acknowledgements() >= expected_count, "commits")
+
+    def read_runs(self) -> None:
+        self.collect_acknowledgements()
+        options = [f"{option}&connect_timeout=1" for option in self.cluster.options]
+        result = run_program("curlew-bench", "results", "list", "--json", "--last=1000", *options)
+        runs = {
+            run["run_id"]: {"batch_count": run["batch_count"], "lost": run["lost_batches"]}
+            for run in json.loads(result.stdout or "[]")
+        }
+        self.add_event("read", exit_code=result.returncode, runs=runs, log=result.stderr[-500:])
+
+    def apply_fault(self, index: int, kind: str, old_disk: Path, relation_path: Path) -> None:
+        self.add_event("fault", store=index, fault=kind)
+        if kind in OUTAGES:
+            self.stores.begin_outage(index, kind)
+        elif kind == "recovery":
+            self.stores.end_outages(index)
+        else:
+            self.cluster.kill_node(index)
+            self.stores.get_filler_path(index).unlink(missing_ok=True)
+            page_index = self.generator.randrange(1000)
+            if kind.endswith("disk"):
+                self.cluster.replace_disk(index, old_disk if kind == "old disk" else None)
+            elif relation_path.exists():
+                damage_page(relation_path, kind, page_index)
+            self.cluster.resume_node(index)
+
+    def repair_stores(self, faulty_index: int) -> None:
+        """Replaces a store that cannot be repaired, as the manual says."""
+        command = ("curlew-bench", "results", "repair", *self.cluster.options)
+        for index in NODE_INDEXES:
+            self.stores.end_outages(index)
+        try:
+            self.cluster.resume_nodes(timeout=15)
+            run_program(*command).check_returncode()
+        except (TimeoutError, subprocess.CalledProcessError):
+            self.add_event("fault", store=faulty_index, fault="replacement")
+            self.cluster.replace_disk(faulty_index)
+            self.cluster.resume_nodes()
+            result = run_program(*command)
+            assert result.returncode == 0, result.stderr
+
+    def run_episode(self, episode_index: int) -> None:
+        """Any store has outages, and one of them loses data, possibly several times."""
+        generator = self.generator
+        faulty_index = generator.choice(NODE_INDEXES)
+        old_disk = self.cluster.directory / "old"
+        with self.generate_load(episode_index):
+            self.wait_for_commits()
+            wait_until(lambda: self.has_tables(faulty_index), "the tables")
+            path = self.cluster.find_relation_file(faulty_index, generator.choice(RELATIONS))
+            self.cluster.copy_disk(faulty_index, old_disk)
+            # Commits go on, and get only two copies.
+            self.apply_fault(
+                generator.choice(NODE_INDEXES), generator.choice(OUTAGES), old_disk, path
+            )
+            self.wait_for_commits()
+            kinds = [*generator.choices(OUTAGES, k=3), *generator.choices(DATA_LOSSES, k=2)]
+            for kind in generator.sample([*kinds, *["recovery"] * 4, "read"], 10):
+                if kind == "read":
+                    self.read_runs()
+                    continue
+                index = faulty_index if kind in DATA_LOSSES else generator.choice(NODE_INDEXES)
+                self.apply_fault(index, kind, old_disk, path)
+                time.sleep(generator.uniform(0, 1) ** 2)
+            for index in generator.sample(NODE_INDEXES, len(NODE_INDEXES)):
+                self.apply_fault(index, "recovery", old_disk, path)
+            self.wait_for_commits()
+            self.read_runs()
+        shutil.rmtree(old_disk)
+        self.repair_stores(faulty_index)
+        self.read_runs()
+        for index in NODE_INDEXES:
+            rows = run_query(self.cluster.urls[index], SELECT_BATCHES)
+            self.add_event("rows", store=index, batches=rows)
+
+    def has_tables(self, index: int) -> bool:
+        statement = "SELECT 1 WHERE to_regclass('curlew_batches') IS NOT NULL"
+        return bool(run_query(self.cluster.urls[index], statement))
+
+
+def find_violations(event: dict[str, Any], acknowledged: set[BatchRow]) -> Iterator[str]:
+    if event["kind"] == "rows":
+        for batch in acknowledged - set(map(tuple, event["batches"])):
+            yield f"store {event['store']} lacks {batch} after a repair"
+    elif event["kind"] == "read" and event["exit_code"] == 0:
+        for run_id, count in collections.Counter(batch[0] for batch in acknowledged).items():
+            run = event["runs"].get(run_id, {"batch_count": 0, "lost": []})
+            if run["batch_count"] < count or run["lost"]:
+                yield f"a successful read has {run} of run {run_id}, with {count} acknowledged"
+
+
+def check_record(path: Path) -> bool:
+    acknowledged: set[BatchRow] = set()
+    counts: collections.Counter[str] = collections.Counter()
+    with path.open() as record:
+        for event in map(json.loads, record):
+            if event["kind"] == "acknowledged":
+                acknowledged.add(tuple(event["batch"]))
+            name = event.get("fault", event["kind"])
+            counts[f"{name} with an error" if event.get("exit_code") else name] += 1
+            for violation in find_violations(event, acknowledged):
+                counts["violation"] += 1
+                print(violation)
+    print(json.dumps(dict(sorted(counts.items()))))
+    return (
+        counts["violation"] == 0
+        and min(counts[key] for key in ("acknowledged", "read", "rows")) > 0
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("command", choices=["run", "check"])
+    parser.add_argument("record", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--episodes", type=int, default=20)
+    arguments = parser.parse_args()
+    if arguments.command == "run":
+        enter_namespaces()
+        with (
+            arguments.record.open("x") as record,
+            create_cluster() as cluster,
+            contextlib.ExitStack() as stack,
+        ):
+            run = FaultRun(FaultyCluster(cluster, stack), record, arguments.seed)
+            for episode_index in range(arguments.episodes):
+                run.run_episode(episode_index)
+    return 0 if check_record(arguments.record) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,266 @@
+"""Three PostgreSQL stores: a majority acknowledges, and a read is their union and repairs them."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+from namespaces import requires_mount_namespace
+from postgres_nodes import NODE_INDEXES, PSQL, Cluster, damage_page, run_query
+from programs import run_program, wait_until
+from recorded_runs import (
+    SELECT_BATCHES,
+    BatchRow,
+    read_sqlite_batches,
+    record_run,
+    run_bench,
+    start_recording,
+)
+
+BATCH_TABLE = "'curlew_batches'"
+TOAST_TABLE = "(SELECT reltoastrelid FROM pg_class WHERE relname = 'curlew_batches')"
+# Incompressible, so that the header's payload goes to the TOAST table.
+LONG_TEXT = "".join(f"{index**7 % 1000003:x}" for index in range(1000))
+
+
+def read_batches(cluster: Cluster, index: int) -> set[BatchRow]:
+    return set(run_query(cluster.urls[index], SELECT_BATCHES))
+
+
+def show_run(directory: Path, *arguments: object) -> Any:
+    return json.loads(run_bench(directory, "results", "show", "--json", *arguments))
+
+
+def assert_read_may_lack_batches(directory: Path, *arguments: object) -> None:
+    result = run_program("curlew-bench", *arguments, cwd=directory)
+    assert (result.returncode, "may lack batches" in result.stderr) == (1, True), result.stderr
+
+
+def test_score_equals_that_from_sqlite_and_every_store_has_the_run(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    score = record_run(tmp_path, "run", "--text", "'; --\\")
+    run_bench(tmp_path, "results", "deliver", "curlew-results.db", *cluster.options)
+    assert show_run(tmp_path, *cluster.options) == score
+    for index in NODE_INDEXES:
+        assert read_batches(cluster, index) == read_sqlite_batches(tmp_path / "curlew-results.db")
+    run_bench(tmp_path, "report", *cluster.options)
+
+
+@pytest.mark.parametrize("fault", [Cluster.kill_node, Cluster.pause_node])
+def test_commits_need_two_stores_and_the_others_catch_up_during_the_run(
+    cluster: Cluster, tmp_path: Path, fault: Any
+) -> None:
+    with start_recording(tmp_path, "run", *cluster.options) as recording:
+        recording.wait_for_acknowledgements()
+        fault(cluster, 0)
+        recording.submit_batches(10)
+        recording.wait_for_acknowledgements()
+        fault(cluster, 1)
+        recording.submit_batches(10)
+        wait_until(lambda: len(read_batches(cluster, 2)) == 21, "the commits of the last store")
+        assert len(recording.get_acknowledgements()) == 11
+        cluster.resume_node(0)
+        recording.wait_for_acknowledgements()
+        wait_until(lambda: read_batches(cluster, 0) == recording.get_acknowledgements(), "a repair")
+        assert recording.finish_run()["verdict"] == "passed"
+    assert not list(tmp_path.glob("curlew-outbox-*"))
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_store_that_lost_batches_hides_none_while_their_other_copy_is_down(
+    cluster: Cluster, tmp_path: Path, disk: str
+) -> None:
+    first_score = record_run(tmp_path, "first", *cluster.options)
+    old_disk = cluster.directory / f"before-{disk}"
+    cluster.copy_disk(0, old_disk)
+    cluster.kill_node(2)
+    second_score = record_run(tmp_path, "second", *cluster.options)
+    cluster.replace_disk(0, old_disk if disk == "old" else None)
+    cluster.resume_nodes()
+    cluster.kill_node(1)
+
+    for arguments in (["list"], ["show"], ["show", "second"], ["export"], ["repair"]):
+        assert_read_may_lack_batches(tmp_path, "results", *arguments, *cluster.options)
+    assert_read_may_lack_batches(tmp_path, "report", *cluster.options)
+    assert_read_may_lack_batches(tmp_path, "results", "list", *cluster.options[::2])
+    assert show_run(tmp_path, "first", *cluster.options) == first_score
+    # Two restarted stores acknowledge without the third.
+    record_run(tmp_path, "third", *cluster.options)
+
+    cluster.resume_nodes()
+    run_bench(tmp_path, "results", "show", "first", *cluster.options)
+    for option in cluster.options:
+        assert show_run(tmp_path, "second", option) == second_score
+
+
+def test_run_that_reuses_the_id_of_a_hidden_run_replaces_no_batch(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.kill_node(2)
+    record_run(tmp_path, "run", *cluster.options)
+    batches = read_batches(cluster, 0)
+    cluster.replace_disk(0)
+    cluster.resume_nodes()
+    cluster.kill_node(1)
+    record_run(tmp_path, "run", *cluster.options)
+    cluster.resume_nodes()
+    assert "has 2 starts" in run_bench(tmp_path, "results", "show", *cluster.options, exit_code=1)
+    assert all(batches < read_batches(cluster, index) for index in NODE_INDEXES)
+
+
+@pytest.mark.parametrize(
+    ("relation", "kind", "page_index", "is_repairable"),
+    [
+        (BATCH_TABLE, "zeroed", 0, True),
+        (BATCH_TABLE, "flipped", 0, False),
+        (BATCH_TABLE, "truncated", 1, False),
+        (BATCH_TABLE, "stale", 0, None),
+        (TOAST_TABLE, "zeroed", 0, False),
+        ("'curlew_batches_pkey'", "zeroed", 1, False),
+        ("'curlew_batches_pkey'", "stale", 0, True),
+        ("'curlew_schema'", "zeroed", 0, True),
+        ("'curlew_identity'", "zeroed", 0, None),
+        ("'pg_class'", "stale", 0, None),
+        ("'pg_class'", "zeroed", 0, None),
+        ("'pg_proc'", "zeroed", -1, None),
+        ("'pg_class_oid_index'", "zeroed", 1, False),
+        ("pg_xact/0000", "zeroed", 0, None),
+        ("global/pg_control", "zeroed", 0, False),
+        ("pg_wal/000000010000000000000001", "truncated", 1, False),
+    ],
+)
+def test_damage_to_one_of_two_copies_loses_no_batch(
+    cluster: Cluster,
+    tmp_path: Path,
+    relation: str,
+    kind: str,
+    page_index: int,
+    is_repairable: bool | None,
+) -> None:
+    """`is_repairable` is None where that depends on the layout of the pages."""
+    cluster.kill_node(2)
+    scores = [record_run(tmp_path, "first", "--text", LONG_TEXT, *cluster.options)]
+    path = cluster.find_relation_file(0, BATCH_TABLE if "/" in relation else relation)
+    path = cluster.get_data_directory(0) / relation if "/" in relation else path
+    stale_contents = path.read_bytes()
+    scores.append(record_run(tmp_path, "second", *cluster.options))
+    cluster.query_as_superuser(0, "REINDEX TABLE curlew_schema")  # Changes pg_class.
+    cluster.query_as_superuser(0, "CHECKPOINT")
+    cluster.kill_node(0)
+    if kind == "stale":
+        path.write_bytes(stale_contents)
+    else:
+        damage_page(path, kind, page_index)
+    cluster.resume_node(0)
+    cluster.resume_node(2)
+    log_path = cluster.directory / "store0/postgresql.log"
+    log_path.write_text("")
+    wait_until(
+        lambda: (
+            any(word in log_path.read_text() for word in ("ready to accept", "FATAL", "PANIC"))
+            or "could not" in log_path.read_text()
+        ),
+        "the start of the damaged store",
+    )
+
+    scores.append(record_run(tmp_path, "third", *cluster.options))
+    assert [show_run(tmp_path, score["run_id"], *cluster.options) for score in scores] == scores
+    result = run_program("curlew-bench", "results", "repair", *cluster.options)
+    assert is_repairable is not True or result.returncode == 0, result.stderr
+    if result.returncode != 0:
+        cluster.replace_disk(0)
+        cluster.resume_nodes()
+        run_bench(tmp_path, "results", "repair", *cluster.options)
+    for option in cluster.options:
+        assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
+
+
+@pytest.mark.parametrize(
+    "statement", ["LOCK curlew_batches", "UPDATE curlew_batches SET commit_count = 5"]
+)
+def test_session_that_blocks_one_store_blocks_no_commit(
+    cluster: Cluster, tmp_path: Path, statement: str
+) -> None:
+    record_run(tmp_path, "first", *cluster.options)
+    command = f"BEGIN; {statement}; SELECT pg_sleep(600)"
+    with subprocess.Popen([PSQL, cluster.urls[0], "-Xqc", command]) as session:
+        is_sleeping = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+        wait_until(lambda: run_query(cluster.urls[0], is_sleeping), "the lock")
+        with start_recording(tmp_path, "second", *cluster.options) as recording:
+            recording.submit_batches(20)
+            recording.wait_for_acknowledgements()
+        session.kill()
+
+
+def test_two_aliases_of_one_store_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    record_run(tmp_path, "first", *cluster.options)
+    record_run(tmp_path, "local")
+    shutil.copy(tmp_path / "curlew-results.db", tmp_path / "copy.db")
+    for aliases in (
+        [cluster.options[0], f"{cluster.options[0]}&application_name=alias"],
+        ["--results=curlew-results.db", "--results=copy.db"],
+    ):
+        options = (*aliases, cluster.options[1])
+        for arguments in (["results", "list"], ["results", "deliver", "copy.db"]):
+            assert "same store" in run_bench(tmp_path, *arguments, *options, exit_code=2)
+        with start_recording(tmp_path, "refused", *options) as recording:
+            assert recording.process.wait(60) == 2
+            assert not recording.get_acknowledgements()
+
+
+def test_sqlite_files_and_servers_form_one_set(cluster: Cluster, tmp_path: Path) -> None:
+    options = ("--results=a.db", "--results=b.db", cluster.options[0])
+    with start_recording(tmp_path, "run", *options) as recording:
+        recording.wait_for_acknowledgements()
+        wait_until(lambda: read_sqlite_batches(tmp_path / "a.db"), "the header")
+        for path in tmp_path.glob("a.db*"):
+            path.unlink()
+        cluster.kill_node(0)
+        recording.submit_batches(60)
+        score = recording.finish_run()
+    assert read_sqlite_batches(tmp_path / "a.db") == recording.get_acknowledgements()
+
+    (tmp_path / "b.db").write_text("This is no database. " * 100)
+    cluster.resume_nodes()
+    record_run(tmp_path, "later", *options)
+    assert_read_may_lack_batches(tmp_path, "results", "list", *options)
+    (tmp_path / "b.db").unlink()
+    run_bench(tmp_path, "results", "list", *options)
+    assert show_run(tmp_path, "run", "--results=b.db") == score
+
+
+def test_backup_needs_every_store_and_restores_lost_ones(cluster: Cluster, tmp_path: Path) -> None:
+    """Follows "Backup and restore" of bench/docs/results.md."""
+    score = record_run(tmp_path, "run", *cluster.options)
+    backup = ("results", "deliver", "--results=backup.db")
+    assert "may lack batches" in run_bench(tmp_path, *backup, cluster.urls[0], exit_code=2)
+    run_bench(tmp_path, *backup, *cluster.urls)
+    assert show_run(tmp_path, "--results=backup.db") == score
+
+    for index in (0, 1):
+        cluster.replace_disk(index)
+    cluster.resume_nodes()
+    assert_read_may_lack_batches(tmp_path, "results", "list", *cluster.options)
+    for index in NODE_INDEXES:
+        cluster.replace_disk(index)
+    cluster.resume_nodes()
+    run_bench(tmp_path, "results", "deliver", "backup.db", *cluster.options)
+    assert show_run(tmp_path, *cluster.options) == score
+
+
+@requires_mount_namespace
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can fill a disk or cut a route")
+def test_random_overlapping_faults_lose_and_hide_no_batch(tmp_path: Path) -> None:
+    script, record_path = Path(__file__).with_name("store_faults.py"), tmp_path / "record.jsonl"
+    result = run_program(sys.executable, "-B", script, "run", record_path, "--episodes", 4)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+    # The checker must notice an acknowledged batch that no store has.
+    planted_event = {"kind": "acknowledged", "time": 0, "batch": ["lost", "0", "0", "1"]}
+    record_path.write_text(json.dumps(planted_event) + "\n" + record_path.read_text())
+    assert run_program(sys.executable, "-B", script, "check", record_path).returncode == 1
