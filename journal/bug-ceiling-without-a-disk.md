@@ -1,4 +1,6 @@
-# Time can go backward across a reboot if saves have stopped and most servers lie (partly open)
+# Time can go backward across a reboot if saves have stopped and most servers lie
+
+**Status:** closed by the setting `durable_ceiling`, and a tested limit without it; see [the guards](clock-guards.md).
 
 - **Found by** the model reviewer of the promises, by reading.
 - **Shows as** answers that repeat earlier times. It needs all three of: over 30 s of answers without a durable save (a failed disk,

@@ -1,4 +1,6 @@
-# A backward counter jump with servers behind gave earlier times (partly open)
+# A backward counter jump with servers behind gave earlier times
+
+**Status:** fixed for a dead daemon; see [the guards](clock-guards.md) for what no host can observe.
 
 - **Found by** the model tester of the daemon; the cases with a paused or dead daemon by a model developer.
 - **Showed as** one thread's time going backward by 20 to 286 ms, after a counter jump of -2 s and a step of all servers by -10 s.

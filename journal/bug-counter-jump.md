@@ -1,5 +1,7 @@
 # A frozen or jumping counter gives wrong answers, and a backward jump repeats times
 
+**Status:** closed where the hypervisor has VMClock, and a tested limit elsewhere; see [the guards](clock-guards.md). The lost answers after a short freeze stay open.
+
 **Found by** the model developers of the bench's events, who recorded it as a limit, and by the model tester of the core. On the real
 daemon, the tester saw proved answers up to 85 us outside for 11 s after a freeze of 330 us, on paths of 200 us with queues.
 

@@ -1,5 +1,7 @@
 # A crash restored the denial of an adopted leap second
 
+**Status:** fixed, also for the second crash; see [the guards](clock-guards.md).
+
 - **Found by** the model tester of the core, on the real daemon.
 - **Showed as** proved answers that were 1 s wrong, for the whole holdover. Six servers announced a leap second 30 s ahead, and the daemon was killed before its next periodic save.
 - **Cause.** A saved decision stood after a restart, although later votes had reversed it. The same held for a dispute, a final denial and a cancellation.

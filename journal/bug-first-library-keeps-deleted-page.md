@@ -1,4 +1,6 @@
-# The library of release 0.1.0 keeps answering from a deleted page (open)
+# The library of release 0.1.0 keeps answering from a deleted page
+
+**Status:** a tested limit, with an upgrade step.
 
 - **Found by** the model reviewer of the deletion protocol.
 - **Shows as** answers within their bounds, but not ordered with those of a new page, for up to 141 s. It needs a process that still

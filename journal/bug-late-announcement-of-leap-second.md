@@ -1,5 +1,7 @@
 # Old denials outvoted a late announcement of a leap second
 
+**Status:** fixed; `OutageAfterTheDenialsIsOneSecondWrongUntilTheServersReturn` tests the limit.
+
 - **Found by** a model tester as a lead; reproduced in virtual time by a model developer.
 - **Showed as** holdover answers that were 1 s wrong. Six servers denied the leap second until 19 s before it. Two then announced it, and four went silent.
 - **Cause.** A quorum of denials from the month's last 40 s was final, whatever the host heard afterwards.

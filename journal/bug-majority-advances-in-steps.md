@@ -1,4 +1,6 @@
-# A lying majority can advance a host without consent (partly open)
+# A lying majority can advance a host without consent
+
+**Status:** fixed by `max_forward_jump`; under a hypervisor its default of 1,000 s is a tested limit. See [the guards](clock-guards.md).
 
 - **Found by** the model reviewer of the promises, by reading.
 - **Shows as** wrong answers, with a `contradiction` alarm at each step, when more than f servers step ahead by under 1,000 s at a time,

@@ -1,5 +1,7 @@
 # An upgrade from 0.1.0 in a time namespace served wrong time
 
+**Status:** a tested limit, with an upgrade step that replaces the fix below.
+
 **Found by:** the model tester who audited the fixes.
 
 **Symptom:** With `counter = "monotonic_raw"`, an offset of -2 s and silent servers, every answer after the upgrade was wrong by 2 s.
