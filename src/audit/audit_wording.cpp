@@ -38,6 +38,7 @@ constexpr auto kAlarmSentences = std::to_array<std::string_view>({
     "An operator accepted a jump of time.",
     "The host refused an implausible date.",
     "Measurements contradicted a declared network delay, which the host then ignored.",
+    "Two configured servers may have been one machine, and counted once.",
 });
 static_assert(kAlarmSentences.size() == kAlarmKindCount);
 

@@ -187,7 +187,6 @@ void Daemon::start_host(const LoadedCalibrations& calibrations) {
       !calibrations.generations.empty() &&
       may_have_moved(config_.runtime_directory, config_.state_directory);
   host_settings_.page_settings_counter = page_settings_.get_inherited_counter();
-  distrust_file_.derive_missing_record(config_, calibrations);
   host_settings_.distrust_record = distrust_file_.get_record();
   copy_lookups_to_settings();
   settings_counter_ = page_.counter.read_ticks();
@@ -340,8 +339,8 @@ void Daemon::handle_events() {
   if (steady_clock::now() >= next_status_time_) {
     check_counter_kind();
     const bool has_quorum = status_.host.vote_count > status_.host.tolerated_liar_count;
-    links_.refresh_lookups(steady_clock::now(),
-                           has_quorum ? kLookupInterval : kUrgentLookupInterval);
+    needs_address_update_ |= links_.refresh_lookups(
+        steady_clock::now(), has_quorum ? kLookupInterval : kUrgentLookupInterval);
     publish_status();
   }
 }

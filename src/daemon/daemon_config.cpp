@@ -7,13 +7,16 @@
 #include <cmath>
 #include <limits>
 #include <set>
+#include <tuple>
+#include <utility>
 
 #include "client/clock_sample.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "daemon/chrony_config.h"
 #include "daemon/config_files.h"
-#include "host/identity/server_identities.h"
+#include "daemon/healthy_state_config.h"
+#include "host/identity/vote_assignment.h"
 #include "ntp/key_file.h"
 #include "platform/nic_clock.h"
 #include "platform/udp/udp_socket.h"
@@ -50,9 +53,25 @@ Result<std::string> parse_name(std::string_view text) {
   return std::string(name);
 }
 
+/// Returns whether `text` may be meant as an IPv6 address and a port. "2001:db8::1:123" is also the
+/// valid address of another machine.
+bool has_unbracketed_port(const std::string& text) {
+  if (text.starts_with('[') || std::ranges::count(text, ':') < 2) {
+    return false;
+  }
+  const Result<SocketAddress> prefix =
+      parse_socket_address("[" + text.substr(0, text.rfind(':')) + "]", 0);
+  const auto port = parse_integer<std::uint16_t>(text.substr(text.rfind(':') + 1));
+  return !parse_socket_address(text, 0) ||
+         (prefix && port && (port == kNtpPort || port == kNtsKeyPort || prefix->is_loopback()));
+}
+
 Result<ServerConfig> parse_server(std::string_view address_text) {
   CURLEW_ASSIGN_OR_RETURN(const std::string name, parse_name(address_text));
   CURLEW_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(name, kNtpPort));
+  if (has_unbracketed_port(name)) {
+    return make_input_error(R"(address "{}" must have the form [IPV6] or [IPV6]:PORT)", name);
+  }
   if (address.port == 0) {
     return make_input_error("port of address \"{}\" must not be 0", name);
   }
@@ -90,6 +109,16 @@ Result<> add_server(ServerConfig server, std::vector<ServerConfig>& servers) {
     }
     if (equals_ignoring_case(other.name, server.name)) {
       return make_input_error("two servers have the name \"{}\"", server.name);
+    }
+    for (const auto& [first, second] :
+         {std::tie(std::as_const(server), other), std::tie(other, std::as_const(server))}) {
+      if (needs_group(first.make_identity(), second.make_identity())) {
+        return make_input_error(
+            "{} has only an IPv6 address and {} only an IPv4 address, so they may be one machine. "
+            "Set group for {} in the configuration file: to the group of the machine's other "
+            "entries, or to a new name if it has none",
+            first.name, second.name, first.name);
+      }
     }
   }
   servers.push_back(std::move(server));
@@ -149,7 +178,7 @@ void warn_of_unauthenticated_servers(DaemonConfig& config) {
 
 class ConfigReader {
  public:
-  explicit ConfigReader(DaemonConfig& config) : config_(config) {}
+  ConfigReader(DaemonConfig& config, ConfigPurpose purpose) : config_(config), purpose_(purpose) {}
 
   void read_files(const ConfigFiles& files) {
     const TomlValue& root = files.root;
@@ -353,10 +382,15 @@ class ConfigReader {
     if (const TomlValue name = table.find_key("name"); name.is_present()) {
       check_result(name, parse_name(server.name));
     }
-    server.is_pool = table.find_key("pool").get_boolean(false);
+    if (const TomlValue pool = table.find_key("pool"); pool.is_present()) {
+      pool.report_error(
+          "is no longer supported, because a name stands for one machine; remove the key, and give "
+          "each member of a pool its own [[server]] table with its own name or address");
+    }
     server.min_delays = read_min_delays(table);
     server.max_error =
         read_optional_duration(table.find_key("max_error"), 1ns, kMaxDeclaredDuration);
+    server.healthy_state = read_healthy_state(table, purpose_ == ConfigPurpose::kDaemon);
     server.association.key = read_key(table.find_key("key"));
     server.nts = read_nts(table, server);
     server.association.use_interleaved_mode = table.find_key("interleaved").get_boolean(true);
@@ -364,6 +398,7 @@ class ConfigReader {
   }
 
   DaemonConfig& config_;
+  ConfigPurpose purpose_;
   std::optional<KeyFile> key_file_;
   std::string trusted_certificates_;
   std::optional<SocketAddress> source_address_;
@@ -373,19 +408,26 @@ class ConfigReader {
 
 std::string ServerConfig::get_address_text() const { return normalize_address(address); }
 
+ServerIdentity ServerConfig::make_identity() const {
+  const std::string text = get_address_text();
+  return {.name = name,
+          .configured_address = text,
+          .source_address = get_source_text(),
+          .group = group,
+          .lookup = {parse_socket_address(text, 0) ? Addresses{text} : Addresses{}}};
+}
+
 std::vector<std::size_t> DaemonConfig::get_vote_indexes() const {
   std::vector<ServerIdentity> identities;
-  identities.reserve(servers.size());
-  for (const ServerConfig& server : servers) {
-    identities.push_back({.configured_address = server.get_address_text(), .group = server.group});
-  }
+  std::ranges::transform(servers, std::back_inserter(identities), &ServerConfig::make_identity);
   return find_configured_votes(identities);
 }
 
-Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path) {
+Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path, ConfigPurpose purpose) {
   DaemonConfig config;
-  CURLEW_RETURN_IF_ERROR(read_toml_file(
-      path, [&](TomlValue root) { ConfigReader(config).read_files(include_config_files(root)); }));
+  CURLEW_RETURN_IF_ERROR(read_toml_file(path, [&](TomlValue root) {
+    ConfigReader(config, purpose).read_files(include_config_files(root));
+  }));
   return config;
 }
 

@@ -13,6 +13,8 @@
 #include "daemon/guard_config.h"
 #include "daemon/nic_settings.h"
 #include "estimator/estimator.h"
+#include "estimator/server_error.h"
+#include "host/identity/server_identity.h"
 #include "ntp/client_association.h"
 #include "nts/key_establishment.h"
 #include "platform/udp/socket_address.h"
@@ -30,14 +32,14 @@ struct ServerConfig {
   AssociationSettings association;
   MinDelays min_delays;
   std::optional<Duration> max_error;
+  /// Set if `max_error` is, except for ConfigPurpose::kSurvey.
+  std::optional<HealthyState> healthy_state;
   /// In lower case; empty if the server is in no group.
   std::string group;
   /// With port 0. If unset, the route selects it.
   std::optional<SocketAddress> source_address;
   /// If set, every request and reply must have NTS.
   std::optional<NtsSettings> nts;
-  /// Whether the addresses of one family that `address` resolves to are different machines.
-  bool is_pool = false;
 
   [[nodiscard]] bool is_authenticated() const { return nts || association.key; }
   /// Returns the same text for all spellings of one numeric address or DNS name.
@@ -46,6 +48,8 @@ struct ServerConfig {
   [[nodiscard]] std::string get_source_text() const {
     return source_address ? source_address->to_string() : "";
   }
+  /// Only a numeric address has a lookup result.
+  [[nodiscard]] ServerIdentity make_identity() const;
 };
 
 struct HistoryConfig {
@@ -94,8 +98,12 @@ struct DaemonConfig {
   }
 };
 
+/// A survey accepts `max_error` without the healthy state, which it proposes.
+enum class ConfigPurpose : std::uint8_t { kDaemon, kSurvey };
+
 /// Reads a configuration file and the files that it names. Queries no resolver.
-[[nodiscard]] Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path);
+[[nodiscard]] Result<DaemonConfig> load_daemon_config(
+    const std::filesystem::path& path, ConfigPurpose purpose = ConfigPurpose::kDaemon);
 
 /// Returns the default configuration for the HOST[:PORT] values of --server.
 [[nodiscard]] Result<DaemonConfig> make_daemon_config(const std::vector<std::string>& addresses);

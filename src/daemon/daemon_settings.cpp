@@ -21,10 +21,10 @@ HostSettings Daemon::make_host_settings() const {
                                 .association = server.association,
                                 .min_delays = server.min_delays,
                                 .max_error = server.max_error,
+                                .healthy_state = server.healthy_state.value_or(HealthyState{}),
                                 .group = server.group,
                                 .address = server.get_address_text(),
-                                .source_address = server.get_source_text(),
-                                .is_pool = server.is_pool});
+                                .source_address = server.get_source_text()});
   }
   return settings;
 }

@@ -4,8 +4,6 @@
 #include <system_error>
 
 #include "common/byte_stream.h"
-#include "daemon/daemon_config.h"
-#include "host/calibration_store.h"
 
 namespace curlew {
 
@@ -15,11 +13,6 @@ class DistrustFile {
  public:
   /// Reads the record of the previous daemon. It is empty if the file is missing or unreadable.
   explicit DistrustFile(const std::filesystem::path& runtime_directory);
-
-  /// Completes the record from the previous daemon's status if the file is missing, or if that
-  /// daemon's release predates the file. Only the first call has an effect, and it must precede
-  /// this daemon's first status.
-  void derive_missing_record(const DaemonConfig& config, const LoadedCalibrations& calibrations);
 
   [[nodiscard]] const Bytes& get_record() const { return record_; }
 
@@ -36,7 +29,6 @@ class DistrustFile {
  private:
   std::filesystem::path path_;
   Bytes record_;
-  bool has_read_status_ = false;
 };
 
 }  // namespace curlew

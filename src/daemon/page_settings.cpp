@@ -24,7 +24,10 @@ std::string describe_bound_settings(const DaemonConfig& config) {
     if (!server.group.empty() || server.source_address) {
       text += fmt::format(" {} {}", server.get_source_text(), server.group);
     }
-    text += server.is_pool ? " pool" : "";
+    if (const std::optional<HealthyState>& state = server.healthy_state) {
+      text += fmt::format(" {} {} {} {}", state->root_distance.count(), state->stratum,
+                          state->max_reference_age.count(), state->reference_id.value_or(0));
+    }
   }
   return text;
 }

@@ -13,12 +13,9 @@ ServerLink::ServerLink(const ServerConfig& config, const TransportOptions& optio
       nts_settings_(config.nts),
       socket_error_(environment.log, "socket of server " + config.name),
       nts_error_(environment.log, "authentication of server " + config.name),
-      lookup_(config, environment.resolver, environment.log, environment.completions,
-              environment.are_pools_silent) {}
+      lookup_(config, environment.resolver, environment.log, environment.completions) {}
 
-void ServerLink::set_address(const std::string& address, std::size_t address_count,
-                             bool has_path_to_other_member) {
-  has_path_to_other_member_ = has_path_to_other_member;
+void ServerLink::set_address(const std::string& address, std::size_t address_count) {
   address_count_ = address_count;
   has_new_redirect_ = false;
   // One text can stand for a new address: a re-created interface has another IPv6 scope ID.
@@ -26,7 +23,6 @@ void ServerLink::set_address(const std::string& address, std::size_t address_cou
   if (const auto resolved = parsed ? std::optional{*parsed} : std::nullopt; resolved != address_) {
     address_ = resolved;
     address_text_ = resolved ? address : "";
-    first_request_time_.reset();
     sockets_.close_sockets();
     nts_client_ = nts_settings_ && resolved
                       ? environment_.nts_clients->get_client(*nts_settings_, *resolved)
@@ -34,21 +30,29 @@ void ServerLink::set_address(const std::string& address, std::size_t address_cou
   }
 }
 
-void ServerLink::discard_nts_session() {
-  if (nts_client_) {
-    nts_client_->discard_session();
+void ServerLink::set_unpolled_redirect(const std::string& target) {
+  if (std::exchange(unpolled_redirect_, target) != target) {
+    next_redirect_check_ = {};
+  }
+}
+
+void ServerLink::check_unpolled_redirect(SteadyTime now) {
+  if (unpolled_redirect_.empty() || !nts_client_ || !address_) {
+    return;
+  }
+  if (now >= next_redirect_check_) {
+    next_redirect_check_ = now + kLookupInterval;
+    nts_client_->request_renewal();
+  }
+  if (const NtsSession* const session = nts_client_->prepare_request(now)) {
+    // Another target counts only from its first authentic reply.
+    has_new_redirect_ |= session->ntp_address.to_string() == unpolled_redirect_
+                             ? lookup_.set_redirect(*address_, *session)
+                             : lookup_.clear_redirect();
   }
 }
 
 void ServerLink::send_request(FlowId flow_id, ByteView request, SteadyTime now) {
-  first_request_time_ = first_request_time_.value_or(now);
-  // Without its alias, a server could have two votes.
-  if (lookup_.is_alias_pending() && now - *first_request_time_ < kLookupTimeout) {
-    return;
-  }
-  if (lookup_.is_pool() && environment_.pool_silence_detector.record_request(now)) {
-    environment_.are_pools_silent = true;
-  }
   if (silence_detector_.record_request(now)) {
     // A NAT may have stale state for the old ports, and their source address may be gone.
     sockets_.expire_sockets();
@@ -91,15 +95,6 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
   if (reply && reply->counter_send) {
     hardware_timestamps_.record_reply(reply->has_hardware_send, reply->has_hardware_receive);
   }
-  // A member that rejected the requests had no outage.
-  if (reply && reply_count_++ < SilenceDetector::kMinUnansweredCount && has_path_to_other_member_ &&
-      !std::exchange(has_retried_path_, true)) {
-    needs_path_retry_ = true;
-    silence_detector_ = {};
-  }
-  if (needs_path_retry_) {
-    return std::nullopt;
-  }
   if (reply && nts_client_) {
     reply->bytes = nts_client_->unwrap_reply(reply->bytes);
     // Only an authentic reply counts, so a key server cannot claim another server's address.
@@ -119,12 +114,6 @@ std::optional<ReceivedReply> ServerLink::receive_reply(int descriptor) {
 void ServerLink::record_exchange() {
   sockets_.record_reply();
   silence_detector_.record_exchange();
-  if (lookup_.is_pool()) {
-    environment_.pool_silence_detector.record_exchange();
-    environment_.are_pools_silent = false;
-  }
-  has_retried_path_ = false;
-  reply_count_ = 0;
   lookup_.clear_error();
   socket_error_.record_result({});
 }

@@ -22,10 +22,6 @@ struct LinkEnvironment {
   Resolver resolver;
   /// Required if a server has `nts`.
   NtsClientPool* nts_clients = nullptr;
-  /// Counts the requests of all pools together, because they share one address family.
-  SilenceDetector pool_silence_detector;
-  /// Whether `pool_silence_detector` has timed out since the last exchange with a pool member.
-  bool are_pools_silent = false;
 };
 
 /// The lookups and sockets of one configured server. The host selects the address. When that goes
@@ -39,22 +35,21 @@ class ServerLink {
 
   [[nodiscard]] ServerLookup& get_lookup() { return lookup_; }
 
-  /// Returns whether the host must hear of an address failure, a path retry or a redirect.
+  /// Returns whether the host must hear of an address failure or a redirect.
   [[nodiscard]] bool needs_address_update() const {
-    return has_address_failed_ || needs_path_retry_ || has_new_redirect_;
+    return has_address_failed_ || has_new_redirect_;
   }
   /// Returns, once, whether the address in use is silent or has no route.
   [[nodiscard]] bool take_address_failure() { return std::exchange(has_address_failed_, false); }
-  /// Returns, once, whether to poll the previous pool member again. The first reply of another one
-  /// may mark the end of an outage, which must not replace the learned paths.
-  [[nodiscard]] bool take_path_retry() { return std::exchange(needs_path_retry_, false); }
   /// `address` is numeric, and one of `address_count` that the host knows for the server. It may be
   /// from an earlier link or process. While it is empty, requests are dropped.
-  void set_address(const std::string& address, std::size_t address_count = 1,
-                   bool has_path_to_other_member = false);
-  void discard_nts_session();
+  void set_address(const std::string& address, std::size_t address_count = 1);
+  /// `target` is the redirect of a server that is not polled, or empty.
+  void set_unpolled_redirect(const std::string& target);
+  /// Call it every few seconds. Asks the key server whether that redirect still holds.
+  void check_unpolled_redirect(SteadyTime now);
 
-  /// Drops the request briefly while the server's alias is unknown, and while it has no NTS keys.
+  /// Drops the request while the server has no NTS keys.
   void send_request(FlowId flow_id, ByteView request, SteadyTime now);
 
   void append_poll_entries(SteadyTime now, std::vector<pollfd>& entries) {
@@ -62,7 +57,6 @@ class ServerLink {
   }
   /// Reads one packet from the socket of a poll entry. Withholds the replies from the target of a
   /// new NTS redirect until the next set_address(), because another server may have the same one.
-  /// Also withholds the replies that precede a path retry.
   [[nodiscard]] std::optional<ReceivedReply> receive_reply(int descriptor);
   /// Reports that this packet was a valid reply, which shows that the address works.
   void record_exchange();
@@ -94,15 +88,11 @@ class ServerLink {
   SilenceDetector silence_detector_;
   bool has_address_failed_ = false;
   bool has_new_redirect_ = false;
-  bool has_path_to_other_member_ = false;
-  bool needs_path_retry_ = false;
-  /// Both are since the last exchange.
-  bool has_retried_path_ = false;
-  std::int64_t reply_count_ = 0;
+  std::string unpolled_redirect_;
+  SteadyTime next_redirect_check_;
   std::size_t address_count_ = 0;
   /// Addresses for which no socket could be opened, since the last timeout.
   std::size_t unroutable_count_ = 0;
-  std::optional<SteadyTime> first_request_time_;
   ErrorTracker socket_error_;
   ErrorTracker nts_error_;
   ServerLookup lookup_;

@@ -1,6 +1,7 @@
 #include "daemon/server_links.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace curlew {
@@ -10,7 +11,7 @@ std::string make_link_key(const DaemonConfig& config, const ServerConfig& server
   const std::string nts_text =
       server.nts ? fmt::format("{} {}", server.nts->key_port, server.nts->trusted_certificates)
                  : "";
-  return fmt::format("{} {} {} {} {}\n{}", config.dscp, server.is_pool, server.get_source_text(),
+  return fmt::format("{} {} {} {}\n{}", config.dscp, server.get_source_text(),
                      server.get_address_text(), server.name, nts_text);
 }
 
@@ -22,17 +23,13 @@ LookupResult select_lookup(const ServerLookup& lookup, const Host& host, std::si
   LookupResult result = lookup.get_result();
   const ServerIdentity& server = servers[index];
   // The host ignores a result without addresses, but polls its known ones and follows the redirect.
-  if (result.addresses.empty() && !result.possible_aliases.empty()) {
+  if (result.addresses.empty() && !result.is_redirect_pending) {
     result.addresses = server.lookup.addresses;
   }
   const auto is_other_user = [&](const ServerIdentity& other) {
-    const auto has_new_address = [&other](const std::string& address) {
-      return other.lookup.has_address(address);
-    };
+    const auto has_address = std::bind_front(&LookupResult::has_address, &other.lookup);
     return other.configured_address != server.configured_address &&
-           (other.has_machine_address(server.address) ||
-            (!server.is_pool_name && !other.is_pool_name &&
-             std::ranges::any_of(result.addresses, has_new_address)));
+           (has_address(server.address) || std::ranges::any_of(result.addresses, has_address));
   };
   if (lookup.is_refreshed() && !result.addresses.empty() && !server.path_address.empty() &&
       server.path_address == server.address && !result.has_address(server.address) &&
@@ -56,12 +53,14 @@ void ServerLinks::start_lookups(const DaemonConfig& config) {
   }
 }
 
-void ServerLinks::refresh_lookups(SteadyTime now, Duration interval) {
+bool ServerLinks::refresh_lookups(SteadyTime now, Duration interval) {
   for (ServerLink* const link : active_links_) {
     if (link->get_lookup().refresh_lookup(now, interval)) {
       refresh_deadline_ = now + kLookupTimeout;
     }
+    link->check_unpolled_redirect(now);
   }
+  return std::ranges::any_of(active_links_, &ServerLink::needs_address_update);
 }
 
 bool ServerLinks::is_refresh_pending(SteadyTime now) const {
@@ -110,18 +109,13 @@ void ServerLinks::synchronize_addresses(Host& host, CounterTicks now) {
     if (active_links_[index]->take_address_failure()) {
       host.select_next_address(index, now);
     }
-    if (active_links_[index]->take_path_retry()) {
-      host.select_path_address(index, now);
-    }
   }
   for (std::size_t index = 0; index < size(); ++index) {
     const ServerIdentity& server = host.get_server_identities()[index];
-    active_links_[index]->set_address(server.address, server.lookup.addresses.size(),
-                                      server.has_path_to_other_member());
-    if (server.has_conflicting_aliases) {
-      // A saved session would repeat its aliases after a restart, without a lookup.
-      active_links_[index]->discard_nts_session();
-    }
+    active_links_[index]->set_address(server.address, server.lookup.addresses.size());
+    active_links_[index]->set_unpolled_redirect(
+        server.is_duplicate && !server.lookup.redirect_addresses.empty() ? server.get_destination()
+                                                                         : "");
   }
 }
 

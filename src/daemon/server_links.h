@@ -17,8 +17,9 @@ class ServerLinks {
 
   /// Starts a lookup for each server of `config`, and leaves the links in use unchanged.
   void start_lookups(const DaemonConfig& config);
-  /// Call it every few seconds. Resolves the names of all servers again, polled or not.
-  void refresh_lookups(SteadyTime now, Duration interval);
+  /// Call it every few seconds. Resolves the names of all servers again, polled or not. Returns
+  /// whether synchronize_addresses() is due.
+  [[nodiscard]] bool refresh_lookups(SteadyTime now, Duration interval);
   /// Returns whether the results of that call should wait for each other, to take effect together.
   [[nodiscard]] bool is_refresh_pending(SteadyTime now) const;
   [[nodiscard]] bool has_pending_lookup() const;

@@ -7,8 +7,6 @@
 #include <utility>
 
 #include "estimator/bound/fault_model.h"
-#include "host/identity/dual_stack_members.h"
-#include "host/identity/server_addresses.h"
 
 namespace curlew {
 namespace {
@@ -27,7 +25,8 @@ bool implies_declarations(const SavedServer& current, const SavedServer& previou
   return get_used_delays(current).forward >= get_used_delays(previous).forward &&
          get_used_delays(current).reverse >= get_used_delays(previous).reverse &&
          current.max_error.value_or(Duration::max()) <=
-             previous.max_error.value_or(Duration::max());
+             previous.max_error.value_or(Duration::max()) &&
+         (!previous.max_error || current.healthy_state == previous.healthy_state);
 }
 
 /// Returns the index of the server that stands for the path of `previous`, if any.
@@ -35,29 +34,16 @@ std::optional<std::size_t> find_successor(const ServerIdentity& previous,
                                           std::span<const SavedServer> servers) {
   const auto get_rank = [&previous](const SavedServer& candidate) {
     const ServerIdentity& server = candidate.identity;
-    const bool is_same_machine = server.has_machine_address(previous.path_address);
-    const bool is_same_name = server.configured_address == previous.configured_address;
-    // The machine of any other duplicate keeps its vote through the entry that polls it.
-    const bool is_representative = !server.is_duplicate || server.has_conflicting_aliases;
-    // Another pool name that only lists the address polls a different machine.
     return std::array{server.source_address == previous.source_address &&
-                          server.lookup.has_address(previous.path_address) &&
-                          (is_same_machine || is_same_name),
-                      server.path_address == previous.path_address, is_same_machine,
-                      is_representative, is_same_name};
+                          server.lookup.has_address(previous.path_address),
+                      server.path_address == previous.path_address, !server.is_duplicate,
+                      server.configured_address == previous.configured_address};
   };
   const auto best = std::ranges::max_element(servers, {}, get_rank);
   if (!get_rank(*best).front()) {
     return std::nullopt;
   }
   return best - servers.begin();
-}
-
-/// Returns whether NTS redirected `previous` to a pool member that `successor` no longer polls.
-bool has_left_member(const ServerIdentity& successor, const ServerIdentity& previous) {
-  const Addresses& targets = previous.lookup.possible_aliases;
-  return successor.is_pool_name && !targets.empty() &&
-         find_common_address(targets, get_related_addresses(successor)).empty();
 }
 
 /// By current vote index: the earlier vote that it continues.
@@ -68,52 +54,6 @@ bool record_previous_vote(PreviousVotes& votes, const ServerIdentity& current,
                           const ServerIdentity& previous) {
   return std::exchange(votes[current.vote_index], previous.vote_index)
              .value_or(previous.vote_index) == previous.vote_index;
-}
-
-/// Returns whether `previous` is a pool name whose path none of `current` has.
-bool has_lost_pool_path(const ServerIdentity& previous, std::span<const ServerIdentity> current) {
-  // Calibrations do not store `is_pool_name`.
-  const auto is_same_pool = [&previous](const ServerIdentity& server) {
-    return server.is_pool_name && server.configured_address == previous.configured_address;
-  };
-  return !previous.path_address.empty() &&
-         (previous.is_pool_name || std::ranges::any_of(current, is_same_pool)) &&
-         std::ranges::count(current, previous.path_address, &ServerIdentity::path_address) == 0;
-}
-
-/// Returns whether a pool name has stopped polling a member that may be the machine of another
-/// earlier vote. It then moves or becomes a duplicate, so the two votes never merge.
-bool has_member_with_two_votes(std::span<const SavedServer> previous_servers,
-                               std::span<const SavedServer> current_servers,
-                               PreviousVotes previous_votes) {
-  std::vector<ServerIdentity> current;
-  std::ranges::transform(current_servers, std::back_inserter(current), &SavedServer::identity);
-  const DualStackMembers members(current);
-  for (const SavedServer& previous : previous_servers) {
-    const ServerIdentity& pool = previous.identity;
-    if (!has_lost_pool_path(pool, current)) {
-      continue;
-    }
-    const auto may_be_same_member = [&](const ServerIdentity& other) {
-      return !other.path_address.empty() && other.vote_index != pool.vote_index &&
-             members.may_be_machine_of(pool.path_address, other);
-    };
-    if (std::ranges::any_of(previous_servers, may_be_same_member, &SavedServer::identity)) {
-      return true;
-    }
-    for (const ServerIdentity& server : current) {
-      // Another pool name that moves to the member has voted for a different machine.
-      const Addresses addresses = server.is_pool_name
-                                      ? join_addresses(server.lookup.other_family_aliases,
-                                                       {server.lookup.alias.value_or("")})
-                                      : get_related_addresses(server);
-      if (contains_address(addresses, pool.path_address) &&
-          !record_previous_vote(previous_votes, server, pool)) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -131,27 +71,22 @@ Withdrawal BoundAssumptions::find_withdrawal(const BoundAssumptions& current) co
     }
     const std::uint8_t previous_vote = previous.identity.vote_index;
     const auto index = find_successor(previous.identity, current.servers);
-    if (!index || has_left_member(current.servers[*index].identity, previous.identity)) {
+    if (!index) {
       withdrawn_votes.set(previous_vote);
       continue;
     }
     const SavedServer& successor = current.servers[*index];
-    if (successor.identity.has_conflicting_aliases) {
+    if (successor.identity.is_duplicate) {
       // It may be the machine of another vote, although it does not join that vote.
       return {kMaxServerCount};
     }
-    if (successor.identity.is_duplicate) {
-      withdrawn_votes.set(previous_vote);
-    } else if (!implies_declarations(successor, previous)) {
+    if (!implies_declarations(successor, previous)) {
       withdrawn_votes.set(previous_vote);
       corrected_servers.set(*index);
     }
     if (!record_previous_vote(previous_votes, successor.identity, previous.identity)) {
       return {kMaxServerCount};
     }
-  }
-  if (has_member_with_two_votes(servers, current.servers, previous_votes)) {
-    return {kMaxServerCount};
   }
   return {withdrawn_votes.count(), corrected_servers};
 }

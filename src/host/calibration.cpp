@@ -11,6 +11,12 @@
 
 namespace curlew {
 
+void visit_tagged_fields(MaybeConst<Destination> auto& destination, auto&& visitor) {
+  visitor(1, destination.address);
+  visitor(2, destination.is_redirect);
+  visitor(3, destination.last_exchange);
+}
+
 void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   auto& identity = server.identity;
   visitor(1, identity.name);
@@ -26,16 +32,12 @@ void visit_tagged_fields(MaybeConst<SavedServer> auto& server, auto&& visitor) {
   visitor(11, server.max_error);
   visitor(12, server.declaration_state);
   visitor(13, identity.lookup.addresses);
-  visitor(14, identity.lookup.alias);
-  visitor(15, identity.lookup.possible_aliases);
-  visitor(16, identity.lookup.other_family_aliases);
-  visitor(17, identity.lookup.reverse_aliases);
-  visitor(18, identity.former_addresses);
-  visitor(19, identity.omitted_addresses);
-  visitor(20, server.healthy_root_distance);
-  visitor(21, server.holdover_evidence.referenced_reply);
-  visitor(22, server.holdover_evidence.has_varied);
-  visitor(23, server.holdover_evidence.baseline);
+  visitor(14, identity.lookup.redirect_addresses);
+  visitor(15, identity.destinations);
+  visitor(16, server.healthy_state.root_distance);
+  visitor(17, server.healthy_state.stratum);
+  visitor(18, server.healthy_state.max_reference_age);
+  visitor(19, server.healthy_state.reference_id);
 }
 
 /// The fields that the header lacks.
@@ -81,14 +83,11 @@ Time read_time(ByteReader& reader) {
 }
 
 bool is_valid_server(const SavedServer& server) {
-  const HoldoverEvidence& evidence = server.holdover_evidence;
-  const ReferencedReply reply = evidence.referenced_reply.value_or(ReferencedReply{});
   return server.identity.vote_index < kMaxServerCount &&
-         server.healthy_root_distance.value_or(Duration{}) >= Duration{} &&
-         Exchange{.server_receive = reply.time, .root_distance = reply.root_distance}
-             .is_in_range() &&
-         reply.excess_distance >= Duration{} && reply.excess_distance <= reply.root_distance &&
-         (!evidence.baseline || evidence.baseline->lowest_distance >= Duration{});
+         std::ranges::all_of(server.identity.destinations, [](const Destination& destination) {
+           const Duration counter = destination.last_exchange.time_since_epoch();
+           return counter >= Duration{} && counter < kTimestampLimit;
+         });
 }
 
 /// The header has the same layout in every version.

@@ -11,9 +11,9 @@
 #include "common/result.h"
 #include "common/units.h"
 #include "estimator/estimator.h"
+#include "estimator/server_error.h"
 #include "host/counter_identity.h"
 #include "host/declaration_state.h"
-#include "host/holdover_evidence.h"
 #include "host/identity/server_identity.h"
 
 namespace curlew {
@@ -57,12 +57,11 @@ struct TimeAnchor {
 
 struct SavedServer {
   ServerIdentity identity;
-  /// See ServerErrorLimit.
-  std::optional<Duration> healthy_root_distance;
   MinDelays min_delays;
   std::optional<Duration> max_error;
   DeclarationState declaration_state = DeclarationState::kTrusted;
-  HoldoverEvidence holdover_evidence;
+  /// Of `max_error`. Versions before 6 lack it.
+  HealthyState healthy_state;
 
   bool operator==(const SavedServer&) const = default;
 };

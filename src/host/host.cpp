@@ -29,8 +29,12 @@ ServerIdentities restore_identities(const ResumePlan& plan) {
   std::vector<ServerIdentity> identities;
   std::ranges::transform(get_saved_servers(plan), std::back_inserter(identities),
                          &SavedServer::identity);
-  return {std::move(identities),
-          plan.calibration != nullptr ? plan.calibration->tolerated_liar_count : 0U};
+  if (!plan.is_same_counter_run) {
+    for (ServerIdentity& identity : identities) {
+      identity.destinations.clear();
+    }
+  }
+  return ServerIdentities(std::move(identities));
 }
 
 /// Returns why saved state was not used, or an empty string if there is nothing to report.
@@ -85,6 +89,8 @@ void Host::State::review_sources(CounterTime now) {
   next_review = now + kReviewInterval;
   servers.review_verdicts(timekeeper.get_sources(), now);
   update_declaration_alarm();
+  expire_destinations(now);
+  update_duplicate_alarm();
 }
 
 Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,

@@ -91,8 +91,6 @@ class Host {
   void set_server_lookups(std::span<const LookupResult> lookups, CounterTicks now);
   /// Reports that the server's address is silent or has no route.
   void select_next_address(std::size_t server_index, CounterTicks now);
-  /// Reports that the address of the server's learned path may be reachable again.
-  void select_path_address(std::size_t server_index, CounterTicks now);
   /// By server index. Requests must go to `address`, which the calls above and reconfigure()
   /// may change for any server.
   [[nodiscard]] const std::vector<ServerIdentity>& get_server_identities() const;

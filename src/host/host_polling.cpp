@@ -1,6 +1,7 @@
 // The members of Host that send requests and process replies.
 
 #include "estimator/bound/fault_model.h"
+#include "host/advertised_error.h"
 #include "host/host_state.h"
 #include "ntp/local_reference.h"
 
@@ -113,11 +114,6 @@ void Host::State::add_leap_vote(std::size_t server_index, const ReplyLeapFlag& f
 bool Host::State::add_measurement(std::size_t server_index, const Measurement& measurement,
                                   CounterTime now) {
   ServerState& server = servers.get_server(server_index);
-  server.root_distance =
-      server.error_limit.limit_error(measurement, server.settings.max_error, now);
-  if (server.error_limit.take_evidence_change()) [[unlikely]] {
-    record_distrust();
-  }
   const CounterScale& scale = timekeeper.get_scale();
   const Exchange exchange{.server_index = server_index,
                           .counter_send = scale.to_counter_time(measurement.counter_send),
@@ -126,14 +122,13 @@ bool Host::State::add_measurement(std::size_t server_index, const Measurement& m
                           .counter_receive = scale.to_counter_time(measurement.counter_receive),
                           .root_distance = *server.root_distance,
                           .min_delays = server.settings.min_delays,
-                          .poll_interval = get_poll_interval(server_index)};
+                          .poll_interval = get_poll_interval(server_index),
+                          .advertised_error = get_advertised_error(measurement)};
   // A reply that waited in the socket during a long pause is too old to vote.
   if (now - exchange.counter_send > kLiarWindow) {
     return false;
   }
-  if (!server.is_path_confirmed) [[unlikely]] {
-    confirm_path(server_index);
-  }
+  identities.record_exchange(server_index, now);
   update_traceability(servers, identities.get_votes(), server_index, measurement, timekeeper);
   const DeclarationState declaration_state =
       timekeeper.get_declaration_monitor().get_state(server_index);
@@ -182,6 +177,7 @@ void Host::handle_packet(std::size_t server_index, ByteView packet, CounterTicks
     state.save_scheduler.request_early_save();
   }
   state.servers.reject_timing_loop(server_index, reply, counter_time);
+  state.servers.apply_max_error(server_index, reply);
   if (reply.status == ReplyStatus::kMeasured ||
       (reply.status == ReplyStatus::kDeferred && !reply.measurement.is_fed_by_curlew)) {
     state.add_leap_vote(server_index, reply.measurement.reply_flag);

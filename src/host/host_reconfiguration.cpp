@@ -7,6 +7,12 @@
 #include "host/host_state.h"
 
 namespace curlew {
+namespace {
+
+/// Covers the bound's window at the longest poll interval.
+constexpr Duration kDestinationLifetime = std::chrono::minutes{12};
+
+}  // namespace
 
 StateIndexes Host::State::assign_servers() {
   std::vector<ServerIdentity> configured_servers;
@@ -15,40 +21,38 @@ StateIndexes Host::State::assign_servers() {
   return identities.assign_servers(std::move(configured_servers), settings.tolerated_liars);
 }
 
-// If an earlier path at this index leads to the same machine, the estimator sees a change of route.
-void Host::State::confirm_path(std::size_t server_index) {
-  const bool is_other_machine = identities.get_servers()[server_index].has_path_to_other_member();
-  const StateIndexes state_indexes = identities.confirm_path(server_index);
-  if (is_other_machine) {
-    timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
-    restore_declarations();
-  }
-  servers.get_server(server_index).is_path_confirmed = true;
-}
-
 BoundAssumptions Host::State::get_assumptions() const {
   return {servers.save_servers(identities.get_servers()), identities.get_votes().liar_count,
           settings.envelope};
 }
 
-void Host::State::change_identity(ServerMask changed_servers, const auto& change,
-                                  CounterTicks now) {
-  advance_counter(now);
+void Host::State::change_identity(const auto& change, bool is_correction) {
   const BoundAssumptions previous = get_assumptions();
   if (const StateIndexes state_indexes = change();
       previous.needs_reconfiguration(identities, state_indexes)) {
     timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
   }
   apply_identities();
-  // A lookup that precedes the server's first exchange completes a start or a reload.
-  bool is_correction = false;
-  for (std::size_t index = 0; index < servers.get_server_count(); ++index) {
-    const ServerState& server = servers.get_server(index);
-    is_correction |= changed_servers[index] &&
-                     server.exchange_count == server.exchange_count_at_reload.value_or(0);
-  }
+  update_duplicate_alarm();
   if (check_assumptions(previous, is_correction)) {
     poll_scheduler.start_burst(timekeeper.get_counter_time());
+  }
+}
+
+void Host::State::expire_destinations(CounterTime now) {
+  if (identities.has_expired_destination(now, kDestinationLifetime)) {
+    const std::optional<Estimate>& estimate = timekeeper.get_published_estimate();
+    const bool is_in_holdover = !estimate || estimate->bound.fresh_until < now;
+    change_identity(
+        [&] { return identities.expire_destinations(now, kDestinationLifetime, is_in_holdover); });
+  }
+}
+
+void Host::State::update_duplicate_alarm() {
+  if (const std::string overlap = identities.describe_overlap(); overlap.empty()) {
+    alarms.clear_alarm(AlarmKind::kDuplicateServer);
+  } else {
+    alarms.raise_alarm(AlarmKind::kDuplicateServer, overlap);
   }
 }
 
@@ -82,27 +86,26 @@ void Host::set_server_lookup(std::size_t server_index, const LookupResult& looku
 }
 
 void Host::set_server_lookups(std::span<const LookupResult> lookups, CounterTicks now) {
-  ServerMask changed_servers;
+  bool has_changed = false;
+  // A lookup that precedes the server's first exchange completes a start or a reload.
+  bool is_correction = false;
   for (std::size_t index = 0; index < lookups.size(); ++index) {
-    changed_servers[index] = !lookups[index].addresses.empty() &&
-                             lookups[index] != get_server_identities()[index].lookup;
+    if (!lookups[index].addresses.empty() &&
+        lookups[index] != get_server_identities()[index].lookup) {
+      const ServerState& server = state_->servers.get_server(index);
+      has_changed = true;
+      is_correction |= server.exchange_count == server.exchange_count_at_reload.value_or(0);
+    }
   }
-  if (changed_servers.any()) {
-    state_->change_identity(
-        changed_servers, [&] { return state_->identities.set_lookups(lookups); }, now);
+  if (has_changed) {
+    state_->advance_counter(now);
+    state_->change_identity([&] { return state_->identities.set_lookups(lookups); }, is_correction);
   }
 }
 
 void Host::select_next_address(std::size_t server_index, CounterTicks now) {
-  state_->change_identity(
-      ServerMask().set(server_index),
-      [&] { return state_->identities.select_next_address(server_index); }, now);
-}
-
-void Host::select_path_address(std::size_t server_index, CounterTicks now) {
-  state_->change_identity(
-      ServerMask().set(server_index),
-      [&] { return state_->identities.select_path_address(server_index); }, now);
+  state_->advance_counter(now);
+  state_->change_identity([&] { return state_->identities.select_next_address(server_index); });
 }
 
 const std::vector<ServerIdentity>& Host::get_server_identities() const {
@@ -124,6 +127,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
     state.timekeeper.reconfigure(settings, state.identities.get_votes(), state_indexes);
   }
   state.apply_identities();
+  state.update_duplicate_alarm();
   if (!is_estimator_changed && !has_new_server &&
       settings.poll_interval == previous_settings.poll_interval &&
       state.get_assumptions().servers == previous.servers) {

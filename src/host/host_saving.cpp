@@ -9,11 +9,8 @@ namespace curlew {
 
 void Host::State::record_distrust() {
   is_contradiction_recorded = timekeeper.is_contradicted();
-  Calibration record{.servers = servers.save_servers(identities.get_servers()),
-                     .is_contradicted = timekeeper.is_contradicted()};
-  for (SavedServer& server : record.servers) {
-    server.healthy_root_distance.reset();
-  }
+  const Calibration record{.servers = servers.save_servers(identities.get_servers()),
+                           .is_contradicted = timekeeper.is_contradicted()};
   Bytes bytes;
   encode_calibration(record, bytes);
   actions.write_distrust_record(bytes);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "estimator/estimator.h"
+#include "estimator/server_error.h"
 #include "host/counter_identity.h"
 #include "host/freeze_detection.h"
 #include "host/guard_settings.h"
@@ -22,8 +23,9 @@ struct ServerSettings {
   std::string name;
   AssociationSettings association;
   MinDelays min_delays;
-  /// The operator's limit on the error of this server while it is healthy; see ServerErrorLimit.
+  /// The operator's limit on the error of this server while it advertises `healthy_state`.
   std::optional<Duration> max_error;
+  HealthyState healthy_state;
   /// Servers with the same non-empty group are one fault domain, and have one vote.
   std::string group;
   /// The configured name or number. If it is empty, `name` is the address and needs no lookup.
@@ -32,16 +34,13 @@ struct ServerSettings {
   std::string source_address;
   /// What `address` is known to resolve to; Host::set_server_lookup() reports later results.
   LookupResult lookup;
-  /// Whether `address` stands for several machines.
-  bool is_pool = false;
 
   [[nodiscard]] ServerIdentity make_identity() const {
     return {.name = name,
             .configured_address = address.empty() ? name : address,
             .source_address = source_address,
             .group = group,
-            .lookup = address.empty() ? LookupResult{{name}} : lookup,
-            .is_pool_name = is_pool};
+            .lookup = address.empty() ? LookupResult{{name}} : lookup};
   }
 };
 

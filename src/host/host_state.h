@@ -7,6 +7,7 @@
 
 #include "host/bound_assumptions.h"
 #include "host/host.h"
+#include "host/identity/server_identities.h"
 #include "host/save_scheduler.h"
 #include "host/server_set.h"
 #include "host/timekeeper.h"
@@ -68,10 +69,11 @@ struct Host::State {
   // Defined in host_reconfiguration.cpp.
   /// Gives `identities` the servers of `settings`.
   StateIndexes assign_servers();
-  void confirm_path(std::size_t server_index);
   [[nodiscard]] BoundAssumptions get_assumptions() const;
-  /// Calls `change`, which changes the identities of `changed_servers` and returns StateIndexes.
-  void change_identity(ServerMask changed_servers, const auto& change, CounterTicks now);
+  /// Calls `change`, which changes `identities` and returns StateIndexes.
+  void change_identity(const auto& change, bool is_correction = false);
+  void expire_destinations(CounterTime now);
+  void update_duplicate_alarm();
   void apply_identities();
   /// Widens or ends the bound if it may rest on something that no longer holds. If the operator
   /// made the change, a few withdrawn votes can be the last step of a larger correction. Returns

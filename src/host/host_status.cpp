@@ -19,7 +19,7 @@ struct Label {
 constexpr auto kAlarmNames = std::to_array<std::string_view>(
     {"contradiction", "forward_jump", "behind_served_time", "counter_discontinuity", "quorum_lost",
      "save_failed", "save_stalled", "calibration_rejected", "operator_consent", "implausible_time",
-     "declaration_disproved"});
+     "declaration_disproved", "duplicate_server"});
 static_assert(kAlarmNames.size() == kAlarmKindCount);
 
 constexpr auto kLimitLabels = std::to_array<Label>({
@@ -59,7 +59,7 @@ constexpr auto kVerdictLabels = std::to_array<Label>({
     {"self_contradictory", "a recent reply contradicts its earlier replies"},
     {"invalid_replies", "its replies fail validation"},
     {"kiss_code", "asked this host to poll less often or to stop"},
-    {"duplicate", "is the same server as another configured name, so it is not polled"},
+    {"duplicate", "may be the same server as another entry, so it is not polled"},
 });
 static_assert(kVerdictLabels.size() == kServerVerdictCount);
 
@@ -92,10 +92,8 @@ std::string describe_shared_votes(std::span<const ServerStatus> servers,
     if (server.verdict != ServerVerdict::kDuplicate) {
       vote_indexes.insert(server.vote_index);
     }
-    // The cause that has a remedy is the most useful one.
     if (const std::string_view reason = find_shared_vote_reason(server);
-        !reason.empty() &&
-        (cause.empty() || (reason.ends_with(kPoolAdvice) && !cause.ends_with(kPoolAdvice)))) {
+        !reason.empty() && (cause.empty() || server.verdict == ServerVerdict::kDuplicate)) {
       cause = fmt::format("; {} {}", server.name, reason);
     }
   }

@@ -35,8 +35,9 @@ enum class AlarmKind : std::uint8_t {
   kOperatorConsent,      ///< The operator accepted a time jump. It ends at once.
   kImplausibleTime,  ///< The first estimate has an implausible date, or too few servers support it.
   kDeclarationDisproved,  ///< The host ignores a path's declared minimum delays.
+  kDuplicateServer,       ///< Two configured votes may be one machine, and count once.
 };
-inline constexpr std::size_t kAlarmKindCount = 11;
+inline constexpr std::size_t kAlarmKindCount = 12;
 
 /// What keeps the host from a fresh answer with a 50 us bound.
 enum class ServiceLimit : std::uint8_t {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "host/identity/server_addresses.h"
+#include "host/advertised_error.h"
 
 namespace curlew {
 namespace {
@@ -17,8 +17,6 @@ constexpr Duration kMinOutlierDuration = std::chrono::seconds{30};
 constexpr int kMaxSilentPollCount = 4;
 /// A server's samples vote for minutes after its last reply, but operators hear of it sooner.
 constexpr Duration kMinSilenceDuration = std::chrono::seconds{15};
-/// Limits the memory for names that keep resolving to new addresses.
-constexpr std::size_t kMaxSavedServerCount = 16 * kMaxServerCount;
 
 ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdict,
                            Duration poll_interval, CounterTime now) {
@@ -27,6 +25,9 @@ ServerVerdict find_verdict(const ServerState& server, SourceVerdict source_verdi
   }
   if (server.backoff.is_refused()) {
     return ServerVerdict::kKissCode;
+  }
+  if (server.unhealthy_reply) {
+    return ServerVerdict::kSilent;
   }
   if (source_verdict == SourceVerdict::kSilent &&
       server.exchange_count == server.exchange_count_at_reload) {
@@ -75,15 +76,6 @@ auto find_old_server(std::vector<ServerState>& old_servers, const ServerSettings
   });
 }
 
-SavedServer save_server(const ServerState& server, const ServerIdentity& identity) {
-  return {identity,
-          server.error_limit.get_healthy_distance(),
-          server.settings.min_delays,
-          server.settings.max_error,
-          server.declaration_state,
-          server.error_limit.get_evidence()};
-}
-
 /// Returns whether both declare the same delays, under one name or for one path.
 bool has_same_declaration(const SavedServer& saved, const ServerState& server) {
   const bool is_same_path = !server.address.empty() && saved.identity.address == server.address &&
@@ -100,17 +92,7 @@ ServerSet::ServerSet(const HostSettings& settings, std::vector<SavedServer> save
 
 bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServer> saved_servers) {
   std::vector<ServerState> old_servers = std::exchange(servers_, {});
-  // A server may return to an address that it left before the previous configuration ended.
-  for (SavedServer& earlier : std::exchange(saved_servers_, std::move(saved_servers))) {
-    const auto has_same_address = [&earlier](const SavedServer& saved) {
-      return saved.identity.address == earlier.identity.address;
-    };
-    if (saved_servers_.size() < kMaxSavedServerCount &&
-        std::ranges::none_of(saved_servers_, has_same_address)) {
-      earlier.declaration_state = DeclarationState::kTrusted;
-      saved_servers_.push_back(std::move(earlier));
-    }
-  }
+  saved_servers_ = std::move(saved_servers);
   servers_.reserve(settings.servers.size());
   bool has_changed = false;
   for (const ServerSettings& server_settings : settings.servers) {
@@ -132,11 +114,8 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
       server.former_backoffs.clear();
       server.poller.reset_path();
     }
-    // The only way for an operator to say that a server's state is its new normal one.
-    if (!server_settings.max_error) {
-      server.error_limit = ServerErrorLimit();
-    }
     server.settings = server_settings;
+    server.unhealthy_reply.reset();
     server.declaration_state = DeclarationState::kTrusted;
     server.is_residence_suspicion = false;
     server.poller.set_max_request_count(settings.get_max_request_count());
@@ -144,6 +123,22 @@ bool ServerSet::reconfigure(const HostSettings& settings, std::vector<SavedServe
   }
   poll_interval_ = settings.poll_interval;
   return has_changed;
+}
+
+void ServerSet::apply_max_error(std::size_t server_index, ReplyResult& reply) {
+  if (is_drop_reason(reply.status)) {
+    return;
+  }
+  ServerState& server = servers_[server_index];
+  const AdvertisedError advertised = get_advertised_error(reply.measurement);
+  const std::optional<Duration> error =
+      get_server_error(advertised, server.settings.max_error, server.settings.healthy_state);
+  server.unhealthy_reply = error ? std::nullopt : std::optional{advertised};
+  if (!error) {
+    reply.status = ReplyStatus::kUnsynchronized;
+  } else if (reply.status == ReplyStatus::kMeasured) {
+    server.root_distance = error;
+  }
 }
 
 void ServerSet::record_reply(std::size_t server_index, const ReplyResult& reply, CounterTime now) {
@@ -178,22 +173,12 @@ void ServerSet::set_identities(std::span<const ServerIdentity> identities) {
     ServerState& server = servers_[index];
     if (identity.address != server.address) {
       set_address(index, identity);
-    } else if (identity.is_pool_name && server.is_path_confirmed && !identity.is_duplicate &&
-               identity.path_address != identity.address) {
-      // NTS has redirected it to another member.
-      server.association.discard_requests();
-      server.poller.reset_path();
-      server.error_limit = ServerErrorLimit(std::nullopt, server.error_limit.get_evidence());
     }
     if (identity.is_duplicate) {
       server.association.discard_requests();
     }
     server.is_duplicate = identity.is_duplicate;
-    server.is_path_confirmed = identity.path_address == identity.address;
     restore_disproof(server);
-    std::erase_if(server.former_backoffs, [&identity](const auto& entry) {
-      return !contains_address(get_related_addresses(identity), entry.first);
-    });
   }
   // The servers may confirm a restored suspect declaration, and a later call must not undo that.
   for (SavedServer& saved : saved_servers_) {
@@ -208,10 +193,13 @@ void ServerSet::replace_backoff(std::size_t server_index, const ServerIdentity& 
   ServerState& server = servers_[server_index];
   // A restored denial could delay the next request by 1,024 s.
   if (server.backoff.has_rate_limit() && !server.backoff.is_denied()) {
+    if (server.former_backoffs.size() == kMaxAddressCount) {
+      server.former_backoffs.erase(server.former_backoffs.begin());
+    }
     server.former_backoffs.insert_or_assign(server.address, server.backoff);
   }
   const auto former = std::ranges::find_if(server.former_backoffs, [&identity](const auto& entry) {
-    return identity.has_machine_address(entry.first);
+    return identity.lookup.has_address(entry.first);
   });
   server.backoff = former != server.former_backoffs.end()
                        ? server.former_backoffs.extract(former).mapped()
@@ -222,12 +210,11 @@ void ServerSet::set_address(std::size_t server_index, const ServerIdentity& iden
   ServerState& server = servers_[server_index];
   server.association.discard_requests();
   // A machine's rate limit holds for all of its addresses.
-  if (!identity.has_machine_address(server.address)) {
+  if (!identity.lookup.has_address(server.address)) {
     replace_backoff(server_index, identity);
   }
   server.poller.reset_path();
-  save_error_limit(server);
-  server.error_limit = find_error_limit(identity, server.settings.max_error);
+  server.unhealthy_reply.reset();
   server.reviewed_verdict = SourceVerdict::kSilent;
   server.last_drop.reset();
   server.outlier_since.reset();
@@ -238,7 +225,12 @@ std::vector<SavedServer> ServerSet::save_servers(std::span<const ServerIdentity>
   std::vector<SavedServer> saved_servers;
   saved_servers.reserve(servers_.size());
   for (std::size_t index = 0; index < servers_.size(); ++index) {
-    saved_servers.push_back(save_server(servers_[index], identities[index]));
+    const ServerState& server = servers_[index];
+    saved_servers.push_back({.identity = identities[index],
+                             .min_delays = server.settings.min_delays,
+                             .max_error = server.settings.max_error,
+                             .declaration_state = server.declaration_state,
+                             .healthy_state = server.settings.healthy_state});
   }
   return saved_servers;
 }
@@ -250,52 +242,6 @@ void ServerSet::restore_disproof(ServerState& server) const {
       server.declaration_state = saved.declaration_state;
     }
   }
-}
-
-/// Keeps what is known about the machine that `server` leaves, for a server that polls it later.
-void ServerSet::save_error_limit(const ServerState& server) {
-  if (server.address.empty()) {
-    return;
-  }
-  std::erase_if(saved_servers_, [&server](const SavedServer& saved) {
-    return saved.identity.address == server.address &&
-           saved.declaration_state == DeclarationState::kTrusted;
-  });
-  saved_servers_.insert(saved_servers_.begin(), save_server(server, {.address = server.address}));
-  saved_servers_.front().declaration_state = DeclarationState::kTrusted;
-  saved_servers_.resize(std::min(saved_servers_.size(), kMaxSavedServerCount));
-}
-
-ServerErrorLimit ServerSet::find_error_limit(const ServerIdentity& identity,
-                                             std::optional<Duration> max_error) const {
-  std::optional<Duration> healthy_distance;
-  HoldoverEvidence evidence;
-  HoldoverEvidence address_evidence;
-  const auto inherit_state = [&](const SavedServer& saved) {
-    const std::string& address = saved.identity.address;
-    if (!max_error || address.empty() || !identity.has_machine_address(address)) {
-      return;
-    }
-    // A name's addresses may be separate machines, so only what raises the error passes to another.
-    if (address == identity.address) {
-      healthy_distance = healthy_distance ? healthy_distance : saved.healthy_root_distance;
-      address_evidence.merge_with(saved.holdover_evidence);
-    }
-    evidence.merge_with(saved.holdover_evidence);
-  };
-  for (const ServerState& server : servers_) {
-    inherit_state(save_server(server, {.address = server.address}));
-  }
-  std::ranges::for_each(saved_servers_, inherit_state);
-  // An address whose headers never varied is compared with those. If it still sends them, a
-  // variation at another address was another machine's, or has ended.
-  if (evidence.baseline && address_evidence.baseline && address_evidence.baseline->source != 0 &&
-      !address_evidence.has_varied && !healthy_distance) {
-    evidence.has_varied = false;
-    evidence.baseline->source = address_evidence.baseline->source;
-    evidence.baseline->first_distances = address_evidence.baseline->first_distances;
-  }
-  return ServerErrorLimit(healthy_distance, evidence);
 }
 
 void ServerSet::review_verdicts(std::span<const SourceDiagnostics> sources, CounterTime now) {
@@ -331,6 +277,9 @@ void ServerSet::fill_status(std::size_t server_index, CounterTime now, ServerSta
   status.reason = get_description(status.verdict);
   if (status.verdict == ServerVerdict::kDuplicate) {
     status.reason += fmt::format(" ({})", server.address);
+  } else if (status.verdict == ServerVerdict::kSilent && server.unhealthy_reply) {
+    status.reason =
+        describe_unhealthy_reply(*server.unhealthy_reply, server.settings.healthy_state);
   } else if (status.verdict == ServerVerdict::kKissCode ||
              status.verdict == ServerVerdict::kInvalidReplies) {
     status.reason += fmt::format(" ({})", get_reply_status_name(server.last_drop_reason));

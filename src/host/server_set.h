@@ -12,7 +12,6 @@
 #include "host/host_status.h"
 #include "host/polling/path_poller.h"
 #include "host/polling/request_backoff.h"
-#include "host/server_error_limit.h"
 #include "ntp/client_association.h"
 
 namespace curlew {
@@ -40,8 +39,6 @@ struct ServerState {
   std::uint8_t stratum = 0;
   std::uint32_t reference_id = 0;
   bool is_duplicate = false;
-  /// Whether the estimator's state at this index describes `address`.
-  bool is_path_confirmed = false;
   /// Of the last measurement.
   bool is_fed_by_curlew = false;
   /// Of `settings.min_delays`. It is a copy of the timekeeper's, which outlasts reloads and
@@ -51,9 +48,10 @@ struct ServerState {
   bool is_residence_suspicion = false;
   ClientAssociation association;
   ServerSettings settings;
-  /// Of the last measurement, after `error_limit`.
+  /// Of the last measurement, after `max_error`.
   std::optional<Duration> root_distance;
-  ServerErrorLimit error_limit;
+  /// Set if the last reply was outside `settings.healthy_state`.
+  std::optional<AdvertisedError> unhealthy_reply;
   std::uint64_t dropped_packet_count = 0;
   std::optional<CounterTime> last_drop;
   ReplyStatus last_drop_reason{};
@@ -106,6 +104,10 @@ class ServerSet {
     }
   }
 
+  /// Drops a reply for which the server's `max_error` does not hold. Otherwise sets
+  /// `root_distance` of a measurement's server.
+  void apply_max_error(std::size_t server_index, ReplyResult& reply);
+
   /// Returns the configured poll interval, or the longer one that the server demands.
   [[nodiscard]] Duration get_poll_interval(const ServerState& server) const {
     return std::max(poll_interval_, server.backoff.get_min_interval());
@@ -130,9 +132,6 @@ class ServerSet {
   void fill_status(std::size_t server_index, CounterTime now, ServerStatus& status) const;
 
  private:
-  [[nodiscard]] ServerErrorLimit find_error_limit(const ServerIdentity& identity,
-                                                  std::optional<Duration> max_error) const;
-  void save_error_limit(const ServerState& server);
   [[nodiscard]] bool has_independent_server(CounterTime now) const;
   void restore_disproof(ServerState& server) const;
   void replace_backoff(std::size_t server_index, const ServerIdentity& identity);
@@ -140,7 +139,7 @@ class ServerSet {
 
   std::vector<ServerState> servers_;
   Duration poll_interval_{};
-  /// Of earlier configurations and addresses.
+  /// Of the previous configuration.
   std::vector<SavedServer> saved_servers_;
 };
 

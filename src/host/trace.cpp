@@ -5,8 +5,8 @@
 #include <tuple>
 
 #include "common/text.h"
-#include "host/identity/server_identities.h"
-#include "host/server_error_limit.h"
+#include "host/advertised_error.h"
+#include "host/identity/vote_assignment.h"
 
 namespace curlew {
 namespace {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "ntp/packet.h"
 #include "nts/key_records.h"
 #include "nts/network_order.h"
 #include "nts/tls_connection.h"
@@ -18,7 +19,8 @@ constexpr std::size_t kMaxCertificateFileSize = std::size_t{4} << 20;
 // RFC 8915, section 4.
 constexpr std::size_t kMaxResponseSize = 65536;
 constexpr std::size_t kMaxNtpAliasCount = 63;
-constexpr Duration kReverseLookupTimeout = std::chrono::seconds{2};
+/// With its default settings, the resolver spends 5 s on each name server that is down, twice.
+constexpr Duration kRedirectLookupTimeout = std::chrono::seconds{35};
 
 enum class KeyDirection : std::uint8_t { kClientToServer, kServerToClient };
 
@@ -44,46 +46,32 @@ Result<> derive_key(const TlsConnection& connection, KeyDirection direction, Nts
   return connection.export_key("EXPORTER-network-time-security", context, key);
 }
 
-Result<std::vector<SocketAddress>> resolve_until(const HostAndPort& name, SteadyTime deadline) {
-  const auto addresses = call_until(deadline, [name] { return resolve_addresses(name); });
+Result<std::vector<SocketAddress>> resolve_redirect(const HostAndPort& name) {
+  const auto addresses = call_until(std::chrono::steady_clock::now() + kRedirectLookupTimeout,
+                                    [name] { return resolve_addresses(name); });
   if (!addresses) {
     return make_failure("cannot resolve {}: {}", name.host, addresses.error().message);
   }
   return *addresses;
 }
 
-/// Returns the IPv4 addresses of the name that the IPv6 `address` maps back to.
-std::vector<SocketAddress> find_ipv4_aliases(const SocketAddress& address, SteadyTime deadline) {
-  std::vector<SocketAddress> aliases =
-      call_until(std::min(deadline, std::chrono::steady_clock::now() + kReverseLookupTimeout),
-                 [address] { return resolve_aliases(address); })
-          .value_or(std::vector<SocketAddress>{});
-  const bool is_confirmed = std::ranges::count(aliases, address) != 0;
-  std::erase_if(aliases, [is_confirmed](const SocketAddress& alias) {
-    return !is_confirmed || alias.get_family() != AF_INET;
-  });
-  return aliases;
-}
-
 /// Sets `ntp_address` and `ntp_aliases` of `session`.
 Result<> select_ntp_address(const KeyResponse& response, const SocketAddress& configured_address,
-                            SteadyTime deadline, NtsSession& session) {
+                            std::uint16_t key_port, NtsSession& session) {
   SocketAddress& address = session.ntp_address = configured_address;
-  address.set_port(response.ntp_port.value_or(address.get_port()));
+  // NTPsec's configuration has the key port in the address.
+  address.set_port(
+      response.ntp_port.value_or(address.get_port() == key_port ? kNtpPort : address.get_port()));
   std::vector candidates{address};
   if (response.ntp_host) {
     session.ntp_host = *response.ntp_host;
-    CURLEW_ASSIGN_OR_RETURN(candidates,
-                            resolve_until({*response.ntp_host, address.get_port()}, deadline));
+    CURLEW_ASSIGN_OR_RETURN(candidates, resolve_redirect({*response.ntp_host, address.get_port()}));
   }
   if (std::ranges::count(candidates, address) == 0) {
     // The key server's address family is known to have a route.
     const auto match =
         std::ranges::find(candidates, address.get_family(), &SocketAddress::get_family);
     address = match != candidates.end() ? *match : candidates.front();
-  }
-  if (address != configured_address && candidates.size() == 1 && address.get_family() == AF_INET6) {
-    candidates = find_ipv4_aliases(address, deadline);
   }
   std::erase(candidates, address);
   candidates.resize(std::min(candidates.size(), kMaxNtpAliasCount));
@@ -95,8 +83,7 @@ Result<> select_ntp_address(const KeyResponse& response, const SocketAddress& co
 
 Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
                                          const SocketAddress& ntp_address, Duration timeout) {
-  const SteadyTime deadline = std::chrono::steady_clock::now() + timeout;
-  TlsConnection connection(deadline);
+  TlsConnection connection(std::chrono::steady_clock::now() + timeout);
   CURLEW_RETURN_IF_ERROR(connection.connect_to_server(settings));
   CURLEW_ASSIGN_OR_RETURN(const KeyResponse response, request_cookies(connection));
   NtsSession session{.cookies = response.cookies};
@@ -105,7 +92,8 @@ Result<NtsSession> run_key_establishment(const TlsClientSettings& settings,
   CURLEW_RETURN_IF_ERROR(derive_key(connection, KeyDirection::kServerToClient, session.reply_key));
   CURLEW_ASSIGN_OR_RETURN(session.validity, connection.get_validity());
   connection.send_close_notification();
-  CURLEW_RETURN_IF_ERROR(select_ntp_address(response, ntp_address, deadline, session));
+  CURLEW_RETURN_IF_ERROR(
+      select_ntp_address(response, ntp_address, settings.address.get_port(), session));
   return session;
 }
 
@@ -139,8 +127,14 @@ Result<NtsSession> establish_keys(const NtsSettings& settings, const SocketAddre
   tls_settings.address.set_port(settings.key_port);
   Result<NtsSession> session = run_key_establishment(tls_settings, ntp_address, timeout);
   if (!session) {
-    return make_failure("NTS key establishment with {}: {}", tls_settings.address.to_string(),
-                        session.error().message);
+    const bool may_be_key_port = settings.key_port == kNtsKeyPort &&
+                                 ntp_address.get_port() != kNtpPort &&
+                                 ntp_address.get_port() != kNtsKeyPort;
+    return make_failure("NTS key establishment with {}: {}{}", tls_settings.address.to_string(),
+                        session.error().message,
+                        may_be_key_port
+                            ? "; the port in address is for NTP, and nts_port sets the key server's"
+                            : "");
   }
   return session;
 }

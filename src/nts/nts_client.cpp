@@ -35,6 +35,23 @@ Result<> check_reply_time(const NtpHeader& header, const CertificateValidity& va
   return check_expiry(validity, std::max(time, from_ntp_timestamp(header.transmit)));
 }
 
+/// If the name in the redirect of `session` has the `previous` target, keeps that while it answers,
+/// and otherwise moves to the next address.
+void select_target(NtsSession& session, const SocketAddress& previous, bool is_previous_silent) {
+  std::vector<std::string> addresses = session.ntp_aliases;
+  addresses.push_back(session.ntp_address.to_string());
+  std::ranges::sort(addresses);
+  const std::size_t previous_index =
+      std::ranges::find(addresses, previous.to_string()) - addresses.begin();
+  if (previous_index < addresses.size()) {
+    const std::string target =
+        addresses[(previous_index + (is_previous_silent ? 1 : 0)) % addresses.size()];
+    std::erase(addresses, target);
+    session.ntp_address = parse_socket_address(target, 0).value_or(session.ntp_address);
+    session.ntp_aliases = std::move(addresses);
+  }
+}
+
 }  // namespace
 
 NtsClient::NtsClient(KeyEstablisher establish_session, std::optional<NtsSession> saved_session,
@@ -56,6 +73,7 @@ const NtsSession* NtsClient::prepare_request(SteadyTime now) {
       unanswered_count_ >= kMinUnansweredCount && now - first_unanswered_time_ >= kSilenceTimeout;
   if ((!protector_ || needs_new_keys_ || is_silent) && !is_establishing_ &&
       now >= next_attempt_time_) {
+    is_target_silent_ = is_silent;
     start_key_establishment(now);
   }
   return get_session();
@@ -137,17 +155,11 @@ bool NtsClient::is_duplicate(ByteView reply) {
          (previous_protector_ && previous_protector_->is_duplicate(reply));
 }
 
-void NtsClient::discard_session() {
-  if (protector_) {
-    previous_protector_ = std::exchange(protector_, std::nullopt);
-    ++session_count_;
-  }
-}
-
 void NtsClient::request_renewal() {
   if (protector_) {
     protector_->set_renewal_time(UnixTime{});
   }
+  needs_new_keys_ = true;
 }
 
 const NtsSession* NtsClient::get_session() const {
@@ -181,6 +193,13 @@ void NtsClient::finish_key_establishment() {
   });
   key_error_ = result ? "" : result.error().message;
   if (result) {
+    if (protector_) {
+      select_target(*new_session_, protector_->get_session().ntp_address, is_target_silent_);
+      // Another target gets a whole timeout.
+      if (new_session_->ntp_address != protector_->get_session().ntp_address) {
+        unanswered_count_ = 0;
+      }
+    }
     previous_protector_ = std::exchange(protector_, PacketProtector(std::move(*new_session_)));
     needs_new_keys_ = false;
   }

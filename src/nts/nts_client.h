@@ -48,16 +48,14 @@ class NtsClient {
   /// Returns whether the last unwrap_reply() returned the server's packet.
   [[nodiscard]] bool is_last_reply_valid() const { return !unwrapped_reply_.empty(); }
 
-  /// The next request establishes new keys, which resolves the redirect again.
-  void discard_session();
-  /// Does the same after the next valid reply, but keeps the old keys until it succeeds.
+  /// Establishes new keys, which resolves the redirect again. The old ones stay until it succeeds.
   void request_renewal();
 
   /// Returns nullptr before the first key establishment.
   [[nodiscard]] const NtsSession* get_session() const;
   /// Returns why key establishment fails or replies are rejected; otherwise an empty string.
   [[nodiscard]] std::string get_error() const;
-  /// Counts the sessions that have had a valid reply, except a saved one, and the discarded ones.
+  /// Counts the sessions that have had a valid reply, except a saved one.
   [[nodiscard]] std::uint64_t get_session_count() const { return session_count_; }
   [[nodiscard]] Worker& get_worker() { return worker_; }
 
@@ -78,6 +76,7 @@ class NtsClient {
   /// Of the reply that verify_reply() got last.
   bool is_current_session_duplicate_ = false;
   bool needs_new_keys_ = false;
+  bool is_target_silent_ = false;
   std::uint64_t session_count_ = 0;
   std::uint64_t unanswered_count_ = 0;
   SteadyTime first_unanswered_time_;

@@ -84,8 +84,19 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
     dscp = 46
     max_slew_ppm = 83333.333
     hardware_timestamps = ["bond0.7", "eth2"]
-    server = [{address = "127.0.0.1", min_delay = "20us", max_error = "1us"},
-              {address = "127.0.0.2", min_reverse_delay = "170us"}, {address = "127.0.0.3"}]
+    [[server]]
+    address = "127.0.0.1"
+    min_delay = "20us"
+    max_error = "1us"
+    healthy_root_distance = "1ms"
+    healthy_stratum = 1
+    max_reference_age = "2m"
+    healthy_reference_id = "GPS"
+    [[server]]
+    address = "127.0.0.2"
+    min_reverse_delay = "170us"
+    [[server]]
+    address = "127.0.0.3"
   )")
                                   .value();
   EXPECT_EQ(config.tolerated_liars, 0U);
@@ -95,6 +106,8 @@ TEST_F(DaemonConfigTest, ReadsDeclarations) {
   EXPECT_EQ(config.nics.interface_names, (std::vector<std::string>{"bond0.7", "eth2"}));
   EXPECT_EQ(config.servers.at(0).min_delays, (MinDelays{20us, 20us}));
   EXPECT_EQ(config.servers.at(0).max_error, 1us);
+  EXPECT_EQ(config.servers.at(0).healthy_state,
+            (HealthyState{1ms, 1, 2min, make_reference_id("GPS")}));
   EXPECT_EQ(config.servers.at(1).min_delays, (MinDelays{0us, 170us}));
   EXPECT_EQ(config.servers.at(2).min_delays, MinDelays{});
   EXPECT_EQ(config.servers.at(2).max_error, std::nullopt);
@@ -106,6 +119,27 @@ TEST_F(DaemonConfigTest, IgnoresByteOrderMarkLineEndsAndLetterCase) {
           .value();
   EXPECT_EQ(config.log_level, LogLevel::kWarn);
   EXPECT_EQ(config.servers.at(0).name, "localhost");
+}
+
+TEST(ServerAddressTest, RefusesANotationThatNamesAnotherMachine) {
+  for (const char* const address :
+       {"010.0.0.1", "192.168.001.010:123", "1.2.3", "123", "0x7f.0.0.1", "2130706433", "1.2.3.256",
+        "1.2.3.4.", "[010.0.0.1]:123"}) {
+    const Result<DaemonConfig> config = make_daemon_config({address});
+    ASSERT_FALSE(config) << address;
+    EXPECT_THAT(config.error().message, ContainsRegex("four decimal numbers"));
+  }
+  for (const char* const address :
+       {"2001:db8::1:123", "::1:1123", "::1:12345", "::ffff:010.0.0.1"}) {
+    const Result<DaemonConfig> config = make_daemon_config({address});
+    ASSERT_FALSE(config) << address;
+    EXPECT_THAT(config.error().message, ContainsRegex("IPV6.:PORT"));
+  }
+  for (const char* const address :
+       {"10.0.0.1", "0.pool.example", "2001:db8::123", "[2001:db8::1:123]",
+        "2001:db8:0:0:0:0:1:123", "fe80::1%lo", "1e3.example"}) {
+    EXPECT_TRUE(make_daemon_config({address})) << address;
+  }
 }
 
 TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
@@ -124,6 +158,14 @@ TEST_F(DaemonConfigTest, ErrorNamesFileLineKeyAndCause) {
       {server + "min_delay = '1us'\nmin_forward_delay = '2us'", "4: .*conflicts with min_delay"},
       {server + "min_delay = '2s'", "3: .*min_delay: .*1s"},
       {server + "max_error = '0s'", "3: .*max_error: .*1ns"},
+      {server + "max_error = '5us'", "3: .*max_error: requires healthy_root.*curlewctl survey"},
+      {server + "max_error = '5us'\nhealthy_stratum = 1", "3: .*max_error: .*max_reference_age"},
+      {server + "healthy_stratum = 1", "3: .*healthy_stratum: requires max_error"},
+      {server + "max_error = 5", "3: .*max_error: "},
+      {server + "min_delay = '45'", "3: .*min_delay: .*units"},
+      {server + "pool = true", "3: .*pool: .*own \\[\\[server"},
+      {server + "[[server]]\naddress = '::1'", "4: .*address: .*Set group for ::1"},
+      {"source_address = '127.1'\n" + server, "1: source_address: .*127.1"},
       {"state_dir = ''\n" + server, "1: state_dir: .*non-empty"},
       {"key_file = 'missing'\n" + server, "1: key_file: .*No such file"},
       {"chrony_socket = '/" + std::string(107, 's') + "'\n" + server, "1: chrony_socket: .*108"},

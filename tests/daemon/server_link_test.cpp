@@ -5,14 +5,13 @@
 #include <future>
 #include <set>
 
-#include "support/known_failure.h"
 #include "support/loopback.h"
 
 namespace curlew {
 namespace {
 
 using namespace std::chrono_literals;
-using Addresses = std::vector<SocketAddress>;
+using SocketAddresses = std::vector<SocketAddress>;
 
 class ServerLinkTest : public testing::Test {
  public:
@@ -50,7 +49,7 @@ class ServerLinkTest : public testing::Test {
   SocketAddress first_address = first_server.get_local_address();
   SocketAddress second_address = make_address("127.0.0.2", first_address.get_port());
   ReceiveBatch batch{1};
-  Result<Addresses> lookup_result = Addresses{first_address, second_address};
+  Result<SocketAddresses> lookup_result = SocketAddresses{first_address, second_address};
   int lookup_count = 0;
   bool can_open_socket = true;
   SteadyTime now{1h};
@@ -73,7 +72,7 @@ class ServerLinkTest : public testing::Test {
 };
 
 TEST_F(ServerLinkTest, BlockedResolverDoesNotBlockRequests) {
-  std::promise<Addresses> answer;
+  std::promise<SocketAddresses> answer;
   environment.resolver.resolve_name = [&](const HostAndPort&) { return answer.get_future().get(); };
   link.emplace(config, TransportOptions{}, environment);
   link->set_address("");
@@ -92,7 +91,7 @@ TEST_F(ServerLinkTest, AddressFromTheHostIsPolledWhileTheResolverFails) {
   EXPECT_EQ(get_poll_entries().size(), 1U);
 }
 
-TEST_F(ServerLinkTest, UnpolledNameIsResolvedPeriodicallyUntilItIsStable) {
+TEST_F(ServerLinkTest, UnpolledNameIsResolvedPeriodically) {
   start_link();
   const auto refresh_for = [this](Duration duration) {
     for (const SteadyTime end = now + duration; now < end; now += 10s) {
@@ -100,19 +99,11 @@ TEST_F(ServerLinkTest, UnpolledNameIsResolvedPeriodicallyUntilItIsStable) {
       finish_lookup();
     }
   };
-  const LookupResult& result = link->get_lookup().get_result();
-  refresh_for(kStableLookupDuration);
-  EXPECT_EQ(lookup_count, kStableLookupDuration / kLookupInterval);
-  EXPECT_FALSE(result.is_stable);
+  refresh_for(1h);
+  EXPECT_EQ(lookup_count, 1h / kLookupInterval);
+  lookup_result = SocketAddresses{second_address};
   refresh_for(kLookupInterval);
-  EXPECT_TRUE(result.is_stable);
-
-  lookup_result = make_failure("resolver timeout");
-  refresh_for(kLookupInterval);
-  EXPECT_FALSE(result.is_stable);
-  lookup_result = Addresses{second_address};
-  refresh_for(2 * kLookupInterval);
-  EXPECT_EQ(result, (LookupResult{{second_address.to_string()}}));
+  EXPECT_EQ(link->get_lookup().get_result(), (LookupResult{{second_address.to_string()}}));
 }
 
 TEST_F(ServerLinkTest, AnsweringServerIsResolvedOnce) {
@@ -213,179 +204,52 @@ TEST_F(ServerLinkTest, SocketIsAwaitedUntilBothRequestsOfAPairAreAnswered) {
   }
 }
 
-TEST_F(ServerLinkTest, PoolChangesItsPreferredFamilyOnlyIfJustTheOtherHasARoute) {
-  config.is_pool = true;
-  const SocketAddress ipv6_address = make_address("::1", first_address.get_port());
-  for (const Addresses& order :
-       {Addresses{ipv6_address, first_address}, Addresses{first_address, ipv6_address},
-        Addresses{first_address, second_address}}) {
-    for (const Addresses& routable :
-         {Addresses{}, Addresses{order[0]}, Addresses{order[1]}, order}) {
-      lookup_result = order;
-      start_link();
-      environment.resolver.has_route = [routable](const SocketAddress& address) {
-        return std::ranges::count(routable, address) != 0;
-      };
-      lookup_result = Addresses{order[1], order[0]};
-      link->get_lookup().start_lookup();
-      finish_lookup();
-      const bool expects_change =
-          order[0].get_family() != order[1].get_family() && routable == Addresses{order[1]};
-      EXPECT_EQ(link->get_lookup().get_result().addresses.front(),
-                order[expects_change ? 1 : 0].to_string());
-    }
-  }
-}
-
-/// A dual-stack pool whose IPv6 routes were missing for 15 s, and have returned.
-class PoolRouteFlapTest : public ServerLinkTest {
+/// The key server has redirected the requests to 192.0.2.1, by a name.
+class RedirectLookupTest : public ServerLinkTest {
  public:
-  PoolRouteFlapTest() {
-    config.is_pool = true;
-    environment.resolver.has_route = [this](const SocketAddress& address) {
-      return address != ipv6_address || lookup_result->front() == ipv6_address;
-    };
-    lookup_result = Addresses{ipv6_address, first_address};
+  RedirectLookupTest() {
     start_link();
-    link->record_exchange();
-    lookup_result = Addresses{first_address, ipv6_address};
-    send_requests(15);
+    lookup_result = SocketAddresses{session.ntp_address};
+    EXPECT_TRUE(link->get_lookup().set_redirect(first_address, session));
     finish_lookup();
-    lookup_result = Addresses{ipv6_address, first_address};
   }
 
-  [[nodiscard]] bool resolves_to_ipv6() {
+  /// Returns the redirect's addresses after its name has resolved to `hosts`.
+  Addresses resolve_redirect_to(std::initializer_list<const char*> hosts) {
+    lookup_result->clear();
+    for (const char* const host : hosts) {
+      lookup_result->push_back(make_address(host, 123));
+    }
     link->get_lookup().start_lookup();
     finish_lookup();
-    return link->get_lookup().get_result().addresses.front() == ipv6_address.to_string();
+    return link->get_lookup().get_result().redirect_addresses;
   }
 
-  SocketAddress ipv6_address = make_address("::1", first_address.get_port());
+  NtsSession session{.ntp_address = make_address("192.0.2.1", 123), .ntp_host = "ntp.invalid"};
 };
 
-TEST_F(PoolRouteFlapTest, SilentPoolsReturnToThePreferredFamily) {
-  EXPECT_TRUE(resolves_to_ipv6());
+TEST_F(RedirectLookupTest, LatestLookupGivesTheOtherAddresses) {
+  EXPECT_EQ(resolve_redirect_to({"192.0.2.3", "192.0.2.1", "192.0.2.2"}),
+            (Addresses{"192.0.2.1:123", "192.0.2.2:123", "192.0.2.3:123"}));
+  EXPECT_FALSE(link->get_lookup().set_redirect(first_address, session));
+  EXPECT_EQ(resolve_redirect_to({"192.0.2.1"}), Addresses{"192.0.2.1:123"});
+  EXPECT_FALSE(link->get_lookup().take_redirect_move());
 }
 
-TEST_F(PoolRouteFlapTest, OneSilentMemberDoesNotChangeTheFamily) {
-  ServerLink other_link({.name = "other", .address = {"127.0.0.2", 123}, .is_pool = true}, {},
-                        environment);
-  for (int poll_count = 0; poll_count < 60; ++poll_count) {
-    other_link.record_exchange();
-    send_requests(1);
+TEST_F(RedirectLookupTest, RenumberedTargetGivesAnAliasAtOnceAndThenNewKeys) {
+  EXPECT_EQ(resolve_redirect_to({"192.0.2.2"}), (Addresses{"192.0.2.1:123", "192.0.2.2:123"}));
+  EXPECT_FALSE(link->get_lookup().take_redirect_move());
+  resolve_redirect_to({"192.0.2.2"});
+  EXPECT_TRUE(link->get_lookup().take_redirect_move());
+  EXPECT_FALSE(link->get_lookup().take_redirect_move());
+}
+
+TEST_F(RedirectLookupTest, FailedQueriesAndRotationsAreNoMove) {
+  for (int index = 0; index < 20; ++index) {
+    resolve_redirect_to(
+        {index < 10 ? "2001:db8::1" : (index % 2 == 0 ? "192.0.2.2" : "192.0.2.3")});
+    EXPECT_FALSE(link->get_lookup().take_redirect_move());
   }
-  EXPECT_FALSE(resolves_to_ipv6());
-  send_requests(10);
-  EXPECT_TRUE(resolves_to_ipv6());
-}
-
-TEST_F(PoolRouteFlapTest, AnsweringPoolsKeepTheFamilyOfTheirLearnedPaths) {
-  link->record_exchange();
-  EXPECT_KNOWN_FAILURE(resolves_to_ipv6(), "journal/bug-route-flap-moves-pools.md");
-}
-
-class AliasTest : public ServerLinkTest {
- public:
-  AliasTest() { config.address = {"::1", ipv6_address.get_port()}; }
-
-  SocketAddress ipv6_address = make_address("::1", first_address.get_port());
-  Addresses dual_stack_pair{ipv6_address, first_address};
-};
-
-TEST_F(AliasTest, LookupIsRepeatedUntilItGivesOneAddressOfEachFamily) {
-  Addresses aliases;
-  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
-  start_link();
-  for (const Addresses& answer :
-       {Addresses{first_address}, Addresses{ipv6_address, first_address, second_address},
-        dual_stack_pair}) {
-    EXPECT_EQ(link->get_lookup().get_result().alias, "");
-    EXPECT_EQ(link->get_lookup().get_result().other_family_aliases.size(),
-              aliases.size() == 3 ? 2 : 0);
-    aliases = answer;
-    for (const Duration delay : {Duration{}, kLookupInterval}) {
-      link->get_lookup().refresh_lookup(now += delay);
-    }
-    finish_lookup();
-  }
-  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
-}
-
-TEST_F(AliasTest, PairOutlastsAFailedLookupAndGainsASecondIpv4Address) {
-  Addresses aliases = dual_stack_pair;
-  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
-  start_link();
-  ServerLookup& lookup = link->get_lookup();
-  for (const Addresses& answer :
-       {Addresses{}, Addresses{ipv6_address, first_address, second_address}}) {
-    EXPECT_EQ(lookup.get_result().alias, first_address.to_string());
-    aliases = answer;
-    lookup.start_lookup();
-    finish_lookup();
-  }
-  EXPECT_THAT(lookup.get_result().reverse_aliases,
-              testing::ElementsAre(first_address.to_string(), second_address.to_string()));
-}
-
-TEST_F(AliasTest, ResultWithoutIpv4AddressesCountsAsAFailedLookup) {
-  Addresses aliases;
-  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
-  start_link();
-  ServerLookup& lookup = link->get_lookup();
-  const auto run_lookup = [&](const Addresses& answer) {
-    aliases = answer;
-    lookup.start_lookup();
-    finish_lookup();
-    return lookup.get_result();
-  };
-  for (const Addresses& answer :
-       {Addresses{}, dual_stack_pair, Addresses{ipv6_address, first_address, second_address}}) {
-    const LookupResult expected = run_lookup(answer);
-    EXPECT_EQ(run_lookup({ipv6_address}), expected) << answer.size();
-  }
-}
-
-TEST_F(AliasTest, AliasLastsWhileTheReverseNameHasIt) {
-  Addresses aliases = dual_stack_pair;
-  environment.resolver.find_aliases = [&](const SocketAddress&) { return aliases; };
-  start_link();
-  aliases.push_back(second_address);
-  link->get_lookup().start_lookup();
-  finish_lookup();
-  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
-}
-
-TEST_F(AliasTest, ChangedPairIsNotStable) {
-  environment.resolver.find_aliases = [this](const SocketAddress&) { return dual_stack_pair; };
-  start_link();
-  ServerLookup& lookup = link->get_lookup();
-  for (const SteadyTime end = now + kStableLookupDuration; now <= end; now += kLookupInterval) {
-    lookup.refresh_lookup(now);
-    finish_lookup();
-  }
-  ASSERT_TRUE(lookup.get_result().is_stable);
-  dual_stack_pair.back() = second_address;
-  lookup.refresh_lookup(now);
-  finish_lookup();
-  EXPECT_EQ(lookup.get_result().alias, second_address.to_string());
-  EXPECT_FALSE(lookup.get_result().is_stable);
-}
-
-TEST_F(AliasTest, BlockedLookupDelaysTheFirstRequestBriefly) {
-  std::promise<Addresses> answer;
-  environment.resolver.find_aliases = [&](const SocketAddress&) {
-    return answer.get_future().get();
-  };
-  link.emplace(config, TransportOptions{}, environment);
-  link->set_address(ipv6_address.to_string());
-  send_requests(1);
-  EXPECT_TRUE(get_poll_entries().empty());
-  send_requests(1);
-  EXPECT_EQ(get_poll_entries().size(), 1U);
-
-  answer.set_value(dual_stack_pair);
-  finish_lookup();
-  EXPECT_EQ(link->get_lookup().get_result().alias, first_address.to_string());
 }
 
 TEST(SilenceDetectorTest, BacksOffToTheMaximumTimeout) {

@@ -19,10 +19,9 @@ Calibration make_calibration(std::uint64_t sequence) {
                         .configured_address = "time.example:123",
                         .source_address = "192.0.2.9:0",
                         .group = "antenna",
-                        .lookup = {{"192.0.2.1:123", "192.0.2.2:123"}, ""},
+                        .lookup = {{"192.0.2.1:123", "192.0.2.2:123"}},
                         .address = "192.0.2.2:123",
                         .path_address = "192.0.2.1:123"},
-                       1ms,
                        {150us, 140us},
                        5us,
                        DeclarationState::kDisproved},
@@ -54,14 +53,15 @@ TEST(CalibrationTest, DecodesWhatItEncodes) {
   EXPECT_EQ(decode_calibration(encode_example(7)).value(), make_calibration(7));
 }
 
-TEST(CalibrationTest, KeepsTheContradictionAndTheHoldoverEvidence) {
+TEST(CalibrationTest, KeepsTheContradictionTheDestinationsAndTheHealthyState) {
   Calibration calibration = make_calibration(7);
   calibration.is_contradicted = calibration.has_accurate_system_clock = true;
   calibration.disputed_jump = 900s;
-  calibration.servers[0].holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2},
-                                              true};
-  calibration.servers[0].holdover_evidence.baseline =
-      HeaderBaseline{UnixTime{1'814'399'001s}, 0x2'c000'0201, {31us, 25us}, 19us, {4, 5, 32, 128}};
+  SavedServer& server = calibration.servers[0];
+  server.healthy_state = {1ms, 2, 130s, 0xc000'0201};
+  server.identity.lookup.redirect_addresses = {"192.0.2.4:123", "[2001:db8::4]:123"};
+  server.identity.destinations = {{"192.0.2.1:123", false, CounterTime{20s}},
+                                  {"192.0.2.4:123", true, CounterTime{599s}}};
   Bytes bytes;
   encode_calibration(calibration, bytes);
   EXPECT_EQ(decode_calibration(bytes).value(), calibration);
@@ -73,12 +73,6 @@ TEST(CalibrationTest, ReadsTheVersion5FixtureWithEveryFlag) {
   expected.is_contradicted = expected.has_accurate_system_clock = expected.is_untraceable = true;
   expected.leap_state.direction = 0;
   expected.has_final_denial = true;
-  ServerIdentity& identity = expected.servers[0].identity;
-  identity.former_addresses = {"192.0.2.3:123", "192.0.2.4:123"};
-  identity.omitted_addresses = {"192.0.2.4:123"};
-  expected.servers[1].identity.lookup.reverse_aliases = {"192.0.2.5:123", "192.0.2.6:123"};
-  expected.servers[2].holdover_evidence.baseline =
-      HeaderBaseline{UnixTime{1'814'399'001s}, 0x2'c000'0201, {31us, 25us}, 19us, {4, 5, 32, 128}};
   EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v5")).value(), expected);
 }
 
@@ -87,11 +81,7 @@ TEST(CalibrationTest, ReadsTheVersion4Fixture) {
   expected.format_version = 4;
   expected.is_contradicted = expected.has_accurate_system_clock = true;
   expected.disputed_jump = 900s;
-  SavedServer& server = expected.servers[0];
-  server.holdover_evidence = {ReferencedReply{UnixTime{1'814'399'000s}, 20us, 2, 7us}, true};
-  server.identity.former_addresses = {"192.0.2.3:123"};
-  server.identity.lookup.possible_aliases = {"192.0.2.4:123"};
-  server.identity.lookup.other_family_aliases = {"[2001:db8::1]:123"};
+  expected.servers[0].identity.lookup.redirect_addresses = {"192.0.2.4:123"};
   EXPECT_EQ(decode_calibration(read_fixture("host/fixtures/calibration-v4")).value(), expected);
 }
 

@@ -18,8 +18,8 @@ TEST_F(DeclarationTest, StatusNamesMaxErrorWhenTheRootDistancePreventsAnAnswer) 
   EXPECT_THAT(diagnose_bound(describe_paths(get_status()), 2).value().remedy,
               HasSubstr("max_error"));
 
-  for (ServerSettings& server : settings.servers) {
-    server.max_error = 5us;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    declare_max_error(index, 5us);
   }
   host->reconfigure(settings, read_counter());
   EXPECT_LT(run_until_answer(), 4s);

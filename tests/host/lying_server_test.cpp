@@ -50,7 +50,9 @@ TEST_P(LyingServerSaveTest, EverySaveLoads) {
     expected_error.reset();
   }
   settings.use_route_floors = random() % 2 == 0;
-  settings.servers[0].max_error = random() % 2 == 0 ? std::optional<Duration>{5us} : std::nullopt;
+  if (random() % 2 == 0) {
+    declare_max_error(0, 5us);
+  }
   synchronize_host();
   for (int phase = 0; phase < 8 && !HasFailure(); ++phase) {
     const std::size_t reachable_count = 2 + random() % 5;
@@ -149,7 +151,9 @@ TEST_P(ToleratedLiarTest, CausesNoContradictionAndCostsNoAnswer) {
   settings.seed = random();
   servers.resize(random() % 2 == 0 ? 6 : 3 + random() % 3);
   settings.servers.resize(servers.size());
-  settings.servers[0].max_error = random() % 2 == 0 ? std::optional<Duration>{5us} : std::nullopt;
+  if (random() % 2 == 0) {
+    declare_max_error(0, 5us);
+  }
   const unsigned loss_percent = random() % 2 == 0 ? 0 : 25;
   for (TestServer& server : servers) {
     set_loss(server, loss_percent);

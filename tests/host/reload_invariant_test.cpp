@@ -25,7 +25,7 @@ class RandomWorld : public HostFixture {
       server.modify_reading = [](ReferenceReading& reading) {
         reading.reference_id = make_reference_id("GPS");
       };
-      settings.servers[index].max_error = 5us;
+      declare_max_error(index, 5us);
       if (is_declared) {
         settings.servers[index].min_delays = {server.forward_delay - 10us,
                                               server.reverse_delay - 10us};
@@ -110,7 +110,7 @@ TEST(ReloadInvariantTest, ChangesOfOneServerResetNoOther) {
     ServerSettings& server = world.settings.servers[index];
     const auto make_lookup = [](int machine) {
       return LookupResult{
-          {fmt::format("192.0.2.{}:123", machine), fmt::format("[2001:db8::{}]:123", machine)}, ""};
+          {fmt::format("192.0.2.{}:123", machine), fmt::format("[2001:db8::{}]:123", machine)}};
     };
     server.address = "changing.invalid:123";
     server.lookup = make_lookup(0);
@@ -216,9 +216,10 @@ TEST(ReloadInvariantTest, RaisedMaxErrorAppliesInEveryStateOfAServer) {
     RandomWorld world(seed);
     world.expected_error.reset();
     const Duration error = world.draw_duration(-350us, 350us);
-    for (TestServer& server : world.servers) {
-      server.server_error = error;
-      server.root_distance = 400us;
+    for (std::size_t index = 0; index < world.servers.size(); ++index) {
+      world.servers[index].server_error = error;
+      world.servers[index].root_distance = 400us;
+      world.declare_max_error(index, 5us);
     }
     world.synchronize_host();
     for (TestServer& server : world.servers) {

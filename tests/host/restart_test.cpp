@@ -310,7 +310,7 @@ TEST_F(HostFixture, UpgradeKeepsThePageWhileItIsNarrowerThanTheNewBound) {
   disk.restore_image({{"calibration", bytes}});
   start_host();
   for (std::size_t index = 0; index < servers.size(); ++index) {
-    host->set_server_lookup(index, {{settings.servers[index].name}, ""}, read_counter());
+    host->set_server_lookup(index, {{settings.servers[index].name}}, read_counter());
   }
   for (int step = 0; step < 300; ++step) {
     run_for(100ms);

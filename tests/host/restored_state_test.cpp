@@ -15,9 +15,7 @@ class RestoredStateTest : public HostFixture {
     start_host();
   }
 
-  /// Declares a `max_error` for the first server, and sets the source that it advertises.
   void set_first_source(std::uint8_t stratum, std::uint32_t reference_id) {
-    settings.servers[0].max_error = 5us;
     servers[0].modify_reading = [=](ReferenceReading& reading) {
       reading.stratum = stratum;
       reading.reference_id = reference_id;
@@ -38,10 +36,6 @@ class RestoredStateTest : public HostFixture {
     EXPECT_EQ(host->get_progress().loaded_calibration.value().rate, saved.rate);
     EXPECT_TRUE(get_status().bound_terms);
     EXPECT_EQ(unanswered_probe_count, 0);
-  }
-
-  [[nodiscard]] Duration get_first_error() const {
-    return get_status().servers[0].root_distance.value();
   }
 };
 
@@ -144,99 +138,6 @@ TEST_F(RestoredStateTest, ServerThatContradictedItselfStaysMarked) {
   restart_host();
   run_for(5s);
   EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kSelfContradictory);
-}
-
-TEST_F(RestoredStateTest, OrphanStaysInHoldoverAcrossARebootAndAFailover) {
-  set_first_source(1, make_reference_id("GPS"));
-  settings.servers[0].address = "dual.invalid:123";
-  settings.servers[0].lookup = {{"192.0.2.1:123", "[2001:db8::1]:123"}, ""};
-  synchronize_host();
-  set_first_source(10, 0x7f7f'0101);
-  run_for(20s);
-  reboot_machine(1min);
-  start_host();
-  run_for(10s);
-  EXPECT_NEAR(to_microseconds(get_first_error()), 15 * 90, 30);
-  host->select_next_address(0, read_counter());
-  settings.poll_interval = 500ms;
-  host->reconfigure(settings, read_counter());
-  run_for(10s);
-  EXPECT_NEAR(to_microseconds(get_first_error()), 15 * 100, 30);
-}
-
-TEST_F(RestoredStateTest, GrownRootDistanceIsNotTakenForAConstantOne) {
-  set_first_source(1, make_reference_id("GPS"));
-  servers[0].root_distance = 400us;
-  start_host();
-  run_for(1s);
-  servers[0].root_distance = 430us;
-  run_for(5s);
-  restart_host();
-  run_for(5s);
-  EXPECT_GE(get_first_error(), 430us);
-}
-
-TEST_F(RestoredStateTest, ReferenceIdOutlastsAKillBeforeTheFirstSave) {
-  set_first_source(1, make_reference_id("GPS"));
-  servers[0].root_distance = 400us;
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  start_host();
-  run_for(5s);
-  ASSERT_EQ(get_first_error(), 5us);
-  set_first_source(1, make_reference_id("OCXO"));
-  restart_host();
-  run_for(5s);
-  EXPECT_GE(get_first_error(), 400us);
-}
-
-TEST_F(RestoredStateTest, ReferenceIdOutlastsAReboot) {
-  set_first_source(1, make_reference_id("GPS"));
-  servers[0].root_distance = 400us;
-  synchronize_host();
-  reboot_machine(1min);
-  start_host();
-  run_for(5s);
-  EXPECT_EQ(get_first_error(), 5us);
-  reboot_machine(1min);
-  set_first_source(1, make_reference_id("OCXO"));
-  start_host();
-  run_for(5s);
-  EXPECT_GE(get_first_error(), 400us);
-}
-
-TEST_F(RestoredStateTest, ErrorThatGrewAfterTheLastSaveOutlastsAKill) {
-  set_first_source(1, make_reference_id("GPS"));
-  servers[0].root_distance = 1015us;
-  start_host();
-  run_for(1s);
-  servers[0].root_distance = 1000us;
-  run_for(20s);
-  disk.set_fault_mode(sim::DiskFaultMode::kFull);
-  servers[0].root_distance = 5ms;
-  run_for(2s);
-  set_first_source(10, 0x7f7f'0101);
-  servers[0].root_distance = 0us;
-  run_for(2s);
-  const Duration error = get_first_error();
-  ASSERT_GT(error, 4ms);
-  restart_host();
-  run_for(2s);
-  EXPECT_GT(get_first_error(), error);
-}
-
-TEST_F(RestoredStateTest, ReloadKeepsTheEvidenceOfAnEarlierAddress) {
-  set_first_source(1, make_reference_id("GPS"));
-  settings.servers[0].address = "moving.invalid:123";
-  settings.servers[0].lookup = {{"192.0.2.1:123"}, ""};
-  synchronize_host();
-  set_first_source(10, 0x7f7f'0101);
-  settings.servers[0].lookup = {{"192.0.2.2:123"}, ""};
-  host->set_server_lookup(0, settings.servers[0].lookup, read_counter());
-  run_for(20s);
-  host->reconfigure(settings, read_counter());
-  host->set_server_lookup(0, {{"192.0.2.1:123"}, ""}, read_counter());
-  run_for(2s);
-  EXPECT_GT(get_first_error(), 15 * 20us);
 }
 
 TEST_F(RestoredStateTest, RenamedServerKeepsItsDenial) {

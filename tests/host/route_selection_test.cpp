@@ -125,8 +125,8 @@ TEST_P(RouteSelectionTest, QuietPathOpensFewPortsAndSendsFewPairs) {
 
 TEST_P(RouteSelectionTest, SufficientBoundGetsThreeRequestsInEverySecondInterval) {
   wakeup_delay = 5us;
-  for (ServerSettings& server : settings.servers) {
-    server.max_error = 1us;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    declare_max_error(index, 1us);
   }
   synchronize_host();
   EXPECT_LT(measure_bound_us(5min), 10);

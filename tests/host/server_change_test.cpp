@@ -27,10 +27,11 @@ class ServerChangeTest : public HostFixture {
   }
 
   void report_addresses() {
-    for (std::size_t index = 0; index < settings.servers.size(); ++index) {
-      host->set_server_lookup(index, {{fmt::format("192.0.2.{}:123", machines[index])}},
-                              read_counter());
+    std::vector<LookupResult> lookups(settings.servers.size());
+    for (std::size_t index = 0; index < lookups.size(); ++index) {
+      lookups[index] = {{fmt::format("192.0.2.{}:123", machines[index])}};
     }
+    host->set_server_lookups(lookups, read_counter());
   }
 
   /// Gives the names of the liars to honest machines.
@@ -39,7 +40,7 @@ class ServerChangeTest : public HostFixture {
     std::ranges::rotate(servers, servers.begin() + 2);
   }
 
-  void expect_consistent_servers() {
+  void expect_consistent_servers(const std::vector<AlarmKind>& expected_alarms = {}) {
     for (int second = 0; second < 30; ++second) {
       run_for(1s);
       for (const ServerStatus& server : get_status().servers) {
@@ -49,7 +50,7 @@ class ServerChangeTest : public HostFixture {
       }
     }
     EXPECT_EQ(unanswered_probe_count, 0);
-    EXPECT_TRUE(alarms.empty());
+    EXPECT_TRUE(std::ranges::equal(alarms, expected_alarms, {}, &Alarm::kind));
   }
 
   std::vector<int> machines = {0, 1, 2, 3, 4, 5};
@@ -95,7 +96,8 @@ TEST_F(ServerChangeTest, ReconfigurationRemovesAndAddsServersWithoutAGap) {
   settings = full_settings;
   host->reconfigure(settings, read_counter());
   report_addresses();
-  expect_consistent_servers();
+  // Two new names have the machines that other names polled 30 s ago.
+  expect_consistent_servers({AlarmKind::kDuplicateServer});
   EXPECT_EQ(get_status().servers.size(), 6U);
 }
 

@@ -175,7 +175,7 @@ TEST_P(ServerCorrectionTest, FalseMaxErrorIsRemovedInPairs) {
       set_server_errors(6, 300us);
       for (std::size_t index = 0; index < servers.size(); ++index) {
         servers[index].root_distance = 400us;
-        settings.servers[index].max_error = 5us;
+        declare_max_error(index, 5us);
       }
       expected_error.reset();
       synchronize_host();
@@ -198,7 +198,6 @@ TEST_P(ServerCorrectionTest, RaisedMaxErrorAppliesToOrphans) {
   set_server_errors(6, 300us);
   for (std::size_t index = 0; index < servers.size(); ++index) {
     servers[index].root_distance = 400us;
-    settings.servers[index].max_error = 5us;
   }
   const auto set_source = [this](std::uint8_t stratum, std::uint32_t reference_id) {
     for (TestServer& server : servers) {
@@ -209,6 +208,9 @@ TEST_P(ServerCorrectionTest, RaisedMaxErrorAppliesToOrphans) {
     }
   };
   set_source(1, make_reference_id("GPS"));
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    declare_max_error(index, 5us);
+  }
   expected_error.reset();
   synchronize_host();
   host->request_save(read_counter());
@@ -222,25 +224,9 @@ TEST_P(ServerCorrectionTest, RaisedMaxErrorAppliesToOrphans) {
   run_for(1500ms);
   expected_error = 0s;
   run_for(10s);
+  set_source(1, make_reference_id("GPS"));
+  run_for(3s);
   EXPECT_TRUE(read_clock().has_time());
-}
-
-TEST_P(ServerCorrectionTest, OnlyTheRemovalOfMaxErrorEndsTheDistrustOfAGrownRootDistance) {
-  settings.servers[0].max_error = 5us;
-  servers[0].root_distance = 400us;
-  start_host();
-  run_for(1s);
-  servers[0].root_distance = 430us;
-  const auto apply_max_error = [this](std::optional<Duration> max_error) {
-    settings.servers[0].max_error = max_error;
-    apply_settings();
-    run_for(15s);
-    return get_status().servers[0].root_distance.value();
-  };
-  run_for(15s);
-  EXPECT_GE(apply_max_error(10us), 430us);
-  EXPECT_GE(apply_max_error(std::nullopt), 430us);
-  EXPECT_EQ(apply_max_error(10us), 10us);
 }
 
 /// The servers' limits are too wide to serve, but not so wide that they are useless.
@@ -349,7 +335,7 @@ TEST_F(HostFixture, FailoverToAnotherAddressKeepsTheRouteThroughADetour) {
     ServerSettings& server = settings.servers[index];
     server.address = server.name + ".invalid:123";
     server.lookup = {
-        {fmt::format("192.0.2.{}:123", index), fmt::format("[2001:db8::{}]:123", index)}, ""};
+        {fmt::format("192.0.2.{}:123", index), fmt::format("[2001:db8::{}]:123", index)}};
   }
   synchronize_host();
   for (std::size_t index = 0; index < servers.size(); ++index) {

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -16,7 +15,7 @@ namespace {
 class ServerVotesTest : public HostFixture {
  protected:
   void send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) override {
-    if (const std::string& address = host->get_server_identities()[server_index].address;
+    if (const std::string& address = host->get_server_identities()[server_index].get_destination();
         !address.empty()) {
       servers.resize(kMaxServerCount);
       TestServer& machine = machines.at(address[is_ipv6_address(address) ? 1 : 0] - '0');
@@ -69,38 +68,53 @@ TEST_F(ServerVotesTest, LiarWithThreeNamesHasOneVote) {
   EXPECT_EQ(status.servers[1].verdict, ServerVerdict::kDuplicate);
   EXPECT_EQ(status.servers[1].request_count + status.servers[2].request_count, 0U);
   EXPECT_EQ(status.vote_count, 4U);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kDuplicateServer));
 }
 
-TEST_F(ServerVotesTest, NamesThatOmitTheirCommonAddressShareAVoteUntilTheLookupsAreStable) {
-  list_machines("001234");
-  settings.servers[0].lookup = {{"0.0", "0.2"}};
-  settings.servers[1].lookup = {{"0.1", "0.2"}};
+TEST_F(ServerVotesTest, GroupRaisesNoAlarm) {
+  list_machines("0012");
+  settings.servers[1].lookup = {{"0.1"}};
+  settings.servers[0].group = settings.servers[1].group = "machine";
   synchronize_host();
-  const auto omit_common_address = [this](bool is_stable) {
-    for (const std::size_t index : {0U, 1U}) {
-      settings.servers[index].lookup = {.addresses = {fmt::format("0.{}", index)},
-                                        .is_stable = is_stable};
-      host->set_server_lookup(index, settings.servers[index].lookup, read_counter());
-    }
-    run_for(1min);
-  };
-  omit_common_address(false);
-  EXPECT_EQ(get_status().vote_count, 5U);
-  kill_host();
-  synchronize_host();
-  EXPECT_EQ(get_status().vote_count, 5U);
-  omit_common_address(true);
-  EXPECT_EQ(get_status().vote_count, 6U);
+  EXPECT_EQ(get_status().vote_count, 3U);
+  EXPECT_FALSE(was_alarm_raised(AlarmKind::kDuplicateServer));
+}
+
+// The limit in docs/guarantees.md: these packets equal those of three lying machines.
+TEST_F(ServerVotesTest, MachineWithUnrelatedAddressesHasSeveralVotesUntilItGetsAGroup) {
+  list_machines("0012345");
+  settings.servers[1].lookup = {{"0.1"}};
+  ASSERT_NO_FATAL_FAILURE(synchronize_to_liars());
+  EXPECT_EQ(get_status().vote_count, 7U);
+  settings.servers[0].group = settings.servers[1].group = "machine";
+  host->reconfigure(settings, read_counter());
+  expect_corrected_bound();
 }
 
 TEST_F(ServerVotesTest, NamesThatAllResolvedToOneWrongAddressSeparateAtOnce) {
   list_machines("777777");
   start_host();
   run_for(10s);
+  std::vector<LookupResult> lookups(settings.servers.size());
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    lookups[index] = {{fmt::format("{}.0", index)}};
+  }
+  host->set_server_lookups(lookups, read_counter());
+  EXPECT_LT(run_until_answer(), 3s);
+  EXPECT_EQ(get_status().vote_count, 6U);
+}
+
+// The renumbering of one machine with six names gives the same lookups.
+TEST_F(ServerVotesTest, NamesThatLeaveOneAddressInTurnSeparateAfterTheBoundsWindow) {
+  list_machines("777777");
+  start_host();
   for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    run_for(10s);
     host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
   }
-  EXPECT_LT(run_until_answer(), 3s);
+  EXPECT_EQ(get_status().vote_count, 1U);
+  run_for(12min + 15s);
+  EXPECT_TRUE(read_clock().has_time());
   EXPECT_EQ(get_status().vote_count, 6U);
 }
 
@@ -108,7 +122,7 @@ TEST_F(ServerVotesTest, NamesThatAllResolvedToOneWrongAddressSeparateAtOnce) {
 class WithdrawnRecordTest : public ServerVotesTest,
                             public testing::WithParamInterface<std::size_t> {};
 
-TEST_P(WithdrawnRecordTest, JoinsVotesOnlyIfAQuorumRemains) {
+TEST_P(WithdrawnRecordTest, VotesReturnAtOnce) {
   const std::size_t name_count = GetParam();
   list_machines("012345");
   for (std::size_t index = 0; index < name_count; ++index) {
@@ -121,7 +135,7 @@ TEST_P(WithdrawnRecordTest, JoinsVotesOnlyIfAQuorumRemains) {
   }
   run_for(10s);
   EXPECT_TRUE(read_clock().has_time());
-  EXPECT_EQ(get_status().vote_count, name_count <= 4 ? 7 - name_count : 6);
+  EXPECT_EQ(get_status().vote_count, 6U);
 }
 
 INSTANTIATE_TEST_SUITE_P(NameCounts, WithdrawnRecordTest, testing::Values(3, 4, 5, 6));
@@ -136,25 +150,23 @@ TEST_F(ServerVotesTest, TwoWithdrawnRecordsLeaveAQuorum) {
     host->set_server_lookup(index, {{fmt::format("{}.0", index)}}, read_counter());
   }
   run_for(10s);
-  EXPECT_KNOWN_FAILURE(read_clock().has_time(),
-                       "journal/bug-two-withdrawn-records-leave-no-quorum.md");
+  EXPECT_TRUE(read_clock().has_time());
 }
 
-TEST_F(ServerVotesTest, RedirectNamesThatLoseACommonAddressSeparateAtOnce) {
+TEST_F(ServerVotesTest, RedirectsToOtherEntriesCostOnlyTheirOwnVotes) {
   list_machines("012345");
   synchronize_host();
-  const auto count_votes_after_lookups = [this](LookupResult lookup) {
-    for (std::size_t index = 0; index < 6; ++index) {
-      lookup.addresses = {fmt::format("{}.0", index)};
-      host->set_server_lookup(index, lookup, read_counter());
-    }
-    run_for(10s);
-    return get_status().vote_count;
-  };
-  ASSERT_EQ(count_votes_after_lookups({.possible_aliases = {"7.0"}}), 1U);
-  EXPECT_EQ(count_votes_after_lookups({}), 1U);
-  EXPECT_EQ(count_votes_after_lookups({.has_redirect_lookup = true}), 6U);
-  EXPECT_TRUE(read_clock().has_time());
+  host->set_server_lookup(0, {{"0.0"}, {"2.0"}}, read_counter());
+  host->set_server_lookup(1, {{"1.0"}, {"1.0", "3.0", "4.0", "5.0"}}, read_counter());
+  run_for(5min);
+  EXPECT_EQ(get_status().vote_count, 4U);
+  EXPECT_EQ(unanswered_probe_count, 0);
+  EXPECT_TRUE(is_alarm_active(AlarmKind::kDuplicateServer));
+
+  host->set_server_lookup(0, {{"0.0"}}, read_counter());
+  host->set_server_lookup(1, {{"1.0"}}, read_counter());
+  EXPECT_EQ(get_status().vote_count, 6U);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kDuplicateServer));
 }
 
 /// The parameter is the number of machines that are listed by name and by IPv4 address.
@@ -199,7 +211,7 @@ TEST_F(ServerVotesTest, DuplicatesDoNotLowerTheLiarCount) {
   EXPECT_LT(run_until_answer(), 5s);
 }
 
-TEST_F(ServerVotesTest, RenumberedLiarIsPolledTwiceAndHasOneVote) {
+TEST_F(ServerVotesTest, RenumberedLiarHasOneVoteForTheBoundsWindow) {
   list_machines("001");
   synchronize_host();
   host->set_server_lookup(0, {{"0.1"}}, read_counter());
@@ -213,38 +225,21 @@ TEST_F(ServerVotesTest, RenumberedLiarIsPolledTwiceAndHasOneVote) {
   run_for(5min);
   EXPECT_GT(get_status().servers[1].exchange_count, 0U);
   EXPECT_THAT(get_status().servers[1].reason, testing::HasSubstr("recently led to 0.0"));
+
+  machines[0].server_error = 0ms;
+  run_for(8min);
+  EXPECT_EQ(get_status().vote_count, 3U);
+  EXPECT_FALSE(is_alarm_active(AlarmKind::kDuplicateServer));
 }
 
-TEST_F(ServerVotesTest, AliasInTheOtherFamilyOutlastsARestart) {
+TEST_F(ServerVotesTest, RedirectOutlastsARestartUntilTheKeyServerAnswers) {
   list_machines("012");
-  settings.servers[0].lookup.other_family_aliases = {"1.0"};
+  settings.servers[0].lookup.redirect_addresses = {"1.0"};
   synchronize_host();
   kill_host();
-  list_machines("012");
+  settings.servers[0].lookup = {.addresses = {"0.0"}, .is_redirect_pending = true};
   start_host();
   EXPECT_EQ(get_status().vote_count, 2U);
-}
-
-TEST_F(ServerVotesTest, ReverseAliasesShareAVoteUntilAStableReverseLookupLacksThem) {
-  list_machines("01234");
-  settings.servers[0].lookup = {.addresses = {"[0]"},
-                                .other_family_aliases = {"1.0", "2.0"},
-                                .reverse_aliases = {"1.0", "2.0"},
-                                .has_reverse_name = true};
-  synchronize_host();
-  kill_host();
-  settings.servers[0].lookup = {{"[0]"}};
-  settings.servers[1].lookup.is_stable = settings.servers[2].lookup.is_stable = true;
-  start_host();
-  EXPECT_EQ(get_status().vote_count, 3U);
-  for (const bool has_reverse_name : {false, true}) {
-    for (const bool is_stable : {false, true}) {
-      host->set_server_lookup(
-          0, {.addresses = {"[0]"}, .has_reverse_name = has_reverse_name, .is_stable = is_stable},
-          read_counter());
-      EXPECT_EQ(get_status().vote_count, has_reverse_name && is_stable ? 5U : 3U);
-    }
-  }
 }
 
 TEST_F(ServerVotesTest, GroupCannotAnnounceALeapSecond) {
@@ -316,15 +311,10 @@ TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfTheNamesAddresses) {
   run_for(3s);
   EXPECT_GE(machines[1].request_count, 2);
   EXPECT_EQ(get_status().servers[0].poll_interval, settings.poll_interval);
-
-  host->set_server_lookup(0, {.addresses = {"1.0"}, .is_stable = true}, read_counter());
-  host->set_server_lookup(0, {{"0.0"}}, read_counter());
-  EXPECT_EQ(get_status().servers[0].poll_interval, settings.poll_interval);
 }
 
 TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfAPoolsMembers) {
   list_machines("0");
-  settings.servers[0].is_pool = true;
   start_host();
   machines[0].modify_reading = set_rate_code;
   run_for(5min);
@@ -332,8 +322,7 @@ TEST_F(ServerVotesTest, RateLimitOutlastsARotationOfAPoolsMembers) {
   for (const char* const address : {"1.0", "0.0"}) {
     host->set_server_lookup(0, {{address}}, read_counter());
   }
-  EXPECT_KNOWN_FAILURE(get_status().servers[0].poll_interval > settings.poll_interval,
-                       "journal/bug-rotating-pool-forgets-rate-limit.md");
+  EXPECT_GT(get_status().servers[0].poll_interval, settings.poll_interval);
 }
 
 TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
@@ -350,68 +339,30 @@ TEST_F(ServerVotesTest, DeadServersBecomeSilent) {
   }
 }
 
-/// The parameter is a lookup that makes server 1 a duplicate after it has voted.
+/// The parameters are a lookup that makes server 1 a duplicate after it has voted, and whether the
+/// lookup changes during a restart.
 class LateDuplicateTest : public ServerVotesTest,
-                          public testing::WithParamInterface<LookupResult> {};
-
-INSTANTIATE_TEST_SUITE_P(Lookups, LateDuplicateTest,
-                         testing::Values(LookupResult{.addresses = {"[0]", "0.0"}},
-                                         LookupResult{.addresses = {"[0]"}, .alias = "0.0"},
-                                         LookupResult{
-                                             .addresses = {"[0]"},
-                                             .other_family_aliases = {"0.0", "2.0", "3.0"}}),
-                         [](const auto& parameter) { return std::to_string(parameter.index); });
-
-TEST_P(LateDuplicateTest, BoundFromBothVotesIsWithdrawn) {
-  list_machines("0012345");
-  settings.servers[1].lookup = {{"[0]"}};
-  ASSERT_NO_FATAL_FAILURE(synchronize_to_liars());
-  host->set_server_lookup(1, GetParam(), read_counter());
-  expect_corrected_bound();
-}
-
-/// The lookups that show that servers 0 and 1 may have polled one machine. Server 1 is a pool.
-struct PoolMemberLookups {
-  std::string name;
-  std::vector<LookupResult> lookups;
-};
-
-/// The second parameter is whether the lookups change during a restart.
-class LatePoolMemberTest : public ServerVotesTest,
-                           public testing::WithParamInterface<std::tuple<PoolMemberLookups, bool>> {
-};
+                          public testing::WithParamInterface<std::tuple<LookupResult, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(
-    Lookups, LatePoolMemberTest,
-    testing::Combine(
-        testing::Values(PoolMemberLookups{"Duplicate", {{{"[0]"}}, {{"0.0", "2.0", "[0]", "[2]"}}}},
-                        PoolMemberLookups{"OtherFamily",
-                                          {{{"[0]"}}, {{"0.0", "6.0", "[0]", "[6]"}}}},
-                        PoolMemberLookups{"Alias", {{{"[0]"}, "0.0"}, {{"0.0", "6.0"}}}},
-                        PoolMemberLookups{
-                            "ReverseAliases",
-                            {{{"[0]"}, "", {}, {"0.0", "0.1"}, {"0.0", "0.1"}}, {{"0.0", "6.0"}}}}),
-        testing::Bool()),
-    [](const auto& parameter) {
-      return std::get<0>(parameter.param).name + (std::get<1>(parameter.param) ? "AtRestart" : "");
-    });
+    Lookups, LateDuplicateTest,
+    testing::Combine(testing::Values(LookupResult{{"0.1", "0.0"}}, LookupResult{{"0.1"}, {"0.0"}},
+                                     LookupResult{{"0.1"}, {"0.1", "0.0", "2.0", "3.0"}}),
+                     testing::Bool()),
+    [](const auto& parameter) { return std::to_string(parameter.index); });
 
-TEST_P(LatePoolMemberTest, BoundFromBothVotesIsWithdrawn) {
-  const auto& [change, has_restart] = GetParam();
+TEST_P(LateDuplicateTest, BoundFromBothVotesIsWithdrawn) {
+  const auto& [lookup, has_restart] = GetParam();
   list_machines("0012345");
-  settings.servers[0].lookup = {{"[0]"}};
-  settings.servers[1].is_pool = true;
+  settings.servers[1].lookup = {{"0.1"}};
   ASSERT_NO_FATAL_FAILURE(synchronize_to_liars());
   if (has_restart) {
     run_for(2min);
     kill_host();
-    settings.servers[0].lookup = change.lookups[0];
-    settings.servers[1].lookup = change.lookups[1];
+    settings.servers[1].lookup = lookup;
     start_host();
   } else {
-    std::vector<LookupResult> lookups = change.lookups;
-    lookups.resize(settings.servers.size());
-    host->set_server_lookups(lookups, read_counter());
+    host->set_server_lookup(1, lookup, read_counter());
   }
   expect_corrected_bound();
 }

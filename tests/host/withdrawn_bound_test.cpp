@@ -168,11 +168,11 @@ TEST_P(CorrectedSettingsTest, FalseMaxErrorIsRaised) {
   add_liars(3);
   for (std::size_t index = 0; index < 3; ++index) {
     servers[index].root_distance = 600us;
-    settings.servers[index].max_error = 1us;
+    declare_max_error(index, 1us);
   }
   serve_wrong_time();
-  for (ServerSettings& server : settings.servers) {
-    server.max_error = 400us;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    declare_max_error(index, 400us);
   }
   expect_correction_without_gap();
 }

@@ -52,6 +52,22 @@ TEST_F(NtsClientTest, OneKeyEstablishmentServesAllRequests) {
   EXPECT_EQ(client_.get_error(), "");
 }
 
+TEST_F(NtsClientTest, RedirectKeepsAnAddressThatAnswersAndLeavesASilentOne) {
+  next_session_->ntp_address = parse_socket_address("192.0.2.1", 123).value();
+  next_session_->ntp_aliases = {"192.0.2.2:123"};
+  run_exchanges(2);
+  for (int count = 0; count < 13; ++count) {
+    make_request();
+  }
+  EXPECT_EQ(client_.get_session()->ntp_address.to_string(), "192.0.2.2:123");
+  run_exchanges(2);
+  client_.request_renewal();
+  run_exchanges(5);
+  EXPECT_EQ(handshake_count_, 3);
+  EXPECT_EQ(client_.get_session()->ntp_address.to_string(), "192.0.2.2:123");
+  EXPECT_THAT(client_.get_session()->ntp_aliases, testing::ElementsAre("192.0.2.1:123"));
+}
+
 TEST_F(NtsClientTest, FailingKeyServerIsRetriedWithBackoff) {
   next_session_ = make_failure("refused");
   EXPECT_EQ(run_exchanges(600), 0);

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "apps/curlewctl/survey/survey_arguments.h"
 #include "apps/curlewctl/survey/survey_formats.h"
 #include "common/json.h"
-#include "support/known_failure.h"
 #include "survey/survey_fixture.h"
 
 namespace curlew {
@@ -109,11 +109,41 @@ TEST_F(SurveyReportTest, TrustedAsymmetryKeepsTheDelayOfEachDirection) {
   EXPECT_GT(make_report().min_delays[2].forward, 350us);
 }
 
-TEST_F(SurveyReportTest, ConstantQueuesInBothDirectionsAreNotDeclared) {
+TEST_F(SurveyReportTest, ConstantQueuesInBothDirectionsAreNotDeclaredOnACircuitOfKnownLength) {
   remote.forward_extra_delay =
       remote.reverse_extra_delay = [](Duration, std::uint32_t) { return 150us; };
-  EXPECT_KNOWN_FAILURE(make_report().min_delays[2].forward <= remote.delays.forward,
-                       "journal/bug-survey-constant-queue.md");
+  settings.circuit_delays =
+      parse_circuit_delays(std::vector<std::string>{"B1=36km:fiber", "b2 = 50 km"}, config.servers)
+          .value();
+  const SurveyReport report = make_report();
+  EXPECT_EQ(report.min_delays[2], (MinDelays{172us, 172us}));
+  EXPECT_EQ(report.min_delays[3], (MinDelays{166us, 166us}));
+  EXPECT_GT(report.min_delays[4].forward, remote.delays.forward);
+  const Json servers = Json::parse(format_survey_json(config, report))["servers"];
+  EXPECT_EQ(servers[2]["delays_are_assumed"], false);
+  EXPECT_EQ(servers[4]["delays_are_assumed"], true);
+  EXPECT_THAT(format_survey_toml(config, report, SurveyTables::kDeclarations),
+              HasSubstr("(see --circuit-length)\n[[server]]\nname = \"b3\""));
+}
+
+TEST_F(SurveyReportTest, CircuitLengthNeverRaisesAProposal) {
+  settings.circuit_delays = {{2, 1ms}};
+  EXPECT_LT(make_report().min_delays[2].forward, remote.delays.forward);
+}
+
+TEST_F(SurveyReportTest, ArgumentsNeedUnambiguousUnits) {
+  for (const char* const text : {"b1=30", "b1=30m", "b1=30mi", "b1=-1km", "b1=nankm", "b1=1,5km",
+                                 "30km", "c1=30km", "b1=30km:air", "b1=100001km", ""}) {
+    EXPECT_FALSE(parse_circuit_delays(std::vector<std::string>{text}, config.servers)) << text;
+  }
+  EXPECT_FALSE(parse_circuit_delays(std::vector<std::string>{"b1=1km", "b1=2km"}, config.servers));
+  EXPECT_EQ(parse_slack_percent("6"), 6);
+  EXPECT_EQ(parse_slack_percent("0"), 0);
+  EXPECT_EQ(parse_slack_percent("0.5%"), 0.5);
+  EXPECT_THAT(parse_slack_percent("0.06").error().message, HasSubstr("0.06% or 6%"));
+  for (const char* const text : {"0x10", "nan", "101", "-1", "%"}) {
+    EXPECT_FALSE(parse_slack_percent(text)) << text;
+  }
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ def has_ipv6_loopback() -> bool:
 def test_ipv4_and_ipv6_servers_form_one_quorum(tmp_path: Path) -> None:
     with ScriptedServer("::1") as ipv6_server, ScriptedServer() as ipv4_server:
         host = Host(tmp_path, [ipv6_server.address, ipv4_server.address])
+        text, address = host.config_path.read_text(), f'"{ipv6_server.address}"'
+        host.config_path.write_text(text.replace(address, f'{address}\ngroup = "ipv6"'))
         with host.start_daemon():
             wait_until(lambda: host.get_verdicts() == ["accepted"] * 2, "both servers")
             host.read_checked_time()
@@ -69,15 +71,19 @@ def test_included_paths_and_groups_count_once(tmp_path: Path) -> None:
             host.read_checked_time()
 
 
-def test_server_listed_by_its_ipv4_and_ipv6_addresses_has_one_vote(tmp_path: Path) -> None:
+def test_server_listed_by_its_ipv4_and_ipv6_addresses_needs_a_group(tmp_path: Path) -> None:
     with ScriptedServer() as ipv4_server:
         try:
             ipv6_server = ScriptedServer("::1", ipv4_server.port)
         except OSError as error:
             pytest.skip(f"cannot bind to ::1: {error}")
         host = Host(tmp_path, get_addresses([ipv6_server, ipv4_server]))
+        assert "Set group for [::1]" in host.run_control("check-config", host.config_path).stderr
+        text = host.config_path.read_text()
+        host.config_path.write_text(text.replace("[[server]]", '[[server]]\ngroup = "a1"'))
         with ipv6_server, host.start_daemon():
-            wait_until(lambda: host.get_verdicts() == ["accepted", "duplicate"], "one vote")
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 2, "both paths")
+            assert "1 for 2 servers" in host.run_control("status").stdout
 
 
 @requires_mount_namespace

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 from curlew_daemon import Host
 from network_namespace import run_in_network_namespace
-from nts_servers import CertificateAuthority, start_nts_servers
-from programs import wait_until
+from nts_servers import CertificateAuthority, NtsServer, start_nts_servers
+from programs import run_program, wait_until
 from scripted_server import ScriptedServer
 
 IPV6_ADDRESSES = [f"fd00::{number}" for number in (1, 2, 3)]
@@ -29,49 +29,44 @@ def set_up_network(directory: Path, hosts: str) -> None:
         subprocess.run(["mount", "--bind", directory / name, f"/etc/{name}"], check=True)
 
 
-def find_shared_votes(host: Host) -> list[bool]:
-    """Runs the daemon until each server has replied, and returns which of them share a vote."""
+def find_duplicates(host: Host) -> list[bool]:
+    """Runs the daemon until each server has replied or is a duplicate, and returns which are."""
 
-    def get_reasons() -> list[str]:
+    def get_verdicts() -> list[str]:
         sources = host.query_json("sources").get("sources", [])
-        has_replies = all(source["reply_counts"]["measured"] >= 3 for source in sources)
-        return [source["reason"] for source in sources] if has_replies else []
+        is_settled = all(
+            source["reply_counts"]["measured"] >= 3 or source["verdict"] == "duplicate"
+            for source in sources
+        )
+        return [source["verdict"] for source in sources] if is_settled else []
 
     with host.start_daemon() as daemon:
         host.wait_for_status(process_id=daemon.pid)
-        reasons = wait_until(get_reasons, "replies from each server")
+        verdicts = wait_until(get_verdicts, "replies from each server")
         daemon.terminate()
         daemon.wait()
-    return ["shares a vote" in reason for reason in reasons]
+    return [verdict == "duplicate" for verdict in verdicts]
 
 
-def check_common_reverse_name_relates_no_ipv6_servers(directory: Path) -> None:
-    members = [*IPV6_ADDRESSES, "127.0.0.2", "127.0.0.3", "127.0.0.4"]
-    set_up_network(directory, "".join(f"{address} pool.invalid\n" for address in members))
-    with contextlib.ExitStack() as stack:
-        addresses = [stack.enter_context(ScriptedServer(host, 1123)).address for host in members]
-        assert find_shared_votes(Host(directory, addresses[:3])) == [False] * 3
-        assert find_shared_votes(Host(directory, addresses[2:4])) == [True] * 2
+def check_ipv6_name_beside_an_ipv4_entry_needs_a_group(directory: Path) -> None:
+    set_up_network(directory, "fd00::1 six.invalid\n")
+    with ScriptedServer("fd00::1", 1123), ScriptedServer() as other:
+        host = Host(directory, [other.address, "six.invalid:1123"])
+        assert "needs a group" in run_program("curlewctl", "check-config", host.config_path).stderr
+        assert find_duplicates(host) == [False, True]
+        host.config_path.write_text(host.config_path.read_text() + 'group = "six"\n')
+        assert find_duplicates(host) == [False, False]
 
 
-def check_reverse_name_relates_two_ipv4_addresses(directory: Path) -> None:
-    machine = ["127.0.0.2", "127.0.0.3", IPV6_ADDRESSES[0]]
+def check_reverse_name_only_gives_a_warning(directory: Path) -> None:
+    machine = ["127.0.0.2", "127.0.0.3"]
     set_up_network(directory, "".join(f"{address} time.invalid\n" for address in machine))
     with contextlib.ExitStack() as stack:
         servers = [ScriptedServer(address, 1123) for address in (*machine, "127.0.0.4")]
         host = Host(directory, [stack.enter_context(server).address for server in servers])
-        with host.start_daemon() as daemon:
-            host.wait_for_status(process_id=daemon.pid)
-            wait_until(
-                lambda: "shares a vote" in host.query_json("sources")["sources"][0]["reason"],
-                "the reverse lookup",
-            )
-            wait_until(lambda: host.query_json("status")["saved_calibration"], "a calibration")
-            daemon.terminate()
-            daemon.wait()
-        # The calibration alone must relate the three addresses.
-        (directory / "hosts").write_text("")
-        assert find_shared_votes(host) == [True, True, True, False]
+        (warning,) = run_program("curlewctl", "check-config", host.config_path).stderr.splitlines()
+        assert "the reverse name of 127.0.0.2:1123 also has 127.0.0.3:1123" in warning
+        assert find_duplicates(host) == [False] * 3
 
 
 def check_redirect(directory: Path, target: str) -> None:
@@ -83,16 +78,19 @@ def check_redirect(directory: Path, target: str) -> None:
     directives += ["bindaddress 0.0.0.0", "bindaddress ::", "allow", f"ntsntpserver {target}"]
     with start_nts_servers(directives) as (server,), ScriptedServer() as other:
         settings = 'poll_interval = "100ms"\nnts_trusted_certificates = "authority.pem"\n'
-        settings += server.format_table("[fd00::2]")
         if target == "time.invalid":
+            settings += server.format_table("[fd00::2]") + 'group = "six"\n'
             host = Host(directory, [other.address], settings + server.format_table("127.0.0.3"))
+            expected = [False, True, False]
         else:
+            settings += server.format_table("127.0.0.3")
+            expected = [True, False, False]
             host = Host(directory, [f"127.0.0.2:{server.port}", other.address], settings)
-        assert find_shared_votes(host) == [True, True, False]
+        assert find_duplicates(host) == expected
         # The saved sessions alone must relate the two addresses.
         for path in host.state_directory.glob("calibration*"):
             path.unlink()
-        assert find_shared_votes(host) == [True, True, False]
+        assert find_duplicates(host) == expected
 
 
 def check_redirect_to_a_dual_stack_name(directory: Path) -> None:
@@ -120,7 +118,9 @@ def check_restart_resolves_a_conflicting_redirect_again(directory: Path) -> None
             daemon.terminate()
             daemon.wait()
         (directory / "hosts").write_text(f"{addresses[0]} time.invalid\n")
-        assert find_shared_votes(host) == [False] * 3
+        with host.start_daemon() as daemon:
+            host.wait_for_status(process_id=daemon.pid)
+            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three servers")
 
 
 def check_redirect_counts_while_the_key_server_does_not_resolve(directory: Path) -> None:
@@ -141,7 +141,7 @@ def check_redirect_counts_while_the_key_server_does_not_resolve(directory: Path)
             daemon.wait()
         (directory / "hosts").write_text("127.0.0.3 time.invalid\n")
         (host.state_directory / "nts-sessions").unlink()
-        assert find_shared_votes(host) == [True, True, False]
+        assert find_duplicates(host) == [True, False, False]
 
 
 @contextlib.contextmanager
@@ -156,7 +156,7 @@ def save_redirected_session(directory: Path) -> Iterator[Host]:
         settings += server.format_table()
         addresses = [f"127.0.0.3:{server.port}", other.address, f"127.0.0.4:{server.port}"]
         host = Host(directory, addresses, settings)
-        assert find_shared_votes(host) == [False] * 4
+        assert find_duplicates(host) == [False] * 4
         yield host
 
 
@@ -174,38 +174,56 @@ def check_redirect_name_gains_a_listed_address(directory: Path) -> None:
 def check_redirect_name_moves_to_a_listed_address(directory: Path) -> None:
     with save_redirected_session(directory) as host:
         (directory / "hosts").write_text("127.0.0.3 time.invalid\n")
-        with host.start_daemon() as daemon:
-            host.wait_for_status(process_id=daemon.pid)
-            # Each reload is one lookup, and 30 of them renew the keys.
-            for reload_count in range(1, 61):
-                daemon.send_signal(signal.SIGHUP)
-                host.wait_for_status(reload_count=reload_count)
-                if has_shared_vote(host):
-                    break
-            assert reload_count > 20
+        with host.start_daemon():
             wait_until(lambda: has_shared_vote(host), "a shared vote")
 
 
 def check_reload_ends_exclusion_after_corrected_redirect_lookup(directory: Path) -> None:
-    def is_excluded() -> bool:
-        return "several other servers" in host.run_control("sources", "--json").stdout
-
     with save_redirected_session(directory) as host:
         records = [f"127.0.0.{number} time.invalid\n" for number in (2, 3, 4)]
         (directory / "hosts").write_text("".join(records))
         with host.start_daemon() as daemon:
-            wait_until(is_excluded, "an exclusion")
+            wait_until(lambda: has_shared_vote(host), "an exclusion")
             (directory / "hosts").write_text(records[0])
             daemon.send_signal(signal.SIGHUP)
             host.wait_for_status(reload_count=1)
-            wait_until(lambda: not is_excluded(), "the end of the exclusion")
+            wait_until(lambda: not has_shared_vote(host), "the end of the exclusion")
+
+
+def check_key_port_in_the_address_selects_ntp_port_123(directory: Path) -> None:
+    set_up_network(directory, "")
+    authority = CertificateAuthority(directory / "authority.pem")
+    server = NtsServer(authority.issue_certificate(directory / "server.pem"), 123, 4460)
+    settings = 'nts_trusted_certificates = "authority.pem"\n'
+    host = Host(directory, [], settings + '[[server]]\naddress = "127.0.0.1:4460"\nnts = true\n')
+    with server.stack:
+        server.restart()
+        with host.start_daemon():
+            host.wait_for_sync()
+
+
+def check_redirect_resolves_behind_a_silent_name_server(directory: Path) -> None:
+    """The resolver reads the hosts file after a timeout that exceeds that of key establishment."""
+    set_up_network(directory, "127.0.0.2 time.invalid\n")
+    (directory / "nsswitch.conf").write_text("hosts: dns files\n")
+    (directory / "resolv.conf").write_text("nameserver 127.0.0.53\noptions timeout:6 attempts:1\n")
+    subprocess.run(["mount", "--bind", directory / "resolv.conf", "/etc/resolv.conf"], check=True)
+    authority = CertificateAuthority(directory / "authority.pem")
+    directives = authority.issue_certificate(directory / "server.pem")
+    directives += ["bindaddress 0.0.0.0", "allow", "ntsntpserver time.invalid"]
+    with start_nts_servers(directives) as (server,), socket.socket(type=socket.SOCK_DGRAM) as sink:
+        sink.bind(("127.0.0.53", 53))
+        settings = 'nts_trusted_certificates = "authority.pem"\n' + server.format_table()
+        host = Host(directory, [], settings)
+        with host.start_daemon():
+            host.wait_for_sync()
 
 
 @pytest.mark.parametrize(
     "check",
     [
-        check_common_reverse_name_relates_no_ipv6_servers,
-        check_reverse_name_relates_two_ipv4_addresses,
+        check_ipv6_name_beside_an_ipv4_entry_needs_a_group,
+        check_reverse_name_only_gives_a_warning,
         check_redirect_to_a_dual_stack_name,
         check_redirect_to_the_ipv6_address_of_a_listed_server,
         check_restart_resolves_a_conflicting_redirect_again,
@@ -213,6 +231,8 @@ def check_reload_ends_exclusion_after_corrected_redirect_lookup(directory: Path)
         check_redirect_name_gains_a_listed_address,
         check_redirect_name_moves_to_a_listed_address,
         check_reload_ends_exclusion_after_corrected_redirect_lookup,
+        check_key_port_in_the_address_selects_ntp_port_123,
+        check_redirect_resolves_behind_a_silent_name_server,
     ],
 )
 def test_in_a_network_namespace(tmp_path: Path, check: Callable[[Path], None]) -> None:
@@ -237,10 +257,6 @@ def record_replies_with_silent_first_target(directory: Path) -> None:
     (directory / "reply_count").write_text(str(reply_count))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bug-nts-redirect-uses-first-address.md"
-)
 def test_redirect_fails_over_to_its_second_address(tmp_path: Path) -> None:
     run_in_network_namespace(record_replies_with_silent_first_target, tmp_path, NETWORK, "--mount")
-    if int((tmp_path / "reply_count").read_text()) == 0:
-        raise TimeoutError("no reply from the redirect's second address")
+    assert int((tmp_path / "reply_count").read_text()) > 0

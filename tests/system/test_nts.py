@@ -239,7 +239,8 @@ def test_certificate_must_have_the_configured_name(
 ) -> None:
     misnamed = authority.issue_certificate(tmp_path / "misnamed.pem", ("127.0.0.1", "ntp.invalid"))
     with start_nts_servers(directives, directives, misnamed) as servers:
-        tables = map(NtsServer.format_table, servers, ["localhost", "[::1]", "localhost"])
+        tables = list(map(NtsServer.format_table, servers, ["localhost", "[::1]", "localhost"]))
+        tables[1] += 'group = "ipv6"\n'
         host = Host(tmp_path, [], SETTINGS + "".join(tables))
         with host.start_daemon():
             wait_for_cause(host, "invalid certificate for localhost: hostname mismatch")
@@ -265,13 +266,9 @@ def test_entries_redirected_to_one_server_have_one_vote(
         tables = [first.format_table().replace(f":{first.port}", f":{port}") for port in (123, 124)]
         host = Host(tmp_path, [], SETTINGS + "".join(tables) + second.format_table())
         with host.start_daemon():
-            wait_for_replies(host, count=3)
-            reasons = [source["reason"] for source in get_sources(host)]
-            assert [f"lead to 127.0.0.1:{first.port}" in reason for reason in reasons] == [
-                True,
-                True,
-                False,
-            ]
+            expected = ["accepted", "duplicate", "accepted"]
+            wait_until(lambda: host.get_verdicts() == expected, "a duplicate")
+            assert f"leads to 127.0.0.1:{first.port}" in get_sources(host)[1]["reason"]
 
 
 @pytest.mark.parametrize("offset_days", [-3650, -5, 3650])

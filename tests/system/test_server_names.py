@@ -7,17 +7,15 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import pytest
 from curlew_daemon import Host
 from namespaces import requires_mount_namespace, wrap_in_mounts
-from programs import SOURCE_DIRECTORY, build_command, run_program, start_program, wait_until
+from programs import build_command, run_program, start_program, wait_until
 from scripted_server import ScriptedServer
 
 pytestmark = requires_mount_namespace
 
 ADDRESSES = [f"127.0.0.{number}" for number in (1, 2, 3)]
 NAMES = [f"{index}.invalid" for index in range(3)]
-PREVIOUS_DAEMON = SOURCE_DIRECTORY / "build/releases/0.4.0/build/bin/curlewd"
 
 
 @contextlib.contextmanager
@@ -47,9 +45,9 @@ def wrap_in_resolver(host: Host, command: list[str]) -> list[str]:
 
 
 def start_daemon(
-    host: Host, program: str | Path = "curlewd", **options: Any
+    host: Host, **options: Any
 ) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
-    command = build_command(program, "--config", host.config_path)
+    command = build_command("curlewd", "--config", host.config_path)
     return start_program(*wrap_in_resolver(host, command), **options)
 
 
@@ -67,44 +65,33 @@ def wait_for_exchanges(host: Host) -> None:
     wait_until(lambda: host.query_json("status")["exchange_count"] > count, "10 more exchanges")
 
 
-def test_names_with_common_addresses_have_one_vote_unless_declared_a_pool(tmp_path: Path) -> None:
+def test_names_with_common_addresses_have_one_vote_until_each_has_its_own(tmp_path: Path) -> None:
     write_hosts(tmp_path, dict.fromkeys(NAMES, [*ADDRESSES, ADDRESSES[0]]))
     with start_servers() as servers:
         host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
         with start_daemon(host) as daemon:
             expected = ["duplicate", "duplicate"]
             wait_until(lambda: get_source_values(host, "verdict")[1:] == expected, "duplicates")
-            assert "pool = true" in host.run_control("sources").stdout
+            wait_until(lambda: "duplicate_server" in host.get_alarms(), "the alarm")
             status = host.query_json("status")
             assert (status["state"], status["tolerated_liar_count"]) == ("never_synchronized", 1)
 
-            text = host.config_path.read_text()
-            host.config_path.write_text(text.replace("[[server]]", "[[server]]\npool = true"))
+            map_names(tmp_path, [0, 1, 2])
             daemon.send_signal(signal.SIGHUP)
             wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three members")
-            assert len(set(get_source_values(host, "address"))) == 3
+            assert "duplicate_server" not in host.get_alarms()
             host.read_checked_time()
 
 
-def test_pool_returns_to_its_member_after_an_outage_and_leaves_a_dead_one(tmp_path: Path) -> None:
-    write_hosts(tmp_path, {"pool.invalid": ADDRESSES})
+def test_name_leaves_a_dead_address(tmp_path: Path) -> None:
+    write_hosts(tmp_path, {"time.invalid": ADDRESSES})
     with start_servers() as servers:
-        host = Host(tmp_path, [f"pool.invalid:{servers[0].port}"])
-        text = host.config_path.read_text()
-        host.config_path.write_text(text.replace("[[server]]", "[[server]]\npool = true"))
+        host = Host(tmp_path, [f"time.invalid:{servers[0].port}"])
         with start_daemon(host):
             host.wait_for_sync()
             wait_for_exchanges(host)
             learned = get_source_values(host, "address")
             (member,) = [server for server in servers if [server.address] == learned]
-            for server in servers:
-                server.is_silent = True
-            wait_until(lambda: get_source_values(host, "address") != learned, "a failover")
-            for server in (member, *servers):
-                server.is_silent = False
-            wait_for_exchanges(host)
-            assert get_source_values(host, "address") == learned
-
             member.is_silent = True
             wait_for_exchanges(host)
             assert get_source_values(host, "address") != learned
@@ -216,7 +203,7 @@ def test_sources_and_status_explain_the_shared_vote_of_accepted_servers(tmp_path
             assert "2 for 3 servers" in host.run_control("status").stdout
 
 
-def test_undeclared_pool_is_reported_by_check_config_the_log_and_status(tmp_path: Path) -> None:
+def test_pool_is_reported_by_check_config_the_log_and_status(tmp_path: Path) -> None:
     write_hosts(tmp_path, dict.fromkeys(NAMES, ADDRESSES))
     with start_servers() as servers:
         host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES], 'log_level = "warn"')
@@ -228,25 +215,17 @@ def test_undeclared_pool_is_reported_by_check_config_the_log_and_status(tmp_path
             status = host.run_control("status").stdout
     for text in (result.stderr, log_path.read_text(), status):
         assert "1 for 3 servers, but an answer needs 2" in text
-        assert "set pool = true" in text
+        assert "because both lead to" in text
 
 
-@pytest.mark.skipif(not PREVIOUS_DAEMON.exists(), reason="scripts/build-releases.sh has not run")
-def test_pool_is_declared_while_the_previous_release_runs(tmp_path: Path) -> None:
-    write_hosts(tmp_path, dict.fromkeys(NAMES, ADDRESSES))
+def test_reload_with_the_removed_key_pool_is_refused(tmp_path: Path) -> None:
+    map_names(tmp_path, [0, 1, 2])
     with start_servers() as servers:
         host = Host(tmp_path, [f"{name}:{servers[0].port}" for name in NAMES])
-        with start_daemon(host, PREVIOUS_DAEMON) as daemon:
+        with start_daemon(host) as daemon:
             host.wait_for_sync()
             text = host.config_path.read_text()
             host.config_path.write_text(text.replace("[[server]]", "[[server]]\npool = true"))
-            assert check_config(host).stderr == ""
             daemon.send_signal(signal.SIGHUP)
-            assert host.wait_for_status(reload_count=1)["reload_error"]
-            host.read_checked_time()
-            daemon.terminate()
-            daemon.wait()
-        with start_daemon(host) as daemon:
-            host.wait_for_status(process_id=daemon.pid)
-            wait_until(lambda: host.get_verdicts() == ["accepted"] * 3, "three members")
+            assert "its own [[server]]" in host.wait_for_status(reload_count=1)["reload_error"]
             host.read_checked_time()

@@ -11,7 +11,7 @@ from chrony import KEY_FILE_TEXT, read_chronyd_warnings
 from curlew_daemon import Host
 from curlew_server import start_curlew_server
 from namespaces import requires_mount_namespace, wrap_in_mounts
-from programs import build_command, find_free_port, run_program
+from programs import build_command, find_free_port, run_program, wait_until
 from scripted_server import ScriptedServer, get_addresses, start_scripted_servers
 
 FAST_POLLS = 'poll_interval = "100ms"'
@@ -38,13 +38,13 @@ def test_proposal_follows_each_direction_of_an_asymmetric_path(tmp_path: Path) -
 
 def test_output_is_a_configuration_that_keeps_the_other_keys(tmp_path: Path) -> None:
     (tmp_path / "keys").write_text(KEY_FILE_TEXT)
-    with start_curlew_server("--local", "--key-file", tmp_path / "keys") as server:
+    with start_curlew_server("--local", "--stratum=1", "--key-file", tmp_path / "keys") as server:
         port = find_free_port()
         tables = f"""server = [
             {{address = "127.0.0.1:{server.port}", name = 'a"\\é', key = 7, max_error = "1us"}},
             {{address = "127.0.0.1:{server.port}", source_address = "127.0.0.2", group = "g"}},
-            {{address = "localhost:{port}", pool = true}},
-            {{address = "[::1]:{port}", interleaved = false, min_reverse_delay = "9us"}}]"""
+            {{address = "localhost:{port}"}},
+            {{address = "[::1]:{port}", group="h", interleaved=false, min_reverse_delay="9us"}}]"""
         host = Host(tmp_path, [], f'key_file = "keys"\n{FAST_POLLS}\n{tables}')
         output = host.run_control("survey", host.config_path, "--duration=1s").stdout
     for old, new in zip(
@@ -95,12 +95,13 @@ def survey_remote_name(
 
 
 @requires_mount_namespace
-@pytest.mark.parametrize("keys", ["pool = true", "pool = false"])
-def test_name_with_a_silent_address_gets_no_proposal(tmp_path: Path, keys: str) -> None:
+def test_name_with_a_silent_address_gets_no_proposal(tmp_path: Path) -> None:
     with ScriptedServer() as first, ScriptedServer("127.0.0.2", first.port) as second:
         first.forward_delay_ns = first.reverse_delay_ns = 2_000_000
         second.is_silent = True
-        proposal = survey_remote_name(tmp_path, ["127.0.0.1", "127.0.0.2"], first.port, keys)
+        proposal = survey_remote_name(
+            tmp_path, ["127.0.0.1", "127.0.0.2"], first.port, 'name = "b1"'
+        )
     assert proposal["min_forward_delay_ns"] is None
     assert f"its address 127.0.0.2:{first.port}" in proposal["error"]
 
@@ -115,17 +116,35 @@ def test_unroutable_address_family_needs_no_reply(tmp_path: Path) -> None:
     assert "its address" not in (proposal["error"] or "")
 
 
-@requires_mount_namespace
-def test_lower_root_distance_of_another_address_is_no_update(tmp_path: Path) -> None:
-    mounts = write_resolver_files(tmp_path, ["127.0.0.1", "127.0.0.2"])
-    with ScriptedServer() as first, ScriptedServer("127.0.0.2", first.port) as second:
-        first.header = first.header._replace(root_dispersion=20)
-        second.header = second.header._replace(root_dispersion=40)
-        table = f'server = [{{address = "time.invalid:{first.port}", max_error = "5us"}}]'
-        host = Host(tmp_path, [], f"{FAST_POLLS}\n{table}")
-        command = build_command("curlewctl", "survey", host.config_path, "--duration=2s", "--json")
-        (server,) = json.loads(run_program(*wrap_in_mounts(mounts, command)).stdout)["servers"]
-    assert server["root_distance_ns"] == pytest.approx(20e9 / 2**16, abs=1000)
+def test_survey_completes_a_max_error_that_the_daemon_refuses(tmp_path: Path) -> None:
+    with start_scripted_servers(2) as (healthy, orphan):
+        healthy.header = healthy.header._replace(stratum=1, reference_id=b"GPS", root_dispersion=26)
+        orphan.header = orphan.header._replace(stratum=10, reference_id=bytes([127, 127, 1, 1]))
+        tables = "".join(
+            f'[[server]]\naddress = "{server.address}"\nmax_error = "5us"\n'
+            for server in (healthy, orphan)
+        )
+        host = Host(tmp_path, [], f"{FAST_POLLS}\n{tables}")
+        refusal = host.run_control("check-config", host.config_path)
+        assert refusal.returncode == 2
+        assert "curlewctl survey" in refusal.stderr
+
+        survey = host.run_control("survey", host.config_path, "--duration=2s")
+        assert f"no max_error for {orphan.address}" in survey.stderr
+        healthy_table, orphan_table = tomllib.loads(survey.stdout)["server"]
+        assert healthy_table["healthy_root_distance"] == "397us"
+        assert "max_error" not in orphan_table
+
+        host = Host(tmp_path, [], f"{FAST_POLLS}\n{survey.stdout}")
+
+        def get_first_source() -> dict[str, Any]:
+            return dict((host.query_json("sources").get("sources") or [{}])[0])
+
+        with host.start_daemon():
+            wait_until(lambda: get_first_source().get("root_distance_ns") == 5_000, "max_error")
+            healthy.header = healthy.header._replace(reference_id=b"OCXO")
+            wait_until(lambda: get_first_source()["verdict"] == "silent", "the silence")
+            assert "healthy_reference_id is GPS" in get_first_source()["reason"]
 
 
 def test_path_behind_a_standing_queue_gets_no_proposal(tmp_path: Path) -> None:
@@ -201,7 +220,8 @@ def test_invalid_option_is_named(tmp_path: Path, option: str) -> None:
 def test_check_config_says_what_a_50_us_bound_needs(
     tmp_path: Path, liar_count: int, needs_advice: bool
 ) -> None:
-    settings = f'tolerated_liars = {liar_count}\n[[server]]\naddress = "::1"\nmin_delay = "1us"'
+    settings = f'tolerated_liars = {liar_count}\n[[server]]\naddress = "127.0.0.1"\n'
+    settings += 'min_delay = "1us"'
     host = Host(tmp_path, ["127.0.0.2", "127.0.0.3"], settings)
     output = host.run_control("check-config", host.config_path).stdout
     assert f"tolerates {liar_count} liar" in output

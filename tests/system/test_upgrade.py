@@ -10,14 +10,12 @@ import subprocess
 import time
 import uuid
 from pathlib import Path
-from typing import Any
 
 import curlew
 import pytest
 from checked_readers import CheckedReaders, start_checked_readers
 from curlew_daemon import Host, start_local_servers
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, start_program, wait_until
-from scripted_server import get_addresses, start_scripted_servers
 
 RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build/releases"
 # The arguments with which the reader program of each release runs two readers.
@@ -137,73 +135,3 @@ def test_previous_inline_reader_leaves_a_deleted_page_unless_it_has_the_first_li
                 assert unanswered_share == 0
             with host.start_daemon():
                 readers.wait_for_answers()
-
-
-def get_error_ns(host: Host) -> int:
-    sources = host.query_json("sources").get("sources") or [{}]
-    return sources[0].get("root_distance_ns") or 0
-
-
-@requires_releases
-@pytest.mark.parametrize(
-    ("root_dispersion", "changed_fields"),
-    [
-        (26, {}),
-        (26, {"stratum": 10, "reference_id": bytes([127, 127, 1, 1]), "root_dispersion": 0}),
-        (1, {"stratum": 11, "reference_id": bytes([192, 0, 2, 1]), "root_dispersion": 0}),
-        (26, {"root_dispersion": 30}),
-    ],
-    ids=["healthy", "orphan", "child_of_orphan", "grown_distance"],
-)
-@pytest.mark.parametrize("follows_rollback", [False, True])
-def test_upgrade_keeps_the_errors_of_servers_with_max_error(
-    tmp_path: Path, root_dispersion: int, changed_fields: dict[str, Any], follows_rollback: bool
-) -> None:
-    with start_scripted_servers(1) as (server,):
-        server.header = server.header._replace(stratum=1, root_dispersion=root_dispersion)
-        host = Host(tmp_path, get_addresses([server]))
-        host.config_path.write_text(host.config_path.read_text() + 'max_error = "5us"\n')
-        if follows_rollback:
-            with host.start_daemon():
-                wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
-        previous_daemon = RELEASE_DIRECTORY / "0.4.0/build/bin/curlewd"
-        with start_program(previous_daemon, "--config", host.config_path) as daemon:
-            host.wait_for_status(process_id=daemon.pid)
-            wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
-            server.header = server.header._replace(**changed_fields)
-            wait_until(lambda: not changed_fields or get_error_ns(host) > 60_000, "a larger error")
-            time.sleep(3)
-            daemon.terminate()
-            daemon.wait(60)
-        with host.start_daemon() as daemon:
-            host.wait_for_status(process_id=daemon.pid)
-            if changed_fields:
-                # A constant root distance counts as healthy after 2.1 s.
-                time.sleep(5)
-                assert wait_until(lambda: get_error_ns(host), "a reply") > 60_000
-            else:
-                wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")
-
-
-@requires_releases
-@pytest.mark.parametrize(
-    ("previous_setting", "max_error_ns"), [("", 1_000_000), ('max_error = "10us"\n', 10_000)]
-)
-def test_upgrade_with_a_lower_max_error_trusts_healthy_servers(
-    tmp_path: Path, previous_setting: str, max_error_ns: int
-) -> None:
-    with start_scripted_servers(1) as (server,):
-        server.header = server.header._replace(stratum=1, root_dispersion=26)
-        host = Host(tmp_path, get_addresses([server]))
-        config = host.config_path.read_text()
-        host.config_path.write_text(config + previous_setting)
-        previous_daemon = RELEASE_DIRECTORY / "0.4.0/build/bin/curlewd"
-        with start_program(previous_daemon, "--config", host.config_path) as daemon:
-            wait_until(lambda: 5_000 < get_error_ns(host) <= max_error_ns, "the first error")
-            wait_until((host.state_directory / "calibration").exists, "a save")
-            time.sleep(3)
-            daemon.terminate()
-            daemon.wait(60)
-        host.config_path.write_text(config + 'max_error = "5us"\n')
-        with host.start_daemon():
-            wait_until(lambda: get_error_ns(host) == 5_000, "the use of max_error")

@@ -161,7 +161,14 @@ def remove_declarations_singly(host: Host) -> None:
 def understate_server_error(host: Host) -> Configuration:
     """Three servers advertise their true error, and `max_error` overrides it."""
     host.network.conditions.liar_root_dispersion = 40
-    return _make_configuration(host, liar_count=3, max_error="1us")
+    return _make_configuration(
+        host,
+        liar_count=3,
+        max_error="1us",
+        healthy_root_distance="1ms",
+        healthy_stratum=1,
+        max_reference_age="1m",
+    )
 
 
 @contextlib.contextmanager

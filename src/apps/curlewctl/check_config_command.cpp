@@ -18,12 +18,10 @@ std::vector<ServerIdentity> resolve_servers(const DaemonConfig& config) {
   const SteadyTime deadline = std::chrono::steady_clock::now() + kNameCheckTimeout;
   std::vector<ServerIdentity> servers;
   for (const ServerConfig& server : config.servers) {
-    ServerIdentity& identity =
-        servers.emplace_back(ServerIdentity{.name = server.name,
-                                            .configured_address = server.get_address_text(),
-                                            .source_address = server.get_source_text(),
-                                            .group = server.group,
-                                            .is_pool_name = server.is_pool});
+    ServerIdentity& identity = servers.emplace_back(server.make_identity());
+    if (!identity.lookup.addresses.empty()) {
+      continue;
+    }
     const auto resolve_name = [name = server.address] {
       return resolve_addresses(name).value_or(std::vector<SocketAddress>{});
     };
@@ -35,9 +33,10 @@ std::vector<ServerIdentity> resolve_servers(const DaemonConfig& config) {
   return servers;
 }
 
-void warn_of_merged_votes(DaemonConfig& config) {
-  ServerIdentities identities({}, 0);
-  std::ignore = identities.assign_servers(resolve_servers(config), config.tolerated_liars);
+void warn_of_merged_votes(const std::vector<ServerIdentity>& resolved_servers,
+                          DaemonConfig& config) {
+  ServerIdentities identities;
+  std::ignore = identities.assign_servers(resolved_servers, config.tolerated_liars);
   std::vector<ServerStatus> servers;
   ServerMask polled_servers;
   for (const ServerIdentity& server : identities.get_servers()) {
@@ -54,9 +53,48 @@ void warn_of_merged_votes(DaemonConfig& config) {
   }
 }
 
+/// Returns the addresses of the names that `addresses` map back to.
+Addresses resolve_reverse_names(const Addresses& addresses) {
+  Addresses aliases;
+  for (const std::string& text : addresses) {
+    for (const SocketAddress& alias : parse_socket_address(text, 0)
+                                          .map(resolve_aliases)
+                                          .value_or(std::vector<SocketAddress>{})) {
+      aliases.push_back(alias.to_string());
+    }
+  }
+  return aliases;
+}
+
+/// A reverse name proves nothing, because the members of a pool may share one.
+void warn_of_reverse_names(const std::vector<ServerIdentity>& servers, DaemonConfig& config) {
+  const SteadyTime deadline = std::chrono::steady_clock::now() + kNameCheckTimeout;
+  const std::vector<std::size_t> votes = config.get_vote_indexes();
+  ServerMask reported_servers;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const LookupResult& lookup = servers[index].lookup;
+    const Addresses aliases = call_until(deadline, [lookup] {
+                                return resolve_reverse_names(lookup.addresses);
+                              }).value_or(Addresses{});
+    for (std::size_t other = 0; other < servers.size(); ++other) {
+      const auto alias = std::ranges::find_first_of(aliases, servers[other].lookup.addresses);
+      if (votes[other] != votes[index] && !reported_servers[index] && alias != aliases.end() &&
+          !lookup.has_address(*alias)) {
+        reported_servers.set(index).set(other);
+        config.warnings.push_back(
+            fmt::format("the reverse name of {} also has {}, the address of {}; give both the same "
+                        "group if they are one machine",
+                        servers[index].name, *alias, servers[other].name));
+      }
+    }
+  }
+}
+
 Result<int> check_config(const std::filesystem::path& path, const GlobalOptions& global) {
   CURLEW_ASSIGN_OR_RETURN(DaemonConfig config, load_daemon_config(path));
-  warn_of_merged_votes(config);
+  const std::vector<ServerIdentity> resolved_servers = resolve_servers(config);
+  warn_of_merged_votes(resolved_servers, config);
+  warn_of_reverse_names(resolved_servers, config);
   const std::size_t server_count = config.servers.size();
   const std::size_t vote_count = config.get_vote_count();
   const std::size_t max_liar_count = get_tolerated_liar_count(vote_count);

@@ -1,6 +1,5 @@
-#include <cmath>
-
 #include "apps/curlewctl/commands.h"
+#include "apps/curlewctl/survey/survey_arguments.h"
 #include "apps/curlewctl/survey/survey_combination.h"
 #include "apps/curlewctl/survey/survey_formats.h"
 #include "common/duration_text.h"
@@ -19,6 +18,8 @@ struct SurveyOptions {
   std::filesystem::path config_path = kDefaultConfigPath;
   std::optional<Duration> duration;
   SurveySettings settings;
+  std::string slack = fmt::format("{}%", settings.slack_percent);
+  std::vector<std::string> circuit_lengths;
   bool prints_declarations_only = false;
 };
 
@@ -29,10 +30,10 @@ Result<SurveyReport> run_survey(const DaemonConfig& config, const SurveyOptions&
                             format_duration(kMinPollCount * config.poll_interval), kMinPollCount,
                             format_duration(kMaxSurveyDuration), format_duration(duration));
   }
-  if (const double slack = options.settings.slack_percent;
-      std::isnan(slack) || slack < 0 || slack > 100) {
-    return make_input_error("--slack must be from 0 to 100, got {}", slack);
-  }
+  SurveySettings settings = options.settings;
+  CURLEW_ASSIGN_OR_RETURN(settings.slack_percent, parse_slack_percent(options.slack));
+  CURLEW_ASSIGN_OR_RETURN(settings.circuit_delays,
+                          parse_circuit_delays(options.circuit_lengths, config.servers));
   if (const Duration asymmetry = options.settings.max_asymmetry.value_or(0s);
       asymmetry < 0s || asymmetry > 1s) {
     return make_input_error("--max-asymmetry must be from 0s to 1s, got {}",
@@ -41,7 +42,7 @@ Result<SurveyReport> run_survey(const DaemonConfig& config, const SurveyOptions&
   fmt::print(stderr, "measuring {} for {}\n", format_count(std::ssize(config.servers), "server"),
              format_duration(duration));
   CURLEW_ASSIGN_OR_RETURN(const PathMeasurements measurements, measure_paths(config, duration));
-  return make_survey_report(config, options.settings, measurements);
+  return make_survey_report(config, settings, measurements);
 }
 
 void warn_of_missing_proposal(const std::string& server_name, const std::string& error) {
@@ -74,10 +75,14 @@ void add_survey_command(Command& program, const GlobalOptions& global) {
   auto& options = command.make_options<SurveyOptions>();
   command.add_option("FILE", options.config_path, "Configuration file of curlewd");
   command.add_option("--duration", options.duration, "How long to measure (default 60 polls)");
-  command
-      .add_option("--slack", options.settings.slack_percent,
-                  "Share of each delay to leave undeclared")
+  command.add_option("--slack", options.slack, "Share of each delay to leave undeclared")
       .set_value_name("PERCENT");
+  command
+      .add_option("--circuit-length", options.circuit_lengths,
+                  "Propose no more for this server than light needs for its shortest route, in a "
+                  "vacuum or in glass; repeatable")
+      .set_value_name("NAME=LENGTHkm[:fiber]")
+      .take_one_value();
   command.add_option("--max-asymmetry", options.settings.max_asymmetry,
                      "Assume that the two directions of the shortest path differ by at most this");
   command.add_flag("--trust-asymmetry", options.settings.trusts_asymmetry,
@@ -85,10 +90,16 @@ void add_survey_command(Command& program, const GlobalOptions& global) {
   command.add_flag("--declarations", options.prints_declarations_only,
                    "Print only names and delays, as a file for the configuration to include");
   command.set_action([&options, &global]() -> Result<int> {
-    CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config, load_daemon_config(options.config_path));
+    CURLEW_ASSIGN_OR_RETURN(const DaemonConfig config,
+                            load_daemon_config(options.config_path, ConfigPurpose::kSurvey));
     CURLEW_ASSIGN_OR_RETURN(const SurveyReport report, run_survey(config, options));
     for (std::size_t index = 0; index < config.servers.size(); ++index) {
       warn_of_missing_proposal(config.servers[index].name, report.errors[index]);
+      if (const auto& state = report.healthy_states[index];
+          config.servers[index].max_error && !state) {
+        fmt::print(stderr, "warning: no max_error for {}: {}\n", config.servers[index].name,
+                   state.error().message);
+      }
     }
     const SurveyTables tables =
         options.prints_declarations_only ? SurveyTables::kDeclarations : SurveyTables::kComplete;

@@ -1,5 +1,6 @@
 #include "platform/udp/socket_address.h"
 
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -33,6 +34,15 @@ Result<std::vector<SocketAddress>> look_up_addresses(const HostAndPort& name, in
   return addresses;
 }
 
+/// getaddrinfo() would read 010.0.0.1 as 8.0.0.1, 1.2.3 as 1.2.0.3, and 123 or 0x7b as 0.0.0.123.
+/// It would take 1.2.3.256 for a name, although no top-level domain is a number.
+bool is_nonstandard_ipv4_address(const std::string& host) {
+  in_addr address{};
+  return ::inet_pton(AF_INET, host.c_str(), &address) != 1 &&
+         (::inet_aton(host.c_str(), &address) != 0 ||
+          host.find_first_not_of("0123456789.") == std::string::npos);
+}
+
 }  // namespace
 
 Result<HostAndPort> parse_host_and_port(std::string_view text, std::uint16_t default_port) {
@@ -53,6 +63,11 @@ Result<HostAndPort> parse_host_and_port(std::string_view text, std::uint16_t def
       host.find_first_of(std::string_view(" \t\r\n,/[]\0", 9)) != std::string_view::npos) {
     return make_input_error("address \"{}\" must have the form HOST, HOST:PORT or [IPV6]:PORT",
                             text);
+  }
+
+  if (is_nonstandard_ipv4_address(std::string(host))) {
+    return make_input_error(
+        "address \"{}\" must have four decimal numbers from 0 to 255, without leading zeros", text);
   }
 
   const std::optional<std::uint16_t> port =

@@ -140,6 +140,18 @@ bool HostFixture::was_alarm_raised(AlarmKind kind) const {
   return std::ranges::count(alarms, kind, &Alarm::kind) != 0;
 }
 
+void HostFixture::declare_max_error(std::size_t server_index, Duration max_error) {
+  const TestServer& server = servers[server_index];
+  ReferenceReading reading{.root_dispersion = server.root_distance};
+  if (server.modify_reading) {
+    server.modify_reading(reading);
+  }
+  settings.servers[server_index].max_error = max_error;
+  // The header rounds the root distance up.
+  settings.servers[server_index].healthy_state = {reading.root_dispersion + 16us, reading.stratum,
+                                                  1min, reading.reference_id};
+}
+
 void HostFixture::send_packet(std::size_t server_index, FlowId flow_id, ByteView packet) {
   TestServer& server = servers[server_index];
   ++server.request_count;

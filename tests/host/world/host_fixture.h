@@ -64,6 +64,8 @@ class HostFixture : public testing::Test, public HostActions {
   /// Resets the first `server_count` servers, and makes them unreachable.
   void stop_servers(std::size_t server_count);
   void set_one_way_delay(Duration delay);
+  /// Also declares the header that the server now sends as its healthy state.
+  void declare_max_error(std::size_t server_index, Duration max_error);
 
   Reading read_clock();
   [[nodiscard]] CounterTicks read_counter() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -23,6 +24,9 @@ struct SurveySettings {
   /// the difference. Off by default, because a constant queue in one direction looks the same. Set
   /// it if the circuits explain the difference. See journal/bug-survey-constant-queue.md.
   bool trusts_asymmetry = false;
+  /// By server index: the time that light needs for a circuit of known length. No proposal exceeds
+  /// it, so it holds even if the survey met a constant queue.
+  std::map<std::size_t, Duration> circuit_delays;
 };
 
 struct PathSurvey {

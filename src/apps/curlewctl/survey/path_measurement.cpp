@@ -12,8 +12,8 @@
 #include "client/counter_source.h"
 #include "daemon/client_transport.h"
 #include "daemon/hardware_timestamper.h"
+#include "host/advertised_error.h"
 #include "host/host_settings.h"
-#include "host/server_error_limit.h"
 #include "nts/client_pool.h"
 
 namespace curlew {
@@ -75,7 +75,6 @@ class PathProbe {
         reply_timeout_(config.poll_interval) {
     if (auto addresses = resolve_addresses(server_.address)) {
       addresses_ = std::move(*addresses);
-      error_limits_.resize(addresses_.size());
       answered_ports_.resize(addresses_.size());
     } else {
       output_.errors[server_index_] = addresses.error().message;
@@ -158,7 +157,7 @@ class PathProbe {
   }
 
   [[nodiscard]] std::size_t get_address_index(std::uint32_t train_index) const {
-    return get_port_index(train_index) % error_limits_.size();
+    return get_port_index(train_index) % addresses_.size();
   }
 
   /// Also sets `nts_client_`. Returns std::nullopt while that has no keys.
@@ -260,6 +259,12 @@ class PathProbe {
   }
 
   void add_exchange(const Measurement& measurement) {
+    const AdvertisedError advertised = get_advertised_error(measurement);
+    if (server_.healthy_state &&
+        !get_server_error(advertised, server_.max_error, *server_.healthy_state)) {
+      output_.errors[server_index_] = describe_unhealthy_reply(advertised, *server_.healthy_state);
+      return;
+    }
     const CounterTime departure = to_counter_time(measurement.counter_send);
     const CounterTime arrival = to_counter_time(measurement.counter_receive);
     // An interleaved reply may complete an exchange of the previous train.
@@ -268,12 +273,15 @@ class PathProbe {
                                                             train_start_times_.end(), departure) -
                                    train_start_times_.begin() - 1);
     answered_ports_[get_address_index(train_index)].insert(get_port_index(train_index));
-    ServerErrorLimit& error_limit = error_limits_[get_address_index(train_index)];
-    output_.exchanges.push_back(
-        {{server_index_, departure, measurement.server_receive, measurement.server_transmit,
-          arrival, error_limit.limit_error(measurement, server_.max_error, arrival)},
-         train_index,
-         get_port_index(train_index)});
+    output_.exchanges.push_back({{.server_index = server_index_,
+                                  .counter_send = departure,
+                                  .server_receive = measurement.server_receive,
+                                  .server_transmit = measurement.server_transmit,
+                                  .counter_receive = arrival,
+                                  .root_distance = advertised.root_distance,
+                                  .advertised_error = advertised},
+                                 train_index,
+                                 get_port_index(train_index)});
   }
 
   const DaemonConfig& config_;
@@ -287,8 +295,6 @@ class PathProbe {
   std::vector<SocketAddress> addresses_;
   /// The families of `addresses_` that had a route at the start of any train.
   std::set<int> routable_families_;
-  /// By address index, because the addresses may be different machines.
-  std::vector<ServerErrorLimit> error_limits_;
   /// By address index: the port indexes that have an exchange.
   std::vector<std::set<std::uint32_t>> answered_ports_;
   /// By address index; empty without NTS.

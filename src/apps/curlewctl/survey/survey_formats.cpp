@@ -5,6 +5,7 @@
 #include "apps/curlewctl/advice/diagnosis_json.h"
 #include "common/duration_text.h"
 #include "common/json.h"
+#include "ntp/reference_id_text.h"
 
 namespace curlew {
 namespace {
@@ -14,7 +15,7 @@ std::string format_key(std::string_view key, const Json& value) {
   return fmt::format("{} = {}", key, format_json(value));
 }
 
-/// Returns the keys of `server` other than its name and its delays.
+/// Returns the keys of `server` other than its name and its declarations.
 std::string format_other_keys(const ServerConfig& server) {
   const auto& [host, port] = server.address;
   std::string text = format_key(
@@ -26,9 +27,6 @@ std::string format_other_keys(const ServerConfig& server) {
   }
   if (!server.group.empty()) {
     text += format_key("group", server.group);
-  }
-  if (server.is_pool) {
-    text += format_key("pool", true);
   }
   if (server.association.key) {
     text += format_key("key", server.association.key->id);
@@ -42,10 +40,33 @@ std::string format_other_keys(const ServerConfig& server) {
   if (!server.association.use_interleaved_mode) {
     text += format_key("interleaved", false);
   }
-  if (server.max_error) {
-    text += format_key("max_error", format_duration(*server.max_error));
-  }
   return text;
+}
+
+/// Each line of a key starts with `prefix`.
+std::string format_max_error(Duration max_error, const Result<HealthyState>& state,
+                             const std::string& prefix) {
+  if (!state) {
+    return fmt::format("# No max_error, because {}\n", state.error().message);
+  }
+  return prefix + format_key("max_error", format_duration(max_error)) + prefix +
+         format_key("healthy_root_distance", format_duration(state->root_distance)) + prefix +
+         format_key("healthy_stratum", state->stratum) + prefix +
+         format_key("max_reference_age", format_duration(state->max_reference_age)) +
+         (state->reference_id ? prefix + format_key("healthy_reference_id",
+                                                    format_reference_id(*state->reference_id))
+                              : "");
+}
+
+Json make_healthy_state_json(const Result<HealthyState>& state) {
+  if (!state) {
+    return {};
+  }
+  return {{"healthy_root_distance_ns", state->root_distance.count()},
+          {"healthy_stratum", state->stratum},
+          {"max_reference_age_ns", state->max_reference_age.count()},
+          {"healthy_reference_id",
+           state->reference_id ? Json(format_reference_id(*state->reference_id)) : Json()}};
 }
 
 std::string format_prediction(const SurveyReport& report) {
@@ -95,8 +116,16 @@ std::string format_survey_toml(const DaemonConfig& config, const SurveyReport& r
             : fmt::format("\n# {}: {}\n",
                           report.min_delays[index] == server.min_delays ? "Unchanged" : "Removed",
                           report.errors[index]);
+    if (report.are_delays_assumed[index] && report.errors[index].empty()) {
+      text += "# An assumption: a constant queue looks like distance (see --circuit-length)\n";
+    }
     text += format_declaration_table(server.name, report.min_delays[index]);
     text += is_complete ? format_other_keys(server) : "";
+    // A server's healthy state is the same for all hosts, so it belongs in the main file.
+    if (server.max_error && (is_complete || !server.healthy_state)) {
+      text += format_max_error(*server.max_error, report.healthy_states[index],
+                               is_complete ? "" : "# ");
+    }
   }
   return text;
 }
@@ -116,6 +145,8 @@ std::string format_survey_json(const DaemonConfig& config, const SurveyReport& r
                        {"root_distance_ns", to_json(path.min_root_distance)},
                        {"min_forward_delay_ns", to_json(report.min_delays[index].forward)},
                        {"min_reverse_delay_ns", to_json(report.min_delays[index].reverse)},
+                       {"delays_are_assumed", report.are_delays_assumed[index]},
+                       {"healthy_state", make_healthy_state_json(report.healthy_states[index])},
                        {"error", error.empty() ? Json() : Json(error)}});
   }
   const std::optional<Duration>& median_bound = report.prediction.median_bound;

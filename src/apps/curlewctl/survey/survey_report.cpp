@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "apps/curlewctl/survey/health_proposal.h"
 #include "common/duration_text.h"
 
 namespace curlew {
@@ -77,8 +78,35 @@ void add_declaration(const PathSurvey& path, std::string error, const MinDelays&
   } else if (!settings.trusts_asymmetry) {
     delays.forward = delays.reverse = std::min(delays.forward, delays.reverse);
   }
+  const auto circuit = settings.circuit_delays.find(report.errors.size());
+  if (circuit != settings.circuit_delays.end()) {
+    delays = {std::min(delays.forward, circuit->second), std::min(delays.reverse, circuit->second)};
+  }
+  report.are_delays_assumed.push_back(circuit == settings.circuit_delays.end() &&
+                                      delays != MinDelays{});
   report.errors.push_back(std::move(error));
   report.min_delays.push_back(delays);
+}
+
+/// Returns the state for the `max_error` of a server, and applies both to its exchanges.
+Result<HealthyState> apply_healthy_state(const ServerConfig& server, std::size_t server_index,
+                                         std::span<SurveyExchange> exchanges) {
+  std::vector<AdvertisedError> replies;
+  for (const SurveyExchange& exchange : exchanges) {
+    if (exchange.server_index == server_index && exchange.advertised_error) {
+      replies.push_back(*exchange.advertised_error);
+    }
+  }
+  Result<HealthyState> state =
+      server.healthy_state ? *server.healthy_state : propose_healthy_state(replies);
+  for (SurveyExchange& exchange : exchanges) {
+    if (state && exchange.server_index == server_index && exchange.advertised_error) {
+      exchange.root_distance =
+          get_server_error(*exchange.advertised_error, server.max_error, *state)
+              .value_or(exchange.root_distance);
+    }
+  }
+  return state;
 }
 
 std::string describe_route_coverage(const SurveyReport& report,
@@ -91,6 +119,9 @@ std::string describe_route_coverage(const SurveyReport& report,
     if (report.errors[index].empty() && (port_count == 0 || count < port_count)) {
       port_count = count;
     }
+  }
+  if (port_count == 0) {
+    return "Nothing about routes: no path has a proposal.";
   }
   // The ports miss a route that has the share s of all ports with probability (1 - s)^port_count.
   const double min_share = 1 - std::pow(0.001, 1 / static_cast<double>(port_count));
@@ -128,6 +159,11 @@ std::vector<std::string> list_assumptions(const DaemonConfig& config,
                       settings.trusts_asymmetry
                           ? "check the circuit"
                           : "both directions get the smaller delay (see --trust-asymmetry)"));
+    }
+    if (const ServerConfig& server = config.servers[index];
+        server.max_error && !server.healthy_state && report.healthy_states[index]) {
+      assumptions.push_back(fmt::format(
+          "{} was healthy, and within its max_error, throughout the survey.", server.name));
     }
   }
   return assumptions;
@@ -172,6 +208,10 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
                         measurements.errors.front());
   }
   SurveyReport report;
+  for (std::size_t index = 0; index < config.servers.size(); ++index) {
+    report.healthy_states.push_back(
+        apply_healthy_state(config.servers[index], index, measurements.exchanges));
+  }
   CURLEW_ASSIGN_OR_RETURN(
       report.paths, propose_min_delays(measurements.exchanges, config.servers.size(), settings));
   for (std::size_t index = 0; index < report.paths.size(); ++index) {
@@ -179,7 +219,11 @@ Result<SurveyReport> make_survey_report(const DaemonConfig& config, const Survey
     add_declaration(path, find_path_error(path, measurements, index),
                     config.servers[index].min_delays, settings, report);
   }
-  if (std::ranges::none_of(report.errors, &std::string::empty)) {
+  const auto needs_healthy_state = [](const ServerConfig& server) {
+    return server.max_error && !server.healthy_state;
+  };
+  if (std::ranges::none_of(report.errors, &std::string::empty) &&
+      std::ranges::none_of(config.servers, needs_healthy_state)) {
     const std::size_t index = find_shortest_path(report.paths);
     return make_failure("no delay can be proposed ({}: {})", config.servers[index].name,
                         report.errors[index]);

@@ -18,6 +18,10 @@ struct SurveyReport {
   /// By server index: the proposal, or the configured delays of a path without one, or zero
   /// if the survey disproves those.
   std::vector<MinDelays> min_delays;
+  /// By server index: whether `min_delays` holds only if the survey met no constant queue.
+  std::vector<bool> are_delays_assumed;
+  /// By server index: the configured state for `max_error`, or else a proposal.
+  std::vector<Result<HealthyState>> healthy_states;
   std::vector<std::string> assumptions;
   /// For a daemon with `min_delays`.
   BoundPrediction prediction;
