@@ -1,4 +1,4 @@
-"""Compiles libcurlew into the package, so that pip needs only the repository and a compiler."""
+"""Compiles libcurlew into the package, which needs a compiler and the headers of zlib and zstd."""
 
 import os
 from pathlib import Path
@@ -7,7 +7,8 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[1]
-CLIENT_DIRECTORY = SOURCE_DIRECTORY / "src/client"
+MODULES = ("client", "stamp_format", "stamp_writer")
+SYMBOL_MAP = SOURCE_DIRECTORY / "src/stamp_writer/exported_symbols.map"
 
 
 class BuildSharedLibrary(build_ext):
@@ -21,9 +22,10 @@ class BuildSharedLibrary(build_ext):
 
 library = Extension(
     "curlew.libcurlew",
-    sources=sorted(map(str, CLIENT_DIRECTORY.glob("*.cpp"))),
+    sources=sorted(str(path) for name in MODULES for path in SOURCE_DIRECTORY.glob(f"src/{name}/*.cpp")),
+    libraries=["z", "zstd"],
     include_dirs=[str(SOURCE_DIRECTORY / name) for name in ("include", "src")],
     extra_compile_args=["-std=c++20", "-g0", "-ffp-contract=off", "-fvisibility=hidden"],
-    extra_link_args=[f"-Wl,-z,nodelete,--version-script={CLIENT_DIRECTORY}/exported_symbols.map"],
+    extra_link_args=[f"-Wl,-z,nodelete,--version-script={SYMBOL_MAP}"],
 )
 setup(ext_modules=[library], cmdclass={"build_ext": BuildSharedLibrary})

@@ -1,1 +1,1 @@
-curlew_add_program(stamp_file_generator curlew_client curlew_cli curlew_tbb)
+curlew_add_program(stamp_file_generator curlew_stamp_writer curlew_cli curlew_tbb)

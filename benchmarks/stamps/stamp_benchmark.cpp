@@ -14,6 +14,7 @@
 
 #include "client/batch_conversion.h"
 #include "curlew/clock.h"
+#include "curlew/stamp_writer.h"
 #include "support/temporary_directory.h"
 #include "support/test_page.h"
 
@@ -63,6 +64,11 @@ class PublisherProcess {
     use_values(stamp->time_ns, stamp->earliest_ns, stamp->latest_ns);
   }
 }
+
+constexpr auto call_clock_gettime = [] {
+  timespec time;
+  ::clock_gettime(CLOCK_REALTIME, &time);
+};
 
 /// Returns a function that measures nanoseconds per stamp.
 template <std::size_t StampsPerCall = 1>
@@ -118,10 +124,7 @@ void compare_single_thread(const Clock& clock, curlew_clock* c_clock, const Cloc
   loops.emplace_back("unordered counter read",
                      make_timed_loop([&] { use_values(clock.read_counter_unordered()); }));
   loops.emplace_back("ordered counter read", make_timed_loop(read_ordered_counter));
-  loops.emplace_back("clock_gettime", make_timed_loop([] {
-                       timespec time;
-                       ::clock_gettime(CLOCK_REALTIME, &time);
-                     }));
+  loops.emplace_back("clock_gettime", make_timed_loop(call_clock_gettime));
   loops.emplace_back("Clock::now", make_timed_loop([&] { take_stamp(clock); }));
   loops.emplace_back("curlew_now", make_timed_loop([&] { curlew_now(c_clock, stamps.data()); }));
   loops.emplace_back("Clock::read", make_timed_loop([&] { use_values(clock.read().time_ns); }));
@@ -151,6 +154,40 @@ void compare_single_thread(const Clock& clock, curlew_clock* c_clock, const Cloc
   print_upper_target("Batch conversion, ns per stamp", ns[fastest_kernel], 1);
   print_upper_target("Capture and conversion over clock_gettime",
                      ns["capture and convert"] / ns["clock_gettime"], 0.5);
+}
+
+/// The writer's buffer holds one run, so the calling thread never waits for the other threads.
+void compare_appends(const Clock& clock, const curlew_clock* c_clock) {
+  const TemporaryDirectory directory;
+  StampWriter writer;
+  curlew_stamp_file* c_writer = nullptr;
+  if (writer.create_file(directory.get_path() / "cpp") ||
+      curlew_create_stamp_file((directory.get_path() / "c").c_str(), &c_writer) != 0) {
+    throw std::runtime_error("cannot create the stamp files");
+  }
+  std::uint64_t event_id = 0;
+  TimedLoops loops;
+  const auto add_loop = [&](const char* name, auto call) {
+    loops.emplace_back(name, [&writer, c_writer, run_loop = make_timed_loop(call)] {
+      const double time_ns = run_loop();
+      if (writer.flush_file() || curlew_flush_stamp_file(c_writer) != 0) {
+        throw std::runtime_error("cannot write the stamp files");
+      }
+      return time_ns;
+    });
+  };
+  add_loop("clock_gettime", call_clock_gettime);
+  add_loop("append_event", [&] { writer.append_event(clock, ++event_id); });
+  add_loop("curlew_append_event", [&] { curlew_append_event(c_writer, c_clock, ++event_id); });
+  add_loop("append_event, unordered",
+           [&] { writer.append_event(clock, ++event_id, clock.read_counter_unordered()); });
+  add_loop("append_stamp of now", [&] { writer.append_stamp(clock.now(), ++event_id); });
+  std::map<std::string, double> ns = run_loops(loops);
+  curlew_close_stamp_file(c_writer);
+  for (const std::string name :
+       {"append_event", "curlew_append_event", "append_event, unordered"}) {
+    print_upper_target(name + " over clock_gettime", ns[name] / ns["clock_gettime"], 0.9);
+  }
 }
 
 /// Returns the total stamps per nanosecond of `thread_count` simultaneous threads.
@@ -215,6 +252,7 @@ void run_benchmarks() {
   const std::unique_ptr<curlew_clock, void (*)(curlew_clock*)> c_clock(curlew_open(path.c_str()),
                                                                        curlew_close);
   std::optional<PublisherProcess> publisher(path);
+  compare_appends(clock, c_clock.get());
   compare_single_thread(clock, c_clock.get(), page.get_page());
   report_scaling(clock);
   fmt::print("Latency of one read plus the clock_gettime that times it:\n");

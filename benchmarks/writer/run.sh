@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: run.sh [--duration DURATION]
-# Measures StampWriter during a disk stall and when it is killed. Takes 3 GB in TMPDIR.
+# Measures StampWriter's files, and its behaviour during a disk stall and when it is killed.
 # Needs the build that scripts/benchmark.sh makes.
 set -euo pipefail
 cd "$(dirname "$0")/../.."

@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <random>
+#include <sstream>
 #include <thread>
 
 #include "cli/command.h"
-#include "client/stamp_file_format.h"
 #include "common/units.h"
 #include "curlew/stamp_writer.h"
+#include "support/stamp_file_codec.h"
 
 namespace {
 
@@ -58,9 +60,79 @@ steady_clock::time_point spin_until(steady_clock::time_point deadline) {
   return now;
 }
 
-std::uint64_t count_records(const std::filesystem::path& path) {
-  return (file_size(path) - sizeof(StampFileHeader) - sizeof(StampFileMetadata)) /
-         sizeof(StampRecord);
+std::string read_contents(const std::filesystem::path& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path).rdbuf();
+  return contents.str();
+}
+
+std::uint64_t count_events(const std::filesystem::path& path) {
+  using namespace stamp_format;
+  const std::string contents = read_contents(path);
+  const auto bytes = std::as_bytes(std::span(contents));
+  FileHeader header;
+  if (decode_file_header(bytes, header) != DecodeStatus::kOk) {
+    return 0;
+  }
+  const BlockSearch search(header, bytes.size(), [&](std::uint64_t offset, std::size_t size) {
+    return bytes.subspan(offset, size);
+  });
+  return search.find_last_block().value_or(LocatedBlock{}).header.totals.event_count;
+}
+
+/// Returns the shortest time of several that decoding takes for each event.
+Result<double> measure_decoding_ns(const std::string& contents) {
+  using namespace stamp_format;
+  const DecodedFile file = decode_file(contents);
+  PayloadDecoder decoder;
+  std::vector<RecordedEvent> events(kMaxBlockEventCount);
+  auto min_elapsed = steady_clock::duration::max();
+  for (int round = 0; round < 20; ++round) {
+    const auto start_time = steady_clock::now();
+    for (const auto& [offset, header] : file.blocks) {
+      const auto payload = std::as_bytes(std::span(contents)).subspan(offset + sizeof header);
+      if (decoder.decode_events(header, payload, events) != DecodeStatus::kOk) {
+        return make_failure("the block at offset {} does not decode", offset);
+      }
+    }
+    min_elapsed = std::min(min_elapsed, steady_clock::now() - start_time);
+  }
+  return static_cast<double>(min_elapsed.count()) / static_cast<double>(file.events.size());
+}
+
+/// Writes Poisson events in real time. The ends of their intervals diverge at 2 ppm and are rounded
+/// separately, as a clock page's are.
+Result<> measure_size(const WriterBenchmarkOptions& options, double events_per_second,
+                      bool has_random_ids) {
+  constexpr double kDurationNs = 2e9;
+  const std::filesystem::path path = options.output_directory / "size.stamps";
+  StampWriter writer;
+  std::error_code error = writer.create_file(path);
+  std::mt19937_64 random(std::random_device{}());
+  std::exponential_distribution<double> gap_ns(events_per_second / 1e9);
+  const auto start_time = steady_clock::now();
+  std::uint64_t event_count = 0;
+  for (double elapsed_ns = 0; elapsed_ns < kDurationNs; elapsed_ns += gap_ns(random)) {
+    const auto evaluate_line = [&](std::int64_t offset_ns, double slope) {
+      return 1'800'000'000'000'000'000 + offset_ns + std::llround(elapsed_ns * slope);
+    };
+    spin_until(start_time + std::chrono::nanoseconds{std::llround(elapsed_ns)});
+    writer.append_stamp(Stamp{evaluate_line(0, 1), evaluate_line(-30'000, 1 - 2e-6),
+                              evaluate_line(30'000, 1 + 2e-6)},
+                        has_random_ids ? random() : event_count);
+    ++event_count;
+  }
+  if (error = error ? error : writer.close_file(); error) {
+    return make_failure("cannot write {}: {}", path.string(), error.message());
+  }
+  const std::string contents = read_contents(path);
+  std::filesystem::remove(path);
+  return measure_decoding_ns(contents).map([&](double decoding_ns) {
+    fmt::print("{} events a second with {} IDs: {:.2f} bytes, and {:.1f} ns to decode, each\n",
+               events_per_second, has_random_ids ? "random" : "consecutive",
+               static_cast<double>(contents.size()) / static_cast<double>(event_count),
+               decoding_ns);
+  });
 }
 
 Result<> measure_latency(const WriterBenchmarkOptions& options) {
@@ -91,7 +163,7 @@ Result<> measure_latency(const WriterBenchmarkOptions& options) {
     return *element;
   };
   fmt::print("{} events at 2 million a second, with a disk stall of 1 s: {} lost, close: {}\n",
-             latencies_ns.size(), latencies_ns.size() + 1 - count_records(path), error.message());
+             latencies_ns.size(), latencies_ns.size() - count_events(path), error.message());
   fmt::print(
       "  append_stamp and a clock read, ns: p50 {}, p99 {}, p99.99 {} (target < 2000), max {}\n",
       find_quantile(0.5), find_quantile(0.99), find_quantile(0.9999), find_quantile(1));
@@ -133,7 +205,7 @@ Result<> measure_loss(const WriterBenchmarkOptions& options, Duration interval) 
       return make_failure("cannot write {}", path.string());
     }
     max_lost_count =
-        std::max(max_lost_count, static_cast<std::int64_t>(accepted_count - count_records(path)));
+        std::max(max_lost_count, static_cast<std::int64_t>(accepted_count - count_events(path)));
     std::filesystem::remove(path);
   }
   fmt::print("{} kills at {} events a second lost at most {} ms (target <= 100)\n", kKillCount,
@@ -146,6 +218,10 @@ void define_program(Command& program) {
   program.add_option("DIR", options.output_directory, "Output directory").set_required();
   program.add_option("--duration", options.duration, "Duration of the latency measurement");
   program.set_action([&options]() -> Result<int> {
+    CURLEW_RETURN_IF_ERROR(measure_size(options, 2e6, /*has_random_ids=*/true));
+    for (const double events_per_second : {2e6, 2e4, 2e3, 2e2, 2e1}) {
+      CURLEW_RETURN_IF_ERROR(measure_size(options, events_per_second, /*has_random_ids=*/false));
+    }
     CURLEW_RETURN_IF_ERROR(measure_latency(options));
     CURLEW_RETURN_IF_ERROR(measure_loss(options, 10ms));
     CURLEW_RETURN_IF_ERROR(measure_loss(options, kFullRateInterval));
@@ -157,6 +233,6 @@ void define_program(Command& program) {
 }  // namespace curlew
 
 int main(int argc, char** argv) {
-  return curlew::run_program("writer_benchmark", "Measures StampWriter's latency and loss.", argc,
-                             argv, curlew::define_program);
+  return curlew::run_program("writer_benchmark", "Measures StampWriter's files, latency and loss.",
+                             argc, argv, curlew::define_program);
 }

@@ -94,24 +94,26 @@ CURLEW_EXPORT size_t curlew_convert_system_times(curlew_converter* converter,
                                                  uint32_t resolution_ns, curlew_stamp* stamps,
                                                  uint8_t* statuses);
 
-/* A binary file of stamps for `curlewctl merge`, used by one thread at a time. A background thread
- * writes the buffered events every 20 ms; exit() and fork() write them too. After fork(), one of
- * the two processes may continue the file; if both do, the second to append fails with EBUSY.
+/* A binary file of stamps for `curlewctl merge`, used by one thread at a time. Background threads
+ * write the buffered events every 20 ms and sync them every 0.5 s; exit() and fork() write them
+ * too. A writer belongs to the process that created it: in a forked child, every call fails with
+ * EBUSY and leaves the files alone. The application must not close the writer's descriptors.
  *
- * The functions return 0 or an errno value (EBADF for NULL). After a failure other than ENOBUFS,
- * every later call fails too. */
+ * The functions return 0 or an errno value (EBADF for a NULL `file`). After a failure other than
+ * ENOBUFS, every later call fails too. */
 typedef struct curlew_stamp_file curlew_stamp_file;
 
 /* Zero selects the default of each field. */
 typedef struct curlew_stamp_file_options {
   /* Either limit enables rotation: "a.stamps" becomes "a.00000000.stamps" and so on, after the
-   * highest number so far. The size is in bytes, and at least 168. */
+   * highest number so far. Until it is finished and durable, a file is "a.00000000.open.stamps".
+   * The size is in bytes, and at least 168; a file with one event may take up to 482. */
   uint64_t max_file_size;
   uint64_t max_file_age_ns;
-  /* Events take 24 bytes each, or up to 32 with `refuses_when_full`. The default is 4,194,304, and
-   * the maximum 2^32. */
+  /* The most unwritten events, of up to 32 bytes each. The default is 4,194,304, and the maximum
+   * 2^32. */
   uint64_t buffer_event_count;
-  /* Nonzero: if the buffer is full, curlew_append_stamp() fails instead of waiting for the disk. */
+  /* Nonzero: if the buffer is full, an append fails instead of waiting for the disk. */
   uint32_t refuses_when_full;
 } curlew_stamp_file_options;
 
@@ -124,16 +126,34 @@ CURLEW_EXPORT int curlew_create_stamp_writer(const char* path,
 /* As curlew_create_stamp_writer() with the default options. */
 CURLEW_EXPORT int curlew_create_stamp_file(const char* path, curlew_stamp_file** file);
 
-/* Buffers one event, without a system call or a lock unless the buffer is full. A NULL or zeroed
- * `stamp` records it as unsynchronized. Fails with EINVAL if the time is outside the interval, or
- * over 4 s from one of its ends. With `refuses_when_full`, fails with ENOBUFS if the buffer is
- * full: unless the next call repeats the event, the file counts it as refused. A forked child's
- * first call claims the file, and waits up to 1 s for a live parent that has buffered an event.
+/* Buffers one event, without a system call or a lock unless the buffer is full or the event is the
+ * first of its clock. A NULL or zeroed `stamp` records it as unsynchronized, with the estimate for
+ * the time of this call from the clock that the thread read last. Fails with EINVAL if the time is
+ * outside the interval, or over 4 s from one of its ends. With `refuses_when_full`, fails with
+ * ENOBUFS if the buffer is full: unless the next call repeats the event, the file counts it as
+ * refused.
  *
  * The merge treats files of one daemon as certainly ordered only if each `stamp` was the result of
  * the calling thread's latest curlew_now() or curlew_read(). */
 CURLEW_EXPORT int curlew_append_stamp(curlew_stamp_file* file, const curlew_stamp* stamp,
                                       uint64_t event_id);
+
+/* As curlew_append_stamp() for an event that happens now, but stores only the counter, which a
+ * background thread converts. The event gets what curlew_now() would have given; or else the
+ * estimate, with the proved interval however wide it is. `clock` may be closed after the call. */
+CURLEW_EXPORT int curlew_append_event(curlew_stamp_file* file, const curlew_clock* clock,
+                                      uint64_t event_id);
+
+/* The same for an event at `counter`, a result of curlew_read_counter(clock) from the last second.
+ * An older one may get only an estimate. Such events are ordered only by their intervals. */
+CURLEW_EXPORT int curlew_append_captured_event(curlew_stamp_file* file, const curlew_clock* clock,
+                                               uint64_t event_id, uint64_t counter);
+
+#define CURLEW_DEFAULT_WATERMARK_DELAY_NS 100000000
+
+/* Declares how long after its instant an event may be appended. The file's watermarks tell readers
+ * to expect no older one; such an event is still recorded. Fails with EINVAL if it is negative. */
+CURLEW_EXPORT int curlew_set_watermark_delay(curlew_stamp_file* file, int64_t delay_ns);
 
 /* Writes the buffered events, so that they survive a crash of the process. If there are any, its
  * entry is a cancellation point, which leaves them buffered. */
@@ -146,6 +166,9 @@ CURLEW_EXPORT int curlew_prepare_exit(curlew_stamp_file* file);
 /* Marks the file as complete and syncs it to disk. Frees `file`, also on failure. Returns ENOBUFS
  * if the file is complete except for refused events. */
 CURLEW_EXPORT int curlew_close_stamp_file(curlew_stamp_file* file);
+
+/* As strerror() for a result of the functions above, but also explains EBUSY. */
+CURLEW_EXPORT const char* curlew_describe_stamp_error(int error_number);
 
 #ifdef __cplusplus
 }

@@ -81,9 +81,10 @@ declare_function(
     "curlew_create_stamp_writer", c_int, c_char_p, POINTER(CStampFileOptions), POINTER(c_void_p)
 )
 declare_function("curlew_append_stamp", c_int, c_void_p, POINTER(CStamp), c_uint64)
+declare_function("curlew_append_event", c_int, c_void_p, c_void_p, c_uint64)
+declare_function("curlew_append_captured_event", c_int, c_void_p, c_void_p, c_uint64, c_uint64)
+declare_function("curlew_set_watermark_delay", c_int, c_void_p, ctypes.c_int64)
+declare_function("curlew_describe_stamp_error", c_char_p, c_int)
 declare_function("curlew_flush_stamp_file", c_int, c_void_p)
-# The library of release 0.4.0 lacks this function.
-if not hasattr(library, "curlew_prepare_exit"):
-    vars(library)["curlew_prepare_exit"] = library.curlew_flush_stamp_file
 declare_function("curlew_prepare_exit", c_int, c_void_p)
 declare_function("curlew_close_stamp_file", c_int, c_void_p)

@@ -2,15 +2,11 @@ import atexit
 import ctypes
 import functools
 import os
-import sys
-import threading
 import weakref
 from collections.abc import Callable
-from contextlib import AbstractContextManager
-from types import ModuleType
 from typing import Self
 
-from curlew._clock import Stamp
+from curlew._clock import Clock, Stamp
 from curlew._handle import LockedHandle, ProcessLock
 from curlew._library import CStamp, CStampFileOptions, check_signed, encode_path, library
 
@@ -22,6 +18,8 @@ class StampWriter:
     """Creates a binary stamp file for `curlewctl merge`, which a background thread writes.
 
     The options are those of curlew_stamp_file_options in curlew.h. Failures raise OSError.
+    A writer belongs to the process that created it. A multiprocessing worker, which ends without
+    exit handlers, must close its own.
     """
 
     def __init__(
@@ -52,20 +50,37 @@ class StampWriter:
             close_handle, self._handle, self._lock, self._close_results
         )
         register_exit_handler(os.getpid())
-        install_pool_result_hook()
 
     def append_stamp(self, stamp: Stamp | None, event_id: int) -> None:
-        """Buffers one event. A `stamp` of None records it as unsynchronized.
+        """Buffers one event. A `stamp` of None records it as unsynchronized, with the estimate
+        for the time of this call.
 
         With `refuses_when_full`, a full buffer raises OSError with errno.ENOBUFS, and the writer
         stays usable.
         """
         check_unsigned("event_id", event_id)
         c_stamp = None if stamp is None else encode_stamp(stamp)
-        install_pool_result_hook()
-        register_exit_flusher()
         with self._lock.get_lock():
             self._check_result(library.curlew_append_stamp(self._handle, c_stamp, event_id))
+
+    def append_event(self, clock: Clock, event_id: int, counter: int | None = None) -> None:
+        """Buffers an event that happens now, or at `counter`, a result of clock.read_counter().
+
+        An unsynchronized event keeps the estimate and the proved interval, however wide.
+        """
+        check_unsigned("event_id", event_id)
+        function, arguments = library.curlew_append_event, [clock._handle, event_id]
+        if counter is not None:
+            check_unsigned("counter", counter)
+            function, arguments = library.curlew_append_captured_event, [*arguments, counter]
+        with self._lock.get_lock():
+            self._check_result(function(self._handle, *arguments))
+
+    def set_watermark_delay(self, delay_ns: int) -> None:
+        """Declares how long after its instant an event may be appended. The default is 100 ms."""
+        check_signed("delay_ns", delay_ns)
+        with self._lock.get_lock():
+            self._check_result(library.curlew_set_watermark_delay(self._handle, delay_ns))
 
     def flush(self) -> None:
         """Writes the buffered events, so that they survive a crash of the process."""
@@ -87,7 +102,8 @@ class StampWriter:
 
     def _check_result(self, error_number: int) -> None:
         if error_number != 0:
-            raise OSError(error_number, os.strerror(error_number), self._path)
+            description = library.curlew_describe_stamp_error(error_number).decode()
+            raise OSError(error_number, description, self._path)
 
 
 def check_unsigned(name: str, value: int) -> None:
@@ -147,94 +163,3 @@ def register_exit_handler(_process_id: int) -> None:
 
 # An exit handler may create the first writer, and atexit calls no handler registered that late.
 atexit.register(ExitHandler())
-
-
-class ExitFlusher:
-    """Flushes when atexit releases this object, even if it was registered too late for a call.
-
-    On newer Python versions, a forked multiprocessing worker releases the inherited exit handlers
-    at its start, and runs its own between threading._shutdown() and os._exit().
-    """
-
-    def __init__(self) -> None:
-        self._process_id = os.getpid()
-
-    def __call__(self) -> None:
-        """atexit requires a callable."""
-
-    def __del__(self) -> None:
-        if self._process_id == os.getpid():
-            flush_writers()
-        else:
-            register_exit_flusher.cache_clear()
-
-
-@functools.cache
-def register_exit_flusher() -> None:
-    if not sys.is_finalizing():
-        atexit.register(ExitFlusher())
-
-
-class FlushingLock:
-    """Flushes before it acquires `lock`, which all workers of a pool and terminate() need."""
-
-    def __init__(self, lock: AbstractContextManager[bool]) -> None:
-        self._lock = lock
-
-    def __enter__(self) -> None:
-        flush_writers()
-        self._lock.__enter__()
-
-    def __exit__(self, *exception_info: object) -> None:
-        self._lock.__exit__(None, None, None)
-
-
-def install_pool_result_hook() -> None:
-    """Makes a worker of multiprocessing.Pool flush before each result. Later calls do nothing.
-
-    The parent may send SIGTERM as soon as it has the result, as Pool.__exit__() does.
-    """
-    # An import of multiprocessing's modules could change the order of the exit handlers.
-    process = getattr(sys.modules.get("multiprocessing.process"), "_current_process", None)
-    if process is None:
-        return
-    if hasattr(process, "_inheriting"):
-        defer_pool_result_hook()
-    elif getattr(getattr(process, "_target", None), "__module__", None) == "multiprocessing.pool":
-        result_queue = process._args[1]
-        if not isinstance(result_queue._wlock, FlushingLock):
-            result_queue._wlock = FlushingLock(result_queue._wlock)
-
-
-@functools.cache
-def defer_pool_result_hook() -> None:
-    """A spawned worker imports the main module before it has its Process object and queues."""
-    process_class = sys.modules["multiprocessing.process"].BaseProcess
-    run_target = process_class.run
-
-    def install_hook_and_run_target(process: object) -> None:
-        install_pool_result_hook()
-        run_target(process)
-
-    process_class.run = install_hook_and_run_target
-
-
-def install_flush_hook(module: ModuleType, function_name: str) -> None:
-    """Makes each later call of the function end with flush_writers()."""
-    function = getattr(module, function_name)
-
-    def call_and_flush() -> None:
-        try:
-            function()
-        finally:
-            flush_writers()
-
-    setattr(module, function_name, call_and_flush)
-
-
-# A multiprocessing worker calls threading._shutdown(), _flush_std_streams() and os._exit(). On
-# Python 3.11, the exit handlers of both modules run before the worker's threads have ended.
-install_flush_hook(threading, "_shutdown")
-if getattr(sys.modules.get("multiprocessing.process"), "_parent_process", None):
-    # This worker's main thread may already be inside threading._shutdown().
-    install_flush_hook(sys.modules["multiprocessing.util"], "_flush_std_streams")

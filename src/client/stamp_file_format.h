@@ -39,6 +39,11 @@ struct StampFileId {
 };
 static_assert(sizeof(StampFileId) == sizeof(StampRecord::time_ns));
 
+/// Returns the identifier that a rotating writer has after one restart.
+[[nodiscard]] constexpr std::uint64_t get_successor_id(std::uint64_t writer_id) {
+  return writer_id % StampFileId::kMaxWriterId + 1;
+}
+
 struct StampFileHeader {
   /// The first byte is invalid in UTF-8, so no CSV file starts with it.
   std::array<char, 8> magic{'\x89', 'C', 'U', 'R', 'L', 'E', 'W', 'S'};

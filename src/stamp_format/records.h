@@ -128,6 +128,14 @@ static_assert(sizeof(BlockHeader) == 112);
 
 inline constexpr std::size_t kMaxBlockSize = sizeof(BlockHeader) + kMaxPayloadSize;
 
+/// Returns the size that the encoder's block of `event_count` events cannot exceed.
+[[nodiscard]] constexpr std::size_t get_max_block_size(std::size_t event_count) {
+  constexpr std::size_t kFixedSize = 96;  // The columns' first values, and Zstandard's headers.
+  constexpr std::size_t kEventSize = 34;  // Up to 33 planes, and Zstandard's header for each.
+  return sizeof(BlockHeader) + (event_count > 0 ? kFixedSize + kEventSize * event_count : 0);
+}
+static_assert(get_max_block_size(kMaxBlockEventCount) <= kMaxBlockSize);
+
 enum class DecodeStatus : std::uint8_t {
   kOk,
   kTruncated,  ///< More bytes are needed.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/disorder_tracker.h"
-#include "client/stamp_file_name.h"
+#include "stamp_format/file_name.h"
 #include "stream/block_cursor.h"
 #include "stream/input_formats.h"
 

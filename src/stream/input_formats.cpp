@@ -1,6 +1,6 @@
 #include "stream/input_formats.h"
 
-#include "client/stamp_file_name.h"
+#include "stamp_format/file_name.h"
 #include "stream/capture_reader.h"
 
 namespace curlew {

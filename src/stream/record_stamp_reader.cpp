@@ -7,8 +7,8 @@
 #include <cstring>
 
 #include "client/disorder_tracker.h"
-#include "client/stamp_file_name.h"
 #include "common/prefetch.h"
+#include "stamp_format/file_name.h"
 #include "stream/input_formats.h"
 #include "stream/stamp_file_index.h"
 

@@ -6,7 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "client/stamp_file_name.h"
+#include "stamp_format/file_name.h"
+#include "stamp_writer/file_numbers.h"
 #include "stream/identified_input.h"
 #include "stream/input_formats.h"
 

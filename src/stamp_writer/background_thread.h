@@ -1,0 +1,39 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <thread>
+
+namespace curlew {
+
+/// Calls a function periodically, and when woken. The thread receives none of the application's
+/// signals, and does not compete with a creator that is real-time or pinned to one processor.
+class BackgroundThread {
+ public:
+  BackgroundThread() { ::sem_init(&wake_signal_, 0, 0); }
+  BackgroundThread(const BackgroundThread&) = delete;
+  BackgroundThread& operator=(const BackgroundThread&) = delete;
+  ~BackgroundThread() { stop_thread(); }
+
+  /// Throws std::system_error if no thread can be created.
+  void start_thread(const char* name, std::chrono::nanoseconds interval,
+                    std::function<void()> function);
+
+  /// Thread-safe, and does not block.
+  void wake_thread() { ::sem_post(&wake_signal_); }
+
+  /// Waits for a running call of the function.
+  void stop_thread();
+
+ private:
+  void repeat_function(std::chrono::nanoseconds interval, const std::function<void()>& function);
+
+  sem_t wake_signal_{};
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "client/clock_sample.h"
+#include "client/recorded_span.h"
+#include "curlew/clock.h"
+#include "stamp_format/records.h"
+
+namespace curlew {
+
+/// Returns CLOCK_MONOTONIC_RAW without the offset of the time namespace. All writers of one boot
+/// can read it, whether or not a daemon has chosen a counter.
+[[nodiscard]] std::int64_t read_raw_clock_ns() noexcept;
+
+/// A writer's own clock on one runtime directory, because the application may close its clocks
+/// while events are buffered. Only the const functions are thread-safe.
+class ClockFollower {
+ public:
+  explicit ClockFollower(const std::filesystem::path* directory)
+      : directory_(directory), clock_(*directory) {}
+
+  [[nodiscard]] const std::filesystem::path* get_directory() const { return directory_; }
+  [[nodiscard]] std::uint64_t read_counter() const { return clock_.read_counter(); }
+
+  /// Reads the counter beside the raw clock. The functions below apply to counter values that had
+  /// passed by then.
+  void update_sample();
+
+  /// Returns the recorded time of the sample.
+  [[nodiscard]] RecordedTime evaluate_sample() {
+    return has_page_ ? evaluate_counter(sample_.counter.latest) : RecordedTime{};
+  }
+
+  /// Returns the estimate at the sample as a function of the raw clock, if there is one.
+  [[nodiscard]] std::optional<stamp_format::ReferencePoint> find_reference();
+
+  [[nodiscard, gnu::always_inline]] RecordedTime evaluate_counter(std::uint64_t counter) {
+    if (!span_.contains(counter)) [[unlikely]] {
+      load_span(counter);
+    }
+    const RecordedTime time = span_.evaluate_counter(counter);
+    // The caller's value is in the future, or the counter has jumped backward.
+    if (time.has_interval() && is_counter_before(sample_.counter.latest, counter)) [[unlikely]] {
+      return {.evidence = TimeEvidence::kEstimate, .time_ns = time.time_ns};
+    }
+    return time;
+  }
+
+  /// Returns the identifier of the page that gave the last result of evaluate_counter().
+  [[nodiscard]] std::uint32_t get_clock_id() const { return clock_id_; }
+
+  [[nodiscard]] std::int64_t convert_to_raw_ns(std::uint64_t counter) const;
+
+ private:
+  void load_span(std::uint64_t counter);
+
+  const std::filesystem::path* directory_;
+  Clock clock_;
+  RecordedSpan span_;
+  std::uint32_t clock_id_ = 0;
+  bool has_page_ = false;
+  ClockReading sample_;
+  /// The rate of the raw clock is measured from the older of these earlier samples.
+  ClockReading older_sample_;
+  ClockReading newer_sample_;
+  double raw_ns_per_tick_ = 0;
+};
+
+}  // namespace curlew

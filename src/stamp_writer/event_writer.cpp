@@ -1,0 +1,226 @@
+#include "stamp_writer/event_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "stamp_writer/errno_check.h"
+#include "stamp_writer/signal_deferral.h"
+
+namespace curlew {
+namespace {
+
+/// Two seconds at 2 million events a second.
+constexpr std::uint64_t kDefaultBufferEventCount = std::uint64_t{1} << 22;
+/// The conversion polls, because waking it would be a system call in the application's thread.
+constexpr std::chrono::milliseconds kConversionInterval{20};
+constexpr std::chrono::milliseconds kAgeCheckInterval{100};
+constexpr std::chrono::milliseconds kProgressInterval{500};
+
+std::uint64_t get_capacity(const curlew_stamp_file_options& options) {
+  return options.buffer_event_count != 0 ? options.buffer_event_count : kDefaultBufferEventCount;
+}
+
+/// A repeated append reads the counter again.
+bool is_retry(const BufferedEvent& refused, const BufferedEvent& next) {
+  const bool has_given_value = next.source == BufferedEvent::Source::kStamp ||
+                               next.source == BufferedEvent::Source::kCapturedCounter;
+  return next.event_id == refused.event_id && next.source == refused.source &&
+         (!has_given_value || next.value == refused.value);
+}
+
+}  // namespace
+
+EventWriter::EventWriter(const char* path, const curlew_stamp_file_options& options)
+    : buffer_(get_capacity(options)),
+      capacity_(get_capacity(options)),
+      waits_when_full_(options.refuses_when_full == 0) {
+  check_error_number(select_producer_clock(get_last_runtime_directory()));
+  const auto make_task = [this](std::function<void()> action) {
+    return [this, action = std::move(action)] {
+      if (has_files_) {
+        run_action(action);
+      }
+    };
+  };
+  conversion_thread_.start_thread("curlew-convert", kConversionInterval,
+                                  make_task([this] { convert_events(); }));
+  write_thread_.start_thread("curlew-write", kAgeCheckInterval, make_task([this] {
+                               write_blocks();
+                               files_->rotate_by_age();
+                             }));
+  sync_thread_.start_thread("curlew-sync", kProgressInterval,
+                            make_task([this] { record_progress(); }));
+  files_.emplace(path, options, [this] { sync_thread_.wake_thread(); });
+  has_files_ = true;
+}
+
+int EventWriter::record_error(int error_number) {
+  int previous = 0;
+  return error_number_.compare_exchange_strong(previous, error_number) ? error_number : previous;
+}
+
+int EventWriter::run_action(const std::function<void()>& action) {
+  return record_error(catch_error_number(action));
+}
+
+int EventWriter::select_producer_clock(const std::filesystem::path* directory) {
+  if (directory == producer_directory_ || directory == nullptr) {
+    return 0;
+  }
+  return run_action([&] {
+    const auto found =
+        std::ranges::find(producer_clocks_, directory, &ClockFollower::get_directory);
+    producer_clock_ =
+        found != producer_clocks_.end() ? &*found : &producer_clocks_.emplace_back(directory);
+    default_clock_ = producer_clock_;
+    producer_directory_ = directory;
+  });
+}
+
+int EventWriter::append_unknown_instant(const std::filesystem::path* directory,
+                                        std::uint64_t event_id) {
+  if (const int error_number = select_producer_clock(directory); error_number != 0) {
+    return error_number;
+  }
+  const std::uint64_t counter = producer_clock_ != nullptr ? producer_clock_->read_counter() : 0;
+  return counter != 0
+             ? push_event(counter, event_id, {.clock = producer_clock_}, Source::kAppendCounter)
+             : push_event(read_raw_clock_ns(), event_id, {.clock = nullptr},
+                          Source::kAppendCounter);
+}
+
+int EventWriter::append_counter_slowly(const std::filesystem::path* directory,
+                                       std::uint64_t counter, Source source,
+                                       std::uint64_t event_id) {
+  if (counter == 0 && source == Source::kCapturedCounter) {
+    return append_unknown_instant(directory, event_id);
+  }
+  const std::uint64_t value = counter != 0 ? counter : read_raw_clock_ns();
+  if (const int error_number = select_producer_clock(directory); error_number != 0) {
+    return error_number;
+  }
+  return push_event(value, event_id, {.clock = counter != 0 ? producer_clock_ : nullptr}, source);
+}
+
+int EventWriter::reserve_and_push(std::uint64_t value, std::uint64_t event_id,
+                                  BufferedEvent::Detail detail, Source source,
+                                  std::uint32_t clock_id) {
+  BufferedEvent event{value, event_id, detail, clock_id, source};
+  const auto count_free_space = [this] {
+    return capacity_ - (buffer_.get_pushed_count() - written_count_);
+  };
+  if (error_number_ != 0 || (waits_when_full_ && count_free_space() == 0 && flush_events() != 0)) {
+    return error_number_;
+  }
+  if (const auto refused = std::exchange(refused_event_, {});
+      refused && !is_retry(*refused, event)) {
+    has_refused_event_ = true;
+    ++unrecorded_refused_count_;
+  }
+  const std::uint64_t free_count = count_free_space();
+  if (free_count == 0) {
+    refused_event_ = event;
+    return ENOBUFS;
+  }
+  event.refused_count =
+      static_cast<std::uint16_t>(std::min<std::uint64_t>(unrecorded_refused_count_, UINT16_MAX));
+  unrecorded_refused_count_ -= event.refused_count;
+  buffer_.reserve_space(unrecorded_refused_count_ == 0 ? free_count : 1);
+  buffer_.push_event(event);
+  return 0;
+}
+
+void EventWriter::convert_events() {
+  const std::scoped_lock lock(conversion_mutex_);
+  const std::uint64_t end_count = buffer_.get_pushed_count();
+  const std::size_t max_count = files_->get_max_block_event_count();
+  for (auto events = buffer_.peek_events(end_count); !events.empty();
+       events = buffer_.peek_events(end_count)) {
+    auto block =
+        converter_.encode_block(events.first(std::min(events.size(), max_count)), default_clock_);
+    {
+      const std::scoped_lock queue_lock(queue_mutex_);
+      buffer_.consume_events(queued_blocks_.emplace_back(std::move(block)).totals.event_count);
+      reference_ = converter_.get_first_reference();
+    }
+    write_thread_.wake_thread();
+  }
+  buffer_.prefault_chunks();
+}
+
+void EventWriter::write_blocks() {
+  const std::scoped_lock lock(write_mutex_);
+  std::unique_lock queue_lock(queue_mutex_);
+  const auto blocks = std::exchange(queued_blocks_, {});
+  const stamp_format::ReferencePoint reference = reference_;
+  queue_lock.unlock();
+  files_->set_reference(reference);
+  for (const stamp_format::EncodedBlock& block : blocks) {
+    files_->write_block(block);
+    written_count_ += block.totals.event_count;
+  }
+}
+
+void EventWriter::record_progress() {
+  files_->publish_finished_files();
+  // Events that are appended after this reading are not expected to precede the watermark.
+  const std::int64_t earliest_ns = read_earliest_time_ns();
+  convert_events();
+  write_blocks();
+  files_->record_progress(earliest_ns > 0 ? earliest_ns - watermark_delay_ns_
+                                          : stamp_format::kNoTimeNs);
+}
+
+std::int64_t EventWriter::read_earliest_time_ns() {
+  const std::scoped_lock lock(conversion_mutex_);
+  if (const auto* directory = get_last_runtime_directory();
+      default_clock_ == nullptr && directory != nullptr) {
+    ClockFollower* expected = nullptr;
+    default_clock_.compare_exchange_strong(expected, &fallback_clock_.emplace(directory));
+  }
+  const std::int64_t earliest_ns = converter_.read_earliest_time_ns(default_clock_);
+  const std::scoped_lock queue_lock(queue_mutex_);
+  reference_ = converter_.get_first_reference();
+  return earliest_ns;
+}
+
+int EventWriter::flush_events() {
+  const SignalDeferral deferral;
+  return run_action([this] {
+    convert_events();
+    write_blocks();
+  });
+}
+
+int EventWriter::prepare_exit() {
+  const SignalDeferral deferral;
+  flush_events();
+  return run_action([this] { files_->publish_finished_files(); });
+}
+
+void EventWriter::stop_threads() {
+  conversion_thread_.stop_thread();
+  write_thread_.stop_thread();
+  sync_thread_.stop_thread();
+}
+
+int EventWriter::close_files() {
+  // The events must not wait for a running sync, during which the process may be killed.
+  flush_events();
+  stop_threads();
+  const std::uint64_t refused_count = unrecorded_refused_count_ + (refused_event_ ? 1 : 0);
+  if (error_number_ != 0) {
+    return prepare_exit();
+  }
+  run_action([&] {
+    read_earliest_time_ns();  // An estimate may have arrived since the last event.
+    write_blocks();
+    if (refused_count != 0) {
+      files_->write_block({.totals = {.refused_event_count = refused_count}});
+    }
+    files_->finish_series();
+  });
+  return record_error(has_refused_event_ || refused_count != 0 ? ENOBUFS : 0);
+}
+
+}  // namespace curlew

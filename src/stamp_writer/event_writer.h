@@ -1,0 +1,141 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <optional>
+
+#include "client/runtime_directory_registry.h"
+#include "curlew/curlew.h"
+#include "stamp_writer/background_thread.h"
+#include "stamp_writer/event_converter.h"
+#include "stamp_writer/file_series.h"
+
+namespace curlew {
+
+/// The stamp writer. An event passes four threads, none of which waits for the next one until
+/// `buffer_event_count` events are unwritten:
+///
+///   application -> EventBuffer -> conversion -> queue of blocks -> write(2) -> fsync(2)
+///
+/// The functions have the contracts of their counterparts in curlew.h.
+class EventWriter {
+ public:
+  using Source = BufferedEvent::Source;
+
+  static constexpr std::uint64_t kMaxBufferEventCount = std::uint64_t{1} << 32;
+
+  /// Throws std::system_error or std::bad_alloc, and then leaves no file behind.
+  EventWriter(const char* path, const curlew_stamp_file_options& options);
+  EventWriter(const EventWriter&) = delete;
+  EventWriter& operator=(const EventWriter&) = delete;
+  ~EventWriter() { stop_threads(); }
+
+  [[gnu::always_inline]] int append_stamp(const Stamp* stamp, std::uint64_t event_id) {
+    if (stamp == nullptr || *stamp == Stamp{}) [[unlikely]] {
+      return append_unknown_instant(get_last_runtime_directory(), event_id);
+    }
+    const std::uint64_t below_ns = get_distance_ns(stamp->earliest_ns, stamp->time_ns);
+    const std::uint64_t above_ns = get_distance_ns(stamp->time_ns, stamp->latest_ns);
+    if (std::max(below_ns, above_ns) > stamp_format::kMaxSynchronizedDistanceNs ||
+        stamp->earliest_ns > stamp->latest_ns) [[unlikely]] {
+      return record_error(EINVAL);
+    }
+    return push_event(
+        static_cast<std::uint64_t>(stamp->time_ns), event_id,
+        {.distances = {static_cast<std::uint32_t>(below_ns), static_cast<std::uint32_t>(above_ns)}},
+        Source::kStamp, *stamp == thread_last_read.stamp ? thread_last_read.page_id : 0);
+  }
+
+  /// `read_counter` returns a value of `clock`, or 0 if that has no page. It runs after the checks,
+  /// which then overlap with the caller's earlier instructions.
+  [[gnu::always_inline]] int append_counter(const Clock& clock, const auto& read_counter,
+                                            Source source, std::uint64_t event_id) {
+    const std::filesystem::path* const directory = clock.get_runtime_directory();
+    const bool is_ready = directory == producer_directory_ && can_push_event();
+    const std::uint64_t counter = read_counter();
+    if (!is_ready || counter == 0) [[unlikely]] {
+      return append_counter_slowly(directory, counter, source, event_id);
+    }
+    buffer_.push_event({counter, event_id, {.clock = producer_clock_}, 0, source});
+    return 0;
+  }
+
+  void set_watermark_delay(std::int64_t delay_ns) { watermark_delay_ns_ = delay_ns; }
+
+  [[nodiscard]] bool has_buffered_events() const {
+    return buffer_.get_pushed_count() != written_count_;
+  }
+
+  // Any thread may call these two.
+  int flush_events();
+  int prepare_exit();
+
+  int close_files();
+
+ private:
+  [[nodiscard, gnu::always_inline]] bool can_push_event() const {
+    return buffer_.has_reserved_space() && error_number_.load(std::memory_order_relaxed) == 0;
+  }
+  [[gnu::always_inline]] int push_event(std::uint64_t value, std::uint64_t event_id,
+                                        BufferedEvent::Detail detail, Source source,
+                                        std::uint32_t clock_id = 0) {
+    if (!can_push_event()) [[unlikely]] {
+      return reserve_and_push(value, event_id, detail, source, clock_id);
+    }
+    buffer_.push_event({value, event_id, detail, clock_id, source});
+    return 0;
+  }
+  int reserve_and_push(std::uint64_t value, std::uint64_t event_id, BufferedEvent::Detail detail,
+                       Source source, std::uint32_t clock_id);
+  int append_unknown_instant(const std::filesystem::path* directory, std::uint64_t event_id);
+  int append_counter_slowly(const std::filesystem::path* directory, std::uint64_t counter,
+                            Source source, std::uint64_t event_id);
+  int select_producer_clock(const std::filesystem::path* directory);
+
+  /// Keeps the first nonzero `error_number`, and returns it.
+  int record_error(int error_number);
+  int run_action(const std::function<void()>& action);
+
+  void convert_events();
+  void write_blocks();
+  void record_progress();
+  std::int64_t read_earliest_time_ns();
+  void stop_threads();
+
+  // Only the application's thread writes these, except for the error.
+  EventBuffer buffer_;
+  std::atomic<int> error_number_ = 0;
+  const std::filesystem::path* producer_directory_ = nullptr;
+  ClockFollower* producer_clock_ = nullptr;
+  const std::uint64_t capacity_;
+  const bool waits_when_full_;
+  std::optional<BufferedEvent> refused_event_;  ///< Not yet counted: the caller may retry it.
+  std::uint64_t unrecorded_refused_count_ = 0;
+  bool has_refused_event_ = false;
+  std::atomic<std::int64_t> watermark_delay_ns_ = CURLEW_DEFAULT_WATERMARK_DELAY_NS;
+  std::list<ClockFollower> producer_clocks_;
+
+  /// Gives the watermark: `producer_clock_`, or until there is one, `fallback_clock_`.
+  std::atomic<ClockFollower*> default_clock_ = nullptr;
+  std::optional<ClockFollower> fallback_clock_;  ///< The process's newest clock.
+
+  std::mutex conversion_mutex_;  ///< Guards `converter_`, and consumption from `buffer_`.
+  EventConverter converter_;
+
+  std::mutex queue_mutex_;  ///< Guards the next two members.
+  std::deque<stamp_format::EncodedBlock> queued_blocks_;
+  stamp_format::ReferencePoint reference_;
+
+  std::mutex write_mutex_;  ///< Keeps the queued blocks in order on their way to `files_`.
+  std::atomic<std::uint64_t> written_count_ = 0;
+  std::optional<FileSeries> files_;
+  std::atomic<bool> has_files_ = false;
+
+  BackgroundThread conversion_thread_;
+  BackgroundThread write_thread_;
+  BackgroundThread sync_thread_;
+};
+
+}  // namespace curlew

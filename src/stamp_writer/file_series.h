@@ -1,0 +1,81 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "curlew/curlew.h"
+#include "stamp_format/file_encoder.h"
+#include "stamp_writer/output_file.h"
+
+namespace curlew {
+
+/// The files of one writer: a single one, or numbered ones if `options` asks for rotation. The
+/// files only grow, and a finished one never changes. Thread-safe. A slow sync does not delay
+/// writes. Every function may block, and throws std::system_error on a failure. Once a write has
+/// failed, which can leave part of a block, every later one fails too.
+class FileSeries {
+ public:
+  /// Creates the first file. A failure leaves no file behind. `request_publication` asks another
+  /// thread to call publish_finished_files().
+  FileSeries(const char* path, const curlew_stamp_file_options& options,
+             std::function<void()> request_publication);
+
+  /// Returns the most events of a block that is certain to fit in an empty file, or else 1.
+  [[nodiscard]] std::size_t get_max_block_event_count() const;
+
+  void write_block(const stamp_format::EncodedBlock& block);
+
+  /// Applies to the following blocks.
+  void set_reference(const stamp_format::ReferencePoint& reference);
+
+  /// Finishes the open file if its first event has reached the maximum age.
+  void rotate_by_age();
+
+  /// Makes every written block durable, and then records that in the open file, with a watermark
+  /// for the events that follow those blocks.
+  void record_progress(std::int64_t watermark_ns);
+
+  /// Returns once every finished file is durable under its final name.
+  void publish_finished_files();
+
+  /// Writes the last block, and publishes every file. No write may follow.
+  void finish_series();
+
+ private:
+  /// Runs `action` under `write_mutex_`, unless a write has failed.
+  void run_write(const std::function<void()>& action);
+  // These need `write_mutex_`.
+  void open_file();
+  void append_block(const stamp_format::EncodedBlock& block,
+                    stamp_format::BlockKind kind = stamp_format::BlockKind::kOrdinary);
+  void finish_file(stamp_format::BlockKind kind);
+  void rotate_file();
+  [[nodiscard]] bool has_space(std::size_t event_count) const;
+
+  const curlew_stamp_file_options options_;
+  const std::function<void()> request_publication_;
+  std::filesystem::path path_;
+
+  std::mutex write_mutex_;  ///< Guards the members up to the next mutex.
+  int write_error_number_ = 0;
+  std::optional<FileNumberAllocator> numbers_;
+  stamp_format::FileHeader next_header_;
+  std::shared_ptr<StampOutputFile> file_;
+  std::optional<stamp_format::FileEncoder> encoder_;
+  std::chrono::steady_clock::time_point first_event_time_;
+  stamp_format::ReferencePoint reference_;
+  std::int64_t watermark_ns_ = stamp_format::kNoTimeNs;
+  bool has_unsynced_blocks_ = true;
+
+  std::mutex publication_mutex_;  ///< Keeps the files' publications in order.
+  int publication_error_number_ = 0;
+
+  std::mutex finished_mutex_;  ///< Is never held during a system call.
+  std::deque<std::shared_ptr<StampOutputFile>> finished_files_;
+};
+
+}  // namespace curlew

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+
+#include "stamp_format/headers.h"
+#include "stamp_writer/file_numbers.h"
+
+namespace curlew {
+
+/// One stamp file on disk. Every function may block, and throws std::system_error on a failure. One
+/// thread may write while others sync.
+class StampOutputFile {
+ public:
+  /// Creates `path`, or the next file of `numbers` if that is not null.
+  StampOutputFile(const std::filesystem::path& path, FileNumberAllocator* numbers);
+
+  [[nodiscard]] std::uint64_t get_file_number() const;
+
+  void write_bytes(stamp_format::Bytes bytes) const;
+
+  /// Makes the written bytes and the file's name durable. Once it has failed it always fails,
+  /// because the kernel reports a lost write only once.
+  void sync_file();
+
+  /// Syncs the file, which must be complete, and then gives it its final name.
+  void publish_file();
+
+  void remove_file() const;
+
+ private:
+  void sync_directory() const;
+
+  std::filesystem::path path_;
+  std::optional<RotatedFileName> rotated_name_;
+  OwnedDescriptor directory_;  ///< Empty without read permission, which a sync needs.
+  OwnedDescriptor descriptor_;
+
+  std::mutex sync_mutex_;  ///< Guards the members after it.
+  OwnedDescriptor number_descriptor_;
+  bool is_name_synced_ = false;
+  int sync_error_number_ = 0;
+};
+
+}  // namespace curlew

@@ -1,0 +1,1 @@
+curlew_add_test(stamp_writer_test curlew_stamp_writer curlew_platform)

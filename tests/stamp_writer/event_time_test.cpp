@@ -1,0 +1,242 @@
+// An event never loses what its host knew about its time.
+
+#include <random>
+
+#include "client/recorded_span.h"
+#include "curlew/clock.h"
+#include "stamp_writer/clock_follower.h"
+#include "stamp_writer/sync_interceptor.h"
+#include "stamp_writer/writer_fixture.h"
+#include "support/test_page.h"
+
+namespace curlew {
+namespace {
+
+class EventTimeTest : public WriterFixture {
+ protected:
+  void SetUp() override { ASSERT_FALSE(writer.create_file(path)); }
+
+  TestPage& create_page() {
+    TestPage& created = page.emplace(runtime_directory.get_path());
+    clock.attach_page();
+    return created;
+  }
+
+  void publish_bound(std::int64_t bound_ns) {
+    const std::uint64_t counter = clock.read_counter();
+    Publication publication = make_test_publication(counter, page->get_true_time_ns(counter));
+    publication.earliest_ns = publication.time_ns - bound_ns;
+    publication.latest_ns = publication.time_ns + bound_ns;
+    page->get_writer().publish(publication);
+    std::this_thread::sleep_for(2ms);  // A segment starts up to 1 ms after its publication.
+  }
+
+  std::int64_t read_true_time_ns() { return page->get_true_time_ns(clock.read_counter()); }
+
+  DecodedFile close_and_decode() {
+    EXPECT_FALSE(writer.close_file());
+    return decode_path(path);
+  }
+
+  TemporaryDirectory runtime_directory;
+  const Clock clock{runtime_directory.get_path()};
+  std::optional<TestPage> page;
+};
+
+TEST_F(EventTimeTest, EachEventGetsTheStrongestEvidenceAtItsCounter) {
+  struct Expectation {
+    EventKind kind;
+    std::int64_t min_time_ns;
+    std::int64_t max_time_ns;
+  };
+  std::mt19937_64 random(1);
+  std::vector<Expectation> expectations;
+  create_page();
+  publish_bound(100'000);
+  for (int phase = 0; phase < 60; ++phase) {
+    const auto kind = static_cast<EventKind>(random() % 3);
+    if (kind == EventKind::kEstimate) {
+      page->get_writer().publish_unsynchronized();
+      std::this_thread::sleep_for(2ms);
+    } else {
+      publish_bound(kind == EventKind::kSynchronized ? 100'000 : 2'000'000L << random() % 16);
+    }
+    for (std::uint64_t count = random() % 300; count > 0; --count) {
+      const std::uint64_t event_id = expectations.size();
+      Expectation expectation{kind, read_true_time_ns()};
+      if (const auto call = random() % 4; call == 0) {
+        writer.append_event(clock, event_id);
+      } else if (call == 1) {
+        writer.append_event(clock, event_id, clock.read_counter());
+      } else {
+        const auto stamp = clock.now();
+        ASSERT_EQ(stamp.has_value(), kind == EventKind::kSynchronized);
+        writer.append_stamp(call == 2 ? stamp : std::nullopt, event_id);
+        expectation.kind = call == 2 && stamp ? kind : EventKind::kAppendEstimate;
+      }
+      expectation.max_time_ns = read_true_time_ns();
+      expectations.push_back(expectation);
+    }
+    ASSERT_FALSE(phase % 20 == 0 ? writer.flush_file() : std::error_code());
+  }
+
+  const auto events = close_and_decode().events;
+  ASSERT_EQ(events.size(), expectations.size());
+  for (const auto& [stamp, event_id, kind] : events) {
+    constexpr std::int64_t kRoundingNs = 5;
+    const Expectation& expected = expectations[event_id];
+    ASSERT_EQ(kind, expected.kind) << event_id;
+    ASSERT_GE(stamp.time_ns, expected.min_time_ns - kRoundingNs);
+    ASSERT_LE(stamp.time_ns, expected.max_time_ns + kRoundingNs);
+    const std::int64_t min_width_ns = kind == EventKind::kSynchronized   ? 200'000
+                                      : kind == EventKind::kWideInterval ? 4'000'000
+                                                                         : 0;
+    ASSERT_GE(stamp.latest_ns - stamp.earliest_ns, min_width_ns);
+  }
+}
+
+TEST_F(EventTimeTest, OnlyCurrentCountersAndUnchangedReadsHaveTheClockIdentifier) {
+  create_page().publish_time();
+  const std::uint64_t counter = clock.read_counter();
+  writer.append_event(clock, 0);
+  writer.append_stamp(clock.now(), 1);
+  ASSERT_FALSE(writer.flush_file());
+  EXPECT_EQ(decode_path(path).blocks.back().header.totals.clock_id, clock.get_page_id());
+  writer.append_event(clock, 2, counter);
+
+  const DecodedFile file = close_and_decode();
+  EXPECT_EQ(file.blocks.back().header.totals.clock_id, 0U);
+  EXPECT_EQ(file.events.at(2).stamp, clock.convert_counter(counter).get_stamp());
+}
+
+TEST_F(EventTimeTest, CounterThatHasNotPassedGetsNoInterval) {
+  create_page().publish_time();
+  writer.append_event(clock, 0, clock.read_counter() + 100'000'000'000);
+  writer.append_event(clock, 1, 0);  // What read_counter() gives without a page.
+  const auto events = close_and_decode().events;
+  EXPECT_EQ(events.at(0).kind, EventKind::kEstimate);
+  EXPECT_EQ(events.at(1).kind, EventKind::kAppendEstimate);
+}
+
+TEST_F(EventTimeTest, EventsBeforeTheFirstEstimateArePlacedBackwardFromIt) {
+  std::vector<std::int64_t> raw_limits_ns{read_raw_clock_ns()};
+  for (const bool has_page : {false, true}) {
+    if (has_page) {
+      create_page();
+    }
+    writer.append_event(clock, 0);
+    writer.append_stamp(clock.now(), 1);
+    raw_limits_ns.push_back(read_raw_clock_ns());
+    ASSERT_FALSE(writer.flush_file());
+  }
+  publish_bound(100'000);
+  const auto pair = read_bracketed([this] { return clock.read_counter(); }, read_raw_clock_ns, 100);
+  const std::int64_t offset_ns = page->get_true_time_ns(pair.counter.earliest) - pair.value;
+
+  const DecodedFile file = close_and_decode();
+  const stamp_format::ReferencePoint reference = file.blocks.back().header.reference;
+  ASSERT_TRUE(reference.has_value());
+  ASSERT_EQ(file.events.size(), 4U);
+  // The page's nominal frequency, and the first measurement of the rate, are within 300 ppm.
+  const std::int64_t tolerance_ns = 10'000 + (read_raw_clock_ns() - raw_limits_ns[0]) / 3000;
+  for (std::size_t index = 0; index < file.events.size(); ++index) {
+    EXPECT_EQ(file.events[index].kind,
+              index % 2 == 0 ? EventKind::kCounter : EventKind::kAppendCounter);
+    const std::int64_t raw_ns =
+        reference.convert_counter(file.events[index].stamp.time_ns) - offset_ns;
+    EXPECT_GE(raw_ns, raw_limits_ns[index / 2] - tolerance_ns);
+    EXPECT_LE(raw_ns, raw_limits_ns[index / 2 + 1] + tolerance_ns);
+  }
+}
+
+TEST_F(EventTimeTest, LastEstimateContinuesAfterThePageHasLostIt) {
+  create_page().publish_time();
+  writer.append_event(clock, 0);
+  ASSERT_FALSE(writer.flush_file());
+  page->get_writer().end_estimate();
+  std::this_thread::sleep_for(2ms);
+  const std::int64_t min_time_ns = read_true_time_ns();
+  writer.append_event(clock, 1);
+  const std::int64_t max_time_ns = read_true_time_ns();
+
+  const RecordedEvent event = close_and_decode().events.at(1);
+  EXPECT_EQ(event.kind, EventKind::kEstimate);
+  EXPECT_THAT(event.stamp.time_ns, testing::AllOf(testing::Ge(min_time_ns - 1'000'000),
+                                                  testing::Le(max_time_ns + 1'000'000)));
+}
+
+TEST_F(EventTimeTest, EachEventUsesItsOwnClockWhichMayBeClosed) {
+  constexpr std::int64_t kOffsetNs = 3'600'000'000'000;
+  const TemporaryDirectory other_directory;
+  TestPage other_page(other_directory.get_path());
+  create_page().publish_time();
+  const std::uint64_t counter = clock.read_counter();
+  other_page.get_writer().publish(
+      make_test_publication(counter, page->get_true_time_ns(counter) + kOffsetNs));
+  for (std::uint64_t event_id = 0; event_id < 6; event_id += 2) {
+    writer.append_event(clock, event_id);
+    writer.append_event(Clock(other_directory.get_path()), event_id + 1);
+  }
+
+  const DecodedFile file = close_and_decode();
+  ASSERT_EQ(file.events.size(), 6U);
+  for (const auto& [stamp, event_id, kind] : file.events) {
+    EXPECT_EQ(kind, EventKind::kSynchronized);
+    EXPECT_EQ((stamp.time_ns - page->get_true_time_ns(counter)) / kOffsetNs, event_id % 2);
+  }
+  EXPECT_EQ(file.blocks.back().header.totals.clock_id, 0U);
+}
+
+TEST_F(EventTimeTest, StalledDiskDoesNotLetACounterExpire) {
+  create_page().publish_time();
+  std::atomic<bool> is_stalled = true;
+  ASSERT_FALSE(writer.close_file());
+  const SyncInterceptor interceptor([&](int) {
+    is_stalled.wait(true);
+    return 0;
+  });
+  // Too many unsynced files stop the writes too.
+  EXPECT_FALSE(writer.create_file(path, {.max_file_size = 168}));
+  for (std::uint64_t event_id = 0; event_id < 20; ++event_id) {
+    writer.append_event(clock, event_id);
+  }
+  EXPECT_TRUE(wait_until([&] { return list_names().size() > 10; }));
+  writer.append_event(clock, 20);
+  std::this_thread::sleep_for(1s);  // The page's shortest memory.
+  for (std::uint64_t count = 0; count < kSegmentRingSize; ++count) {
+    publish_bound(100'000);
+  }
+  EXPECT_LT(read_event_ids().size(), 20U);
+  is_stalled = false;
+  is_stalled.notify_all();
+  ASSERT_FALSE(writer.close_file());
+
+  EXPECT_EQ(decode_path(format_rotated_path({path, 20})).events.at(0).kind,
+            EventKind::kSynchronized);
+}
+
+TEST_F(EventTimeTest, IdleWriterAdvancesItsWatermarkAlsoWhileUnsynchronized) {
+  constexpr std::int64_t kBoundNs = 3'000'000;
+  constexpr std::int64_t kDelayNs = 200'000'000;
+  EXPECT_EQ(writer.set_watermark_delay(-1ns), std::errc::invalid_argument);
+  ASSERT_FALSE(writer.set_watermark_delay(std::chrono::nanoseconds{kDelayNs}));
+  create_page();
+  publish_bound(kBoundNs);
+  writer.append_event(clock, 0);
+  const std::int64_t event_time_ns = read_true_time_ns();
+
+  DecodedFile file;
+  ASSERT_TRUE(wait_until([&] {
+    file = decode_path(path);
+    return !file.blocks.empty() && file.blocks.back().header.watermark_ns > event_time_ns;
+  }));
+  const stamp_format::BlockHeader& last = file.blocks.back().header;
+  EXPECT_LE(last.watermark_ns, read_true_time_ns() - kBoundNs - kDelayNs);
+  const auto event_block =
+      std::ranges::find(file.blocks, 1, [](const auto& block) { return block.header.event_count; });
+  ASSERT_NE(event_block, file.blocks.end());
+  EXPECT_GE(last.synced_size, event_block->get_end_offset());
+}
+
+}  // namespace
+}  // namespace curlew
