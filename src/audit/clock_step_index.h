@@ -20,8 +20,14 @@ class ClockStepIndex {
   /// `preceding_ns` is from CaptureProgress, and `following_ns` from CaptureReversals.
   [[nodiscard]] bool may_hide_step(std::int64_t preceding_ns, std::int64_t time_ns,
                                    std::int64_t following_ns) const {
-    return may_hide_backward_step(preceding_ns, time_ns) ||
+    return undone_step_boot_id_.has_value() || may_hide_backward_step(preceding_ns, time_ns) ||
            may_hide_forward_step(time_ns, following_ns);
+  }
+
+  /// Returns a boot in which the clock was set and set back while no daemon ran. It may then have
+  /// shown any time.
+  [[nodiscard]] const std::optional<std::string>& get_undone_step_boot_id() const {
+    return undone_step_boot_id_;
   }
 
   /// If this returns false, `following_ns` does not affect may_hide_step().
@@ -37,6 +43,10 @@ class ClockStepIndex {
   [[nodiscard]] bool may_hide_forward_step(std::int64_t time_ns, std::int64_t following_ns) const;
 
  private:
+  /// Returns whether the step that was reported before `sample` is one from the last downtime, and
+  /// the clock is back where it would be without it.
+  [[nodiscard]] bool is_undone_in_downtime(const ClockSample& sample) const;
+
   /// SystemClockMap has the times that the clock showed around a step that lasted until a sample.
   [[nodiscard]] bool is_sampled_step(std::int64_t from_ns, std::int64_t to_ns) const;
 
@@ -54,6 +64,9 @@ class ClockStepIndex {
   std::string boot_id_;
   CounterTicks end_counter_ = 0;
   std::optional<ClockSample> last_sample_;
+  /// The samples on both sides of the last downtime in this boot.
+  std::optional<std::pair<ClockSample, ClockSample>> downtime_samples_;
+  std::optional<std::string> undone_step_boot_id_;
   bool is_interrupted_ = false;  ///< Whether the daemon stopped after `last_sample_`.
 };
 

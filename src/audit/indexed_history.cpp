@@ -110,6 +110,12 @@ Result<IndexedHistory> IndexedHistory::index_files(
         "times. The history has:{}",
         boots.text);
   }
+  if (const auto& boot_id = history.clock_steps_.get_undone_step_boot_id()) {
+    history.defects_.push_back(
+        fmt::format("the system clock was set and set back during a restart of curlewd in boot {}, "
+                    "so any system time may be from that moment",
+                    *boot_id));
+  }
   history.finder_ = get_contradictions(history.machine_id_).take_finder();
   // Without /etc/machine-id, a new host name changes the machine ID within a boot.
   selected_machine_ids.erase(history.machine_id_);

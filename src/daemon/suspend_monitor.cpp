@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/clock_sample.h"
+#include "daemon/descriptor_store.h"
 
 namespace curlew {
 namespace {
@@ -12,14 +13,24 @@ namespace {
 // Far above the error of read_suspended_duration(), and far below any real suspension.
 constexpr Duration kMinSuspension = std::chrono::milliseconds{1};
 
+/// A timer from an earlier process also reports the steps while no daemon ran.
+FileDescriptor open_step_timer() {
+  constexpr std::string_view kName = "step-timer";
+  FileDescriptor timer = take_stored_descriptor(kName);
+  if (!timer.is_open()) {
+    timer = adopt_descriptor(::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC), "timerfd_create");
+    arm_step_timer(timer.get());
+    store_descriptor(timer, kName);
+  }
+  return timer;
+}
+
 }  // namespace
 
 SuspendMonitor::SuspendMonitor(std::function<Duration()> read_total_duration)
-    : timer_(adopt_descriptor(::timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC), "timerfd_create")),
+    : timer_(open_step_timer()),
       read_total_duration_(std::move(read_total_duration)),
-      total_duration_(read_total_duration_()) {
-  rearm_timer();
-}
+      total_duration_(read_total_duration_()) {}
 
 void SuspendMonitor::rearm_timer() { arm_step_timer(timer_.get()); }
 

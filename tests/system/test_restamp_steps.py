@@ -88,15 +88,19 @@ def test_packets_after_a_sampled_step_back_are_converted(tmp_path: Path) -> None
     assert find_converted(tmp_path, "restamp", [1050, 150, 151]) == [True] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bug-restamp-converts-unsampled-step.md",
+@pytest.mark.parametrize("command", ["restamp", "merge"])
+@pytest.mark.parametrize(
+    ("is_step_reported", "system_error_s", "is_converted"),
+    [(True, 0, False), (True, 1000, True), (False, 0, True)],
 )
-def test_first_packet_from_an_unsampled_step_back_is_unknown(tmp_path: Path) -> None:
-    write_history(tmp_path, *HISTORIES["downtime"])
-    # The packet arrived at 105 s, while the clock was 65 s behind.
-    assert find_converted(tmp_path, "restamp", [40]) == [False]
+def test_first_packet_is_unknown_after_a_step_that_was_undone_in_a_downtime(
+    tmp_path: Path, command: str, is_step_reported: bool, system_error_s: int, is_converted: bool
+) -> None:
+    error_ns = system_error_s * SECOND_NS
+    restarted = Block(110, 200, is_step_reported=is_step_reported, system_error_ns=error_ns)
+    write_history(tmp_path, Block(0, 100), restarted)
+    # The packet may have arrived at 105 s, while the clock was 65 s behind.
+    assert find_converted(tmp_path, command, [40]) == [is_converted]
 
 
 @pytest.mark.parametrize(
