@@ -40,7 +40,8 @@ HistoryRecorder::HistoryRecorder(const ClockPage& page, const HostSettings& sett
       settings_(settings),
       block_{.counter_identity = settings.counter_identity,
              .host_name = std::move(host_name),
-             .is_continued = true},
+             .is_continued = true,
+             .is_freeze_detectable = settings.freeze_detection != FreezeDetection::kNone},
       last_flush_counter_(page.publish_counter) {
   block_.counter_identity.machine_id = get_history_machine_id(settings.counter_identity.machine_id);
   start_run();
