@@ -14,6 +14,7 @@ SHARE_COLUMNS = {
     "Within 50 us (%)": "within_target",
     "Worst host (%)": "worst_host_within_target",
     "Worst minute (%)": "worst_minute_within_target",
+    "Recorded (%)": "recorded_within_target",
     "Bound within 50 us (%)": "bound_within_target",
     "Proved (%)": "proved_within_target",
     "Bound within 100 us (%)": "bound_within_100us",

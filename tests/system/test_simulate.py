@@ -66,6 +66,19 @@ def test_scaled_storm_keeps_every_promise_with_default_settings(tmp_path: Path) 
     assert score["worst_host_wide_coverage"] == 1
 
 
+def test_trace_has_the_estimate_of_each_unanswered_probe(tmp_path: Path) -> None:
+    scenario = SOURCE_DIRECTORY / "scenarios/reroute.toml"
+    result = run_bench(tmp_path, "trace", scenario, "--host", 2100)
+    rows = list(csv.DictReader(result.stdout.splitlines()))
+    assert {row["status"] for row in rows} >= {"synchronized", "unsynchronized"}
+    for row in rows:
+        if row["status"] == "unsynchronized":
+            assert float(row["wide_earliest_error_us"]) <= 0 <= float(row["wide_latest_error_us"])
+            assert abs(float(row["estimate_error_us"])) <= 50
+        else:
+            assert row["estimate_error_us"] == row["wide_latest_error_us"] == ""
+
+
 @pytest.mark.parametrize("name", ["report.pdf", "report.CSV", "report.html.gz"])
 def test_report_refuses_the_extension_of_another_format(tmp_path: Path, name: str) -> None:
     result = run_bench(tmp_path, "report", "--output", name)

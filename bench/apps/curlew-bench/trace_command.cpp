@@ -21,6 +21,20 @@ struct TraceOptions {
   bool runs_fleet = false;
 };
 
+/// Returns the last three columns of an unanswered probe.
+std::string format_estimate(const Probe& probe) {
+  if (!probe.estimate) {
+    return ",,";
+  }
+  const auto format_error = [&](UnixTime time) {
+    return fmt::format("{:.3f}", to_microseconds(time - probe.true_time));
+  };
+  const auto& interval = probe.estimate->wide_interval;
+  return fmt::format("{},{},{}", format_error(probe.estimate->time),
+                     interval ? format_error(interval->earliest) : "",
+                     interval ? format_error(interval->latest) : "");
+}
+
 /// Prints each probe with its ground truth.
 class ProbePrinter : public SimulationObserver {
  public:
@@ -28,7 +42,7 @@ class ProbePrinter : public SimulationObserver {
     fmt::print(
         "scenario_time_s,counter,true_time_ns,true_rate_ppb,liar_count,status,error_us,"
         "earliest_error_us,latest_error_us,bound_us,rate_error_ppb,rate_bound_ppb,"
-        "route_compensated\n");
+        "route_compensated,estimate_error_us,wide_earliest_error_us,wide_latest_error_us\n");
   }
 
   void handle_probe(const Probe& probe, const Reading& reading) override {
@@ -36,12 +50,12 @@ class ProbePrinter : public SimulationObserver {
                probe.true_time.time_since_epoch().count(), probe.true_rate.ppb, probe.liar_count,
                get_status_name(reading.status));
     if (!probe.answer) {
-      fmt::print(",,,,,,\n");
+      fmt::print(",,,,,,,{}\n", format_estimate(probe));
       return;
     }
     const ProbeAnswer& answer = *probe.answer;
     fmt::print(
-        "{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:d}\n",
+        "{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:.3f},{:d},,,\n",
         to_microseconds(answer.time - probe.true_time),
         to_microseconds(answer.earliest - probe.true_time),
         to_microseconds(answer.latest - probe.true_time),
