@@ -4,7 +4,7 @@
 microseconds throughout, so recorded events lost their time for good.
 
 **Invariant: a segment carries all that the host knows about its counter values, and an interval only where it is proved.**
-`WideIntervalTest` checks it on random publications against exact arithmetic, and `HostFixture` checks every wide interval in every test of the host.
+`FixedPointTest` and `WideIntervalTest` check it on random publications, and `HostFixture` checks every wide interval in every test of the host.
 
 ## Where to store it
 

@@ -84,6 +84,53 @@ TEST_F(FixedPointTest, LimitsAreRoundedOutwardAndTight) {
   }
 }
 
+TEST_F(FixedPointTest, WideIntervalIncludesEveryTimeThatTheProofAllows) {
+  int interval_count = 0;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    const double ns_per_tick = 1e9 / draw_uniform(2e7, 5e9);
+    const double rate_ppb = draw_uniform(-500'000, 500'000);
+    const bool is_carried = trial % 2 == 0;
+    const Publication input{
+        .counter = random(),
+        .time_ns = kTestEpochNs,
+        .earliest_ns = kTestEpochNs - draw_magnitude(1e12),
+        .latest_ns = kTestEpochNs + draw_magnitude(1e12),
+        .rate_ppb = rate_ppb,
+        .min_rate_ppb = rate_ppb - static_cast<double>(draw_magnitude(5e5)),
+        .max_rate_ppb = rate_ppb + static_cast<double>(draw_magnitude(5e5)),
+        .rate_change_limit_ppb_per_s = static_cast<double>(draw_magnitude(5e5)),
+        .route_compensated = is_carried,
+        .proof_margin_ns = is_carried ? draw_magnitude(1e10) : 0,
+        .proof_margin_ppb = is_carried ? static_cast<double>(draw_magnitude(2e6)) : 0};
+    const std::uint64_t start = input.counter + draw_magnitude(1e10);
+    const std::uint64_t counter = start + draw_magnitude(2e14);
+    const RecordedTime time =
+        evaluate_wide_time(build_segment({.counter = start}, input, ns_per_tick), counter);
+    const long double nominal_ns = static_cast<long double>(counter - input.counter) * ns_per_tick;
+    const double change = input.rate_change_limit_ppb_per_s;
+    if (!time.has_interval()) {
+      ASSERT_TRUE(change * nominal_ns > 3.5e15L || counter - start > kMaxSpanTicks / 100 * 99);
+      continue;
+    }
+    ++interval_count;
+    ASSERT_LE(
+        std::abs(time.time_ns - kTestEpochNs - solve_true_elapsed_ns(nominal_ns, rate_ppb, 0)),
+        2 + nominal_ns * 1e-13L);
+    const long double earliest =
+        input.earliest_ns - kTestEpochNs - input.proof_margin_ns +
+        solve_true_elapsed_ns(nominal_ns, input.max_rate_ppb + input.proof_margin_ppb, change);
+    const long double latest =
+        input.latest_ns - kTestEpochNs + input.proof_margin_ns +
+        solve_true_elapsed_ns(nominal_ns, input.min_rate_ppb - input.proof_margin_ppb, -change);
+    ASSERT_LE(time.earliest_ns - kTestEpochNs, earliest) << "trial " << trial;
+    ASSERT_GE(time.latest_ns - kTestEpochNs, latest) << "trial " << trial;
+    ASSERT_LE(time.latest_ns - time.earliest_ns,
+              (is_carried ? 2.6 : 1.03) * (latest - earliest) + 12 + nominal_ns * 1e-12L)
+        << "trial " << trial;
+  }
+  EXPECT_GT(interval_count, 170'000);
+}
+
 TEST_F(FixedPointTest, SlewStartsAtTheServedTimeAndNeverStepsBackward) {
   for (int trial = 0; trial < 200'000; ++trial) {
     const std::int64_t served_ns = kTestEpochNs + draw_magnitude(1e10) * (trial % 2 == 0 ? 1 : -1);

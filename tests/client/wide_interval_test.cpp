@@ -2,9 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include <cmath>
+#include <algorithm>
 #include <memory>
 #include <random>
+#include <utility>
 #include <vector>
 
 #include "client/page_reader.h"
@@ -19,12 +20,10 @@ constexpr std::int64_t kOneSecondNs = 1'000'000'000;
 /// A page on a 1 GHz counter whose true time is kTestEpochNs plus its value.
 class WideIntervalTest : public testing::Test {
  protected:
-  /// Returns a number below `limit` whose logarithm is uniform.
-  std::int64_t draw_magnitude(double limit) {
-    return static_cast<std::int64_t>(std::pow(limit, draw_uniform(0, 1))) - 1;
-  }
-  double draw_uniform(double low, double high) {
-    return std::uniform_real_distribution(low, high)(random);
+  /// Returns a duration below 2^max_width ns, with a uniform bit width.
+  std::int64_t draw_duration_ns(int max_width) {
+    const std::uint64_t limit = std::uint64_t{2} << random() % max_width;
+    return static_cast<std::int64_t>(random() % limit);
   }
 
   [[nodiscard]] std::int64_t get_true_time_ns() const { return kTestEpochNs + now; }
@@ -45,59 +44,6 @@ class WideIntervalTest : public testing::Test {
   PageWriter writer{*page, {}, [this] { return now; }};
 };
 
-/// Solves nominal_ns = (1 + rate) * t + change * t^2 / 2.
-long double solve_elapsed_ns(long double nominal_ns, double rate_ppb, double change_ppb_per_s) {
-  const long double speed = 1 + rate_ppb * 1e-9L;
-  return 2 * nominal_ns /
-         (speed + std::sqrt(speed * speed + 2e-18L * change_ppb_per_s * nominal_ns));
-}
-
-TEST_F(WideIntervalTest, IncludesEveryTimeThatTheProofAllows) {
-  int interval_count = 0;
-  for (int trial = 0; trial < 200'000; ++trial) {
-    const double ns_per_tick = 1e9 / draw_uniform(2e7, 5e9);
-    const double rate_ppb = draw_uniform(-500'000, 500'000);
-    const bool is_carried = trial % 2 == 0;
-    const Publication input{
-        .counter = random(),
-        .time_ns = kTestEpochNs,
-        .earliest_ns = kTestEpochNs - draw_magnitude(1e12),
-        .latest_ns = kTestEpochNs + draw_magnitude(1e12),
-        .rate_ppb = rate_ppb,
-        .min_rate_ppb = rate_ppb - static_cast<double>(draw_magnitude(5e5)),
-        .max_rate_ppb = rate_ppb + static_cast<double>(draw_magnitude(5e5)),
-        .rate_change_limit_ppb_per_s = static_cast<double>(draw_magnitude(5e5)),
-        .route_compensated = is_carried,
-        .proof_margin_ns = is_carried ? draw_magnitude(1e10) : 0,
-        .proof_margin_ppb = is_carried ? static_cast<double>(draw_magnitude(2e6)) : 0};
-    const std::uint64_t start = input.counter + draw_magnitude(1e10);
-    const std::uint64_t counter = start + draw_magnitude(2e14);
-    const RecordedTime time =
-        evaluate_wide_time(build_segment({.counter = start}, input, ns_per_tick), counter);
-    const long double nominal_ns = static_cast<long double>(counter - input.counter) * ns_per_tick;
-    const double change = input.rate_change_limit_ppb_per_s;
-    if (!time.has_interval()) {
-      ASSERT_TRUE(change * nominal_ns > 3.5e15L || counter - start > kMaxSpanTicks / 100 * 99);
-      continue;
-    }
-    ++interval_count;
-    ASSERT_LE(std::abs(time.time_ns - kTestEpochNs - solve_elapsed_ns(nominal_ns, rate_ppb, 0)),
-              2 + nominal_ns * 1e-13L);
-    const long double earliest =
-        input.earliest_ns - kTestEpochNs - input.proof_margin_ns +
-        solve_elapsed_ns(nominal_ns, input.max_rate_ppb + input.proof_margin_ppb, change);
-    const long double latest =
-        input.latest_ns - kTestEpochNs + input.proof_margin_ns +
-        solve_elapsed_ns(nominal_ns, input.min_rate_ppb - input.proof_margin_ppb, -change);
-    ASSERT_LE(time.earliest_ns - kTestEpochNs, earliest) << "trial " << trial;
-    ASSERT_GE(time.latest_ns - kTestEpochNs, latest) << "trial " << trial;
-    ASSERT_LE(time.latest_ns - time.earliest_ns,
-              (is_carried ? 2.6 : 1.03) * (latest - earliest) + 12 + nominal_ns * 1e-12L)
-        << "trial " << trial;
-  }
-  EXPECT_GT(interval_count, 170'000);
-}
-
 TEST_F(WideIntervalTest, RecordedTimesAreMonotonicAndMatchTheAnswers) {
   std::int64_t previous_ns = 0;
   int wide_count = 0;
@@ -108,7 +54,7 @@ TEST_F(WideIntervalTest, RecordedTimesAreMonotonicAndMatchTheAnswers) {
     } else if (random() % 100 == 0) {
       writer.publish_unsynchronized();
     }
-    now += draw_magnitude(1e8);
+    now += draw_duration_ns(27);
     const RecordedTime time = record_time();
     const Reading reading = read_page_at(*page, now);
     ASSERT_EQ(time.has_answer(), reading.has_time());
@@ -137,7 +83,7 @@ TEST_F(WideIntervalTest, EstimateOutlastsTheIntervalButNotTheCounter) {
   EXPECT_EQ(record_time().evidence, TimeEvidence::kWideInterval);
   now += kOneSecondNs;
   writer.publish_unsynchronized();
-  now += 30 * 86'400 * kOneSecondNs;
+  now += kOneSecondNs * 86'400 * 30;
   EXPECT_EQ(record_time(), (RecordedTime{.evidence = TimeEvidence::kEstimate,
                                          .time_ns = get_true_time_ns() + 7000}));
   writer.end_estimate();
@@ -164,9 +110,9 @@ TEST_F(WideIntervalTest, BatchEqualsSingleEvaluations) {
     if (step % 1000 == 900) {
       writer.end_estimate();
     } else if (step % 100 == 0) {
-      writer.publish(make_publication(draw_magnitude(1e9)));
+      writer.publish(make_publication(draw_duration_ns(30)));
     }
-    counters.push_back(now += draw_magnitude(1e8));
+    counters.push_back(now += draw_duration_ns(27));
   }
   std::shuffle(counters.begin() + 9000, counters.end(), random);
   std::vector<RecordedTime> times(counters.size());
