@@ -1,6 +1,8 @@
 # A restarted chronyd counts as in holdover for several polls
 
-**Status:** open. It widens the bound to at most the advertised root distance, and gives no wrong answer.
+**Closed in 0.6.0** by [a declared healthy state](declared-healthy-state.md).
+
+**Status in 0.5.0:** open. It widens the bound to at most the advertised root distance, and gives no wrong answer.
 
 **Found by:** the model tester of the network fixes.
 

@@ -1,6 +1,8 @@
 # A corrected reverse name without IPv4 addresses keeps its entry a duplicate
 
-**Open.** It is a regression of [the fix for failed A queries](bug-failed-a-query-separates-votes.md), which stays because it prevents wrong answers.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Open in 0.5.0.** It is a regression of [the fix for failed A queries](bug-failed-a-query-separates-votes.md), which stays because it prevents wrong answers.
 
 - **Found by** the model tester of the lookup fixes, on the real daemon.
 - **Shows as** three IPv6 entries that stay `duplicate` after each gets its own reverse name and the daemon restarts. One liar then makes the host unsynchronized.

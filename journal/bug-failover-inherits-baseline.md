@@ -1,6 +1,8 @@
 # A failover between two healthy servers of one name ends `max_error`
 
-**Status:** partly open. It widens the bound, and gives no wrong answer.
+**Closed in 0.6.0** by [a declared healthy state](declared-healthy-state.md).
+
+**Status in 0.5.0:** partly open. It widens the bound, and gives no wrong answer.
 
 **Found by:** the model tester of the network fixes.
 

@@ -1,5 +1,7 @@
 # A server in holdover with a constant root distance keeps its `max_error`
 
+**A limit since 0.6.0,** which [declares the healthy state](declared-healthy-state.md). Test: `HoldoverWithAHealthyHeaderGivesWrongAnswersUntilItEnds`.
+
 **Found by:** a model developer, by reading the code.
 
 **Symptom:** An appliance that loses its antenna and keeps its header is used with `max_error`, although its error

@@ -1,5 +1,7 @@
 # An NTS redirect to a dual-stack machine gave it two votes
 
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
 The model tester of the identity fixes had two key servers name one machine. One entry went to its IPv4 address and the other to its IPv6 one.
 
 Key establishment resolved the name, selected the address in the key server's family, and dropped the others. A numeric IPv6 target got no

@@ -1,6 +1,8 @@
 # An NTS redirect always uses the first address of the named server
 
-**Open.** No answer is wrong.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Open in 0.5.0.** No answer is wrong.
 
 - **Found by** the model tester of the core, with chronyd.
 - **Showed as** an unsynchronized host when the first of the named server's two addresses was down, and when three `pool = true` entries were redirected to one pool and all polled its first member.

@@ -1,6 +1,8 @@
 # A pool's new member inherits a suspect declaration
 
-**Partly fixed.** No answer is wrong.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Partly fixed in 0.5.0.** No answer is wrong.
 
 **Found by:** the model tester of the core, in a cluster run.
 

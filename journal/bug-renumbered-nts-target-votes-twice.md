@@ -1,6 +1,8 @@
 # A renumbered target of an NTS redirect has two votes
 
-**Open.**
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Open in 0.5.0.**
 
 - **Found by** the model testers of the core and of lookups, with chronyd.
 - **Showed as** proved answers 267 us outside a 32 us bound. The name in a redirect moved, its machine still answered at the old address, another entry had the new one, and that machine and one other lied.

@@ -1,6 +1,8 @@
 # A rotating pool forgets its members' rate limits
 
-**Open.** No answer is wrong, and no fix was tried.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Open in 0.5.0.** No answer is wrong, and no fix was tried.
 
 - **Found by** the model tester of lookups.
 - **Showed as** 5 requests a minute to servers that always send RATE, from a rotating name with `pool = true`. Without `pool`, it sends 1.

@@ -1,6 +1,8 @@
 # A short loss of IPv6 routes moved pools to IPv4 for good
 
-**Status:** partly open. It costs answers, and gives no wrong one.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Status in 0.5.0:** partly open. It costs answers, and gives no wrong one.
 
 **Found by:** the model tester of the network fixes.
 

@@ -1,5 +1,7 @@
 # A shared reverse name removed or joined all votes
 
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
 The model tester of the daemon's fixes gave six honest servers one round-robin reverse name. The host had no time in two configurations.
 
 | Entries | Effect | Cause |

@@ -1,5 +1,7 @@
 # The survey declares a constant queue as distance
 
+**Closed in 0.6.0.** With `--circuit-length`, a proposal is at most the time that light needs, which holds behind any queue. Any other is labelled as an assumption.
+
 **Found by** the model tester of cluster records. Requests to four of six servers waited a constant 150 us during a survey,
 which proposed 316 us for a path of 228 us. When the replies waited instead, proved answers were up to 75 us outside
 their bound for 57.6 s of 60 s, without an alarm.

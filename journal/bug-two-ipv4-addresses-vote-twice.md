@@ -1,5 +1,7 @@
 # A machine that was listed by two IPv4 addresses and an IPv6 address had two votes
 
+**A limit since 0.6.0:** such entries [need a `group`](votes-from-configuration.md). Test: `MachineWithUnrelatedAddressesHasSeveralVotesUntilItGetsAGroup`.
+
 **Fixed** if it is listed by at most two IPv4 addresses, except as [below](#open). With more, it needs a `group`.
 
 - **Found by** the model tester of the identity fixes, on the real daemon.

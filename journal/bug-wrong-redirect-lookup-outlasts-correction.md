@@ -1,6 +1,8 @@
 # A wrong lookup of an NTS redirect's name outlasts its correction
 
-**Partly fixed.** No answer is wrong.
+**Closed in 0.6.0** by [votes from the configuration](votes-from-configuration.md).
+
+**Partly fixed in 0.5.0.** No answer is wrong.
 
 - **Found by** the model tester of [the repeated lookups of that name](bug-nts-redirect-is-not-resolved-again.md), which introduced it.
 - **Showed as** an unsynchronized host, even after a reload, once one lookup had given six redirect names a common extra address, or four of them the addresses of two other entries.

@@ -1,5 +1,7 @@
 # What `max_error` replaces
 
+Release 0.6.0 replaced this design with [a declared healthy state](declared-healthy-state.md).
+
 ## Problem
 
 `max_error` replaces the root distance of a healthy server, and the host took any fall of that distance as the

@@ -1,5 +1,7 @@
 # Server identity
 
+Release 0.6.0 replaced the inference of votes with [votes from the configuration](votes-from-configuration.md).
+
 ## Problem
 
 Path state first followed the configured name. When an honest server took a liar's name, the liar's floors made it a

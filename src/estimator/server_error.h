@@ -34,7 +34,7 @@ struct HealthyState {
 
 /// Returns the largest error of the timestamps in an honest server's `reply`. With `max_error`, a
 /// server outside `healthy_state` counts as silent and the result is std::nullopt, because an
-/// orphan advertises zero. See journal/server-error-limit.md.
+/// orphan advertises zero. See journal/declared-healthy-state.md.
 [[nodiscard]] inline std::optional<Duration> get_server_error(const AdvertisedError& reply,
                                                               std::optional<Duration> max_error,
                                                               const HealthyState& healthy_state) {

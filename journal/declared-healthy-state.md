@@ -1,0 +1,27 @@
+# A declared healthy state for `max_error`
+
+## Problem
+
+Release 0.5.0 [learned](server-error-limit.md) which root distance is healthy, from falls, peaks and the usual age of the reference
+timestamp. It saved that evidence, and merged it across addresses, restarts and upgrades: 419 lines. A healthy standby, a restarted
+chronyd and a server that enters holdover can send the same sequence of headers, so each rule cost either a right answer or the bound.
+
+## Choice
+
+**A server's error depends only on its current reply and the configuration.** It is `max_error`, plus the excess of the advertised
+root distance over the declared one, while the stratum and the reference's age are as declared. Otherwise the server is silent. That
+takes 123 lines with its messages, and 64 more to read the keys. `RandomHeaderTest` checks it across restarts, reboots and failovers.
+
+| Question | Choice | Rejected, by reasoning |
+| --- | --- | --- |
+| A server outside its healthy state | Silent | Its advertised error: an orphan advertises zero. |
+| A `max_error` above the advertised error | `max_error` | The smaller, as in 0.5.0: the operator may know that the server understates its error. |
+| An appliance that changes only its reference ID | The optional `healthy_reference_id`, which the survey proposes at stratum 1 | No key: 0.5.0 saw that holdover. A required one: above stratum 1 it names an upstream server, which may change. |
+| The proposed root distance | The lowest that preceded an update | The highest seen, which may be the end of a holdover. Too low a value only widens the bound. |
+| A survey that sees no update | No proposal | The observed values, which may be those of a holdover |
+
+Each entry with `max_error` needs three more keys, and a host whose servers all lose their references has no time, where 0.5.0 widened
+the bound at 15 ppm. In return, the first reply counts with `max_error`: 0.5.0 waited 2.1 s for a constant root distance, and two updates for NTPsec.
+
+It closes [failover-inherits-baseline](bug-failover-inherits-baseline.md) and [chronyd-restart-loses-max-error](bug-chronyd-restart-loses-max-error.md).
+[A holdover with a healthy header](bug-hidden-server-holdover.md) is a limit.
