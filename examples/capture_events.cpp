@@ -1,10 +1,9 @@
 // Usage: capture_events OUTPUT_FILE [RUNTIME_DIR]
-// Records raw counters, converts them in one batch and writes a stamp file for `curlewctl merge`.
+// Records 1,000 events in a stamp file for `curlewctl merge`.
 #include <curlew/clock.h>
 #include <curlew/stamp_writer.h>
 
 #include <iostream>
-#include <vector>
 
 int main(int argc, char** argv) {
   if (argc < 2) {
@@ -18,16 +17,8 @@ int main(int argc, char** argv) {
     return 1;
   }
 
-  std::vector<std::uint64_t> counters(1000);
-  for (std::uint64_t& counter : counters) {
-    counter = clock.read_counter_unordered();  // All that the latency-critical code does.
-  }
-
-  std::vector<curlew::Stamp> stamps(counters.size());
-  std::vector<curlew::ClockStatus> statuses(counters.size());
-  clock.convert_counters(counters, stamps, statuses);
-  for (std::size_t event_id = 0; event_id < stamps.size(); ++event_id) {
-    writer.append_stamp(stamps[event_id], event_id);
+  for (std::uint64_t event_id = 0; event_id < 1000; ++event_id) {
+    writer.append_event(clock, event_id);  // All that the latency-critical code does.
   }
   if (const std::error_code error = writer.close_file()) {
     std::cerr << "cannot write " << argv[1] << ": " << error.message() << '\n';

@@ -22,7 +22,9 @@ class BuildSharedLibrary(build_ext):
 
 library = Extension(
     "curlew.libcurlew",
-    sources=sorted(str(path) for name in MODULES for path in SOURCE_DIRECTORY.glob(f"src/{name}/*.cpp")),
+    sources=sorted(
+        str(path) for name in MODULES for path in SOURCE_DIRECTORY.glob(f"src/{name}/*.cpp")
+    ),
     libraries=["z", "zstd"],
     include_dirs=[str(SOURCE_DIRECTORY / name) for name in ("include", "src")],
     extra_compile_args=["-std=c++20", "-g0", "-ffp-contract=off", "-fvisibility=hidden"],

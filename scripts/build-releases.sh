@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # The first release has the oldest readers and formats, and users upgrade from the latest one.
-declare -A commits=([0.1.0]=f5e9f0d [0.4.0]=d0a50e0)
+declare -A commits=([0.1.0]=f5e9f0d [0.5.0]=0f9d6d6)
 
 scripts/install-packages.sh build
 for version in "${!commits[@]}"; do

@@ -76,7 +76,7 @@ class CURLEW_EXPORT Clock {
   /// As read_counter(), but the processor may read the counter before earlier loads complete.
   [[nodiscard, gnu::always_inline]] std::uint64_t read_counter_unordered() const noexcept {
 #if defined(__x86_64__)
-    if (SharedMemory::load(get_page().counter_key) == get_tsc_key()) [[likely]] {
+    if (is_counter_tsc()) [[likely]] {
       return Tsc::read_ticks_unordered();
     }
 #endif
@@ -103,6 +103,11 @@ class CURLEW_EXPORT Clock {
   [[nodiscard, gnu::always_inline]] const std::filesystem::path* get_runtime_directory()
       const noexcept {
     return attachments_->runtime_directory;
+  }
+
+  /// Internal. Returns whether a page is attached and its counter is the TSC.
+  [[nodiscard, gnu::always_inline]] bool is_counter_tsc() const noexcept {
+    return SharedMemory::load(get_page().counter_key) == get_tsc_key();
   }
 
   /// Internal. Distinguishes the page files of one boot.

@@ -86,14 +86,6 @@ class WriterRegistry {
 /// 101 is the priority that runs last.
 [[gnu::destructor(101)]] void flush_after_exit_handlers() { WriterRegistry::flush_writers(); }
 
-/// As Clock::read_counter(), but inline.
-[[gnu::always_inline]] inline std::uint64_t read_ordered_counter(const curlew::Clock& clock) {
-#if defined(__x86_64__)
-  __builtin_ia32_lfence();
-#endif
-  return clock.read_counter_unordered();
-}
-
 }  // namespace
 
 struct curlew_stamp_file : curlew::EventWriter {
@@ -150,19 +142,13 @@ int curlew_append_captured_event(curlew_stamp_file* file, const curlew_clock* cl
 int curlew::append_event(curlew_stamp_file* file, const Clock& clock,
                          std::uint64_t event_id) noexcept {
   const int error_number = curlew_stamp_file::check_access(file);
-  return error_number == 0 ? file->append_counter(
-                                 clock, [&] { return read_ordered_counter(clock); },
-                                 BufferedEvent::Source::kCurrentCounter, event_id)
-                           : error_number;
+  return error_number == 0 ? file->append_current_event(clock, event_id) : error_number;
 }
 
 int curlew::append_event(curlew_stamp_file* file, const Clock& clock, std::uint64_t event_id,
                          std::uint64_t counter) noexcept {
   const int error_number = curlew_stamp_file::check_access(file);
-  return error_number == 0 ? file->append_counter(
-                                 clock, [counter] { return counter; },
-                                 BufferedEvent::Source::kCapturedCounter, event_id)
-                           : error_number;
+  return error_number == 0 ? file->append_captured_event(clock, event_id, counter) : error_number;
 }
 
 int curlew_set_watermark_delay(curlew_stamp_file* file, int64_t delay_ns) {

@@ -61,6 +61,10 @@ class EventBuffer {
   [[gnu::always_inline]] void push_event(const BufferedEvent& event) {
     // A copy of the whole struct would pass through the stack, and stall store forwarding.
     BufferedEvent& slot = *next_++;
+#if defined(__x86_64__)
+    // The consumer's processor still has the lines of a reused chunk. A prefetch never faults.
+    __asm__("prefetchw 1024(%0)" : : "r"(&slot));
+#endif
     slot.value = event.value;
     slot.event_id = event.event_id;
     slot.detail = event.detail;

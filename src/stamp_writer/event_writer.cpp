@@ -89,14 +89,15 @@ int EventWriter::append_unknown_instant(const std::filesystem::path* directory,
                           Source::kAppendCounter);
 }
 
-int EventWriter::append_counter_slowly(const std::filesystem::path* directory,
-                                       std::uint64_t counter, Source source,
-                                       std::uint64_t event_id) {
-  if (counter == 0 && source == Source::kCapturedCounter) {
-    return append_unknown_instant(directory, event_id);
-  }
+int EventWriter::read_and_append_counter(const Clock& clock, std::uint64_t event_id) {
+  return append_counter(clock, clock.read_counter(), Source::kCurrentCounter, event_id);
+}
+
+int EventWriter::append_counter(const Clock& clock, std::uint64_t counter, Source source,
+                                std::uint64_t event_id) {
   const std::uint64_t value = counter != 0 ? counter : read_raw_clock_ns();
-  if (const int error_number = select_producer_clock(directory); error_number != 0) {
+  if (const int error_number = select_producer_clock(clock.get_runtime_directory());
+      error_number != 0) {
     return error_number;
   }
   return push_event(value, event_id, {.clock = counter != 0 ? producer_clock_ : nullptr}, source);

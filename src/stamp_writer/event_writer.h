@@ -22,8 +22,6 @@ namespace curlew {
 /// The functions have the contracts of their counterparts in curlew.h.
 class EventWriter {
  public:
-  using Source = BufferedEvent::Source;
-
   static constexpr std::uint64_t kMaxBufferEventCount = std::uint64_t{1} << 32;
 
   /// Throws std::system_error or std::bad_alloc, and then leaves no file behind.
@@ -48,18 +46,28 @@ class EventWriter {
         Source::kStamp, *stamp == thread_last_read.stamp ? thread_last_read.page_id : 0);
   }
 
-  /// `read_counter` returns a value of `clock`, or 0 if that has no page. It runs after the checks,
-  /// which then overlap with the caller's earlier instructions.
-  [[gnu::always_inline]] int append_counter(const Clock& clock, const auto& read_counter,
-                                            Source source, std::uint64_t event_id) {
-    const std::filesystem::path* const directory = clock.get_runtime_directory();
-    const bool is_ready = directory == producer_directory_ && can_push_event();
-    const std::uint64_t counter = read_counter();
-    if (!is_ready || counter == 0) [[unlikely]] {
-      return append_counter_slowly(directory, counter, source, event_id);
+  [[gnu::always_inline]] int append_current_event(const Clock& clock, std::uint64_t event_id) {
+#if defined(__x86_64__)
+    // The checks come first, so that only the stores wait for the counter.
+    if (clock.is_counter_tsc() && can_push_counter(clock)) [[likely]] {
+      buffer_.push_event(
+          {Tsc::read_ticks(), event_id, {.clock = producer_clock_}, 0, Source::kCurrentCounter});
+      return 0;
     }
-    buffer_.push_event({counter, event_id, {.clock = producer_clock_}, 0, source});
-    return 0;
+#endif
+    return read_and_append_counter(clock, event_id);
+  }
+
+  /// `counter` is a value of `clock`, or 0 if that had no page.
+  [[gnu::always_inline]] int append_captured_event(const Clock& clock, std::uint64_t event_id,
+                                                   std::uint64_t counter) {
+    if (counter != 0 && can_push_counter(clock)) [[likely]] {
+      buffer_.push_event(
+          {counter, event_id, {.clock = producer_clock_}, 0, Source::kCapturedCounter});
+      return 0;
+    }
+    return counter != 0 ? append_counter(clock, counter, Source::kCapturedCounter, event_id)
+                        : append_unknown_instant(clock.get_runtime_directory(), event_id);
   }
 
   void set_watermark_delay(std::int64_t delay_ns) { watermark_delay_ns_ = delay_ns; }
@@ -75,8 +83,13 @@ class EventWriter {
   int close_files();
 
  private:
+  using Source = BufferedEvent::Source;
+
   [[nodiscard, gnu::always_inline]] bool can_push_event() const {
     return buffer_.has_reserved_space() && error_number_.load(std::memory_order_relaxed) == 0;
+  }
+  [[nodiscard, gnu::always_inline]] bool can_push_counter(const Clock& clock) const {
+    return clock.get_runtime_directory() == producer_directory_ && can_push_event();
   }
   [[gnu::always_inline]] int push_event(std::uint64_t value, std::uint64_t event_id,
                                         BufferedEvent::Detail detail, Source source,
@@ -90,8 +103,10 @@ class EventWriter {
   int reserve_and_push(std::uint64_t value, std::uint64_t event_id, BufferedEvent::Detail detail,
                        Source source, std::uint32_t clock_id);
   int append_unknown_instant(const std::filesystem::path* directory, std::uint64_t event_id);
-  int append_counter_slowly(const std::filesystem::path* directory, std::uint64_t counter,
-                            Source source, std::uint64_t event_id);
+  int read_and_append_counter(const Clock& clock, std::uint64_t event_id);
+  /// Reads the raw clock if `counter` is 0.
+  int append_counter(const Clock& clock, std::uint64_t counter, Source source,
+                     std::uint64_t event_id);
   int select_producer_clock(const std::filesystem::path* directory);
 
   /// Keeps the first nonzero `error_number`, and returns it.

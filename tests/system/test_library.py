@@ -142,9 +142,27 @@ def test_python_writer_records_the_page_of_reads_only(
         writer.append_stamp(clock.read().stamp, 1)
     with curlew.StampWriter(tmp_path / "converted") as writer:
         writer.append_stamp(converter.convert_system_time(time.time_ns()), 0)
-    page_id_offset = 20
-    assert struct.unpack_from("<I", (tmp_path / "read").read_bytes(), page_id_offset) != (0,)
-    assert struct.unpack_from("<I", (tmp_path / "converted").read_bytes(), page_id_offset) == (0,)
+    clock_id_offset = -44  # In the last block.
+    assert struct.unpack_from("<I", (tmp_path / "read").read_bytes(), clock_id_offset) != (0,)
+    assert struct.unpack_from("<I", (tmp_path / "converted").read_bytes(), clock_id_offset) == (0,)
+
+
+def test_python_events_get_the_stamps_of_their_counters(
+    curlew: ModuleType, runtime_directory: Path, tmp_path: Path
+) -> None:
+    clock = curlew.Clock(runtime_directory)
+    with curlew.StampWriter(tmp_path / "stamps") as writer:
+        writer.set_watermark_delay(10**9)
+        first = clock.read()
+        writer.append_event(clock, 1)
+        writer.append_stamp(None, 2)
+        writer.append_event(clock, 0, first.counter)
+        last = clock.now()
+    captured, current, empty = merge_files(tmp_path / "stamps")
+    assert tuple(int(captured[name]) for name in first.stamp._fields) == first.stamp
+    assert first.stamp.time_ns < int(current["time_ns"]) < int(empty["estimate_ns"]) < last.time_ns
+    assert (empty["time_ns"], empty["wide_latest_ns"]) == ("", "")
+    assert empty["estimate_kind"] == "append_time"
 
 
 def test_python_writer_reports_errors(curlew: ModuleType, tmp_path: Path) -> None:
@@ -184,6 +202,8 @@ def test_library_exports_only_its_interface() -> None:
     assert "curlew_now@@CURLEW_1" in symbols
     assert all(
         name.startswith(("curlew_", "curlew::Clock::", "curlew::SystemTimeConverter::", "CURLEW_1"))
+        # The inline StampWriter calls these.
+        or name.startswith(("curlew::append_event(", "curlew::get_forked_writer_category("))
         # The inline Clock::now() writes these.
         or name in ("curlew::thread_last_read@@CURLEW_1", "curlew::thread_last_answer@@CURLEW_1")
         for name in symbols

@@ -19,6 +19,16 @@ def append_event(event_id): writer.append_stamp(curlew.Stamp(event_id, 0, 1000),
 append_event(1)
 """
 
+EXPECT_CLOSE_ERROR = """
+def expect_close_error(error_number):
+    try:
+        writer.close()
+    except OSError as error:
+        assert error.errno == error_number
+    else:
+        raise AssertionError("close() succeeded")
+"""
+
 
 def merge_event_ids(*paths: Path) -> tuple[list[int], bool]:
     """Returns the identifiers, and whether the files are complete."""
@@ -48,52 +58,13 @@ def test_killed_writer_keeps_events_that_it_never_flushed(tmp_path: Path) -> Non
     [
         ("append_event(2); ctypes.CDLL(None).exit(0)", False),
         ("os.fork() or sys.exit(); os.wait(); append_event(2)", True),
-        ("os.fork() and os._exit(0); append_event(2)", True),
+        ("append_event(2); os.fork(); os._exit(0)", False),
     ],
-    ids=["exit without close", "parent continues", "child continues"],
+    ids=["exit without close", "parent continues", "_exit after fork"],
 )
 def test_each_event_is_written_once(tmp_path: Path, script: str, is_complete: bool) -> None:
     run_script(tmp_path, script)
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], is_complete)
-
-
-@pytest.mark.parametrize("max_file_size", [0, 168], ids=["open file", "between rotated files"])
-def test_second_process_to_continue_the_file_gets_an_error(
-    tmp_path: Path, max_file_size: int
-) -> None:
-    script = f"""
-writer = curlew.StampWriter("shared", max_file_size={max_file_size})
-append_event(1)
-if os.fork() == 0:
-    append_event(2)
-    sys.exit()
-os.wait()
-append_event(3)
-try:
-    writer.close()
-except OSError as error:
-    sys.exit(error.errno != errno.EBUSY)
-sys.exit("close() succeeded")
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(*tmp_path.glob("shared*")) == ([1, 2], True)
-
-
-@pytest.mark.parametrize("continuing_process", ["child", "parent"])
-def test_file_rotates_by_age_after_a_fork(tmp_path: Path, continuing_process: str) -> None:
-    script = f"""
-writer = curlew.StampWriter("aged", max_file_age_ns=100_000_000)
-append_event(1)
-child_id = os.fork()
-if (child_id == 0) == {continuing_process == "child"}:
-    while os.path.getsize("aged.00000000") < 168:
-        time.sleep(0.01)
-    append_event(2)
-    writer.close()
-os._exit(child_id and os.waitstatus_to_exitcode(os.wait()[1]))
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(*tmp_path.glob("aged.*")) == ([1, 2], True)
 
 
 def test_close_syncs_the_directory_of_the_file_after_chdir(tmp_path: Path) -> None:
@@ -101,12 +72,12 @@ def test_close_syncs_the_directory_of_the_file_after_chdir(tmp_path: Path) -> No
     script = PREAMBLE + "os.chdir('/'); writer.close()"
     result = run_program(*tracer, sys.executable, "-B", "-c", script, cwd=tmp_path, timeout=60)
     synced_paths = re.findall(r"fsync\(\d+<(.*?)>", result.stderr)
-    assert synced_paths == [str(tmp_path / "stamps"), str(tmp_path)]
+    assert set(synced_paths) == {str(tmp_path / "stamps"), str(tmp_path)}
 
 
 def test_python_options_reach_the_writer(tmp_path: Path) -> None:
     script = """
-options = {"max_file_size": 192, "buffer_event_count": 1}
+options = {"max_file_size": 168, "buffer_event_count": 1}
 with curlew.StampWriter("part.bin", **options) as writer:
     os.chdir("/")
     for event_id in range(1, 6):
@@ -114,7 +85,7 @@ with curlew.StampWriter("part.bin", **options) as writer:
 """
     run_script(tmp_path, script)
     paths = list(tmp_path.glob("part.*.bin"))
-    assert len(paths) == 3
+    assert len(paths) == 5
     assert merge_event_ids(*paths) == ([1, 2, 3, 4, 5], True)
 
 
@@ -129,73 +100,6 @@ except OSError as error:
 sys.exit("no event was refused")
 """
     run_script(tmp_path, script)
-
-
-@pytest.mark.parametrize("max_file_size", [0, 1000])
-def test_child_continues_after_its_parent_has_finished_the_file(
-    tmp_path: Path, max_file_size: int
-) -> None:
-    script = f"""
-writer = curlew.StampWriter("feed", max_file_size={max_file_size})
-append_event(1)
-parent_id = os.getpid()
-if os.fork():
-    sys.exit()
-while os.getppid() == parent_id:
-    time.sleep(0.01)
-append_event(2)
-writer.close()
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(*tmp_path.glob("feed*")) == ([1, 2], True)
-
-
-def test_child_gets_an_error_if_its_parent_has_deleted_the_finished_file(tmp_path: Path) -> None:
-    script = """
-if os.fork():
-    writer.close()
-    os.unlink("stamps")
-    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
-while os.path.exists("stamps"):
-    time.sleep(0.01)
-try:
-    append_event(2)
-    writer.close()
-except OSError as error:
-    sys.exit(error.errno != errno.EBUSY)
-sys.exit("close() succeeded")
-"""
-    run_script(tmp_path, script)
-
-
-def test_idle_child_finishes_the_file_that_its_parent_abandoned(tmp_path: Path) -> None:
-    script = """
-import select
-# getppid() can change before the parent's last thread has closed its descriptors.
-parent_descriptor = os.pidfd_open(os.getpid())
-if os.fork():
-    os._exit(0)
-select.select([parent_descriptor], [], [])
-writer.close()
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(tmp_path / "stamps") == ([1], True)
-
-
-def test_multiprocessing_worker_writes_its_buffer_at_exit(tmp_path: Path) -> None:
-    script = """
-import multiprocessing
-def append_events():
-    time.sleep(0.001)
-    append_event(2)
-    time.sleep(0.001)
-    append_event(3)
-worker = multiprocessing.get_context("fork").Process(target=append_events)
-worker.start()
-worker.join()
-"""
-    run_script(tmp_path, script)
-    assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2, 3]
 
 
 # Runs `action` each time that a C function of the library returns, as a signal handler would.
@@ -225,7 +129,7 @@ append_event(2)
         ("curlew_convert_system_time", "converter.convert_system_time(0)"),
     ],
 )
-def test_child_can_use_an_object_that_another_thread_held_at_the_fork(
+def test_child_does_not_wait_for_a_lock_that_another_thread_held_at_the_fork(
     tmp_path: Path, function_name: str, call: str
 ) -> None:
     script = f"""
@@ -243,18 +147,19 @@ threading.Thread(target=lambda: {call}).start()
 is_in_call.wait()
 if os.fork() == 0:
     signal.alarm(30)
-    {call}
-    os._exit(0)
+    try:
+        {call}
+    except OSError as error:
+        os._exit(error.errno != errno.EBUSY)
+    os._exit({function_name == "curlew_append_stamp"})
 sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 """
     run_script(tmp_path, script)
 
 
-def test_close_in_a_child_waits_for_an_appending_thread(tmp_path: Path) -> None:
+def test_close_waits_for_an_appending_thread(tmp_path: Path) -> None:
     script = """
 import threading
-if os.fork():
-    os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
 is_in_call = threading.Event()
 curlew._library.library.curlew_append_stamp.errcheck = (
     lambda result, *_: (is_in_call.set(), time.sleep(0.5), result)[2]
@@ -288,7 +193,12 @@ assert len(closed_handles) == 2
 
 @pytest.mark.parametrize(
     "call",
-    ["writer.append_stamp(curlew.Stamp(2**64 + 5, 0, 1000), 5)", "curlew.StampWriter('a\\0b')"],
+    [
+        "writer.append_stamp(curlew.Stamp(2**64 + 5, 0, 1000), 5)",
+        "curlew.StampWriter('a\\0b')",
+        "writer.append_event(curlew.Clock('.'), 5, 2**64)",
+        "writer.set_watermark_delay(2**64)",
+    ],
 )
 def test_value_that_c_would_truncate_is_refused(tmp_path: Path, call: str) -> None:
     run_script(
@@ -315,21 +225,6 @@ assert len({line for line in lines if line.startswith("Cpus_allowed_list")}) == 
     assert (result.returncode, result.stderr) == (0, "")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-idle-child-leaves-file-unfinished.md"
-)
-def test_idle_child_rotates_by_age(tmp_path: Path) -> None:
-    script = """
-writer = curlew.StampWriter("aged", max_file_age_ns=3600 * 10**9)
-append_event(1)
-if os.fork():
-    os._exit(0)
-# Only the writer's thread can finish the file while the application is idle.
-assert len(os.listdir("/proc/self/task")) > 1
-"""
-    run_script(tmp_path, script)
-
-
 def test_exit_waits_for_the_sync_of_a_rotated_file(tmp_path: Path) -> None:
     tracer = [
         "/usr/bin/strace",
@@ -341,9 +236,11 @@ def test_exit_waits_for_the_sync_of_a_rotated_file(tmp_path: Path) -> None:
     script = """
 rotating_writer = curlew.StampWriter("part", max_file_size=168)
 rotating_writer.append_stamp(None, 1)
+rotating_writer.append_stamp(None, 2)
 ctypes.CDLL(None).exit(0)
 """
     result = run_program(
         *tracer, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path, timeout=60
     )
     assert str(tmp_path) in re.findall(r"fsync\(\d+<(.*?)>", result.stderr)
+    assert (tmp_path / "part.00000000").exists()

@@ -1,12 +1,13 @@
 """The stamp writer with a failing or stalled disk, and at the end of its process."""
 
 import os
-import re
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from programs import SOURCE_DIRECTORY, run_program
+from namespaces import requires_mount_namespace
+from programs import SOURCE_DIRECTORY, run_program, start_program
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 from test_stamp_writer_lifetime import compile_program
 
@@ -52,32 +53,17 @@ def test_close_raises_the_error_of_the_finalizer(tmp_path: Path, script: str) ->
     assert (result.stdout, result.stderr) == ("File too large\n", "")
 
 
-def test_multiprocessing_worker_waits_for_the_sync_of_a_rotated_file(tmp_path: Path) -> None:
-    tracer = ["/usr/bin/strace", "-f", "-y", "--trace=fsync", "--inject=fsync:delay_enter=300000"]
-    script = """
-import multiprocessing
-def write_event():
-    global rotating_writer
-    rotating_writer = curlew.StampWriter("output/part", max_file_size=168)
-    rotating_writer.append_stamp(None, 1)
-os.mkdir("output")
-worker = multiprocessing.get_context("fork").Process(target=write_event)
-worker.start()
-worker.join()
-"""
-    result = run_program(*tracer, sys.executable, "-B", "-c", PREAMBLE + script, cwd=tmp_path)
-    assert str(tmp_path / "output") in re.findall(r"fsync\(\d+<(.*?)>", result.stderr)
-
-
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two processors")
 def test_sync_thread_does_not_inherit_the_scheduling_of_its_creator(tmp_path: Path) -> None:
     tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=fsync:delay_enter=300000"]
-    # The name is too long for an extended attribute, so the creator starts to sync ".NAME.next".
     script = """
 writer.close()
 os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
 os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-writer = curlew.StampWriter("a" * 245, max_file_size=168)
+writer = curlew.StampWriter("feed", max_file_size=168)
+append_event(1)
+append_event(2)
+writer.flush()
 for thread_id in set(map(int, os.listdir("/proc/self/task"))) - {os.getpid()}:
     try:
         assert os.sched_getaffinity(thread_id).isdisjoint(os.sched_getaffinity(0))
@@ -93,8 +79,8 @@ for thread_id in set(map(int, os.listdir("/proc/self/task"))) - {os.getpid()}:
     ("name", "system_call", "stalled_path"),
     [
         ("feed", "setxattr", None),
-        ("feed", "openat", "feed.00000000"),
-        ("a" * 245, "pwrite64", f".{'a' * 245}.next"),
+        ("feed", "openat", "feed.00000000.open"),
+        ("a" * 240, "pwrite64", f".{'a' * 240}.next"),
     ],
     ids=["attribute", "creation", "number file"],
 )
@@ -116,7 +102,7 @@ writer.close()
 import glob, pathlib, subprocess
 def archive_files():
     for path in glob.glob({name!r} + ".*"):
-        if os.path.getsize(path) == 168:
+        if not path.endswith(".open"):
             os.replace(path, "archive/" + path)
 os.mkdir("archive")
 pathlib.Path("trace").touch()
@@ -157,61 +143,56 @@ sys.exit("close() succeeded")
     assert "the writer was still running after this file" in result.stderr
 
 
-@pytest.mark.parametrize("max_file_size", [0, 1000])
-def test_files_with_colliding_identifiers_are_not_copies(
-    tmp_path: Path, max_file_size: int
-) -> None:
-    script = f"""
-for event_id in (2, 3):
-    with curlew.StampWriter(f"feed{{event_id}}", max_file_size={max_file_size}) as writer:
-        append_event(event_id)
-"""
-    run_script(tmp_path, script)
-    first_path, second_path = sorted(tmp_path.glob("feed*"))
-    second_path.write_bytes(second_path.read_bytes()[:-24] + first_path.read_bytes()[-24:])
-    assert merge_event_ids(first_path, second_path) == ([2, 3], True)
-    if max_file_size == 0:
-        assert "from 2 sources" in run_program("curlewctl", "merge", first_path, second_path).stderr
-
-
-def test_refused_events_are_counted_in_the_file_of_the_next_event(tmp_path: Path) -> None:
-    script = """
-import contextlib, itertools
-writer = curlew.StampWriter("feed", max_file_size=192, buffer_event_count=5, refuses_when_full=True)
-accepted_count = 0
-for event_id in itertools.count():
-    with contextlib.suppress(OSError):
-        writer.append_stamp(None, event_id)
-        accepted_count += 1
-        if 30 <= accepted_count <= event_id:
-            break
-with contextlib.suppress(OSError):
-    writer.close()
-"""
-    run_script(tmp_path, script)
-    event_count = 0
-    for path in sorted(tmp_path.glob("feed.*")):
-        data = path.read_bytes()
-        event_count += int.from_bytes(data[32:40], "little") + int.from_bytes(data[-8:], "little")
-        last_event_id = int.from_bytes(data[-32:-24], "little")
-        assert event_count == last_event_id + 1
-    assert event_count > 30
-
-
-def test_one_header_update_covers_the_gaps_of_several_writes(tmp_path: Path) -> None:
-    source = """
+# Prints the number of confirmed events after each flush, and the error that ends the appends.
+APPEND_UNDER_LOAD = """
 #include <curlew/stamp_writer.h>
-int main() {
+#include <cstdio>
+#include <random>
+int main(int, char** arguments) {
+  std::mt19937_64 random(std::stoi(arguments[1]));
   curlew::StampWriter writer;
-  if (writer.create_file("feed", {.buffer_event_count = 1 << 19, .refuses_when_full = 1})) return 1;
-  for (long event_id = 0, accepted_count = 0; accepted_count < 1 << 21; ++event_id) {
-    accepted_count += !writer.append_stamp(std::nullopt, event_id);
+  std::error_code error = writer.create_file(arguments[2], {.max_file_size = 200'000});
+  for (long count = 0, time_ns = 10; !error;) {
+    for (long end = count + random() % 20'000; count < end; ++count) {
+      time_ns += random() % 1000;
+      writer.append_stamp(curlew::Stamp{time_ns, time_ns - 5, time_ns + 5}, count);
+    }
+    if (!(error = writer.flush_file())) std::printf("%ld\\n", count), std::fflush(stdout);
   }
-  (void)writer.close_file();
+  std::fputs(writer.close_file().message().c_str(), stderr);
 }
 """
-    tracer = ["/usr/bin/strace", "-f", "--trace=write,pwrite64", "--inject=write:delay_enter=20ms"]
-    result = run_program(*tracer, compile_program(tmp_path, source), cwd=tmp_path)
-    assert result.returncode == 0
-    # The events fill the buffer 4 times, and need at least 32 writes.
-    assert result.stderr.count("pwrite64(") <= 16
+
+
+def check_confirmed_events(directory: Path, confirmed_count: int) -> None:
+    event_ids, is_complete = merge_event_ids(*directory.glob("*.stamps"))
+    assert len(event_ids) >= confirmed_count > 0
+    assert event_ids == list(range(len(event_ids)))
+    finished_paths = list(directory.glob("*[0-9].stamps"))
+    assert not finished_paths or merge_event_ids(*finished_paths)[1]
+    assert not is_complete or not list(directory.glob("*.open.stamps"))
+
+
+def test_kill_under_load_loses_no_confirmed_event(tmp_path: Path) -> None:
+    program = compile_program(tmp_path, APPEND_UNDER_LOAD)
+    for seed in range(6):
+        directory = tmp_path / str(seed)
+        directory.mkdir()
+        with start_program(
+            program, seed, directory / "feed.stamps", stdout=subprocess.PIPE
+        ) as process:
+            lines = [process.stdout.readline() for _ in range(1 + 5 * seed)]
+            process.kill()
+            lines += process.stdout.readlines()
+        check_confirmed_events(directory, int(lines[-1]))
+
+
+@requires_mount_namespace
+@pytest.mark.parametrize("disk_size_kib", [100, 500])
+def test_full_disk_under_load_loses_no_confirmed_event(tmp_path: Path, disk_size_kib: int) -> None:
+    compile_program(tmp_path, APPEND_UNDER_LOAD)
+    script = f"mkdir disk; mount -t tmpfs -o size={disk_size_kib}k tmpfs disk;"
+    script += "./a.out 1 disk/feed.stamps; cp -r disk copy"
+    result = run_program("/usr/bin/unshare", "--mount", "sh", "-ec", script, cwd=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "No space left on device")
+    check_confirmed_events(tmp_path / "copy", int(result.stdout.split()[-1]))

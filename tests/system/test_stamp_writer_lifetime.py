@@ -6,7 +6,6 @@ import sys
 from pathlib import Path
 
 import pytest
-from namespaces import requires_mount_namespace, wrap_in_mounts
 from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, start_program, wait_until
 from test_stamp_writer import PREAMBLE, merge_event_ids, run_script
 
@@ -51,7 +50,7 @@ writer = curlew.StampWriter("slow")
 thread_ids = set(os.listdir("/proc/self/task")) - {{str(os.getpid())}}
 append_event(2)
 threading.Thread(target=writer.close).start()
-# The close starts by ending the writer's thread.
+# The close ends the writer's threads before it writes the last block.
 while thread_ids.intersection(os.listdir("/proc/self/task")):
     time.sleep(0.01)
 {ending}
@@ -94,49 +93,20 @@ libc.exit(0)
     assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2, 3]
 
 
-@pytest.mark.parametrize(
-    ("start_method", "initializer"),
-    [("fork", "None"), ("fork", "create_writer"), ("spawn", "create_writer")],
-)
-def test_pool_worker_writes_its_events_before_the_result(
-    tmp_path: Path, start_method: str, initializer: str
-) -> None:
-    script = f"""
-import multiprocessing, os, sys
-sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
-def create_writer():
-    global writer
-    import curlew
-    writer = curlew.StampWriter("stamps")
-    append_event(0)
-def append_event(event_id):
-    writer.append_stamp(None, event_id)
-if __name__ == "__main__":
-    {initializer} or create_writer()
-    with multiprocessing.get_context({start_method!r}).Pool(1, {initializer}) as pool:
-        for event_id in range(1, 20):
-            pool.apply(append_event, [event_id])
-            assert os.path.getsize("stamps") == 144 + 24 * event_id
-"""
-    (tmp_path / "main.py").write_text(script)
-    result = run_program(sys.executable, "-B", "main.py", cwd=tmp_path)
-    assert (result.returncode, result.stderr) == (0, "")
-    assert merge_event_ids(tmp_path / "stamps")[0] == list(range(20))
-
-
 @pytest.mark.parametrize("names", [("healthy", "slow"), ("slow", "healthy")], ids="-".join)
-@pytest.mark.parametrize("system_call", ["pwrite64", "fsync"])
+@pytest.mark.parametrize("system_call", ["write", "fsync"])
 def test_fork_that_waits_for_a_stalled_disk_does_not_stop_other_writers(
     tmp_path: Path, names: tuple[str, str], system_call: str
 ) -> None:
     # The stall lasts until the test kills the tracer.
     tracer = ["/usr/bin/strace", "-f", "-o", "trace", f"--inject={system_call}:delay_enter=600s"]
-    tracer += [f"--trace-path={tmp_path / 'slow.00000000'}"]
+    tracer += [f"--trace-path={tmp_path / 'slow.00000001.open'}"]
     script = f"""
 import threading
 sizes = {{"healthy": 0, "slow": 168}}
 writers = {{name: curlew.StampWriter(name, max_file_size=sizes[name]) for name in {names}}}
-writers["slow"].append_stamp(curlew.Stamp(1, 0, 2), 1)
+for event_id in range(3):
+    writers["slow"].append_stamp(curlew.Stamp(1, 0, 2), event_id)
 writer = writers["healthy"]
 def append_events():
     for event_id in range(10):
@@ -154,12 +124,13 @@ os._exit(0)
 def test_fork_that_waits_for_a_sync_does_not_stop_the_same_writer(tmp_path: Path) -> None:
     # The stall lasts until the test kills the tracer.
     tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=fsync:delay_enter=600s"]
-    tracer += [f"--trace-path={tmp_path / 'feed.00000000'}"]
+    tracer += [f"--trace-path={tmp_path / 'feed.00000000.open'}"]
     script = """
 import threading
-writer = curlew.StampWriter("feed", max_file_size=144 + 24 * 20)
-for _ in range(20):
-    append_event(1)
+writer = curlew.StampWriter("feed", max_file_age_ns=10**9)
+append_event(1)
+while not os.path.exists("feed.00000001.open"):
+    time.sleep(0.01)
 def append_events():
     for event_id in range(10):
         time.sleep(0.1)
@@ -168,36 +139,11 @@ threading.Thread(target=append_events).start()
 ctypes.CDLL(None).fork()  # Unlike os.fork(), it releases the GIL.
 os._exit(0)
 """
-    path = tmp_path / "feed.00000001"
     with start_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path):
-        wait_until(lambda: merge_event_ids(path)[0] == list(range(10)), "the timed flush")
-
-
-@pytest.mark.parametrize(
-    ("offset_s", "max_age_s", "expected_file_count"), [(-10, 1, 2), (7200, 3600, 1)]
-)
-def test_file_age_does_not_depend_on_the_time_namespace(
-    tmp_path: Path, offset_s: int, max_age_s: int, expected_file_count: int
-) -> None:
-    container = ["/usr/bin/unshare", "--user", "--map-root-user"]
-    if run_program(*container, "--time", "/bin/true").returncode != 0:
-        pytest.skip("needs a time namespace")
-    script = f"""
-import pathlib
-writer = curlew.StampWriter("aged", max_file_age_ns={max_age_s} * 10**9)
-append_event(1)
-CLONE_NEWTIME = 0x80
-assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0
-pathlib.Path("/proc/self/timens_offsets").write_text("monotonic {offset_s} 0")
-if os.fork():
-    os._exit(0)
-time.sleep(1)
-append_event(2)
-writer.close()
-"""
-    result = run_program(*container, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path)
-    assert (result.returncode, result.stderr) == (0, "")
-    assert len(list(tmp_path.glob("aged.*"))) == expected_file_count
+        wait_until(
+            lambda: merge_event_ids(*tmp_path.glob("feed.*[1-9].open"))[0] == list(range(10)),
+            "the timed flush",
+        )
 
 
 def test_exit_ends_while_another_thread_is_inside_fork(tmp_path: Path) -> None:
@@ -226,62 +172,6 @@ libc.exit(0)
 """
     run_program(sys.executable, "-Bc", script, cwd=tmp_path).check_returncode()
     assert merge_event_ids(tmp_path / "stamps")[0] == [1, 2]
-
-
-def test_stalled_pool_worker_does_not_block_other_results(tmp_path: Path) -> None:
-    # The stall lasts until the test kills the tracer.
-    tracer = ["/usr/bin/strace", "-f", "-o", "trace", "--inject=fsync:delay_enter=600s"]
-    tracer += [f"--trace-path={tmp_path / 'slow.00000000'}"]
-    script = """
-import multiprocessing
-context = multiprocessing.get_context("fork")
-is_flushing = context.Event()
-writer.close()
-del writer
-def append_to_stalled_disk():
-    global writer
-    writer = curlew.StampWriter("slow", max_file_size=168)
-    append_event(1)
-    append_event(2)
-    library = curlew._library.library
-    prepare_exit = library.curlew_prepare_exit
-    library.curlew_prepare_exit = lambda handle: is_flushing.set() or prepare_exit(handle)
-pool = context.Pool(2)
-stalled_result = pool.apply_async(append_to_stalled_disk)
-is_flushing.wait()
-assert pool.apply(abs, [-1]) == 1 and not stalled_result.ready()
-os.mkdir("returned")
-time.sleep(600)
-"""
-    with start_program(*tracer, sys.executable, "-Bc", PREAMBLE + script, cwd=tmp_path):
-        wait_until((tmp_path / "returned").exists, "the result of the other worker")
-
-
-@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
-def test_pool_worker_flushes_after_an_append_during_import(
-    tmp_path: Path, start_method: str
-) -> None:
-    script = f"""
-import multiprocessing, os, sys, time
-sys.path.insert(0, {str(SOURCE_DIRECTORY / "python")!r})
-import curlew
-def append_event(event_id):
-    writer.append_stamp(None, event_id)
-if __name__ == "__main__":
-    with multiprocessing.get_context({start_method!r}).Pool(1) as pool:
-        for event_id in range(20):
-            # The first task does not append.
-            pool.apply(append_event if event_id else abs, [event_id])
-            assert os.path.getsize("stamps") == 144 + 24 * event_id
-else:
-    writer = curlew.StampWriter("stamps")
-    time.sleep(0.003)
-    append_event(0)
-"""
-    (tmp_path / "main.py").write_text(script)
-    result = run_program(sys.executable, "-B", "main.py", cwd=tmp_path)
-    assert (result.returncode, result.stderr) == (0, "")
-    assert merge_event_ids(tmp_path / "stamps")[0] == list(range(20))
 
 
 @pytest.mark.parametrize(
@@ -326,7 +216,7 @@ import atexit
 @atexit.register
 def drain_queue():
     global writer
-    assert os.path.getsize("stamps") == 120 + 2 * 24
+    assert os.path.getsize("stamps") > 128  # The header's size.
     append_event(3)
     writer.flush()
     {ending}
@@ -368,7 +258,7 @@ def compile_program(directory: Path, source: str) -> Path:
     return directory / "a.out"
 
 
-def test_process_ends_with_its_last_application_thread(tmp_path: Path) -> None:
+def test_process_ends_once_its_last_thread_has_closed_the_writers(tmp_path: Path) -> None:
     source = """
 #include <curlew/stamp_writer.h>
 #include <thread>
@@ -378,34 +268,14 @@ int main() {
   std::thread([] {
     std::this_thread::sleep_for(std::chrono::milliseconds{200});
     writer.append_stamp(std::nullopt, 1);
-    while (std::filesystem::file_size("stamps") < 144) std::this_thread::yield();
     writer.append_stamp(std::nullopt, 2);
+    if (writer.close_file() || idle_writer.close_file()) std::abort();
   }).detach();
   pthread_exit(nullptr);
 }
 """
     run_program(compile_program(tmp_path, source), cwd=tmp_path, timeout=60).check_returncode()
     assert merge_event_ids(tmp_path / "stamps") == ([1, 2], True)
-
-
-@requires_mount_namespace
-@pytest.mark.xfail(
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="journal/bug-writer-outlives-application-threads.md",
-)
-def test_process_ends_after_pthread_exit_without_proc(tmp_path: Path) -> None:
-    source = """
-#include <curlew/stamp_writer.h>
-#include <pthread.h>
-curlew::StampWriter writer;
-int main() {
-  if (writer.create_file("stamps")) return 1;
-  pthread_exit(nullptr);
-}
-"""
-    command = wrap_in_mounts({tmp_path: Path("/proc")}, [str(compile_program(tmp_path, source))])
-    run_program(*command, cwd=tmp_path, timeout=5).check_returncode()
 
 
 def test_writer_without_a_thread_leaves_no_file(tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ import contextlib
 import shutil
 import struct
 import subprocess
+import sys
 import time
 import uuid
 from pathlib import Path
@@ -15,11 +16,11 @@ import curlew
 import pytest
 from checked_readers import CheckedReaders, start_checked_readers
 from curlew_daemon import Host, start_local_servers
-from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, start_program, wait_until
+from programs import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_program, start_program, wait_until
 
 RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build/releases"
 # The arguments with which the reader program of each release runs two readers.
-RELEASES = {"0.1.0": [2], "0.4.0": [2, 0]}
+RELEASES = {"0.1.0": [2], "0.5.0": [2, 0]}
 requires_releases = pytest.mark.skipif(
     not RELEASE_DIRECTORY.exists(), reason="scripts/build-releases.sh has not run"
 )
@@ -135,3 +136,36 @@ def test_previous_inline_reader_leaves_a_deleted_page_unless_it_has_the_first_li
                 assert unanswered_share == 0
             with host.start_daemon():
                 readers.wait_for_answers()
+
+
+@requires_releases
+def test_stamp_writers_of_the_latest_release_run_on_the_current_library(tmp_path: Path) -> None:
+    """The C++ example and the Python package of 0.5.0 each write a file with both libraries."""
+    release_directory = RELEASE_DIRECTORY / "0.5.0"
+    command = ["c++", "-std=c++20", "-Iinclude", "examples/capture_events.cpp", "-Lbuild/lib"]
+    subprocess.run([*command, "-lcurlew", "-o", tmp_path / "a"], cwd=release_directory, check=True)
+    shutil.copytree(release_directory / "python/curlew", tmp_path / "curlew")
+    script = """
+import curlew, sys
+clock = curlew.Clock(sys.argv[2])
+with curlew.StampWriter(sys.argv[1]) as writer:
+    writer.append_stamp(clock.now(), 1)
+    writer.append_stamp(None, 2)
+"""
+    with start_local_servers(3) as addresses:
+        host = Host(tmp_path, addresses)
+        with host.start_daemon():
+            host.wait_for_sync()
+            for version, build in ((2, release_directory / "build"), (3, BUILD_DIRECTORY)):
+                for index, program in enumerate((["./a"], [sys.executable, "-Bc", script])):
+                    path = tmp_path / f"{version}-{index}.stamps"
+                    subprocess.run(
+                        [*program, path, host.runtime_directory],
+                        cwd=tmp_path,
+                        env={"LD_LIBRARY_PATH": str(build.resolve() / "lib")},
+                        check=True,
+                    )
+                    assert path.read_bytes()[8] == version
+    result = run_program("curlewctl", "merge", *tmp_path.glob("*.stamps"))
+    assert (result.returncode, result.stdout.count("\n")) == (0, 1 + 2 * 1002)
+    assert result.stdout.count(",append_time\n") == 1
