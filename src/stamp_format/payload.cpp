@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 #include <new>
+#include <utility>
 
 namespace curlew::stamp_format {
 namespace {
@@ -84,34 +85,33 @@ ColumnHeader encode_column(std::span<const RecordedEvent> events, const auto& ge
   return header;
 }
 
+/// Adds the differences from `first_index` on to `value`, and stores each sum.
 template <std::size_t kPlaneCount>
-void accumulate_deltas(const ColumnHeader& header, const std::byte* planes,
-                       std::span<std::uint64_t> values) {
-  const std::size_t delta_count = values.size() - 1;
-  const std::uint64_t min_delta = header.min_delta;
-  std::uint64_t value = values[0] = header.first_value;
-  for (std::size_t index = 0; index < delta_count; ++index) {
+void accumulate_deltas(std::uint64_t min_delta, Bytes planes, std::size_t first_index,
+                       std::uint64_t value, std::span<std::uint64_t> values) {
+  const std::size_t plane_size = planes.size() / std::max<std::size_t>(kPlaneCount, 1);
+  for (std::size_t index = 0; index < values.size(); ++index) {
     std::uint64_t delta = min_delta;
     for (std::size_t plane = 0; plane != kPlaneCount; ++plane) {
-      delta += static_cast<std::uint64_t>(planes[plane * delta_count + index]) << (8 * plane);
+      delta += static_cast<std::uint64_t>(planes[plane * plane_size + first_index + index])
+               << (8 * plane);
     }
-    values[index + 1] = value += delta;
+    values[index] = value += delta;
   }
 }
 
-/// Writes up to 3 elements past the end of `values`.
-void accumulate_packed_deltas(const ColumnHeader& header, Bytes plane, std::uint64_t* values) {
-  const std::uint64_t min_delta = header.min_delta;
-  std::uint64_t value = *values = header.first_value;
-  for (const std::byte byte : plane) {
-    for (std::size_t shift = 0; shift < 8; shift += kPackedBitCount) {
-      *++values = value += min_delta + (static_cast<std::uint64_t>(byte) >> shift & 3);
-    }
+void accumulate_packed_deltas(std::uint64_t min_delta, Bytes plane, std::size_t first_index,
+                              std::uint64_t value, std::span<std::uint64_t> values) {
+  for (std::size_t index = first_index; std::uint64_t & result : values) {
+    const auto byte = static_cast<std::uint64_t>(plane[index / kValuesPerPackedByte]);
+    result = value += min_delta + (byte >> (index++ % kValuesPerPackedByte * kPackedBitCount) & 3);
   }
 }
 
-/// Consumes one column of `bytes`. Returns false if it is malformed.
-bool decode_column(Bytes& bytes, std::span<std::uint64_t> values) {
+/// Consumes one column of `bytes`, and decodes its `values` from `first_index` on. `last_value`
+/// precedes them. Returns false if the column is malformed.
+bool decode_column(Bytes& bytes, std::size_t event_count, std::size_t first_index,
+                   std::uint64_t last_value, std::span<std::uint64_t> values) {
   static constexpr std::array kAccumulators{
       accumulate_deltas<0>, accumulate_deltas<1>, accumulate_deltas<2>,
       accumulate_deltas<3>, accumulate_deltas<4>, accumulate_deltas<5>,
@@ -122,15 +122,21 @@ bool decode_column(Bytes& bytes, std::span<std::uint64_t> values) {
   }
   std::memcpy(&header, bytes.data(), sizeof header);
   const std::size_t size =
-      sizeof header + header.get_plane_count() * header.get_plane_size(values.size() - 1);
+      sizeof header + header.get_plane_count() * header.get_plane_size(event_count - 1);
   if (bytes.size() < size) {
     return false;
   }
   const Bytes planes = bytes.first(size).subspan(sizeof header);
+  if (first_index == 0) {
+    last_value = values[0] = header.first_value;
+    values = values.subspan(1);
+    ++first_index;
+  }
   if (header.bit_count == kPackedBitCount) {
-    accumulate_packed_deltas(header, planes, values.data());
+    accumulate_packed_deltas(header.min_delta, planes, first_index - 1, last_value, values);
   } else if (header.bit_count % 8 == 0 && header.get_plane_count() <= kMaxPlaneCount) {
-    kAccumulators[header.get_plane_count()](header, planes.data(), values);
+    kAccumulators[header.get_plane_count()](header.min_delta, planes, first_index - 1, last_value,
+                                            values);
   } else {
     return false;
   }
@@ -138,13 +144,15 @@ bool decode_column(Bytes& bytes, std::span<std::uint64_t> values) {
   return true;
 }
 
-/// Returns false if an event is invalid or outside the limits of `header`.
+/// Returns false if an event is invalid or outside the limits of `header`. Extends
+/// `time_range_ns` by the events' times.
 bool assemble_events(const BlockHeader& header, const std::uint64_t* values,
-                     std::span<RecordedEvent> events) {
+                     std::span<RecordedEvent> events,
+                     std::pair<std::int64_t&, std::int64_t&> time_range_ns) {
   const FileTotals totals = header.totals;
   const std::size_t count = events.size();
-  std::int64_t min_time_ns = std::numeric_limits<std::int64_t>::max();
-  std::int64_t max_time_ns = kNoTimeNs;
+  std::int64_t min_time_ns = time_range_ns.first;
+  std::int64_t max_time_ns = time_range_ns.second;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t kind = values[index];
     const auto time_ns = static_cast<std::int64_t>(values[count + index]);
@@ -175,7 +183,8 @@ bool assemble_events(const BlockHeader& header, const std::uint64_t* values,
       return false;
     }
   }
-  return min_time_ns == header.min_time_ns && max_time_ns <= totals.max_time_ns;
+  time_range_ns = std::pair{min_time_ns, max_time_ns};
+  return min_time_ns >= header.min_time_ns && max_time_ns <= totals.max_time_ns;
 }
 
 }  // namespace
@@ -220,7 +229,7 @@ Bytes PayloadEncoder::encode_events(std::span<const RecordedEvent> events) {
 PayloadDecoder::PayloadDecoder()
     : context_(ZSTD_createDCtx(), ZSTD_freeDCtx),
       columns_(kMaxColumnsSize),
-      values_(kColumnCount * kMaxBlockEventCount + kValuesPerPackedByte) {
+      values_(kColumnCount * kMaxBlockEventCount) {
   if (!context_) {
     throw std::bad_alloc();
   }
@@ -228,14 +237,21 @@ PayloadDecoder::PayloadDecoder()
 
 DecodeStatus PayloadDecoder::decode_events(const BlockHeader& header, Bytes bytes,
                                            std::span<RecordedEvent> events) {
+  const DecodeStatus status = open_block(header, bytes, whole_block_);
+  return status == DecodeStatus::kOk ? decode_next(whole_block_, events.first(header.event_count))
+                                     : status;
+}
+
+DecodeStatus PayloadDecoder::open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block) {
+  block.header_ = {};
+  block.read_count_ = 0;
   if (bytes.size() < header.payload_size) {
     return DecodeStatus::kTruncated;
   }
   if (compute_checksum(bytes.first(header.payload_size)) != header.payload_checksum) {
     return DecodeStatus::kPayloadChecksumMismatch;
   }
-  const std::size_t count = header.event_count;
-  if (count == 0) {
+  if (header.event_count == 0) {
     return DecodeStatus::kOk;
   }
   const std::size_t size = ZSTD_decompressDCtx(context_.get(), columns_.data(), columns_.size(),
@@ -243,13 +259,32 @@ DecodeStatus PayloadDecoder::decode_events(const BlockHeader& header, Bytes byte
   if (ZSTD_isError(size) != 0) {
     return DecodeStatus::kInvalidContent;
   }
-  Bytes columns = Bytes(columns_).first(size);
+  block.header_ = header;
+  block.columns_.assign(columns_.begin(), columns_.begin() + static_cast<std::ptrdiff_t>(size));
+  block.min_time_ns_ = BlockHeader{}.min_time_ns;
+  block.max_time_ns_ = kNoTimeNs;
+  return DecodeStatus::kOk;
+}
+
+DecodeStatus PayloadDecoder::decode_next(OpenBlock& block, std::span<RecordedEvent> events) {
+  const std::size_t count = events.size();
+  if (count == 0) {
+    return DecodeStatus::kOk;
+  }
+  Bytes columns = block.columns_;
   for (std::size_t column = 0; column < kColumnCount; ++column) {
-    if (!decode_column(columns, std::span(values_).subspan(column * count, count))) {
+    const auto values = std::span(values_).subspan(column * count, count);
+    if (!decode_column(columns, block.header_.event_count, block.read_count_,
+                       block.last_values_[column], values)) {
       return DecodeStatus::kInvalidContent;
     }
+    block.last_values_[column] = values.back();
   }
-  return columns.empty() && assemble_events(header, values_.data(), events.first(count))
+  block.read_count_ += count;
+  return columns.empty() &&
+                 assemble_events(block.header_, values_.data(), events,
+                                 {block.min_time_ns_, block.max_time_ns_}) &&
+                 (block.get_unread_count() > 0 || block.min_time_ns_ == block.header_.min_time_ns)
              ? DecodeStatus::kOk
              : DecodeStatus::kInvalidContent;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -25,6 +26,24 @@ class PayloadEncoder {
   std::vector<std::byte> payload_;
 };
 
+/// A block whose events are decoded a few at a time. It takes about as much memory as its payload,
+/// so a reader can keep one for each of thousands of files.
+class OpenBlock {
+ public:
+  [[nodiscard]] std::size_t get_unread_count() const { return header_.event_count - read_count_; }
+
+ private:
+  friend class PayloadDecoder;
+
+  BlockHeader header_;
+  std::vector<std::byte> columns_;
+  std::size_t read_count_ = 0;
+  std::array<std::uint64_t, 5> last_values_{};  ///< Of each column.
+  // Of the decoded events that have an estimate.
+  std::int64_t min_time_ns_ = 0;
+  std::int64_t max_time_ns_ = 0;
+};
+
 /// Keeps no state between blocks, so one for each thread serves any number of files.
 class PayloadDecoder {
  public:
@@ -36,7 +55,13 @@ class PayloadDecoder {
   [[nodiscard]] DecodeStatus decode_events(const BlockHeader& header, Bytes bytes,
                                            std::span<RecordedEvent> events);
 
+  /// The same in steps. decode_next() fills `events`, which is no longer than the unread count.
+  /// Either can find invalid contents, but open_block() finds any damage.
+  [[nodiscard]] DecodeStatus open_block(const BlockHeader& header, Bytes bytes, OpenBlock& block);
+  [[nodiscard]] DecodeStatus decode_next(OpenBlock& block, std::span<RecordedEvent> events);
+
  private:
+  OpenBlock whole_block_;
   std::unique_ptr<ZSTD_DCtx_s, std::size_t (*)(ZSTD_DCtx_s*)> context_;
   std::vector<std::byte> columns_;
   std::vector<std::uint64_t> values_;

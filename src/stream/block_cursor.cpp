@@ -2,17 +2,24 @@
 
 #include <algorithm>
 
-#include "stamp_format/payload.h"
-
 namespace curlew {
+namespace {
+
+/// An idle writer's blocks are small.
+constexpr std::size_t kMinBlockReadSize = 4096;
+
+stamp_format::PayloadDecoder& get_thread_decoder() {
+  thread_local stamp_format::PayloadDecoder decoder;
+  return decoder;
+}
+
+}  // namespace
 
 using stamp_format::BlockHeader;
 using stamp_format::DecodeStatus;
 using stamp_format::LocatedBlock;
 
 Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::size_t size) {
-  // An idle writer's blocks are small.
-  constexpr std::size_t kMinReadSize = 4096;
   const std::uint64_t file_size = file_.get_size();
   offset = std::min(offset, file_size);
   size = std::min(size, file_size - offset);
@@ -23,7 +30,7 @@ Result<stamp_format::Bytes> BlockCursor::read_range(std::uint64_t offset, std::s
     buffer_.erase(buffer_.begin(), buffer_.end() - static_cast<std::ptrdiff_t>(kept_size));
     buffer_offset_ = offset;
     buffer_.resize(
-        std::min(std::max(size + sizeof(BlockHeader), kMinReadSize), file_size - offset));
+        std::min(std::max(size + sizeof(BlockHeader), kMinBlockReadSize), file_size - offset));
     file_.seek_offset(offset + kept_size);
     if (const auto result = file_.read_objects(std::span(buffer_).subspan(kept_size)); !result) {
       buffer_.clear();
@@ -69,17 +76,34 @@ Result<std::optional<LocatedBlock>> BlockCursor::peek_block() {
   return block;
 }
 
-Result<std::span<const stamp_format::RecordedEvent>> BlockCursor::decode_events(
-    const LocatedBlock& block) {
-  thread_local stamp_format::PayloadDecoder decoder;
-  thread_local std::vector<stamp_format::RecordedEvent> events(stamp_format::kMaxBlockEventCount);
+Result<> BlockCursor::open_block(const LocatedBlock& block) {
   CURLEW_ASSIGN_OR_RETURN(const auto payload, read_range(block.offset + sizeof(BlockHeader),
                                                          block.header.payload_size));
-  if (const DecodeStatus status = decoder.decode_events(block.header, payload, events);
+  if (const DecodeStatus status =
+          get_thread_decoder().open_block(block.header, payload, open_block_);
       status != DecodeStatus::kOk) {
     return make_block_error(status);
   }
-  return std::span(events).first(block.header.event_count);
+  advance_past(block);
+  if (payload.size() > kMinBlockReadSize && !buffer_.empty()) {
+    const std::size_t consumed_size = offset_ - std::exchange(buffer_offset_, offset_);
+    buffer_ =
+        std::vector(buffer_.begin() + static_cast<std::ptrdiff_t>(consumed_size), buffer_.end());
+  }
+  return {};
+}
+
+Result<std::span<const stamp_format::RecordedEvent>> BlockCursor::decode_events(
+    std::size_t max_count) {
+  thread_local std::vector<stamp_format::RecordedEvent> buffer(stamp_format::kMaxBlockEventCount);
+  const auto events = std::span(buffer).first(std::min(max_count, open_block_.get_unread_count()));
+  if (const DecodeStatus status = get_thread_decoder().decode_next(open_block_, events);
+      status != DecodeStatus::kOk) {
+    open_block_ = {};
+    return make_input_error("{}: byte {}: the block that ends there {}", file_.get_path(), offset_,
+                            describe_status(status));
+  }
+  return events;
 }
 
 void BlockCursor::advance_past(const LocatedBlock& block) {
@@ -88,6 +112,7 @@ void BlockCursor::advance_past(const LocatedBlock& block) {
   follows_damage_ = false;
   if (previous_.kind != stamp_format::BlockKind::kOrdinary) {
     buffer_ = std::vector<std::byte>();
+    open_block_ = {};
   }
 }
 

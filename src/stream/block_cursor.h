@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "stamp_format/block_search.h"
+#include "stamp_format/payload.h"
 #include "stream/input_file.h"
 
 namespace curlew {
@@ -21,9 +22,13 @@ class BlockCursor {
 
   /// Returns the next block, or std::nullopt after the file's last one. Does not advance.
   [[nodiscard]] Result<std::optional<stamp_format::LocatedBlock>> peek_block();
-  /// `block` is the result of peek_block(). The events are valid until this thread's next call.
+  /// Checks the payload of `block`, which is the result of peek_block(), and advances past it.
+  [[nodiscard]] Result<> open_block(const stamp_format::LocatedBlock& block);
+  /// Returns up to `max_count` further events of that block. They are valid until this thread's
+  /// next call.
   [[nodiscard]] Result<std::span<const stamp_format::RecordedEvent>> decode_events(
-      const stamp_format::LocatedBlock& block);
+      std::size_t max_count = stamp_format::kMaxBlockEventCount);
+  [[nodiscard]] bool has_unread_events() const { return open_block_.get_unread_count() > 0; }
 
   void advance_past(const stamp_format::LocatedBlock& block);
   /// Advances to the first valid block header after the current offset. Returns false without one.
@@ -41,6 +46,7 @@ class BlockCursor {
   stamp_format::FileHeader file_header_;
   std::uint64_t offset_ = sizeof(stamp_format::FileHeader);
   stamp_format::BlockHeader previous_;
+  stamp_format::OpenBlock open_block_;
   bool follows_damage_ = false;
   std::vector<std::byte> buffer_;
   std::uint64_t buffer_offset_ = 0;

@@ -4,6 +4,7 @@
 
 #include "client/disorder_tracker.h"
 #include "stamp_format/file_name.h"
+#include "common/prefetch.h"
 #include "stream/block_cursor.h"
 #include "stream/input_formats.h"
 
@@ -138,13 +139,12 @@ class BlockStampReader final : public StampReader {
   }
 
   Result<bool> read_events(EventBatch& batch, std::size_t byte_count) override {
-    // Decoding a block twice costs less than the memory of thousands of files that must wait.
-    const bool may_split_block = get_summary().event_count == 0;
     while (batch.get_byte_count() < byte_count) {
-      const std::size_t max_count =
-          may_split_block ? (byte_count - batch.get_byte_count()) / sizeof(StampedEvent) + 1
-                          : stamp_format::kMaxBlockEventCount;
-      const Result<bool> has_more = read_block(batch, max_count);
+      const Result<bool> has_more =
+          cursor_.has_unread_events()
+              ? append_events(batch,
+                              (byte_count - batch.get_byte_count() - 1) / sizeof(StampedEvent) + 1)
+              : open_next_block();
       if (has_more == true) {
         continue;
       }
@@ -197,11 +197,11 @@ class BlockStampReader final : public StampReader {
     InputFile file = get_file().reopen_input();
     BlockCursor cursor(file, header_);
     while (const std::optional<LocatedBlock> block = cursor.peek_block().value_or(std::nullopt)) {
-      if (const auto events = cursor.decode_events(*block);
-          !events || !visit_block(*block, *events)) {
+      const auto events =
+          cursor.open_block(*block).and_then([&] { return cursor.decode_events(); });
+      if (!events || !visit_block(*block, *events)) {
         return;
       }
-      cursor.advance_past(*block);
     }
   }
 
@@ -222,32 +222,30 @@ class BlockStampReader final : public StampReader {
     }
   }
 
-  /// Appends up to `max_count` events of one block. In a unity build, GCC would otherwise call
-  /// emplace_back() for each event.
-  [[gnu::flatten]] Result<bool> read_block(EventBatch& batch, std::size_t max_count) {
+  Result<bool> open_next_block() {
     CURLEW_ASSIGN_OR_RETURN(const std::optional<LocatedBlock> block, cursor_.peek_block());
     if (!block || follows_slice(*block)) {
       return false;
     }
     prefetch_blocks(block->offset);
-    CURLEW_ASSIGN_OR_RETURN(std::span<const RecordedEvent> events, cursor_.decode_events(*block));
+    CURLEW_RETURN_IF_ERROR(cursor_.open_block(*block));
     get_summary().is_salvaged |= block->get_end_offset() > get_file().get_verified_size();
-    events = events.subspan(taken_count_);
-    events = events.first(std::min(events.size(), max_count));
-    if (const std::size_t count = batch.events.size() + events.size();
-        count > batch.events.capacity()) {
-      batch.events.reserve(count + batch.events.size() / 4);
-    }
+    return true;
+  }
+
+  /// In a unity build, GCC would otherwise call emplace_back() for each event.
+  [[gnu::flatten]] Result<bool> append_events(EventBatch& batch, std::size_t max_count) {
+    // The decoder's buffers for this many events stay in the first-level cache.
+    constexpr std::size_t kChunkEventCount = 256;
+    const std::size_t count = std::min(max_count, kChunkEventCount);
+    prefetch_range(std::span(batch.events.data() + batch.events.size(),
+                             std::min(count, batch.events.capacity() - batch.events.size())));
+    CURLEW_ASSIGN_OR_RETURN(const auto events, cursor_.decode_events(count));
     for (const RecordedEvent& event : events) {
       if (event.kind != EventKind::kSynchronized ||
           !append_synchronized(batch, event.stamp, event.event_id)) [[unlikely]] {
         append_estimate(batch, event);
       }
-    }
-    taken_count_ += events.size();
-    if (taken_count_ == block->header.event_count) {
-      taken_count_ = 0;
-      cursor_.advance_past(*block);
     }
     return true;
   }
@@ -277,7 +275,6 @@ class BlockStampReader final : public StampReader {
   stamp_format::ReferencePoint reference_;
   std::int64_t max_backdated_ns_ = TimeSlice::kMinNs;
   std::int64_t stop_time_ns_ = TimeSlice::kMaxNs;
-  std::size_t taken_count_ = 0;  ///< The events of the next block that were already appended.
   bool is_prefetching_ = false;
   std::uint64_t prefetch_size_ = 0;
   std::uint64_t next_prefetch_offset_ = 0;
