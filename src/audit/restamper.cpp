@@ -302,18 +302,6 @@ Reading SystemTimeRestamper::convert_system_time(UnixTime time, std::uint32_t re
   return reading;
 }
 
-std::vector<std::int64_t> SystemTimeRestamper::list_sample_times(std::int64_t max_time_ns) const {
-  std::vector<std::int64_t> times_ns;
-  for (const Boot& boot : boots_) {
-    for (const auto& [time_ns, run_index] : boot.run_indexes_by_sample_time) {
-      if (time_ns <= max_time_ns) {
-        times_ns.push_back(time_ns);
-      }
-    }
-  }
-  return times_ns;
-}
-
 std::optional<std::string_view> SystemTimeRestamper::get_slew_warning() const {
   if (!std::atomic_ref(needs_declared_slew_)) {
     return std::nullopt;

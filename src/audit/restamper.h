@@ -164,9 +164,6 @@ class SystemTimeRestamper {
   /// Returns the loaded clock samples, in the order of the history.
   [[nodiscard]] const std::vector<LoadedSample>& list_samples() const { return samples_; }
 
-  /// Returns the system times of the loaded clock samples up to `max_time_ns`, in any order.
-  [[nodiscard]] std::vector<std::int64_t> list_sample_times(std::int64_t max_time_ns) const;
-
   /// Returns advice for the user if a conversion so far had no answer because of the margin for
   /// slews.
   [[nodiscard]] std::optional<std::string_view> get_slew_warning() const;

@@ -50,10 +50,7 @@ class CaptureStampReader final : public StampReader {
             window, history_.load_window(packet.time_ns, catalog_.get_window_duration()));
         cursor = {};
       }
-      if (packet_count_ == 0) [[unlikely]] {
-        CURLEW_RETURN_IF_ERROR(initialize_correction(packet.time_ns, *window));
-      }
-      append_packet(batch, packet, *window, cursor);
+      CURLEW_RETURN_IF_ERROR(append_packet(batch, packet, *window, cursor));
       next_packet_ = read_packet();
     }
     add_warnings();
@@ -126,8 +123,8 @@ class CaptureStampReader final : public StampReader {
         fmt::format("{}: {}: {}", get_file().get_path(), effect, MixedClockDetector::kCause));
   }
 
-  void append_packet(EventBatch& batch, const CapturedPacket& packet,
-                     const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
+  Result<> append_packet(EventBatch& batch, const CapturedPacket& packet,
+                         const HostHistory::Window& window, SystemTimeRestamper::Cursor& cursor) {
     ++packet_count_;
     check_salvaged_bytes();
     clock_detector_.add_packet(packet.time_ns);
@@ -145,20 +142,20 @@ class CaptureStampReader final : public StampReader {
             ? Reading{.status = ClockStatus::kUnknown}
             : window.convert_system_time(packet.time_ns, packet.resolution_ns, cursor);
     if (const auto stamp = reading.get_stamp();
-        stamp && append_synchronized(batch, *stamp, payload)) {
-      correction_ns_ = stamp->time_ns - packet.time_ns;
-      correction_end_ns_ = 0;
-    } else {
+        !stamp || !append_synchronized(batch, *stamp, payload)) [[unlikely]] {
       unknown_count_ += reading.status == ClockStatus::kUnknown ? 1 : 0;
       slew_warning_ = slew_warning_ ? slew_warning_ : window.restamper.get_slew_warning();
-      if (packet.time_ns >= correction_end_ns_) {
-        find_next_correction(packet.time_ns, window);
+      const RecordedTime estimate =
+          reading.status == ClockStatus::kUnknown
+              ? RecordedTime{}
+              : window.estimate_system_time(packet.time_ns, packet.resolution_ns, cursor);
+      if (estimate.has_estimate()) {
+        append_unsynchronized(batch, {estimate.time_ns, estimate.earliest_ns, estimate.latest_ns},
+                              payload, get_estimate_kind(estimate));
+      } else {
+        CURLEW_RETURN_IF_ERROR(
+            append_uncovered(batch, packet.time_ns, following_ns, payload, window));
       }
-      // A packet from a step forward stays before the packets that follow it.
-      const std::int64_t system_time_ns =
-          steps.may_hide_forward_step(packet.time_ns, following_ns) ? following_ns : packet.time_ns;
-      append_unsynchronized(batch, {std::max(get_last_time_ns(), system_time_ns + correction_ns_)},
-                            payload, EstimateKind::kSystemClock);
     }
     static_assert(CaptureReader::kMaxInterfaceCount <= StampedEvent::kMaxInterfaceCount);
     batch.events.back().source_index = packet.sequence_index * StampedEvent::kMaxSourceCount;
@@ -169,46 +166,22 @@ class CaptureStampReader final : public StampReader {
       static_assert(CaptureReader::kMaxRecordSize + sizeof prefix <= StampedEvent::kMaxTextSize);
       batch.events.back().text_size = (batch.text.size() - payload) & StampedEvent::kMaxTextSize;
     }
-  }
-
-  /// A rotated file can start after the last time that converts.
-  Result<> initialize_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
-    SystemTimeRestamper::Cursor cursor;
-    if (!window.convert_system_time(system_time_ns, 1, cursor).has_time() &&
-        !find_next_correction(system_time_ns, window)) {
-      CURLEW_ASSIGN_OR_RETURN(correction_ns_,
-                              history_.find_last_correction(system_time_ns, window));
-    }
     return {};
   }
 
-  /// A packet without a bounded time is sorted by the system clock's error at the end of the gap,
-  /// so that the packets after the gap do not precede it. If there is no end, the last error stays.
-  /// Returns whether there is one.
-  bool find_next_correction(std::int64_t system_time_ns, const HostHistory::Window& window) {
-    constexpr std::int64_t kToleranceNs = 100'000;
-    constexpr std::int64_t kRetryIntervalNs = 1'000'000'000;
-    const std::int64_t max_distance_ns = catalog_.get_window_duration().count();
-    SystemTimeRestamper::Cursor cursor;
-    const auto try_distance = [&](std::int64_t distance_ns) {
-      const std::int64_t time_ns = system_time_ns + distance_ns;
-      const Reading reading = window.convert_system_time(time_ns, 1, cursor);
-      correction_ns_ = reading.has_time() ? reading.time_ns - time_ns : correction_ns_;
-      return reading.has_time();
-    };
-    std::int64_t high_ns = kToleranceNs;
-    for (; !try_distance(high_ns); high_ns += high_ns / 4) {
-      if (high_ns > max_distance_ns) {
-        correction_end_ns_ = system_time_ns + kRetryIntervalNs;
-        return false;
-      }
+  /// Appends a packet of which the history has no estimate.
+  Result<> append_uncovered(EventBatch& batch, std::int64_t time_ns, std::int64_t following_ns,
+                            std::uint64_t payload, const HostHistory::Window& window) {
+    if (time_ns < correction_.first_ns || time_ns > correction_.last_ns) {
+      CURLEW_ASSIGN_OR_RETURN(correction_, history_.find_correction(time_ns, window));
     }
-    for (std::int64_t low_ns = 0; high_ns - low_ns > kToleranceNs;) {
-      const std::int64_t middle_ns = (low_ns + high_ns) / 2;
-      (try_distance(middle_ns) ? high_ns : low_ns) = middle_ns;
+    // A packet from a step forward stays before the packets that follow it.
+    if (history_.get_clock_steps().may_hide_forward_step(time_ns, following_ns)) {
+      time_ns = following_ns;
     }
-    correction_end_ns_ = system_time_ns + high_ns;
-    return true;
+    append_unsynchronized(batch, {std::max(get_last_time_ns(), time_ns + correction_.offset_ns)},
+                          payload, EstimateKind::kSystemClock);
+    return {};
   }
 
   void add_warnings() {
@@ -243,10 +216,7 @@ class CaptureStampReader final : public StampReader {
   std::uint64_t packet_count_ = 0;
   std::uint64_t unknown_count_ = 0;
   std::optional<std::string_view> slew_warning_;
-  /// Estimates true time minus system time for unconverted system times before
-  /// `correction_end_ns_`.
-  std::int64_t correction_ns_ = 0;
-  std::int64_t correction_end_ns_ = 0;
+  ClockCorrection correction_;
 };
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "client/recorded_time.h"
+
 namespace curlew {
 
 /// What is known of an unsynchronized event's time. The wide npy record stores these values.
@@ -23,6 +25,13 @@ inline constexpr auto kEstimateKindNames =
 
 [[nodiscard]] constexpr std::string_view get_estimate_kind_name(EstimateKind kind) {
   return kEstimateKindNames[static_cast<std::size_t>(kind)];
+}
+
+[[nodiscard]] constexpr EstimateKind get_estimate_kind(const RecordedTime& time) {
+  return time.has_interval()                         ? EstimateKind::kProved
+         : time.evidence == TimeEvidence::kEstimate  ? EstimateKind::kUnproved
+         : time.evidence == TimeEvidence::kBackdated ? EstimateKind::kBackdated
+                                                     : EstimateKind::kNone;
 }
 
 /// The CSV columns of `merge` and `restamp` for an unsynchronized event. The first three correspond

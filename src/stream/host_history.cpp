@@ -14,27 +14,36 @@ std::unique_lock<std::mutex> acquire_load_permit() {
   return std::unique_lock(permits[load_count++ % permits.size()]);
 }
 
-/// As HostHistory::find_last_correction(), but only among the samples of `window`.
-std::optional<std::int64_t> find_window_correction(std::int64_t time_ns,
-                                                   const HostHistory::Window& window) {
-  std::vector<std::int64_t> times_ns = window.restamper.list_sample_times(time_ns);
+void add_window_samples(const HostHistory::Window& window,
+                        std::vector<ClockCorrections::Sample>& samples) {
   SystemTimeRestamper::Cursor cursor;
-  for (std::ranges::make_heap(times_ns); !times_ns.empty(); times_ns.pop_back()) {
-    std::ranges::pop_heap(times_ns);
-    if (const Reading reading = window.convert_system_time(times_ns.back(), 1, cursor);
+  for (const SystemTimeRestamper::LoadedSample& loaded : window.restamper.list_samples()) {
+    const std::int64_t time_ns = loaded.system_time_ns;
+    if (!window.contains_time(time_ns)) {
+      continue;
+    }
+    ClockCorrections::Sample& sample = samples.emplace_back(ClockCorrections::Sample{
+        time_ns, time_ns - loaded.monotonic_time_ns, loaded.boot_id_hash, std::nullopt});
+    if (const Reading reading = window.convert_system_time(time_ns, 1, cursor);
         reading.has_time()) {
-      return reading.time_ns - times_ns.back();
+      sample.correction_ns = reading.time_ns - time_ns;
+    } else if (const RecordedTime estimate = window.estimate_system_time(time_ns, 1, cursor);
+               reading.status != ClockStatus::kUnknown && estimate.has_estimate()) {
+      sample.correction_ns = estimate.time_ns - time_ns;
     }
   }
-  return std::nullopt;
 }
 
-/// Returns the last system time before `end_ns` that `history` affects, or -1 without one.
-std::int64_t find_last_indexed_time(const IndexedHistory& history, std::int64_t end_ns) {
-  std::int64_t time_ns = -1;
+/// Returns the nearest system time after `window` or before it that `history` affects.
+std::optional<std::int64_t> find_neighbor_time(const IndexedHistory& history,
+                                               const HostHistory::Window& window, bool is_later) {
+  std::optional<std::int64_t> time_ns;
   for (const IndexedHistory::Extent& extent : history.get_extents()) {
-    if (extent.values.min_value < end_ns) {
-      time_ns = std::max(time_ns, std::min(extent.values.max_value, end_ns - 1));
+    const auto [min_ns, max_ns] = extent.values;
+    if (is_later && max_ns > window.last_ns) {
+      time_ns = std::min(time_ns.value_or(INT64_MAX), std::max(min_ns, window.last_ns + 1));
+    } else if (!is_later && min_ns < window.first_ns && window.first_ns > 0 && max_ns >= 0) {
+      time_ns = std::max(time_ns.value_or(0), std::min(max_ns, window.first_ns - 1));
     }
   }
   return time_ns;
@@ -53,6 +62,12 @@ Result<std::shared_ptr<const HostHistory::Window>> HostHistory::load_window(std:
     return windows_[0];
   }
   windows_[0].reset();
+  CURLEW_ASSIGN_OR_RETURN(windows_[0], read_window(time_ns, duration));
+  return windows_[0];
+}
+
+Result<std::shared_ptr<const HostHistory::Window>> HostHistory::read_window(std::int64_t time_ns,
+                                                                            Duration duration) {
   const std::int64_t first_ns = time_ns - time_ns % duration.count();
   const std::int64_t last_ns = first_ns + duration.count() - 1;
   const auto permit = acquire_load_permit();
@@ -63,33 +78,45 @@ Result<std::shared_ptr<const HostHistory::Window>> HostHistory::load_window(std:
   }
   CURLEW_ASSIGN_OR_RETURN(SystemTimeRestamper restamper,
                           history_->load_system_times({first_ns, last_ns}));
-  return windows_[0] = std::make_shared<Window>(first_ns, last_ns, std::move(restamper),
-                                                &history_->get_contradiction_finder());
+  return std::make_shared<Window>(first_ns, last_ns, std::move(restamper),
+                                  &history_->get_contradiction_finder());
 }
 
-Result<std::int64_t> HostHistory::find_last_correction(std::int64_t time_ns, const Window& window) {
+Result<> HostHistory::add_neighbor_samples(const Window& window, bool is_later,
+                                           std::vector<ClockCorrections::Sample>& samples) {
   // Limits the loads if a step of the system clock makes one extent span years.
   constexpr int kMaxWindowCount = 64;
-  std::optional<std::int64_t> correction_ns = find_window_correction(time_ns, window);
-  if (correction_ns) {
-    return *correction_ns;
-  }
-  const std::scoped_lock lock(correction_mutex_);
-  if (const auto cached = corrections_ns_.find(window.first_ns); cached != corrections_ns_.end()) {
-    return cached->second;
-  }
-  const Duration duration{window.last_ns - window.first_ns + 1};
-  std::int64_t end_ns = window.first_ns;
-  for (int window_count = 0; !correction_ns && window_count < kMaxWindowCount; ++window_count) {
-    const std::int64_t last_ns = find_last_indexed_time(*history_, end_ns);
-    if (last_ns < 0) {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t first_index = samples.size();
+  std::optional<std::int64_t> time_ns = find_neighbor_time(*history_, window, is_later);
+  for (int window_count = 0; time_ns && window_count < kMaxWindowCount; ++window_count) {
+    CURLEW_ASSIGN_OR_RETURN(const auto neighbor,
+                            read_window(*time_ns, Duration{window.last_ns - window.first_ns + 1}));
+    add_window_samples(*neighbor, samples);
+    const auto added = std::span(samples).subspan(first_index);
+    if (std::ranges::any_of(added, [&added](const ClockCorrections::Sample& sample) {
+          return sample.correction_ns || sample.boot_id_hash != added[0].boot_id_hash;
+        })) {
       break;
     }
-    CURLEW_ASSIGN_OR_RETURN(const auto earlier_window, load_window(last_ns, duration));
-    correction_ns = find_window_correction(last_ns, *earlier_window);
-    end_ns = earlier_window->first_ns;
+    time_ns = find_neighbor_time(*history_, *neighbor, is_later);
   }
-  return corrections_ns_[window.first_ns] = correction_ns.value_or(0);
+  return {};
+}
+
+Result<ClockCorrection> HostHistory::find_correction(std::int64_t time_ns, const Window& window) {
+  const std::scoped_lock lock(correction_mutex_);
+  if (!window.corrections) {
+    std::vector<ClockCorrections::Sample> samples;
+    add_window_samples(window, samples);
+    CURLEW_RETURN_IF_ERROR(add_neighbor_samples(window, false, samples));
+    CURLEW_RETURN_IF_ERROR(add_neighbor_samples(window, true, samples));
+    window.corrections.emplace(std::move(samples));
+  }
+  ClockCorrection correction = window.corrections->find_correction(time_ns);
+  correction.first_ns = std::max(correction.first_ns, window.first_ns);
+  correction.last_ns = std::min(correction.last_ns, window.last_ns);
+  return correction;
 }
 
 std::vector<std::string> HostHistory::take_defects() {

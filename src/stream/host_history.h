@@ -2,7 +2,6 @@
 
 #include <array>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,6 +10,7 @@
 
 #include "audit/indexed_history.h"
 #include "common/result.h"
+#include "stream/clock_corrections.h"
 
 namespace curlew {
 
@@ -23,12 +23,22 @@ class HostHistory {
     std::int64_t last_ns;
     SystemTimeRestamper restamper;
     const ContradictionFinder* contradiction_finder;
+    /// Guarded by `correction_mutex_`, and loaded when a time first needs it.
+    mutable std::optional<ClockCorrections> corrections;
 
     /// As that of `restamper`, but gives no time that later evidence puts in doubt.
     [[nodiscard]] Reading convert_system_time(std::int64_t time_ns, std::uint32_t resolution_ns,
                                               SystemTimeRestamper::Cursor& cursor) const {
       return contradiction_finder->filter_reading(
           restamper.convert_system_time(UnixTime{Duration{time_ns}}, resolution_ns, cursor));
+    }
+
+    /// For a time whose answer is unsynchronized.
+    [[nodiscard]] RecordedTime estimate_system_time(std::int64_t time_ns,
+                                                    std::uint32_t resolution_ns,
+                                                    SystemTimeRestamper::Cursor& cursor) const {
+      return contradiction_finder->filter_recorded_time(
+          restamper.estimate_system_time(UnixTime{Duration{time_ns}}, resolution_ns, cursor));
     }
 
     [[nodiscard]] bool contains_time(std::int64_t time_ns) const {
@@ -45,10 +55,9 @@ class HostHistory {
   [[nodiscard]] Result<std::shared_ptr<const Window>> load_window(std::int64_t time_ns,
                                                                   Duration duration);
 
-  /// Returns true time minus system time at the last clock sample up to `time_ns` that converts, or
-  /// 0 without one. `window` contains `time_ns`. May load earlier windows.
-  [[nodiscard]] Result<std::int64_t> find_last_correction(std::int64_t time_ns,
-                                                          const Window& window);
+  /// As ClockCorrections::find_correction(). `window` contains `time_ns`. May read the history
+  /// before and after it.
+  [[nodiscard]] Result<ClockCorrection> find_correction(std::int64_t time_ns, const Window& window);
 
   [[nodiscard]] const std::filesystem::path& get_state_directory() const {
     return state_directory_;
@@ -62,15 +71,20 @@ class HostHistory {
   [[nodiscard]] std::vector<std::string> take_defects();
 
  private:
+  /// Requires `mutex_`.
+  Result<std::shared_ptr<const Window>> read_window(std::int64_t time_ns, Duration duration);
+  /// Adds the samples that follow `window` if `is_later`, or else those that precede it, until one
+  /// has a correction or is from a second boot.
+  Result<> add_neighbor_samples(const Window& window, bool is_later,
+                                std::vector<ClockCorrections::Sample>& samples);
+
   std::filesystem::path state_directory_;
   std::optional<std::uint32_t> max_slew_ppm_;
   std::mutex mutex_;
   std::array<std::shared_ptr<const Window>, 2> windows_;  ///< The most recently used is first.
   std::optional<IndexedHistory> history_;
   bool has_reported_defects_ = false;
-  std::mutex correction_mutex_;  ///< Guards `corrections_ns_`. Acquired before `mutex_`.
-  /// The last correction before a window, by its `first_ns`.
-  std::map<std::int64_t, std::int64_t> corrections_ns_;
+  std::mutex correction_mutex_;  ///< Acquired before `mutex_`.
 };
 
 }  // namespace curlew

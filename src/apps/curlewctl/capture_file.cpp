@@ -100,6 +100,9 @@ Result<std::size_t> CaptureFile::write_output(const RestampTable& table,
     if (const Reading& reading = readings[index % kBatchLength]; reading.has_time()) {
       packet->time_ns = reading.time_ns;
     } else {
+      const RecordedTime estimate = restamper.get_estimate(index % kBatchLength);
+      packet->time_ns =
+          estimate.has_estimate() ? std::max<std::int64_t>(estimate.time_ns, 0) : packet->time_ns;
       ++unconverted_count;
     }
     append_secrets();

@@ -20,7 +20,8 @@ class CaptureFile {
   [[nodiscard]] Result<> read_timestamps(RestampTable& table);
 
   /// Writes the packets that read_timestamps() added to `table` to the output, if there is one.
-  /// Returns the number that have no bounded time, and so keep their system time.
+  /// Returns the number that have no bounded time, and so have their estimate or else their system
+  /// time.
   [[nodiscard]] Result<std::size_t> write_output(const RestampTable& table,
                                                  BatchRestamper& restamper);
 

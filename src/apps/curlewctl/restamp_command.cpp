@@ -6,10 +6,10 @@
 
 #include "apps/curlewctl/capture_file.h"
 #include "apps/curlewctl/commands.h"
-#include "apps/curlewctl/history_option.h"
 #include "apps/curlewctl/output_extension.h"
 #include "apps/curlewctl/restamp_table.h"
 #include "audit/batch_restamper.h"
+#include "daemon/daemon_config.h"
 #include "stream/capture_reader.h"
 #include "stream/restamp_columns.h"
 
@@ -19,6 +19,7 @@ namespace {
 struct RestampOptions {
   std::string input_path;
   std::optional<std::filesystem::path> output_path;
+  std::vector<std::string> state_directories;
   HistorySelection history;
 };
 
@@ -28,6 +29,12 @@ Result<BatchRestamper> read_input_and_history(
     const RestampOptions& options, ValueKind value_kind, bool is_concurrent,
     const std::function<Result<>(HistorySelection&)>& read_input) {
   HistorySelection selection = options.history;
+  selection.state_directory = kDefaultStateDirectory;
+  if (const std::vector<std::string>& directories = options.state_directories;
+      !directories.empty()) {
+    selection.state_directory = directories.front();
+    selection.other_state_directories.assign(directories.begin() + 1, directories.end());
+  }
   selection.value_kind = value_kind;
   std::stop_source stop_source;
   selection.stop_token = stop_source.get_token();
@@ -174,7 +181,8 @@ Result<> restamp_capture(const RestampOptions& options, InputFile file) {
   }
   if (unconverted_count != 0) {
     messages.push_back(
-        fmt::format("{} of {} packets have no bounded time and keep their system time in --output",
+        fmt::format("{} of {} packets have no bounded time; in --output they have their "
+                    "estimate_ns, or else keep their system time",
                     unconverted_count, table.get_row_count()));
   }
   if (!read_result) {
@@ -216,7 +224,13 @@ void add_restamp_command(Command& program) {
       .add_option("--max-slew-ppm", options.history.max_slew_ppm,
                   "Limit on slews of the system clock (default: the recorded max_slew_ppm)")
       .set_value_name("PPM");
-  add_state_directory_option(command, options.history.state_directory);
+  command
+      .add_option("--state-dir", options.state_directories,
+                  fmt::format("State directory of curlewd, or a copy; repeat it for backups and "
+                              "archives; default: {}",
+                              kDefaultStateDirectory))
+      .set_value_name("DIR")
+      .take_one_value();
   command
       .add_option("--boot-id", options.history.boot_id,
                   "Boot of the input; required for counter values if the history has several")

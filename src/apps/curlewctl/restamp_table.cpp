@@ -9,15 +9,31 @@
 #include "apps/curlewctl/reading_csv.h"
 #include "audit/boot_id_text.h"
 #include "common/text.h"
+#include "stream/estimate_kind.h"
 #include "stream/restamp_columns.h"
 
 namespace curlew {
 namespace {
 
-bool is_reading_column(std::string_view name) {
-  return std::ranges::any_of(kReadingColumns, [name](std::string_view column) {
+bool is_output_column(std::string_view name) {
+  const auto matches = [name](std::string_view column) {
     return equals_ignoring_case(name, column);
-  });
+  };
+  return std::ranges::any_of(kReadingColumns, matches) ||
+         std::ranges::any_of(kEstimateColumns, matches);
+}
+
+/// Appends the fields of kEstimateColumns, with a comma before each.
+void append_estimate_fields(std::string& text, const RecordedTime& estimate) {
+  const std::string_view kind = get_estimate_kind_name(get_estimate_kind(estimate));
+  if (estimate.has_interval()) {
+    fmt::format_to(std::back_inserter(text), ",{},{},{},{}", estimate.time_ns, estimate.earliest_ns,
+                   estimate.latest_ns, kind);
+  } else if (estimate.has_estimate()) {
+    fmt::format_to(std::back_inserter(text), ",{},,,{}", estimate.time_ns, kind);
+  } else {
+    text.append(kEstimateColumns.size(), ',');
+  }
 }
 
 /// Recognizes a truncated last row. Many editors omit the last line break, so that alone is no
@@ -75,7 +91,7 @@ class TruncationDetector {
 
 std::string choose_output_name(const CsvReader& reader, std::size_t index) {
   std::string name = reader.get_column_names()[index];
-  for (bool is_taken = is_reading_column(name); is_taken;
+  for (bool is_taken = is_output_column(name); is_taken;
        is_taken = reader.find_column(name).has_value()) {
     name.insert(0, "input_");
   }
@@ -185,7 +201,8 @@ std::vector<RestampValue> RestampTable::read_batch(std::size_t first_index) cons
 }
 
 std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const RestampValue> values,
-                                      std::span<const Reading> readings, std::string& text) const {
+                                      std::span<const Reading> readings,
+                                      const BatchRestamper& restamper, std::string& text) const {
   const std::vector<std::size_t> ends = carried_ends_.read_elements(first_index, values.size());
   std::size_t offset = first_index == 0 ? 0 : carried_ends_.read_elements(first_index - 1, 1)[0];
   const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
@@ -205,6 +222,12 @@ std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const R
     append_reading_row(text, has_counter ? fmt::format_int(reading.counter).c_str() : "", reading,
                        remainder.substr(0, carried_size));
     remainder.remove_prefix(carried_size);
+    text.pop_back();
+    append_estimate_fields(
+        text, reading.has_time() || other_boot_flags[index] != 0
+                  ? RecordedTime{}
+                  : restamper.get_estimate((first_index + index) % BatchRestamper::kBatchLength));
+    text += '\n';
     unknown_count += is_unknown ? 1 : 0;
   }
   return unknown_count;
@@ -214,7 +237,7 @@ Result<std::size_t> RestampTable::print_rows(BatchRestamper& restamper) const {
   constexpr std::size_t kChunkLength = 2048;
   std::array<std::string, 32> texts;
   std::atomic<std::size_t> unknown_count = 0;
-  print_reading_header(carried_header_);
+  print_reading_header(fmt::format("{},{}", carried_header_, fmt::join(kEstimateColumns, ",")));
   for (std::size_t batch_index = 0; batch_index < values_.size();
        batch_index += BatchRestamper::kBatchLength) {
     const std::vector<RestampValue> values = read_batch(batch_index);
@@ -227,7 +250,7 @@ Result<std::size_t> RestampTable::print_rows(BatchRestamper& restamper) const {
         std::string& slot = texts[(index - first) / kChunkLength];
         std::string text = std::move(slot);
         unknown_count += format_rows(batch_index + index, std::span(values).subspan(index, length),
-                                     readings.subspan(index, length), text);
+                                     readings.subspan(index, length), restamper, text);
         slot = std::move(text);
       };
       tbb::parallel_for(first, std::min(first + texts.size() * kChunkLength, values.size()),

@@ -59,7 +59,8 @@ class RestampTable {
  private:
   /// Appends the rows from `first_index` to `text`, and returns as print_rows() does.
   std::size_t format_rows(std::size_t first_index, std::span<const RestampValue> values,
-                          std::span<const Reading> readings, std::string& text) const;
+                          std::span<const Reading> readings, const BatchRestamper& restamper,
+                          std::string& text) const;
 
   /// Records the `boot_id` field of the next row, and returns its RestampValue::boot_id_hash.
   std::size_t add_boot_field(std::string_view field, bool selects_first_boot);
