@@ -62,9 +62,9 @@ def test_restamp_keeps_the_input_order_and_marks_unknown_counters() -> None:
     text = "id,Counter\nx,25000000000\ny,2000000000\nz,26000000000\n"
     result = run_program("curlewctl", "restamp", "--state-dir", STATE_DIRECTORY, "-", input=text)
     assert result.stdout.splitlines()[1:] == [
-        "25000000000,unsynchronized,,,,,,x",
-        EXPECTED_ROW + ",y",
-        "26000000000,unknown,,,,,,z",
+        "25000000000,unsynchronized,,,,,,x,1800000024000000000,,,unproved",
+        EXPECTED_ROW + ",y,,,,",
+        "26000000000,unknown,,,,,,z,,,,",
     ]
     assert result.returncode == 1
     assert "1 of 3 counter values" in result.stderr
@@ -76,7 +76,7 @@ def test_restamp_keeps_the_order_of_a_large_input() -> None:
     result = run_program("curlewctl", "restamp", "--state-dir", STATE_DIRECTORY, "-", input=text)
     rows = result.stdout.splitlines()
     assert (result.returncode, [row.partition(",")[0] for row in rows]) == (0, counters)
-    assert [row.partition(",note-")[2] for row in rows] == counters
+    assert [row.partition(",note-")[2].split(",")[0] for row in rows] == counters
 
 
 def test_restamp_does_not_guess_the_boot(tmp_path: Path) -> None:
@@ -89,4 +89,4 @@ def test_restamp_does_not_guess_the_boot(tmp_path: Path) -> None:
     assert (result.returncode, result.stdout) == (2, "")
     assert "next  from 2027-01-15" in result.stderr
     result = run_program("curlewctl", *arguments, "--boot-id", "NEXT", input=text)
-    assert (result.returncode, result.stdout.splitlines()[1:]) == (0, [EXPECTED_ROW])
+    assert (result.returncode, result.stdout.splitlines()[1:]) == (0, [EXPECTED_ROW + ",,,,"])

@@ -111,6 +111,15 @@ def test_option_overrides_only_an_unrecorded_boot_id(
     assert ("contradicts" if is_recorded_boot else "overrides") in messages
 
 
+@pytest.mark.parametrize("incomplete_id", ["", OTHER_BOOT_ID[:9]])
+def test_incomplete_boot_id_does_not_end_the_override(tmp_path: Path, incomplete_id: str) -> None:
+    write_history(tmp_path, Block(0, 100, boot_id=BOOT_ID))
+    rows_text = "".join(f"{boot_id},{COUNTER}\n" for boot_id in [incomplete_id, OTHER_BOOT_ID] * 2)
+    text = "boot_id,counter\n" + rows_text
+    exit_code, rows, _ = restamp_text(tmp_path, text, "--boot-id", BOOT_ID)
+    assert (exit_code, [row["time_ns"] != "" for row in rows]) == (1, [False, True] * 2)
+
+
 @pytest.mark.parametrize("field", ["x" * 2**21, '"a', '"a"\0'], ids=["long", "quote", "zero"])
 def test_refuses_a_bad_row_before_the_last(tmp_path: Path, field: str) -> None:
     write_history(tmp_path, Block(0, 100))

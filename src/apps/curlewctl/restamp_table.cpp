@@ -162,19 +162,23 @@ std::size_t RestampTable::add_boot_field(std::string_view field, bool selects_fi
   const std::string row_boot_id = normalize_boot_id(field);
   // An application may have its own numbering under the same column name.
   const bool is_kernel_id = row_boot_id.size() == kBootIdDigitCount;
-  has_kernel_boot_id_ |= is_kernel_id;
-  if (is_kernel_id && selects_first_boot && !boot_id_) {
+  if (!is_kernel_id) {
+    row_boots_.push_back(RowBoot::kIncomplete);
+    ++incomplete_id_count_;
+    return 0;
+  }
+  if (selects_first_boot && !boot_id_) {
     boot_id_ = row_boot_id;
   }
-  const bool is_other_boot = !is_kernel_id || (boot_id_ && boot_id_ != row_boot_id);
-  if (other_boot_flags_.empty() && is_kernel_id && is_other_boot) {
+  const bool is_other_boot = boot_id_ && boot_id_ != row_boot_id;
+  if (!std::exchange(has_kernel_boot_id_, true) && is_other_boot) {
     boot_id_alias_ = row_boot_id;
   } else if (boot_id_alias_ != row_boot_id) {
     boot_id_alias_.reset();
   }
-  other_boot_flags_.push_back(is_other_boot ? 1 : 0);
-  other_boot_row_count_ += is_other_boot ? 1 : 0;
-  return is_kernel_id && !boot_id_ ? hash_boot_id(field) : 0;
+  row_boots_.push_back(is_other_boot ? RowBoot::kOther : RowBoot::kSelected);
+  other_id_count_ += is_other_boot ? 1 : 0;
+  return boot_id_ ? 0 : hash_boot_id(field);
 }
 
 void RestampTable::add_row(RestampValue value, std::string_view carried_fields) {
@@ -208,11 +212,13 @@ std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const R
   const std::vector<char> carried = carried_text_.read_elements(offset, ends.back() - offset);
   std::string_view remainder(carried.data(), carried.size());
   std::size_t unknown_count = 0;
-  const std::vector<char> other_boot_flags =
-      get_other_boot_row_count() == 0 ? std::vector<char>(values.size())
-                                      : other_boot_flags_.read_elements(first_index, values.size());
+  const std::vector<RowBoot> row_boots = get_other_boot_row_count() == 0
+                                             ? std::vector<RowBoot>(values.size())
+                                             : row_boots_.read_elements(first_index, values.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
-    const Reading reading = other_boot_flags[index] == 0
+    const bool has_selected_boot = row_boots[index] == RowBoot::kSelected ||
+                                   (row_boots[index] == RowBoot::kOther && boot_id_alias_);
+    const Reading reading = has_selected_boot
                                 ? readings[index]
                                 : Reading{readings[index].counter, ClockStatus::kUnknown};
     const bool is_unknown = reading.status == ClockStatus::kUnknown;
@@ -224,7 +230,7 @@ std::size_t RestampTable::format_rows(std::size_t first_index, std::span<const R
     remainder.remove_prefix(carried_size);
     text.pop_back();
     append_estimate_fields(
-        text, reading.has_time() || other_boot_flags[index] != 0
+        text, reading.has_time() || !has_selected_boot
                   ? RecordedTime{}
                   : restamper.get_estimate((first_index + index) % BatchRestamper::kBatchLength));
     text += '\n';

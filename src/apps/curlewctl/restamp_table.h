@@ -41,7 +41,8 @@ class RestampTable {
   /// Returns an error if read_csv() left out a row.
   [[nodiscard]] const Result<>& get_truncation_error() const { return truncation_error_; }
   [[nodiscard]] const std::optional<std::string>& get_boot_id() const { return boot_id_; }
-  /// Returns the ID that all rows have in place of get_boot_id(), as in a container, if any.
+  /// Returns the ID that all rows with a complete one have in place of get_boot_id(), as in a
+  /// container, if any.
   [[nodiscard]] const std::optional<std::string>& get_boot_id_alias() const {
     return boot_id_alias_;
   }
@@ -50,13 +51,15 @@ class RestampTable {
   /// Returns the number of rows of such a column that lack a complete ID, or name another boot than
   /// get_boot_id() or its alias.
   [[nodiscard]] std::size_t get_other_boot_row_count() const {
-    return boot_id_alias_ || !has_kernel_boot_id_ ? 0 : other_boot_row_count_;
+    return !has_kernel_boot_id_ ? 0 : incomplete_id_count_ + (boot_id_alias_ ? 0 : other_id_count_);
   }
   [[nodiscard]] std::size_t get_row_count() const { return values_.size(); }
   /// Returns up to BatchRestamper::kBatchLength values.
   [[nodiscard]] std::vector<RestampValue> read_batch(std::size_t first_index) const;
 
  private:
+  enum class RowBoot : std::uint8_t { kSelected, kOther, kIncomplete };
+
   /// Appends the rows from `first_index` to `text`, and returns as print_rows() does.
   std::size_t format_rows(std::size_t first_index, std::span<const RestampValue> values,
                           std::span<const Reading> readings, const BatchRestamper& restamper,
@@ -69,8 +72,9 @@ class RestampTable {
   std::optional<std::string> boot_id_;
   std::optional<std::string> boot_id_alias_;
   bool has_kernel_boot_id_ = false;
-  std::size_t other_boot_row_count_ = 0;
-  SpillVector<char> other_boot_flags_;  ///< One for each row, or empty without a `boot_id` column.
+  std::size_t other_id_count_ = 0;
+  std::size_t incomplete_id_count_ = 0;
+  SpillVector<RowBoot> row_boots_;  ///< One for each row, or empty without a `boot_id` column.
   Result<> truncation_error_;
   MixedClockDetector clock_detector_;
   CaptureProgress progress_;
