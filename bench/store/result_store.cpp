@@ -223,6 +223,33 @@ Result<std::vector<BatchReference>> ResultStore::list_archived_batches(
   return references;
 }
 
+Result<std::map<BatchKey, SequenceRange>> ResultStore::list_starts(
+    const std::optional<std::string>& run_id) {
+  std::map<BatchKey, SequenceRange> starts;
+  if (layout_ == StoreLayout::kEmpty) {
+    return starts;
+  }
+  if (layout_ == StoreLayout::kNodeArchive) {
+    return make_input_error(
+        "{}: this is a node's archive of release 0.5.0; copy it to a new store with `curlew-bench "
+        "results deliver`",
+        name_);
+  }
+  const bool has_start_ids = layout_ == StoreLayout::kCurrent;
+  const std::string text = fmt::format(
+      "SELECT run_id, shard, {}, count(DISTINCT sequence), max(sequence) FROM curlew_batches {}"
+      " GROUP BY run_id, shard{}",
+      has_start_ids ? "start_id" : "''", run_id ? "WHERE run_id = $1" : "",
+      has_start_ids ? ", start_id" : "");
+  CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
+                          run_id ? run_query(text, {*run_id}) : run_query(text));
+  for (const SqlRow& row : rows) {
+    starts[{row[0], parse_column(row[1]), row[2]}] = {parse_column(row[3]),
+                                                      std::uint64_t{parse_column(row[4])} + 1};
+  }
+  return starts;
+}
+
 Result<std::vector<BatchReference>> ResultStore::scan_table() {
   if (layout_ == StoreLayout::kEmpty || layout_ == StoreLayout::kNodeArchive) {
     return {};

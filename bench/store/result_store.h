@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -21,6 +22,12 @@ struct BatchReference {
   BatchKey key;
   std::uint32_t copy_index = 0;
   std::optional<std::string> row_id;
+};
+
+/// The batches that a store has of one start of a shard.
+struct SequenceRange {
+  std::uint64_t batch_count = 0;
+  std::uint64_t end_sequence = 0;
 };
 
 /// The stores that a command has committed a run to.
@@ -50,6 +57,10 @@ class ResultStore {
   /// Lists the batches of `run_id` or of all runs from the index, in no order.
   [[nodiscard]] Result<std::vector<BatchReference>> list_batches(
       const std::optional<std::string>& run_id = std::nullopt);
+
+  /// Summarizes what list_batches() would return, by the key of each start's header.
+  [[nodiscard]] Result<std::map<BatchKey, SequenceRange>> list_starts(
+      const std::optional<std::string>& run_id);
 
   /// Lists all batches without using the index. SQLite only.
   [[nodiscard]] Result<std::vector<BatchReference>> scan_table();

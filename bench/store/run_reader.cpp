@@ -229,7 +229,7 @@ Result<std::vector<ScoredRun>> score_runs(StoreSet& stores, const RunSelection& 
 
 Result<StoredRuns> attempt_read(const StoreLocations& locations, const RunSelection& selection,
                                 const ShardDelivery& delivery, bool waits_for_every_store) {
-  // A repair needs the keys of all runs.
+  // A repair covers all runs.
   CURLEW_ASSIGN_OR_RETURN(
       StoreSet stores,
       StoreSet::open_stores(

@@ -94,6 +94,9 @@ bool StoreLocation::is_same_as(const StoreLocation& other) const {
 }
 
 Result<StoreLocations> parse_locations(const std::vector<std::string>& texts) {
+  if (texts.empty()) {
+    return make_input_error("--results: expected at least one store");
+  }
   StoreLocations locations;
   for (const std::string& text : texts) {
     CURLEW_ASSIGN_OR_RETURN(StoreLocation location, StoreLocation::parse_location(text));

@@ -14,7 +14,7 @@ namespace curlew {
 namespace {
 
 // A repair's transactions are short, because they hold locks that a recorder may wait for.
-constexpr std::size_t kMaxRepairBatchCount = 64;
+constexpr std::size_t kMaxRepairBatchCount = 256;
 constexpr std::size_t kMaxRepairBytes = 1 << 20;
 
 bool is_absent_file(const StoreLocation& location) {
@@ -40,8 +40,8 @@ Result<StoreSet> StoreSet::open_stores(const StoreLocations& locations, const Op
   }
   CURLEW_RETURN_IF_ERROR(stores.check_aliases());
   for (const Member& member : stores.members_) {
-    for (const auto& [key, reference] : member.references) {
-      stores.keys_.insert(key);
+    for (const auto& [header_key, range] : member.starts) {
+      stores.header_keys_.insert(header_key);
     }
   }
   return stores;
@@ -63,7 +63,7 @@ void StoreSet::open_members(const Options& options) {
       state_changed.notify_all();
     }
     CURLEW_ASSIGN_OR_RETURN(member.reader, std::move(store));
-    return list_batches(member, options.run_ids);
+    return list_starts(member, options.run_ids);
   };
 
   const std::stop_callback forward_stop(options.stop_token, [this] {
@@ -91,14 +91,12 @@ void StoreSet::open_members(const Options& options) {
   }
 }
 
-Result<> StoreSet::list_batches(Member& member, const std::vector<std::string>& run_ids) {
+Result<> StoreSet::list_starts(Member& member, const std::vector<std::string>& run_ids) {
   std::vector<std::optional<std::string>> filters(run_ids.begin(), run_ids.end());
   filters.resize(std::max<std::size_t>(filters.size(), 1));
   for (const std::optional<std::string>& run_id : filters) {
-    CURLEW_ASSIGN_OR_RETURN(const auto references, member.reader->list_batches(run_id));
-    for (const BatchReference& reference : references) {
-      member.references.emplace(reference.key, reference);
-    }
+    CURLEW_ASSIGN_OR_RETURN(auto starts, member.reader->list_starts(run_id));
+    member.starts.merge(starts);
   }
   if (auto stores = member.reader->read_largest_store_set()) {
     member.recorded_stores = std::move(*stores);
@@ -124,7 +122,7 @@ Result<> StoreSet::check_aliases() const {
 
 std::vector<std::string> StoreSet::list_run_ids() const {
   std::vector<std::string> run_ids;
-  for (const BatchKey& key : keys_) {
+  for (const BatchKey& key : header_keys_) {
     if (run_ids.empty() || run_ids.back() != key.run_id) {
       run_ids.push_back(key.run_id);
     }
@@ -132,14 +130,42 @@ std::vector<std::string> StoreSet::list_run_ids() const {
   return run_ids;
 }
 
-std::vector<BatchKey> StoreSet::list_batch_keys(const std::string& run_id) const {
-  return {keys_.lower_bound({.run_id = run_id}), keys_.lower_bound({.run_id = run_id + '\0'})};
+// Only one run's references are in memory at a time, however large the stores are.
+void StoreSet::list_references(const std::string& run_id) {
+  if (std::exchange(listed_run_id_, run_id) == run_id) {
+    return;
+  }
+  for (Member& member : members_) {
+    member.references.clear();
+    const auto start = member.starts.lower_bound({.run_id = run_id});
+    if (!member.reader || start == member.starts.end() || start->first.run_id != run_id) {
+      continue;
+    }
+    if (auto references = member.reader->list_batches(run_id)) {
+      member.references = std::move(*references);
+      std::ranges::sort(member.references, {}, &BatchReference::key);
+    } else {
+      member.read_error = references.error();
+      member.reader.reset();
+    }
+  }
+}
+
+std::vector<BatchKey> StoreSet::list_batch_keys(const std::string& run_id) {
+  list_references(run_id);
+  std::set<BatchKey> keys;
+  for (const Member& member : members_) {
+    for (const BatchReference& reference : member.references) {
+      keys.insert(reference.key);
+    }
+  }
+  return {keys.begin(), keys.end()};
 }
 
 std::optional<Batch> StoreSet::read_intact_copy(Member& member, const BatchKey& key) {
-  auto [entry, end] = member.references.equal_range(key);
+  auto [entry, end] = std::ranges::equal_range(member.references, key, {}, &BatchReference::key);
   for (; member.reader && entry != end; ++entry) {
-    Result<std::optional<Batch>> batch = member.reader->read_batch(entry->second);
+    Result<std::optional<Batch>> batch = member.reader->read_batch(*entry);
     if (batch && *batch) {
       return std::move(*batch);
     }
@@ -154,6 +180,7 @@ std::optional<Batch> StoreSet::read_intact_copy(Member& member, const BatchKey& 
 }
 
 std::optional<Batch> StoreSet::read_batch(const BatchKey& key) {
+  list_references(key.run_id);
   std::optional<Batch> batch;
   std::vector<Member*> lacking_members;
   for (Member& member : members_) {
@@ -229,22 +256,48 @@ void StoreSet::commit_queued_batches(Member& member) {
   }
 }
 
-void StoreSet::repair_stores() {
-  std::optional<BatchKey> compared_header;
-  for (const BatchKey& key : keys_) {
-    const auto lacks_batch = [&](const Member& member) {
-      return is_repairable(member) && !member.references.contains(key) &&
-             !member.queued_keys.contains(key);
-    };
-    if (stop_token_.stop_requested()) {
-      return;
+bool StoreSet::has_equal_copies(const BatchKey& header_key) const {
+  std::set<std::uint64_t> batch_counts;
+  for (const Member& member : members_) {
+    const auto start = member.starts.find(header_key);
+    const SequenceRange range = start == member.starts.end() ? SequenceRange{} : start->second;
+    if (member.reader || member.is_absent) {
+      batch_counts.insert(range.batch_count);
     }
-    if (std::ranges::any_of(members_, lacks_batch)) {
+    if (range.batch_count != range.end_sequence) {
+      return false;
+    }
+  }
+  return batch_counts.size() == 1;
+}
+
+void StoreSet::repair_run(const std::string& run_id) {
+  std::optional<BatchKey> compared_header;
+  for (const BatchKey& key : list_batch_keys(run_id)) {
+    const auto lacks_batch = [&](const Member& member) {
+      return is_repairable(member) &&
+             !std::ranges::binary_search(member.references, key, {}, &BatchReference::key);
+    };
+    if (!stop_token_.stop_requested() && std::ranges::any_of(members_, lacks_batch)) {
       // The header shows whether the stores have different shards under one key.
       if (const BatchKey header_key = get_header_key(key); compared_header != header_key) {
         std::ignore = read_batch(compared_header.emplace(header_key));
       }
       std::ignore = read_batch(key);
+    }
+  }
+}
+
+void StoreSet::repair_stores() {
+  std::set<std::string> run_ids;
+  for (const BatchKey& header_key : header_keys_) {
+    if (!has_equal_copies(header_key)) {
+      run_ids.insert(header_key.run_id);
+    }
+  }
+  for (const std::string& run_id : run_ids) {
+    if (!stop_token_.stop_requested()) {
+      repair_run(run_id);
     }
   }
   flush_repairs();
@@ -261,11 +314,15 @@ void StoreSet::flush_repairs() {
 }
 
 Result<std::int64_t> StoreSet::scrub_stores() {
+  std::int64_t batch_count = 0;
   std::int64_t damaged_count = 0;
-  for (const BatchKey& key : keys_) {
-    if (!read_batch(key)) {
-      print_log_line(describe_batch(key) + " is damaged in every store that has it");
-      ++damaged_count;
+  for (const std::string& run_id : list_run_ids()) {
+    for (const BatchKey& key : list_batch_keys(run_id)) {
+      ++batch_count;
+      if (!read_batch(key)) {
+        print_log_line(describe_batch(key) + " is damaged in every store that has it");
+        ++damaged_count;
+      }
     }
   }
   flush_repairs();
@@ -281,7 +338,7 @@ Result<std::int64_t> StoreSet::scrub_stores() {
   if (damaged_count > 0) {
     return make_failure("{} cannot be repaired", format_count(damaged_count, "batch", "es"));
   }
-  return std::ssize(keys_);
+  return batch_count;
 }
 
 Result<> StoreSet::check_completeness() const {

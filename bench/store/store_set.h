@@ -20,7 +20,7 @@ namespace curlew {
 class StoreSet {
  public:
   struct Options {
-    /// Restricts the listed batches to these runs, unless it is empty.
+    /// Restricts the set to these runs, unless it is empty.
     std::vector<std::string> run_ids;
     /// If false, a store that takes kStragglerTimeout longer to connect than a majority is left
     /// out.
@@ -28,7 +28,7 @@ class StoreSet {
     std::stop_token stop_token;
   };
 
-  /// Lists the batches of all stores concurrently. Fails if none is readable, or two are aliases.
+  /// Lists the runs of all stores concurrently. Fails if none is readable, or two are aliases.
   [[nodiscard]] static Result<StoreSet> open_stores(const StoreLocations& locations,
                                                     const Options& options);
 
@@ -37,7 +37,7 @@ class StoreSet {
   [[nodiscard]] std::vector<std::string> list_run_ids() const;
 
   /// Returns the keys in order.
-  [[nodiscard]] std::vector<BatchKey> list_batch_keys(const std::string& run_id) const;
+  [[nodiscard]] std::vector<BatchKey> list_batch_keys(const std::string& run_id);
 
   /// Verifies the batch in every store, and queues it for those without an intact copy. Returns
   /// std::nullopt if none has one, or if two have different ones.
@@ -67,7 +67,9 @@ class StoreSet {
     std::optional<Error> read_error;
     bool is_absent = false;
     RunStores recorded_stores;
-    std::multimap<BatchKey, BatchReference> references;
+    std::map<BatchKey, SequenceRange> starts;
+    /// The copies of the run `listed_run_id_`, in the order of their keys.
+    std::vector<BatchReference> references;
     std::optional<ResultStore> writer;
     std::optional<Error> write_error;
     /// Includes the keys of batches that have left `queued_batches`.
@@ -80,7 +82,10 @@ class StoreSet {
   StoreSet(const StoreLocations& locations, const Options& options);
 
   void open_members(const Options& options);
-  static Result<> list_batches(Member& member, const std::vector<std::string>& run_ids);
+  static Result<> list_starts(Member& member, const std::vector<std::string>& run_ids);
+  void list_references(const std::string& run_id);
+  bool has_equal_copies(const BatchKey& header_key) const;
+  void repair_run(const std::string& run_id);
   Result<> check_aliases() const;
   static std::optional<Batch> read_intact_copy(Member& member, const BatchKey& key);
   static bool is_repairable(const Member& member);
@@ -91,7 +96,8 @@ class StoreSet {
   RunStores run_stores_;
   std::stop_token stop_token_;
   std::vector<Member> members_;
-  std::set<BatchKey> keys_;
+  std::set<BatchKey> header_keys_;
+  std::optional<std::string> listed_run_id_;
   /// The headers of shards with different contents under one key, which needs an empty start id.
   std::set<BatchKey> conflicting_headers_;
 };

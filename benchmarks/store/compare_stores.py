@@ -24,7 +24,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-CASES = [f"{fault}:{index}" for fault in ("kill", "pause") for index in range(3)]
+# "none" is the control, which shows the delays of the machine itself.
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "none": 0}
+CASES = [f"{fault}:{index}" for fault in ("kill", "pause") for index in range(3)] + ["none:0"]
 SUBMIT_INTERVAL_SECONDS = 0.02
 PHASE_BATCH_COUNT = 250
 BURST_BATCH_COUNT = 1000
@@ -58,7 +60,9 @@ def start_nodes(
     has_patroni = (tree / "deploy/postgres_cluster").exists()
     script = [str(tree / "deploy/postgres-cluster.sh"), f"--directory={directory}"]
     (directory / "secret").write_text(os.urandom(16).hex())
-    command = ["unshare", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc", *script]
+    command = ["unshare", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"]
+    # Patroni waits until process 1 has reaped its detached server.
+    command += ["bash", "-c", '"$@" & wait', "init", *script]
     command += ["start", "--bootstrap"] if has_patroni else ["start"]
     nodes = [
         stack.enter_context(start_process(*command, f"--node-index={index}")) for index in range(3)
@@ -125,9 +129,8 @@ def measure_case(tree: Path, case: str) -> dict[str, object]:
         bench = TimedBench(stack.enter_context(start_process(*command, **pipes)))
         bench.time_commits(PHASE_BATCH_COUNT // 2, SUBMIT_INTERVAL_SECONDS)
         healthy = bench.measure_phase()
-        signal_number = signal.SIGKILL if fault == "kill" else signal.SIGSTOP
         # The fault comes while batches are in flight.
-        threading.Timer(1, signal_node, [nodes[int(index)], signal_number]).start()
+        threading.Timer(1, signal_node, [nodes[int(index)], SIGNALS[fault]]).start()
         faulty = bench.measure_phase()
     return {"tree": str(tree), "case": case, "healthy": healthy, "fault": faulty}
 

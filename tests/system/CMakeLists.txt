@@ -12,4 +12,5 @@ endforeach()
 set_tests_properties(system.test_check_promises system.test_search_bound
                      PROPERTIES COST 200)
 set_tests_properties(system.test_alerts system.test_daemon_storage system.test_live
-                     system.test_live_shards PROPERTIES COST 100)
+                     system.test_live_shards system.test_results_damage
+                     system.test_results_faults system.test_results_majority PROPERTIES COST 100)

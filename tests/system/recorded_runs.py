@@ -93,3 +93,7 @@ def run_bench(directory: Path, *arguments: object, exit_code: int = 0) -> str:
     result = run_program("curlew-bench", *arguments, cwd=directory)
     assert result.returncode == exit_code, result.stderr
     return result.stderr if exit_code == 2 else result.stdout
+
+
+def show_run(directory: Path, *arguments: object) -> Any:
+    return json.loads(run_bench(directory, "results", "show", "--json", *arguments))

@@ -6,6 +6,7 @@ import os
 import shlex
 import shutil
 import signal
+import socket
 import sqlite3
 import tempfile
 from collections.abc import Callable, Iterator
@@ -286,6 +287,14 @@ def test_misplaced_url_does_not_reveal_its_password(tmp_path: Path, url: str) ->
         ["report", url],
     ):
         assert "private-word" not in run_bench(tmp_path, *arguments, exit_code=2)
+
+
+def test_unreadable_source_url_does_not_reveal_its_password(tmp_path: Path) -> None:
+    with socket.socket() as closed_server:
+        closed_server.bind(("127.0.0.1", 0))
+        url = f"postgresql://user:private-word@127.0.0.1:{closed_server.getsockname()[1]}/runs"
+        errors = run_bench(tmp_path, "results", "deliver", url, exit_code=2)
+    assert ("Connection refused" in errors, "private-word" in errors) == (True, False)
 
 
 @pytest.mark.parametrize("page_offset", [4, 4000, 4060])

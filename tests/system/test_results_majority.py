@@ -1,16 +1,12 @@
 """Three PostgreSQL stores: a majority acknowledges, and a read is their union and repairs them."""
 
-import json
-import os
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 from typing import Any
 
 import pytest
-from namespaces import requires_mount_namespace
-from postgres_nodes import NODE_INDEXES, PSQL, Cluster, damage_page, run_query
+from postgres_nodes import NODE_INDEXES, PSQL, Cluster, run_query
 from programs import run_program, wait_until
 from recorded_runs import (
     SELECT_BATCHES,
@@ -18,21 +14,13 @@ from recorded_runs import (
     read_sqlite_batches,
     record_run,
     run_bench,
+    show_run,
     start_recording,
 )
-
-BATCH_TABLE = "'curlew_batches'"
-TOAST_TABLE = "(SELECT reltoastrelid FROM pg_class WHERE relname = 'curlew_batches')"
-# Incompressible, so that the header's payload goes to the TOAST table.
-LONG_TEXT = "".join(f"{index**7 % 1000003:x}" for index in range(1000))
 
 
 def read_batches(cluster: Cluster, index: int) -> set[BatchRow]:
     return set(run_query(cluster.urls[index], SELECT_BATCHES))
-
-
-def show_run(directory: Path, *arguments: object) -> Any:
-    return json.loads(run_bench(directory, "results", "show", "--json", *arguments))
 
 
 def assert_read_may_lack_batches(directory: Path, *arguments: object) -> None:
@@ -114,73 +102,6 @@ def test_run_that_reuses_the_id_of_a_hidden_run_replaces_no_batch(
 
 
 @pytest.mark.parametrize(
-    ("relation", "kind", "page_index", "is_repairable"),
-    [
-        (BATCH_TABLE, "zeroed", 0, True),
-        (BATCH_TABLE, "flipped", 0, False),
-        (BATCH_TABLE, "truncated", 1, False),
-        (BATCH_TABLE, "stale", 0, None),
-        (TOAST_TABLE, "zeroed", 0, False),
-        ("'curlew_batches_pkey'", "zeroed", 1, False),
-        ("'curlew_batches_pkey'", "stale", 0, True),
-        ("'curlew_schema'", "zeroed", 0, True),
-        ("'curlew_identity'", "zeroed", 0, None),
-        ("'pg_class'", "stale", 0, None),
-        ("'pg_class'", "zeroed", 0, None),
-        ("'pg_proc'", "zeroed", -1, None),
-        ("'pg_class_oid_index'", "zeroed", 1, False),
-        ("pg_xact/0000", "zeroed", 0, None),
-        ("global/pg_control", "zeroed", 0, False),
-        ("pg_wal/000000010000000000000001", "truncated", 1, False),
-    ],
-)
-def test_damage_to_one_of_two_copies_loses_no_batch(
-    cluster: Cluster,
-    tmp_path: Path,
-    relation: str,
-    kind: str,
-    page_index: int,
-    is_repairable: bool | None,
-) -> None:
-    """`is_repairable` is None where that depends on the layout of the pages."""
-    cluster.kill_node(2)
-    scores = [record_run(tmp_path, "first", "--text", LONG_TEXT, *cluster.options)]
-    path = cluster.find_relation_file(0, BATCH_TABLE if "/" in relation else relation)
-    path = cluster.get_data_directory(0) / relation if "/" in relation else path
-    stale_contents = path.read_bytes()
-    scores.append(record_run(tmp_path, "second", *cluster.options))
-    cluster.query_as_superuser(0, "REINDEX TABLE curlew_schema")  # Changes pg_class.
-    cluster.query_as_superuser(0, "CHECKPOINT")
-    cluster.kill_node(0)
-    if kind == "stale":
-        path.write_bytes(stale_contents)
-    else:
-        damage_page(path, kind, page_index)
-    cluster.resume_node(0)
-    cluster.resume_node(2)
-    log_path = cluster.directory / "store0/postgresql.log"
-    log_path.write_text("")
-    wait_until(
-        lambda: (
-            any(word in log_path.read_text() for word in ("ready to accept", "FATAL", "PANIC"))
-            or "could not" in log_path.read_text()
-        ),
-        "the start of the damaged store",
-    )
-
-    scores.append(record_run(tmp_path, "third", *cluster.options))
-    assert [show_run(tmp_path, score["run_id"], *cluster.options) for score in scores] == scores
-    result = run_program("curlew-bench", "results", "repair", *cluster.options)
-    assert is_repairable is not True or result.returncode == 0, result.stderr
-    if result.returncode != 0:
-        cluster.replace_disk(0)
-        cluster.resume_nodes()
-        run_bench(tmp_path, "results", "repair", *cluster.options)
-    for option in cluster.options:
-        assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores
-
-
-@pytest.mark.parametrize(
     "statement", ["LOCK curlew_batches", "UPDATE curlew_batches SET commit_count = 5"]
 )
 def test_session_that_blocks_one_store_blocks_no_commit(
@@ -251,16 +172,3 @@ def test_backup_needs_every_store_and_restores_lost_ones(cluster: Cluster, tmp_p
     cluster.resume_nodes()
     run_bench(tmp_path, "results", "deliver", "backup.db", *cluster.options)
     assert show_run(tmp_path, *cluster.options) == score
-
-
-@requires_mount_namespace
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can fill a disk or cut a route")
-def test_random_overlapping_faults_lose_and_hide_no_batch(tmp_path: Path) -> None:
-    script, record_path = Path(__file__).with_name("store_faults.py"), tmp_path / "record.jsonl"
-    result = run_program(sys.executable, "-B", script, "run", record_path, "--episodes", 4)
-    assert result.returncode == 0, result.stdout + result.stderr
-
-    # The checker must notice an acknowledged batch that no store has.
-    planted_event = {"kind": "acknowledged", "time": 0, "batch": ["lost", "0", "0", "1"]}
-    record_path.write_text(json.dumps(planted_event) + "\n" + record_path.read_text())
-    assert run_program(sys.executable, "-B", script, "check", record_path).returncode == 1

@@ -16,7 +16,14 @@ from typing import Any
 import pytest
 from postgres_nodes import PSQL, Cluster, run_query
 from programs import SOURCE_DIRECTORY, run_program
-from recorded_runs import SELECT_BATCHES, BatchRow, read_sqlite_batches, record_run, run_bench
+from recorded_runs import (
+    SELECT_BATCHES,
+    BatchRow,
+    read_sqlite_batches,
+    record_run,
+    run_bench,
+    show_run,
+)
 
 FIXTURE_DIRECTORY = SOURCE_DIRECTORY / "tests/store/fixtures"
 ARCHIVE_NAME = "node-archive-0.5.0.sqlite"
@@ -57,10 +64,7 @@ def test_sqlite_store_is_read_unchanged_and_upgraded_by_a_run(tmp_path: Path, na
     new_run = record_run(tmp_path, "new", option, "--results=b.db", "--results=c.db")
     for run in (old_run, new_run):
         for store in (name, "b.db", "c.db"):
-            output = run_bench(
-                tmp_path, "results", "show", run["run_id"], "--json", "--results", store
-            )
-            assert json.loads(output) == run
+            assert show_run(tmp_path, run["run_id"], "--results", store) == run
 
 
 @pytest.mark.parametrize("version", [1, 2])

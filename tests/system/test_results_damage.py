@@ -1,0 +1,101 @@
+"""One of the two PostgreSQL stores that have a batch is damaged."""
+
+import re
+from pathlib import Path
+
+import pytest
+from postgres_nodes import Cluster, damage_page
+from programs import run_program, wait_until
+from recorded_runs import (
+    record_run,
+    run_bench,
+    show_run,
+    start_recording,
+)
+
+BATCH_TABLE = "'curlew_batches'"
+BATCH_INDEX = "'curlew_batches_pkey'"
+TOAST_TABLE = "(SELECT reltoastrelid FROM pg_class WHERE relname = 'curlew_batches')"
+# Incompressible, so that the header's payload goes to the TOAST table.
+LONG_TEXT = "".join(f"{index**7 % 1000003:x}" for index in range(1000))
+
+
+def damage_file(path: Path, kind: str, page_index: int, stale_contents: bytes) -> None:
+    if kind == "stale":
+        path.write_bytes(stale_contents)
+    elif kind == "unreadable":
+        path.chmod(0)
+    else:
+        damage_page(path, kind, page_index)
+
+
+@pytest.mark.parametrize(
+    ("relation", "kind", "page_index", "is_running"),
+    [
+        (BATCH_TABLE, "zeroed", 0, False),
+        (BATCH_TABLE, "zeroed", 0, True),
+        (BATCH_TABLE, "flipped", 0, False),
+        (BATCH_TABLE, "truncated", 1, False),
+        (BATCH_TABLE, "truncated", 0, True),
+        (BATCH_TABLE, "stale", 0, False),
+        (BATCH_TABLE, "stale", 0, True),
+        (BATCH_TABLE, "unreadable", 0, False),
+        (TOAST_TABLE, "zeroed", 0, False),
+        (TOAST_TABLE, "truncated", 0, True),
+        (BATCH_INDEX, "zeroed", 1, False),
+        (BATCH_INDEX, "stale", 0, False),
+        ("'curlew_schema'", "zeroed", 0, False),
+        ("'curlew_identity'", "zeroed", 0, False),
+        ("'pg_class'", "stale", 0, False),
+        ("'pg_class'", "zeroed", 0, False),
+        ("'pg_proc'", "zeroed", -1, False),
+        ("'pg_class_oid_index'", "zeroed", 1, False),
+        ("pg_xact/0000", "zeroed", 0, False),
+        ("global/pg_control", "zeroed", 0, False),
+        ("pg_wal/000000010000000000000001", "truncated", 1, False),
+    ],
+)
+def test_damage_to_one_of_two_copies_loses_no_batch(
+    cluster: Cluster, tmp_path: Path, relation: str, kind: str, page_index: int, is_running: bool
+) -> None:
+    """`relation` is a SQL expression, or a path in the data directory."""
+    cluster.kill_node(2)
+    scores = [record_run(tmp_path, "first", "--text", LONG_TEXT, *cluster.options)]
+    path = cluster.find_relation_file(0, BATCH_TABLE if "/" in relation else relation)
+    path = cluster.get_data_directory(0) / relation if "/" in relation else path
+    stale_contents = path.read_bytes()
+    scores.append(record_run(tmp_path, "second", *cluster.options))
+    cluster.query_as_superuser(0, "REINDEX TABLE curlew_schema")  # Changes pg_class.
+    cluster.query_as_superuser(0, "CHECKPOINT")
+    if is_running:
+        damage_file(path, kind, page_index, stale_contents)
+        with start_recording(tmp_path, "overwriting", *cluster.options[:1]) as recording:
+            recording.submit_batches(20)
+            wait_until(recording.log_path.read_text, "a commit to the damaged store")
+    cluster.kill_node(0)
+    if not is_running:
+        damage_file(path, kind, page_index, stale_contents)
+    log_path = cluster.directory / "store0/postgresql.log"
+    log_path.write_text("")
+    cluster.resume_node(0)
+    cluster.resume_node(2)
+    wait_until(
+        lambda: re.search("ready to accept|FATAL|PANIC|could not", log_path.read_text()),
+        "the start of the damaged store",
+    )
+
+    scores.append(record_run(tmp_path, "third", *cluster.options))
+    assert [show_run(tmp_path, score["run_id"], *cluster.options) for score in scores] == scores
+    result = run_program("curlew-bench", "results", "repair", *cluster.options)
+    # Rows that vanish without an error must come back without the operator.
+    if (relation, kind, is_running) in (
+        (BATCH_TABLE, "zeroed", False),
+        (BATCH_INDEX, "stale", False),
+    ):
+        assert result.returncode == 0, result.stderr
+    elif result.returncode != 0:
+        cluster.replace_disk(0)
+        cluster.resume_nodes()
+        run_bench(tmp_path, "results", "repair", *cluster.options)
+    for option in cluster.options:
+        assert [show_run(tmp_path, score["run_id"], option) for score in scores] == scores

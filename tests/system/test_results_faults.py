@@ -1,0 +1,23 @@
+"""A seeded sequence of store_faults.py, which describes longer runs."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from namespaces import requires_mount_namespace
+from programs import run_program
+
+
+@requires_mount_namespace
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can fill a disk or cut a route")
+def test_random_overlapping_faults_lose_and_hide_no_batch(tmp_path: Path) -> None:
+    script, record_path = Path(__file__).with_name("store_faults.py"), tmp_path / "record.jsonl"
+    result = run_program(sys.executable, "-B", script, "run", record_path, "--episodes", 4)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+    # The checker must notice an acknowledged batch that no store has.
+    planted_event = {"kind": "acknowledged", "time": 0, "batch": ["lost", "0", "0", "1"]}
+    record_path.write_text(json.dumps(planted_event) + "\n" + record_path.read_text())
+    assert run_program(sys.executable, "-B", script, "check", record_path).returncode == 1
