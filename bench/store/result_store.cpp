@@ -194,15 +194,20 @@ Result<std::vector<BatchReference>> ResultStore::list_batches(
     return {};
   }
   if (layout_ == StoreLayout::kNodeArchive) {
-    return list_archived_batches(run_id);
+    return list_archived_batches();
   }
   const std::string select = fmt::format("SELECT {} FROM curlew_batches", get_key_columns());
-  return (run_id ? run_query(select + " WHERE run_id = $1", {*run_id}) : run_query(select))
-      .map(parse_references);
+  if (!run_id) {
+    return run_query(select).map(parse_references);
+  }
+  CURLEW_ASSIGN_OR_RETURN(
+      auto references, run_query(select + " WHERE run_id = $1", {*run_id}).map(parse_references));
+  // After a lost page, an index entry can lead to a row of another run.
+  std::erase_if(references, [&](auto& reference) { return reference.key.run_id != *run_id; });
+  return references;
 }
 
-Result<std::vector<BatchReference>> ResultStore::list_archived_batches(
-    const std::optional<std::string>& run_id) {
+Result<std::vector<BatchReference>> ResultStore::list_archived_batches() {
   CURLEW_ASSIGN_OR_RETURN(const std::vector<SqlRow> rows,
                           run_query("SELECT identity, rowid FROM rows ORDER BY rowid"));
   std::vector<BatchReference> references;
@@ -216,9 +221,7 @@ Result<std::vector<BatchReference>> ResultStore::list_archived_batches(
         run_query("SELECT compressed_row FROM rows WHERE rowid = $1", {row[1]}));
     const auto batch = contents.empty() ? std::nullopt : decode_archived_batch(contents[0][0]);
     const BatchKey key = batch ? batch->key : parse_archived_key(row[0]).value_or(BatchKey{});
-    if (key.run_id == run_id.value_or(key.run_id)) {
-      references.push_back({.key = key, .row_id = row[1]});
-    }
+    references.push_back({.key = key, .row_id = row[1]});
   }
   return references;
 }

@@ -54,7 +54,8 @@ class ResultStore {
   /// Returns std::nullopt if the copy is absent or fails its checksum.
   [[nodiscard]] Result<std::optional<Batch>> read_batch(const BatchReference& reference);
 
-  /// Lists the batches of `run_id` or of all runs from the index, in no order.
+  /// Lists the batches of `run_id` or of all runs from the index, in no order. For a node's
+  /// archive, `run_id` must be empty.
   [[nodiscard]] Result<std::vector<BatchReference>> list_batches(
       const std::optional<std::string>& run_id = std::nullopt);
 
@@ -89,8 +90,7 @@ class ResultStore {
   Error add_name_to_error(const Error& error) const;
   Result<std::vector<SqlRow>> run_query(const std::string& text,
                                         std::vector<SqlParameter> parameters = {});
-  Result<std::vector<BatchReference>> list_archived_batches(
-      const std::optional<std::string>& run_id);
+  Result<std::vector<BatchReference>> list_archived_batches();
   const char* get_key_columns() const;
   Result<> commit_another_copy(const Batch& batch);
 
