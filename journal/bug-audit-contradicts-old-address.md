@@ -1,5 +1,7 @@
 # A disproof at a new address contradicts answers from the old one, if the declaration is unchanged
 
+**Status:** Closed: that time is graded by the bound that rests on no declaration; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester who checked the fixes of the audit.
 
 **Symptom:** Three servers moved to nearer addresses, by DNS or a reload, and kept their declarations. The earlier,

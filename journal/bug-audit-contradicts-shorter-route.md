@@ -1,5 +1,7 @@
 # A shorter route contradicts the whole history
 
+**Status:** Closed: that time is graded by the bound that rests on no declaration; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester who checked the fixes of the audit.
 
 **Symptom:** Six routes went from 2 ms to 1 ms each way. The audit contradicted all earlier answers on 15 of 16 hosts.

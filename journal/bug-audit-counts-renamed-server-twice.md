@@ -1,5 +1,7 @@
 # The audit counts a renamed server's false declaration twice
 
+**Status:** Closed: each use of a declaration has one vote; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester of stamp files and the audit.
 
 **Symptom:** Two of six servers have declarations. Both are disproved, lowered and renamed by one reload, and disproved again.

@@ -1,5 +1,7 @@
 # The audit passed wrong answers when their disproof was never written
 
+**Status:** Closed for a fleet in which one host recorded the disproof, and a tested limit otherwise; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester of the history and the audit.
 
 **Symptom:** The host disproved six false declarations while its disk was read-only. The operator removed them and

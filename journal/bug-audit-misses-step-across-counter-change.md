@@ -1,5 +1,7 @@
 # The audit passes wrong answers if the servers step back across a change of counter
 
+**Status:** Closed for a fleet in which one host recorded the step, and a tested limit otherwise; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the tester who reviewed the last fixes of the daemon.
 
 **Symptom:** All servers were 200 ms ahead, and were corrected while the daemon restarted with another `counter`. The earlier answers stayed

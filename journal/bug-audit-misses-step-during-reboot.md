@@ -1,5 +1,7 @@
 # The audit passes wrong answers if the servers step back during a reboot
 
+**Status:** Closed for a fleet in which one host recorded the step, and a tested limit otherwise; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** a model, from the limits that the documents of 0.4.0 recorded.
 
 **Symptom:** Servers that were ahead and were corrected while the machine rebooted left the earlier answers `proved`.

@@ -1,5 +1,7 @@
 # One host's contradicted answers failed every healthy host
 
+**Status:** Closed: the audit infers no period; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester of the audit's fixes.
 
 **Symptom:** One host's servers were 900 s ahead for 10 s. The default fleet period ended 880 s in the future.

@@ -1,5 +1,7 @@
 # A late restore after a step back leaves a gap
 
+**Status:** Closed: files have a series, and the audit merges several directories; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester who checked the fixes of the tools, by reading.
 
 **Symptom:** In one boot, the servers step back and the daemon loses its state directory. A backup is then restored, whose times

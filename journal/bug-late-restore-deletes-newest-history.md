@@ -1,5 +1,7 @@
 # After a late restore, the daemon deleted its newest history
 
+**Status:** Closed: files have a series, and the audit merges several directories; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the second model tester of the operator's tools.
 
 **Symptom:** After a lost state directory, the daemon wrote files 1 to 4, and the operator copied back a backup with files

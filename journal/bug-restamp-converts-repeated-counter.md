@@ -1,5 +1,7 @@
 # `restamp` converted counter values that a backward jump had repeated
 
+**Status:** Closed: a step forward across a downtime counts as a possible backward jump; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the tester who reviewed the fixes of the daemon.
 
 **Symptom:** The counter jumped back by 5 s at the end of an 8 s pause of the daemon. Five of eight values from before the

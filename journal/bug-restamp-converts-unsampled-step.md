@@ -1,5 +1,7 @@
 # `restamp` and `merge` convert to the wrong instant after an unsampled step back
 
+**Status:** Closed for a restart under systemd, and a limit for a step that is undone at once or while the service is stopped; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** a model, from the limits that the documents of 0.4.0 recorded.
 
 **Symptom:** A packet from a moment in which the system clock was set back, briefly or while the daemon was stopped, got

@@ -1,5 +1,7 @@
 # The audit passed wrong answers whose declarations were in deleted files
 
+**Status:** Closed: an expiry keeps the blocks with evidence, and the checkpoint is gone; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** a model, with a deletion just after a disproof. `RandomDeclarationsTest`, with a deletion after each block, found the longer cases.
 
 **Symptom:** After the size limit had deleted a file, wrong answers in the next one changed from `contradicted` to `proved`. That happened in 128 of 200

@@ -1,12 +1,14 @@
 # The size limit turned contradicted answers into proved ones
 
+**Status:** Closed: an expiry keeps the blocks with evidence, and a step forward is a freeze only on evidence; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester of the operator's tools.
 
 **Symptom:** All servers stepped back by 200 ms, and later returned. Once the size limit had deleted the first step, the audit graded the remaining wrong answers `proved`, and `restamp` returned them.
 
 **Cause:** Steps were paired only in memory. Alone, the step forward looked like a frozen machine.
 
-**Fix:** Before it deletes files, the daemon stores their open steps and last segments in the [`.oldest` file](../docs/reference/history.md#checkpoint). `audit`, `restamp` and the next deletion continue from there.
+**Fix:** Before it deletes files, the daemon stores their open steps and last segments in the [`.oldest` file](../docs/reference/history.md#checkpoint-of-050). `audit`, `restamp` and the next deletion continue from there.
 
 **Cost:** The daemon reads each file once before it deletes it. The checkpoint takes about 450 bytes, and at most 42 KB, beyond the size limit.
 

@@ -1,5 +1,7 @@
 # A slow late restore hid records
 
+**Status:** Closed: files have a series, and the audit merges several directories; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester who checked the fixes of the audit.
 
 **Symptom:** `cp -n` of a backup spanned one write of the daemon. The audit showed a gap for the later files of the backup

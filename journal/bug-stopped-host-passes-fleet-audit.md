@@ -1,5 +1,7 @@
 # A host that stopped recording passed the default fleet audit
 
+**Status:** Closed: the audit infers no period; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester of the audit's fixes.
 
 **Symptom:** Two hosts lost power, and one rebooted without servers. The other passed a report of 55 s, of which it had recorded 20 s. `--from` inside the outage was an error, and an earlier violation hid the outage.

@@ -1,5 +1,7 @@
 # Two liars and one disproved declaration contradict the whole history
 
+**Status:** Closed: that time is graded by the bound that rests on no declaration; see [the redesign](audit-evidence.md). The rest describes 0.5.0.
+
 **Found by:** the model tester who checked the fixes of the audit.
 
 **Symptom:** One route got shorter. 210 s later, two other servers overstated their residence times. Their true

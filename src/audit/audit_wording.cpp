@@ -19,7 +19,7 @@ constexpr auto kLimitSentences = std::to_array<std::string_view>({
     "The host was acquiring time again after its servers had contradicted its clock.",
     "The host was waiting for its earlier answers to be in the past.",
     "The servers were behind time that the host had already served.",
-    "The host refused a forward jump of more than 1,000 s.",
+    "The host refused a forward jump of its servers' time.",
     "A leap second was in progress.",
     "The host refused an implausible date.",
     "The errors that the servers advertised kept the bound above 1 ms.",
@@ -28,7 +28,7 @@ static_assert(kLimitSentences.size() == kServiceLimitCount);
 
 constexpr auto kAlarmSentences = std::to_array<std::string_view>({
     "The servers contradicted the host's clock.",
-    "The host refused a forward jump of more than 1,000 s.",
+    "The host refused a forward jump of its servers' time.",
     "The servers were behind time that the host had already served.",
     "The machine was suspended, or its counter restarted.",
     "Too few servers answered and agreed.",

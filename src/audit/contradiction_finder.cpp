@@ -306,9 +306,11 @@ bool ContradictionFinder::check_interval(const SegmentInterval& interval, const 
     push_step({std::move(step), change.uncertainty_ns, next_time}, last_span_end_);
     return true;
   }
-  const OpenStep& undone = open_steps_.back();
+  OpenStep& undone = open_steps_.back();
   periods_by_cause_[FailureCause::kServerStep].add_period({undone.next_time, last_span_end_});
   step.doubted_period = {undone.step.interval.begin - kDetectionDelay, step.interval.end};
+  undone.step.doubted_period = {};
+  closed_steps_.push_back(std::move(undone.step));
   closed_steps_.push_back(std::move(step));
   open_steps_.pop_back();
   return true;

@@ -104,7 +104,7 @@ class ContradictionFinder {
   std::vector<Period> false_declaration_periods_;
   std::map<FailureCause, PeriodSet> periods_by_cause_;
   std::vector<OpenStep> open_steps_;
-  /// The others. An undone step and its reversal are one element.
+  /// The others. The reversal of an undone step has the doubted period of both.
   std::vector<ServerStep> closed_steps_;
   std::string machine_id_;
   UnixTime last_span_end_;

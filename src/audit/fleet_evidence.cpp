@@ -25,6 +25,14 @@ bool is_stable_during(const ServerTenure& tenure, const ServerStep& step) {
   });
 }
 
+/// Returns whether `host` has recorded `step` too, and so has drawn its own conclusion.
+bool has_recorded_step(const HostEvidence& host, const ServerStep& step) {
+  return std::ranges::any_of(host.steps, [&step](const ServerStep& own) {
+    return std::abs(own.size_ns - step.size_ns) <= std::abs(step.size_ns) / 2 &&
+           !own.interval.intersect_with(step.interval).is_empty();
+  });
+}
+
 /// All but f of a host's servers take part in a step that it follows. So a host that shares more
 /// than both values of f together has more of them than it tolerates liars.
 bool refutes_step(const HostEvidence& host, const ServerStep& step) {
@@ -70,7 +78,8 @@ ExternalEvidence FleetEvidence::find_external_evidence(const HostEvidence& host)
         continue;
       }
       for (const auto& [other_host, step] : steps) {
-        if (other_host != &host && !is_stable_during(tenure, *step)) {
+        if (other_host != &host && !has_recorded_step(host, *step) &&
+            !is_stable_during(tenure, *step)) {
           evidence.stepped_periods.add_period(step->doubted_period.intersect_with(
               {tenure.period.begin, tenure.period.end + kLiarWindow}));
         }

@@ -131,14 +131,17 @@ void HistoryRecorder::record_servers(const HostStatus& status,
   std::vector<ServerRecord> servers;
   for (std::size_t index = 0; index < status.servers.size(); ++index) {
     const ServerStatus& server = status.servers[index];
+    const ServerSettings& settings = settings_.servers[index];
     servers.push_back(
         {.name = server.name,
          .address = addresses[index],
-         .declarations = {settings_.servers[index].min_delays, settings_.servers[index].max_error},
+         .declarations = {settings.min_delays, settings.max_error,
+                          settings.max_error ? std::optional{settings.healthy_state}
+                                             : std::nullopt},
          .is_declaration_disproved = server.declaration_state == DeclarationState::kDisproved,
          .stratum = server.stratum,
          .reference_id = server.reference_id,
-         .group = settings_.servers[index].group,
+         .group = settings.group,
          .min_round_trip = server.diagnostics.min_round_trip});
   }
   const OscillatorEnvelope& envelope = settings_.envelope;

@@ -41,6 +41,27 @@ class LateEvidenceTest : public RecordedHistoryTest {
         grade);
   }
 
+  /// Returns the time with `grade` in `host_blocks`, in a fleet with the host of `blocks`.
+  Duration audit_beside_current_host(const std::vector<HistoryBlock>& host_blocks,
+                                     const Period& period, Grade grade) {
+    flush_history();
+    const auto audit_blocks = [&period](const std::vector<HistoryBlock>& history,
+                                        const ExternalEvidence& external) {
+      Auditor auditor({period.begin, period.end, 1ms}, ContradictionFinder({}, external));
+      for (const HistoryBlock& block : history) {
+        auditor.add_block(block);
+      }
+      AuditReport report = auditor.finish_report().value();
+      return std::pair{std::move(report), auditor.make_evidence()};
+    };
+    const std::array evidence{audit_blocks(host_blocks, {}).second,
+                              audit_blocks(blocks, {}).second};
+    return get_duration(
+        audit_blocks(host_blocks, FleetEvidence(evidence).find_external_evidence(evidence[0]))
+            .first,
+        grade);
+  }
+
   void declare_delays(Duration delay) {
     for (ServerSettings& server : settings.servers) {
       server.min_delays = {delay, delay};

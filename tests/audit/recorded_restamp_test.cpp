@@ -48,5 +48,53 @@ TEST_F(RecordedHistoryTest, CounterValueThatADeletedPageMayHaveAnsweredIsNotRest
   EXPECT_LT(unknown_count, std::ssize(readings) / 3);
 }
 
+TEST_F(RecordedHistoryTest, UnsynchronizedInstantGetsItsEstimateAndWideInterval) {
+  flush_history();
+  blocks.clear();
+  reboot_machine(1min);
+  stop_servers(6);
+  start_host();
+  std::vector<std::tuple<CounterTicks, UnixTime, TimeEvidence>> events;
+  const auto add_event = [&](TimeEvidence expected_evidence) {
+    run_for(5s);
+    events.emplace_back(read_counter(), true_time, expected_evidence);
+    run_for(5s);
+  };
+  add_event(TimeEvidence::kBackdated);
+  servers.assign(6, {});
+  run_for(2min);
+  add_event(TimeEvidence::kAnswer);
+  set_one_way_delay(3ms);
+  run_for(10min);
+  add_event(TimeEvidence::kWideInterval);
+  flush_history();
+  Restamper restamper(0, std::numeric_limits<CounterTicks>::max());
+  SystemTimeRestamper time_restamper({}, UnixTime::max(), 10);
+  FirstEstimates first_estimates;
+  for (HistoryBlock& block : blocks) {
+    for (ClockSample& sample : block.clock_samples) {
+      sample.monotonic_time_ns = sample.system_time_ns;
+    }
+    restamper.add_block(block);
+    time_restamper.add_block(block);
+    first_estimates.add_block(block);
+  }
+  restamper.set_first_estimates(first_estimates);
+  time_restamper.set_first_estimates(first_estimates);
+  for (const auto& [counter, time, expected_evidence] : events) {
+    Restamper::Cursor cursor;
+    SystemTimeRestamper::Cursor time_cursor;
+    const std::int64_t true_ns = time.time_since_epoch().count();
+    for (const RecordedTime& estimate :
+         {restamper.estimate_counter(counter, cursor),
+          time_restamper.estimate_system_time(time, 1, time_cursor)}) {
+      EXPECT_EQ(estimate.evidence, expected_evidence);
+      EXPECT_LT(std::abs(estimate.time_ns - true_ns), 500'000);
+      EXPECT_EQ(estimate.earliest_ns <= true_ns && true_ns <= estimate.latest_ns,
+                estimate.has_interval());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace curlew

@@ -54,6 +54,13 @@ def test_step_that_another_host_did_not_see_is_not_the_servers(
     assert contradicted == [step_ns < 0, False, False]
 
 
+def test_host_that_saw_both_steps_keeps_its_earlier_answers(tmp_path: Path) -> None:
+    stopped = make_step(0, STEP_NS)
+    assert find_contradicted(
+        tmp_path, stopped, make_step(0, STEP_NS) + make_blocks(200, 300, liar_count=0)
+    ) == [True, False]
+
+
 def test_host_with_other_servers_or_a_wide_bound_shows_no_freeze(tmp_path: Path) -> None:
     histories = [
         make_step(0, 1_000_000),
