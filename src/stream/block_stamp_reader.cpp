@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "client/disorder_tracker.h"
-#include "stamp_format/file_name.h"
 #include "common/prefetch.h"
+#include "stamp_format/file_name.h"
 #include "stream/block_cursor.h"
+#include "stream/disorder_tracker.h"
 #include "stream/input_formats.h"
 
 namespace curlew {

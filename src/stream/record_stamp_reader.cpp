@@ -6,11 +6,11 @@
 #include <charconv>
 #include <cstring>
 
-#include "client/disorder_tracker.h"
 #include "common/prefetch.h"
 #include "stamp_format/file_name.h"
+#include "stream/disorder_tracker.h"
 #include "stream/input_formats.h"
-#include "stream/stamp_file_index.h"
+#include "stream/record_index.h"
 
 namespace curlew {
 namespace {
@@ -73,7 +73,7 @@ class RecordStampReader final : public StampReader {
       return std::nullopt;
     }
     if (InputFile file = get_file().reopen_input(); file.is_seekable()) {
-      StampFileIndex index(file, version_);
+      RecordIndex index(file, version_);
       CURLEW_ASSIGN_OR_RETURN(
           time_ns, end == FileEnd::kFirst ? index.find_first_time_ns() : index.find_last_time_ns());
     } else if (end == FileEnd::kFirst) {
@@ -94,7 +94,7 @@ class RecordStampReader final : public StampReader {
     if (!get_file().is_seekable() || options.salvages) {
       return {};
     }
-    const auto declared = declared_limits_.value_or(StampFileIndex::Limits{});
+    const auto declared = declared_limits_.value_or(RecordIndex::Limits{});
     const auto choose_limit = [&](std::optional<Duration> option, Duration assumed,
                                   std::uint64_t declared_ns) {
       return std::max<std::uint64_t>(
@@ -105,7 +105,7 @@ class RecordStampReader final : public StampReader {
         choose_limit(options.max_disorder, kAssumedMaxDisorder, declared.max_disorder_ns)};
     slice_ = options.slice;
     get_file().get_raw_input().disable_readahead();
-    StampFileIndex index(get_input(), version_, get_initial_time_ns());
+    RecordIndex index(get_input(), version_, get_initial_time_ns());
     CURLEW_ASSIGN_OR_RETURN(record_index_, index.find_begin_index(slice_, *seek_limits_));
     CURLEW_ASSIGN_OR_RETURN(const auto end_index, index.find_end_index(slice_, *seek_limits_));
     end_index_ = end_index.value_or(end_index_);
@@ -348,7 +348,7 @@ class RecordStampReader final : public StampReader {
         (record.time_ns < slice_.first_ns || record.time_ns > slice_.last_ns)) {
       CURLEW_ASSIGN_OR_RETURN(
           record_index_,
-          StampFileIndex(get_input(), version_).skip_unsynchronized_run(record_index_ - 1));
+          RecordIndex(get_input(), version_).skip_unsynchronized_run(record_index_ - 1));
       get_input().seek_offset(get_record_offset(version_, record_index_));
     }
     return true;
@@ -383,7 +383,7 @@ class RecordStampReader final : public StampReader {
     return {};
   }
 
-  void check_seek_limits(StampFileIndex::Limits limits) {
+  void check_seek_limits(RecordIndex::Limits limits) {
     SourceSummary& summary = get_summary();
     const auto distance_ns =
         std::max(summary.max_earliest_distance_ns, summary.max_latest_distance_ns);
@@ -407,8 +407,8 @@ class RecordStampReader final : public StampReader {
   std::uint64_t record_index_ = 0;
   std::uint64_t next_prefetch_index_ = 0;
   std::uint64_t end_index_ = std::numeric_limits<std::uint64_t>::max();
-  std::optional<StampFileIndex::Limits> declared_limits_;  ///< Empty in version 1.
-  std::optional<StampFileIndex::Limits> seek_limits_;
+  std::optional<RecordIndex::Limits> declared_limits_;  ///< Empty in version 1.
+  std::optional<RecordIndex::Limits> seek_limits_;
   TimeSlice slice_;  ///< Unlimited unless the reader has seeked.
 };
 

@@ -80,6 +80,17 @@ TEST_F(DamagedStampsTest, EveryTruncationOfVersion3KeepsTheWholeBlocks) {
   EXPECT_TRUE(has_error);
 }
 
+TEST_F(DamagedStampsTest, OmitsARecordOfVersion2ThatAPowerLossTore) {
+  // The sector boundaries at 512 and 1,024 bytes are 8 and 16 bytes into a record.
+  for (const auto& [durable_size, expected_count] : {std::pair{512U, 16U}, {1024U, 37U}}) {
+    std::string contents = encode_events(InputFormat::kVersion2).substr(0, durable_size);
+    contents.resize(2048);
+    EXPECT_EQ(merge_contents(contents, false)[0].size(), expected_count);
+    merge_files();
+    EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("power loss"));
+  }
+}
+
 TEST_F(DamagedStampsTest, SalvageSkipsTheZeroedSectorsOfVersion2) {
   constexpr std::size_t kSectorSize = 512;
   for (std::size_t sector = 1; sector < 8; ++sector) {

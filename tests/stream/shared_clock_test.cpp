@@ -1,6 +1,5 @@
 // Which stamps of one host the merge treats as certainly ordered.
 
-#include <fstream>
 #include <thread>
 
 #include "curlew/stamp_writer.h"
@@ -112,8 +111,8 @@ TEST_F(SharedClockTest, OneModifiedStampAmongReadsIsUncertain) {
 }
 
 TEST_F(SharedClockTest, LaterRotatedFileRegainsItsClockIdentifier) {
-  ASSERT_FALSE(writers[0].create_file(directory.get_path() / "a", {.max_file_size = 192}));
-  for (const bool is_read : {true, false, true, true, false, true, true, true}) {
+  ASSERT_FALSE(writers[0].create_file(directory.get_path() / "a", {.max_file_size = 168}));
+  for (const bool is_read : {false, true, false, true}) {
     std::optional<Stamp> stamp;
     while (!stamp) {
       page.publish_time();
@@ -133,21 +132,23 @@ TEST_F(SharedClockTest, LaterRotatedFileRegainsItsClockIdentifier) {
   EXPECT_THAT(has_identifier, testing::ElementsAre(false, true, false, true));
 }
 
-TEST_F(SharedClockTest, ReportsAFileThatLostItsOrderAfterItsHeaderWasRead) {
+TEST_F(SharedClockTest, GrowingFileLosesItsClockWithAConvertedStamp) {
   paths = {directory.get_path() / "growing"};
   ASSERT_FALSE(writers[0].create_file(paths[0]));
-  writers[0].append_stamp(clock.now(), 0);
-  ASSERT_FALSE(writers[0].flush_file());
-  std::array<char, 24> initial_header{};
-  std::ifstream(paths[0]).read(initial_header.data(), initial_header.size());
-  writers[0].append_stamp(clock.convert_counter(clock.read_counter()).get_stamp(), 1);
-  ASSERT_FALSE(writers[0].close_file());
-  std::fstream(paths[0]).write(initial_header.data(), initial_header.size());
-  merge_files();
-  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("header changed"));
+  for (const bool is_read : {true, false}) {
+    std::optional<Stamp> stamp;
+    while (!stamp) {
+      page.publish_time();
+      stamp = is_read ? clock.now() : clock.convert_counter(clock.read_counter()).get_stamp();
+    }
+    writers[0].append_stamp(stamp, 0);
+    ASSERT_FALSE(writers[0].flush_file());
+    merge_files();
+    EXPECT_EQ(summary.sources[0].page_id != 0, is_read);
+  }
 }
 
-TEST_F(SharedClockTest, RefusedEventsKeepTheClockAndExposeAStaleHeader) {
+TEST_F(SharedClockTest, RefusedEventsKeepTheClock) {
   const auto append_read = [](StampWriter& writer, std::int64_t time_ns) {
     thread_last_read = {{time_ns, time_ns - 5, time_ns + 5}, 0x8000'0000};
     return writer.append_stamp(thread_last_read.stamp, time_ns);
@@ -159,28 +160,12 @@ TEST_F(SharedClockTest, RefusedEventsKeepTheClockAndExposeAStaleHeader) {
     ASSERT_FALSE(append_read(writers[index], 10 + index));
     ASSERT_FALSE(writers[index].flush_file());
   }
-  std::array<char, 40> initial_header{};
-  std::ifstream(paths[0]).read(initial_header.data(), initial_header.size());
   for (std::int64_t time_ns = 12; !append_read(writers[0], time_ns); ++time_ns) {
   }
   writers = {};
   merge_files();
   EXPECT_EQ(summary.sources[0].refused_event_count, 1);
   EXPECT_EQ(summary.uncertain_count, 0);
-  EXPECT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("header changed")));
-
-  std::fstream file(paths[0]);
-  file.write(initial_header.data(), initial_header.size()).flush();
-  merge_files();
-  EXPECT_THAT(summary.sources[0].defect, testing::HasSubstr("refused events"));
-
-  // Release 0.4.0 wrote the refused count, and the unmasked identifier in the header and at the
-  // end.
-  file.seekp(32).put(1).seekp(-12, std::ios::end).write(&initial_header[20], 4).flush();
-  merge_files();
-  EXPECT_EQ(summary.sources[0].refused_event_count, 1);
-  EXPECT_EQ(summary.uncertain_count, 0);
-  EXPECT_THAT(format_summary_text(summary), testing::Not(testing::HasSubstr("header changed")));
 }
 
 }  // namespace

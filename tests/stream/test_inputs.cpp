@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "client/disorder_tracker.h"
-#include "client/stamp_file_format.h"
+#include "stream/disorder_tracker.h"
+#include "stream/record_stamp_format.h"
 #include "support/stamp_file_codec.h"
 
 namespace curlew {
 namespace {
 
-constexpr std::uint32_t kTestClockId = 77;
 /// The counter of a backdated event is its time less this.
 constexpr std::int64_t kCounterOffsetNs = 123'456;
 
@@ -90,7 +89,9 @@ stamp_format::RecordedEvent convert_event(const TestEvent& event) {
 std::string encode_blocks(const FilePart& part, const InputLayout& layout, bool has_reference) {
   stamp_format::FileHeader header{.writer_id = layout.writer_id, .file_index = part.index};
   header.boot_id = {static_cast<std::uint8_t>(part.has_clock_reads ? 1 : 1 + layout.writer_id)};
-  header.file_number = layout.file_event_count == 0 ? header.file_number : part.index;
+  header.file_number =
+      layout.file_event_count == 0 ? header.file_number : layout.first_file_number + part.index;
+  header.series_id = layout.series_id;
   stamp_format::FileEncoder file(header);
   std::vector<stamp_format::RecordedEvent> events;
   std::ranges::transform(part.events, std::back_inserter(events), convert_event);

@@ -12,6 +12,8 @@
 // Encodes the same events in each input format of the merge.
 namespace curlew {
 
+inline constexpr std::uint32_t kTestClockId = 77;
+
 enum class InputFormat { kCsv, kVersion1, kVersion2, kVersion3 };
 
 struct TestEvent {
@@ -29,6 +31,9 @@ struct InputLayout {
   std::uint64_t writer_id = 1;       ///< In version 2, the next value is a restart of this writer.
   std::size_t file_event_count = 0;  ///< From version 2. 0 gives one file, without rotation.
   std::size_t block_event_count = 10;
+  /// These two are for version 3.
+  std::uint64_t series_id = 0;
+  std::uint64_t first_file_number = 0;
 };
 
 /// These return the CSV fields before `source`, and those after `uncertain` with a leading comma.

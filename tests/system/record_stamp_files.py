@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 HEADER_SIZE = 120
+BOOT_ID_OFFSET = 40
 NO_TIME_NS = -(2**63)
 
 
@@ -14,20 +15,21 @@ def encode_stamps(
     writer_id: int = 0,
     file_number: int | None = None,
     is_continued: bool = False,
-    refused_count: int = 0,
-    previous_ns: int = NO_TIME_NS,
+    first_id: int | None = None,
 ) -> bytes:
-    """An event has no time for None. Its identifier is its time, or else its index.
+    """An event has no time for None. The identifiers count from `first_id`, or else are the times.
 
     A `writer_id` of 0 gives a file of release 0.2.0.
     """
     records = []
-    max_ns, disorder_ns, synchronized_count = previous_ns, 0, 0
-    for time_ns in times_ns:
+    previous_ns = max_ns = NO_TIME_NS
+    disorder_ns = synchronized_count = 0
+    for index, time_ns in enumerate(times_ns):
+        event_id = (time_ns or 0) if first_id is None else first_id + index
         if time_ns is None:
-            fields = (previous_ns, 0xFFFF_FFFF, synchronized_count, len(records))
+            fields = (previous_ns, 0xFFFF_FFFF, synchronized_count, event_id)
         else:
-            fields = (time_ns, 0, 0, time_ns)
+            fields = (time_ns, 0, 0, event_id)
             previous_ns, synchronized_count = time_ns, synchronized_count + 1
             max_ns = max(max_ns, time_ns)
             disorder_ns = max(disorder_ns, max_ns - time_ns)
@@ -35,10 +37,10 @@ def encode_stamps(
     ordinal = 0 if file_number is None or writer_id == 0 else file_number + 1
     header = struct.pack(
         "<8sII IIQQ 16s 54s9s?",
-        *(b"\x89CURLEWS", 2, 24, 0, 0, disorder_ns, refused_count, b"boot", b"host"),
+        *(b"\x89CURLEWS", 2, 24, 0, 0, disorder_ns, 0, b"boot", b"host"),
         *(b"%09x" % writer_id if ordinal else b"", is_continued),
     )
-    end = struct.pack("<QIIQ", writer_id << 28 | ordinal, 0xFFFF_FFFE, refused_count, len(records))
+    end = struct.pack("<QIIQ", writer_id << 28 | ordinal, 0xFFFF_FFFE, 0, len(records))
     return header + b"".join(records) + end
 
 

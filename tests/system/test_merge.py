@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from programs import SOURCE_DIRECTORY, build_command, run_program, wait_until
-from record_stamp_files import write_record_series
+from record_stamp_files import encode_stamps, write_record_series
 
 HEADER = "time_ns,earliest_ns,latest_ns\n"
 
@@ -123,18 +123,20 @@ with curlew.StampWriter({str(path)!r}, max_file_size=168) as writer:
     return sorted(path.parent.glob("[!.]*"))
 
 
-def erase_file_id(path: Path) -> None:
-    """Makes `path` a file of release 0.2.0."""
-    contents = path.read_bytes()
-    path.write_bytes(contents[:-24] + bytes(8) + contents[-16:])
+def write_series(path: Path, release: str, *times_ns: int) -> list[Path]:
+    """As write_rotated_stamps(), in the format of `release`."""
+    if release == "current":
+        return write_rotated_stamps(path, *times_ns)
+    return write_record_series(path, *times_ns, writer_id=0 if release == "0.2.0" else None)
 
 
-def test_source_is_the_writer_in_every_output(tmp_path: Path) -> None:
-    paths = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 3, 5, 7)
+@pytest.mark.parametrize("release", ["current", "0.5.0"])
+def test_source_is_the_writer_in_every_output(tmp_path: Path, release: str) -> None:
+    paths = write_series(tmp_path / "live/feed.stamps", release, 1, 3, 5, 7)
     (tmp_path / "archive").mkdir()
     paths[0] = paths[0].rename(tmp_path / "archive" / paths[0].name)
     paths[1] = paths[1].rename(tmp_path / "live/renamed")
-    erase_file_id(paths[3])
+    paths[3].write_bytes(encode_stamps([7]))  # Without an identifier.
     paths += write_rotated_stamps(tmp_path / "other/feed", 2, 4)
     sources = [str(tmp_path / "archive/feed.stamps"), str(tmp_path / "other/feed")]
     result = run_program("curlewctl", "merge", "--json", *paths)
@@ -151,18 +153,18 @@ def test_source_is_the_writer_in_every_output(tmp_path: Path) -> None:
     assert np.load(tmp_path / "merged.npy")["source"].tolist() == [0, 1, 0, 1, 0, 0]
 
 
-@pytest.mark.parametrize("has_file_ids", [True, False])
-def test_reports_missing_and_copied_files(tmp_path: Path, has_file_ids: bool) -> None:
-    paths = write_rotated_stamps(tmp_path / "feed.stamps", 1, 2, 3, 4)
-    for path in [] if has_file_ids else paths:
-        erase_file_id(path)
+@pytest.mark.parametrize("release", ["current", "0.5.0", "0.2.0"])
+def test_reports_missing_and_copied_files(tmp_path: Path, release: str) -> None:
+    paths = write_series(tmp_path / "feed.stamps", release, 1, 2, 3, 4)
     result = run_program("curlewctl", "merge", paths[0], paths[3])
     assert result.returncode == 0
     assert f"warning: {paths[3]}: the output lacks the events of 2 rotated" in result.stderr
     (tmp_path / "spare").write_bytes(paths[1].read_bytes())
     result = run_program("curlewctl", "merge", *paths, tmp_path / "spare")
     assert f"a copy of the input {paths[1]}" in result.stderr
-    assert (result.returncode, result.stdout == "") == ((2, True) if has_file_ids else (0, False))
+    assert (result.returncode, result.stdout == "") == (
+        (0, False) if release == "0.2.0" else (2, True)
+    )
 
 
 def list_warnings(*paths: Path) -> list[str]:
@@ -171,17 +173,17 @@ def list_warnings(*paths: Path) -> list[str]:
     return [line for line in result.stderr.splitlines() if line.startswith("warning")]
 
 
-@pytest.mark.parametrize("has_file_ids", [True, False])
-def test_reports_missing_first_and_last_files(tmp_path: Path, has_file_ids: bool) -> None:
-    paths = write_rotated_stamps(tmp_path / "feed.stamps", 1, 2, 3, 4, 5)
-    for path in [] if has_file_ids else paths:
-        erase_file_id(path)
+@pytest.mark.parametrize("release", ["current", "0.5.0", "0.2.0"])
+def test_reports_missing_first_and_last_files(tmp_path: Path, release: str) -> None:
+    paths = write_series(tmp_path / "feed.stamps", release, 1, 2, 3, 4, 5)
     assert list_warnings(*paths) == []
     assert list_warnings(*paths[1:3]) == [
         f"warning: {paths[1]}: the output lacks the events of 1 rotated file(s) before this file",
         f"warning: {paths[2]}: the output lacks the events of 2 rotated file(s) after this file",
     ]
     paths.pop().unlink()
+    if release != "current":
+        os.setxattr(tmp_path, "user.curlew.next.feed.stamps", (5).to_bytes(8, "little"))
     assert list_warnings(*paths) == [
         f"warning: {paths[3]}: the output lacks the events of 1 rotated file(s) after this file"
     ]
@@ -282,14 +284,18 @@ with curlew.StampWriter({str(path)!r}) as writer:
     return path
 
 
-@pytest.mark.parametrize("is_csv", [False, True])
+@pytest.mark.parametrize("input_format", ["version 3", "version 2", "csv"])
 @pytest.mark.parametrize("copy_kind", ["plain", "gzip", "pipe", "partial"])
-def test_refuses_a_copy_in_any_form(tmp_path: Path, is_csv: bool, copy_kind: str) -> None:
+def test_refuses_a_copy_in_any_form(tmp_path: Path, input_format: str, copy_kind: str) -> None:
     path = tmp_path / "feed"
-    contents = (
-        write_times(path, *range(10_000)) if is_csv else write_stamps(path, 10_000)
-    ).read_bytes()
-    copies = {"gzip": gzip.compress(contents), "partial": contents[:100_000]}
+    if input_format == "version 2":
+        path.write_bytes(encode_stamps(range(1, 10_000), writer_id=1))
+    elif input_format == "csv":
+        write_times(path, *range(10_000))
+    else:
+        write_stamps(path, 10_000)
+    contents = path.read_bytes()
+    copies = {"gzip": gzip.compress(contents), "partial": contents[: len(contents) // 2]}
     (tmp_path / "copy").write_bytes(copies.get(copy_kind, contents))
     command = build_command("curlewctl", "merge", "feed", "-" if copy_kind == "pipe" else "copy")
     result = subprocess.run(command, input=contents, cwd=tmp_path, capture_output=True, check=False)
@@ -304,12 +310,13 @@ def test_files_that_differ_only_at_the_end_are_not_copies(tmp_path: Path) -> Non
     assert list_warnings(*paths, *(write_stamps(tmp_path / name, 100) for name in "ab")) == []
 
 
+@pytest.mark.parametrize("release", ["current", "0.5.0"])
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_reports_the_missing_last_file_of_a_copied_series(
-    tmp_path: Path, is_compressed: bool
+    tmp_path: Path, is_compressed: bool, release: str
 ) -> None:
     paths = []
-    for path in write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3):
+    for path in write_series(tmp_path / "live/feed.stamps", release, 1, 2, 3):
         paths.append(tmp_path / (path.name + ".gz" * is_compressed))
         paths[-1].write_bytes(
             gzip.compress(path.read_bytes()) if is_compressed else path.read_bytes()
@@ -330,13 +337,14 @@ def test_reports_a_later_compressed_file(tmp_path: Path, extension: str) -> None
     ]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-merge-misses-last-file.md"
-)
-def test_reports_the_missing_files_of_a_restarted_writer_in_a_copied_series(tmp_path: Path) -> None:
+def test_only_the_directory_shows_the_restart_of_a_closed_writer(tmp_path: Path) -> None:
+    """A finished file never changes, so it cannot name a later writer."""
     write_rotated_stamps(tmp_path / "live/feed.stamps", 1)
-    first_path, _ = write_rotated_stamps(tmp_path / "live/feed.stamps", 2)
-    assert list_warnings(Path(shutil.copy(first_path, tmp_path))) != []
+    first_path, last_path = write_rotated_stamps(tmp_path / "live/feed.stamps", 2)
+    last_path.unlink()
+    assert list_warnings(Path(shutil.copy(first_path, tmp_path))) == []
+    (warning,) = list_warnings(first_path)
+    assert "1 rotated file(s) after this file" in warning
 
 
 def test_gzip_file_that_ends_at_any_early_byte_stops_no_other_input(tmp_path: Path) -> None:

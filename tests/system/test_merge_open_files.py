@@ -1,5 +1,6 @@
 """Tests `curlewctl merge` on unfinished inputs, and on an output that the caller has opened."""
 
+import csv
 import json
 import os
 import shlex
@@ -12,13 +13,10 @@ import numpy as np
 import pytest
 from programs import build_command, run_program
 from record_stamp_files import encode_stamps
-from test_merge import HEADER, write_rotated_stamps, write_times
+from test_merge import HEADER, write_rotated_stamps, write_series, write_times
 from test_stamp_writer import run_script
 
 RECORD_SIZE = 24
-BOOT_ID_OFFSET = 40
-WRITER_ID_OFFSET = 110
-SERIES_MARK_OFFSET = 119
 
 
 def run_shell(directory: Path, script: str) -> "subprocess.CompletedProcess[str]":
@@ -117,37 +115,31 @@ def test_reads_a_growing_file_as_it_was_at_the_start(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("unfinished_index", [0, 1, 2])
-@pytest.mark.parametrize(
-    "has_writer_id",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-merge-splits-unfinished-file.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("release", ["current", "0.5.0"])
 def test_unfinished_file_belongs_to_its_archived_series(
-    tmp_path: Path, unfinished_index: int, has_writer_id: bool
+    tmp_path: Path, unfinished_index: int, release: str
 ) -> None:
-    paths = write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2, 3)
+    paths = write_series(tmp_path / "live/feed.stamps", release, 1, 2, 3)
     (tmp_path / "archive").mkdir()
     for index, path in enumerate(paths):
         if index == unfinished_index:
-            contents = bytearray(path.read_bytes()[:-RECORD_SIZE])
-            if not has_writer_id:
-                contents[WRITER_ID_OFFSET:SERIES_MARK_OFFSET] = bytes(9)
-            path.write_bytes(contents)
+            path.write_bytes(path.read_bytes()[:-RECORD_SIZE])
         else:
             paths[index] = path.rename(tmp_path / "archive" / path.name)
     result = run_program("curlewctl", "merge", "--json", *paths)
     source, *other_sources = json.loads(result.stderr)["sources"]
     assert not other_sources
     assert (result.returncode, source["event_count"], source["warning"]) == (2, 3, None)
+
+
+def test_unfinished_file_of_release_0_4_0_joins_only_its_directory(tmp_path: Path) -> None:
+    """Its header has no writer identifier."""
+    *paths, last_path = write_series(tmp_path / "archive/feed.stamps", "0.5.0", 1, 2, 3)
+    last_path.write_bytes(encode_stamps([3])[:-RECORD_SIZE])
+    for directory, source_count in {tmp_path: 2, tmp_path / "archive": 1}.items():
+        last_path = last_path.rename(directory / last_path.name)
+        summary = json.loads(run_program("curlewctl", "merge", "--json", *paths, last_path).stderr)
+        assert (summary["event_count"], len(summary["sources"])) == (3, source_count)
 
 
 @pytest.mark.parametrize("times_ns", [(1,), (1, 2, 3)])
@@ -176,26 +168,9 @@ def test_unfinished_file_of_a_restarted_writer_belongs_to_its_archive(
     assert [(source["event_count"], source["warning"]) for source in sources] == [(4, None)]
 
 
-@pytest.mark.parametrize(
-    "has_rebooted",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-merge-splits-series-archived-at-restart.md",
-            ),
-        ),
-    ],
-)
-def test_series_archived_at_a_restart_has_one_source(tmp_path: Path, has_rebooted: bool) -> None:
+def test_series_archived_at_a_restart_has_one_source(tmp_path: Path) -> None:
     (tmp_path / "archive").mkdir()
     for path in write_rotated_stamps(tmp_path / "live/feed.stamps", 1, 2):
-        if has_rebooted:
-            with path.open("r+b") as file:
-                os.pwrite(file.fileno(), b"an earlier boot", BOOT_ID_OFFSET)
         path.rename(tmp_path / "archive" / path.name)
     write_rotated_stamps(tmp_path / "live/feed.stamps", 3, 4)
     result = run_program("curlewctl", "merge", "--json", *tmp_path.glob("*/feed.*.stamps"))
@@ -219,7 +194,9 @@ with curlew.StampWriter("feed") as writer, open("feed.csv", "w") as file:
     run_script(tmp_path, script)
     result = run_program("curlewctl", "merge", tmp_path / name)
     result.check_returncode()
-    assert "".join(row[-1] for row in result.stdout.splitlines()[1:]) == "11110"
+    assert (
+        "".join(row["uncertain"] for row in csv.DictReader(result.stdout.splitlines())) == "11110"
+    )
 
 
 def test_copied_directory_starts_another_series(tmp_path: Path) -> None:

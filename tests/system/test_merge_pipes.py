@@ -10,6 +10,7 @@ import pytest
 from history_files import EPOCH_NS, SECOND_NS, Block, write_history
 from namespaces import requires_mount_namespace
 from programs import build_command, run_program
+from record_stamp_files import encode_stamps
 from test_stamp_writer import run_script
 
 
@@ -62,8 +63,8 @@ def test_reports_exactly_the_missing_files_of_a_series(
     tmp_path: Path, indices: list[int], expected_warning: str | None
 ) -> None:
     script = """
-writer = curlew.StampWriter("feed", max_file_size=144 + 24 * 100)
-for event_id in range(205):
+writer = curlew.StampWriter("feed", max_file_size=168)
+for event_id in range(3):
     append_event(event_id)
 """
     run_script(tmp_path, script)
@@ -104,19 +105,11 @@ for event_id in range(50):
 def test_refuses_a_piped_copy_of_a_continued_file_before_the_output(
     tmp_path: Path, unsynchronized_count: int, copied_count: int
 ) -> None:
-    script = f"""
-for name in ("other", "feed"):
-    writer = curlew.StampWriter(name)
-    for event_id in range({unsynchronized_count}):
-        writer.append_stamp(None, event_id)
-    for event_id in range(70_000):
-        append_event(event_id // 100 + len(name))
-    writer.close()
-"""
-    run_script(tmp_path, script)
-    contents = (tmp_path / "feed").read_bytes()
-    end_record = contents[-24:-8] + copied_count.to_bytes(8, "little")
-    (tmp_path / "copy").write_bytes(contents[: 120 + 24 * copied_count] + end_record)
+    """A forked child of release 0.5.0 could continue a finished file."""
+    times_ns = [*[None] * unsynchronized_count, *range(1, 70_000)]
+    (tmp_path / "other").write_bytes(encode_stamps(times_ns, writer_id=5))
+    (tmp_path / "feed").write_bytes(encode_stamps(times_ns, writer_id=9))
+    (tmp_path / "copy").write_bytes(encode_stamps(times_ns[:copied_count], writer_id=9))
     result = merge_pipes(tmp_path / "feed", tmp_path / "other", tmp_path / "copy")
     assert (result.returncode, len(result.stdout)) == (2, 0)
     assert "copy of the input" in result.stderr

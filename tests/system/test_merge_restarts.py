@@ -8,14 +8,18 @@ from pathlib import Path
 
 import pytest
 from programs import run_program
-from test_merge import write_rotated_stamps
-from test_merge_open_files import BOOT_ID_OFFSET
+from record_stamp_files import BOOT_ID_OFFSET, encode_stamps
+from test_merge import write_rotated_stamps, write_series
 from test_stamp_writer import run_script
 
 
-@pytest.mark.parametrize("has_rebooted", [False, True])
-def test_restart_does_not_hide_a_lost_file(tmp_path: Path, has_rebooted: bool) -> None:
-    first_path, lost_path = write_rotated_stamps(tmp_path / "feed", 1, 2)
+@pytest.mark.parametrize(
+    ("release", "has_rebooted"), [("current", False), ("0.5.0", False), ("0.5.0", True)]
+)
+def test_restart_does_not_hide_a_lost_file(
+    tmp_path: Path, release: str, has_rebooted: bool
+) -> None:
+    first_path, lost_path = write_series(tmp_path / "feed", release, 1, 2)
     # A power loss removes the unsynced file and its number.
     lost_path.unlink()
     os.setxattr(tmp_path, "user.curlew.next.feed", struct.pack("<Q", 1))
@@ -45,7 +49,7 @@ for rotating_writer in writers:
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])
-@pytest.mark.parametrize("max_file_size", [1000, 100_000])
+@pytest.mark.parametrize("max_file_size", [1000, 100_000, None], ids=["small", "large", "0.5.0"])
 @pytest.mark.parametrize(
     ("first_time_ns", "expected_ids"),
     [
@@ -57,7 +61,7 @@ for rotating_writer in writers:
 def test_unsynchronized_events_follow_the_previous_writer(
     tmp_path: Path,
     is_compressed: bool,
-    max_file_size: int,
+    max_file_size: int | None,
     first_time_ns: int,
     expected_ids: list[int],
 ) -> None:
@@ -69,7 +73,18 @@ for event_ids in (range(100), range(100, 200), range(200, 400)):
             stamp = None if 100 <= event_id < 300 else curlew.Stamp(time_ns, time_ns, time_ns)
             rotating_writer.append_stamp(stamp, event_id)
 """
-    run_script(tmp_path, script)
+    if max_file_size is not None:
+        run_script(tmp_path, script)
+    else:
+        times_ns = [
+            *range(1, 1000, 10),
+            *[None] * 200,
+            *range(first_time_ns, first_time_ns + 1000, 10),
+        ]
+        for number, event_ids in enumerate([range(100), range(100, 200), range(200, 400)]):
+            file_times_ns = [times_ns[event_id] for event_id in event_ids]
+            contents = encode_stamps(file_times_ns, 1 + number, number, first_id=event_ids[0])
+            (tmp_path / f"feed.{number:08}").write_bytes(contents)
     paths = list(tmp_path.glob("feed.*"))
     for path in paths if is_compressed else []:
         path.write_bytes(gzip.compress(path.read_bytes()))
@@ -91,7 +106,7 @@ for event_ids in (range(100), range(100, 200), range(200, 400)):
 
 
 def test_changed_host_name_is_no_restart(tmp_path: Path) -> None:
-    paths = write_rotated_stamps(tmp_path / "feed", 1, 2)
+    paths = write_series(tmp_path / "feed", "0.5.0", 1, 2)
     with paths[0].open("r+b") as file:
         os.pwrite(file.fileno(), b"earlier-name\0", BOOT_ID_OFFSET + 16)
     result = run_program("curlewctl", "merge", *paths)

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "client/stamp_file_format.h"
 #include "stream/input_file.h"
 #include "stream/merge_options.h"
+#include "stream/record_stamp_format.h"
 
 namespace curlew {
 
@@ -22,7 +22,7 @@ namespace curlew {
 }
 
 /// Finds times in a seekable binary stamp file by interpolation search and bisection.
-class StampFileIndex {
+class RecordIndex {
  public:
   /// What the file's records are known or assumed to satisfy.
   struct Limits {
@@ -31,8 +31,8 @@ class StampFileIndex {
   };
 
   /// `file` must outlive the index, which caches what it reads and so should be short-lived.
-  StampFileIndex(InputFile& file, std::uint32_t version,
-                 std::int64_t initial_time_ns = TimeSlice::kMinNs);
+  RecordIndex(InputFile& file, std::uint32_t version,
+              std::int64_t initial_time_ns = TimeSlice::kMinNs);
 
   /// Returns the time of the first synchronized event, or TimeSlice::kMaxNs. Requires version 2.
   [[nodiscard]] Result<std::int64_t> find_first_time_ns();

@@ -1,4 +1,4 @@
-#include "stream/stamp_file_index.h"
+#include "stream/record_index.h"
 
 #include <algorithm>
 #include <vector>
@@ -53,7 +53,7 @@ struct SearchRange {
 
 }  // namespace
 
-StampFileIndex::StampFileIndex(InputFile& file, std::uint32_t version, std::int64_t initial_time_ns)
+RecordIndex::RecordIndex(InputFile& file, std::uint32_t version, std::int64_t initial_time_ns)
     : file_(file),
       version_(version),
       initial_time_ns_(initial_time_ns),
@@ -65,7 +65,7 @@ std::uint64_t get_record_offset(std::uint32_t version, std::uint64_t record_inde
          record_index * sizeof(StampRecord);
 }
 
-Result<StampRecord> StampFileIndex::read_record(std::uint64_t record_index) {
+Result<StampRecord> RecordIndex::read_record(std::uint64_t record_index) {
   const auto [entry, is_new] = cached_blocks_.try_emplace(record_index / kBlockRecordCount);
   auto& [block_index, records] = *entry;
   if (is_new) {
@@ -76,8 +76,8 @@ Result<StampRecord> StampFileIndex::read_record(std::uint64_t record_index) {
   return records[record_index % kBlockRecordCount];
 }
 
-Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
-                                                   std::uint64_t min_index) {
+Result<std::int64_t> RecordIndex::read_sort_key(std::uint64_t record_index,
+                                                std::uint64_t min_index) {
   constexpr std::uint64_t kScanRecordCount = 512;
   CURLEW_ASSIGN_OR_RETURN(const StampRecord record, read_record(record_index));
   if (record.earliest_distance_ns == StampRecord::kEnd || record == StampRecord{}) {
@@ -100,8 +100,7 @@ Result<std::int64_t> StampFileIndex::read_sort_key(std::uint64_t record_index,
   return TimeSlice::kMinNs;
 }
 
-Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns,
-                                                       std::uint64_t min_index) {
+Result<std::uint64_t> RecordIndex::find_first_after(std::int64_t time_ns, std::uint64_t min_index) {
   SearchRange range{.time_ns = time_ns, .low_index = min_index, .high_index = record_count_};
   for (const auto& [record_index, key_ns] : probed_keys_) {
     range.add_key(record_index, key_ns);
@@ -118,7 +117,7 @@ Result<std::uint64_t> StampFileIndex::find_first_after(std::int64_t time_ns,
   return range.low_index;
 }
 
-Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t record_index) {
+Result<std::uint64_t> RecordIndex::skip_unsynchronized_run(std::uint64_t record_index) {
   CURLEW_ASSIGN_OR_RETURN(const StampRecord first, read_record(record_index));
   if (first.is_synchronized() || version_ == 1) {
     return record_index;
@@ -133,7 +132,7 @@ Result<std::uint64_t> StampFileIndex::skip_unsynchronized_run(std::uint64_t reco
   return low;
 }
 
-Result<std::int64_t> StampFileIndex::find_later_time_ns(std::int64_t time_ns) {
+Result<std::int64_t> RecordIndex::find_later_time_ns(std::int64_t time_ns) {
   // Leading unsynchronized records have the previous file's last key, so late records can follow.
   for (std::uint64_t index = 0;; ++index) {
     CURLEW_ASSIGN_OR_RETURN(index, find_first_after(time_ns, index));
@@ -145,17 +144,17 @@ Result<std::int64_t> StampFileIndex::find_later_time_ns(std::int64_t time_ns) {
   }
 }
 
-Result<std::int64_t> StampFileIndex::find_first_time_ns() {
+Result<std::int64_t> RecordIndex::find_first_time_ns() {
   CURLEW_ASSIGN_OR_RETURN(const std::uint64_t index, skip_unsynchronized_run(0));
   return read_sort_key(index);
 }
 
-Result<std::int64_t> StampFileIndex::find_last_time_ns() {
+Result<std::int64_t> RecordIndex::find_last_time_ns() {
   CURLEW_ASSIGN_OR_RETURN(const std::uint64_t end_index, find_first_after(TimeSlice::kMaxNs - 1));
   return end_index == 0 ? TimeSlice::kMinNs : read_sort_key(end_index - 1);
 }
 
-Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, Limits limits) {
+Result<std::uint64_t> RecordIndex::find_begin_index(const TimeSlice& slice, Limits limits) {
   if (slice.first_ns == TimeSlice::kMinNs) {
     return 0;
   }
@@ -170,8 +169,8 @@ Result<std::uint64_t> StampFileIndex::find_begin_index(const TimeSlice& slice, L
   return begin_ns == TimeSlice::kMinNs ? 0 : find_first_after(begin_ns);
 }
 
-Result<std::optional<std::uint64_t>> StampFileIndex::find_end_index(const TimeSlice& slice,
-                                                                    Limits limits) {
+Result<std::optional<std::uint64_t>> RecordIndex::find_end_index(const TimeSlice& slice,
+                                                                 Limits limits) {
   CURLEW_ASSIGN_OR_RETURN(const std::int64_t next_ns, find_later_time_ns(slice.last_ns));
   const std::int64_t end_ns =
       add_saturating(add_saturating(next_ns, limits.max_distance_ns), limits.max_disorder_ns);

@@ -3,8 +3,8 @@
 #include <array>
 #include <cstdint>
 
-// docs/reference/stamp-file.md specifies the file: a header, from version 2 its metadata, one
-// record for each event, and an end record.
+// Stamp files of versions 1 and 2, which docs/reference/stamp-file.md specifies: a header, from
+// version 2 its metadata, one record for each event, and an end record.
 
 namespace curlew {
 

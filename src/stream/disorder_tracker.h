@@ -8,7 +8,7 @@
 
 namespace curlew {
 
-/// Computes StampFileMetadata::max_disorder_ns from the times of one file's records, in file order.
+/// Computes the most by which a time is below an earlier one. Times are added in file order.
 class DisorderTracker {
  public:
   void add_time(std::int64_t time_ns) {
