@@ -87,13 +87,12 @@ class HonestBound::EstimatorPair final : public Estimator {
         [&](Estimator& estimator) { return estimator.reconfigure(settings, state_indexes); });
   }
 
-  bool widen_bound(std::span<const std::optional<MinDelays>> min_delays, CounterTime now) override {
-    return call_both([&](Estimator& estimator) { return estimator.widen_bound(min_delays, now); });
+  void apply_correction(const Correction& correction, CounterTime now) override {
+    call_both([&](Estimator& estimator) { estimator.apply_correction(correction, now); });
   }
 
-  bool retract_exchanges(std::size_t server_index, CounterTime counter) override {
-    return call_both(
-        [&](Estimator& estimator) { return estimator.retract_exchanges(server_index, counter); });
+  void retract_exchanges(std::size_t server_index, CounterTime counter) override {
+    call_both([&](Estimator& estimator) { estimator.retract_exchanges(server_index, counter); });
   }
 
   void require_full_quorum() override {

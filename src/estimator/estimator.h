@@ -6,7 +6,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "common/byte_stream.h"
@@ -14,6 +13,7 @@
 #include "estimator/diagnostics.h"
 #include "estimator/estimate.h"
 #include "estimator/exchange.h"
+#include "estimator/server_error.h"
 #include "estimator/state_indexes.h"
 
 namespace curlew {
@@ -23,6 +23,13 @@ struct OscillatorEnvelope {
   Rate max_nominal_error{500'000};
   Rate max_baseline_deviation{15'000};
   double rate_change_limit_ppb_per_s = 100;
+
+  /// Whether it permits anything that `other` does not.
+  [[nodiscard]] bool exceeds(const OscillatorEnvelope& other) const {
+    return max_nominal_error > other.max_nominal_error ||
+           max_baseline_deviation > other.max_baseline_deviation ||
+           rate_change_limit_ppb_per_s > other.rate_change_limit_ppb_per_s;
+  }
 
   bool operator==(const OscillatorEnvelope&) const = default;
 };
@@ -56,6 +63,22 @@ struct EstimatorSettings {
   [[nodiscard]] std::size_t get_liar_count() const {
     return tolerated_liars.value_or(get_tolerated_liar_count(get_vote_count()));
   }
+};
+
+/// What the operator states about one server, as far as the host uses it.
+struct Declarations {
+  MinDelays min_delays;
+  std::optional<Duration> max_error;
+  HealthyState healthy_state;
+
+  bool operator==(const Declarations&) const = default;
+};
+
+/// The settings after a change that the earlier ones do not follow from.
+struct Correction {
+  /// By server index. Each applies to earlier exchanges too, if it is weaker than theirs.
+  std::vector<Declarations> declarations;
+  bool is_envelope_wider = false;
 };
 
 /// The format version of the calibration file. Only a new layout of the estimator's state needs a
@@ -109,19 +132,14 @@ class Estimator {
     return false;
   }
 
-  /// Widens the bound by as much as removed or corrected servers may have narrowed it. `min_delays`
-  /// has the declaration of each server whose earlier exchanges still count. Returns false if those
-  /// servers support no useful bound; the caller must then call handle_counter_discontinuity().
-  [[nodiscard]] virtual bool widen_bound(std::span<const std::optional<MinDelays>> /*min_delays*/,
-                                         CounterTime /*now*/) {
-    return false;
+  /// Call after reconfigure() or restore_state() if an earlier setting no longer holds.
+  virtual void apply_correction(const Correction& /*correction*/, CounterTime /*now*/) {
+    handle_counter_discontinuity();
   }
 
-  /// Undoes the effect on the bound of the server's exchanges from `counter` on. Returns false if
-  /// it cannot; the caller must then call handle_counter_discontinuity().
-  [[nodiscard]] virtual bool retract_exchanges(std::size_t /*server_index*/,
-                                               CounterTime /*counter*/) {
-    return false;
+  /// Undoes the effect on the bound of the server's exchanges that were sent from `counter` on.
+  virtual void retract_exchanges(std::size_t /*server_index*/, CounterTime /*counter*/) {
+    handle_counter_discontinuity();
   }
 
   /// Unless there is a bound, the next one needs as many votes as after a contradiction.

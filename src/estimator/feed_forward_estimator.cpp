@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "estimator/bound/bound_estimator.h"
-#include "estimator/bound/bound_rollback.h"
 #include "estimator/point/point_estimator.h"
 #include "estimator/served_bound.h"
 
@@ -19,6 +18,10 @@ class FeedForwardEstimator final : public Estimator {
       : settings_(settings), bound_estimator_(settings), point_estimator_(settings, parameters) {}
 
   void add_exchange(const Exchange& exchange) override {
+    if (bound_estimator_.has_weaker_delays(exchange)) [[unlikely]] {
+      bound_estimator_.weaken_delays(exchange);
+      correct_estimate({}, exchange.counter_receive);
+    }
     bound_estimator_.add_exchange(exchange);
     point_estimator_.set_known_liar(exchange.server_index,
                                     bound_estimator_.is_self_contradictory(exchange.server_index));
@@ -26,10 +29,7 @@ class FeedForwardEstimator final : public Estimator {
   }
 
   std::optional<Estimate> update_estimate(CounterTime now) override {
-    const std::optional<Bound> bound = bound_estimator_.update_bound(
-        now, bound_estimator_.needs_verification() ? point_estimator_.find_shortest_round_trips()
-                                                   : std::vector<Duration>{});
-    rollback_.record_bound(bound);
+    const std::optional<Bound> bound = bound_estimator_.update_bound(now);
     const std::uint64_t contradiction_count = bound_estimator_.get_contradiction_count();
     if (std::exchange(contradiction_count_, contradiction_count) != contradiction_count) {
       point_estimator_.handle_counter_discontinuity();
@@ -47,13 +47,16 @@ class FeedForwardEstimator final : public Estimator {
     return estimate;
   }
 
+  std::optional<Bound> find_undeclared_bound() override {
+    return bound_estimator_.find_undeclared_bound();
+  }
+
   bool can_narrow_bound(Duration earliest_margin, Duration latest_margin) const override {
     return bound_estimator_.can_narrow_bound({earliest_margin, latest_margin});
   }
 
   void handle_counter_discontinuity() override {
     bound_estimator_.handle_counter_discontinuity();
-    rollback_ = {};
     point_estimator_.handle_counter_discontinuity();
   }
 
@@ -64,24 +67,26 @@ class FeedForwardEstimator final : public Estimator {
     return true;
   }
 
-  bool widen_bound(std::span<const std::optional<MinDelays>> min_delays, CounterTime now) override {
-    // Beyond this, the estimate is unsupported too, and a new bound is narrower than the old one.
-    constexpr double kMaxMarginUs = 500;
-    const auto [late_us, early_us] = point_estimator_.widen_limits(min_delays, now);
-    return late_us <= kMaxMarginUs && early_us <= kMaxMarginUs &&
-           bound_estimator_.widen_bound(
-               {-round_to_duration(1e3 * early_us), round_to_duration(1e3 * late_us)}, min_delays,
-               now);
+  void apply_correction(const Correction& correction, CounterTime now) override {
+    std::bitset<kMaxServerCount> corrected_servers =
+        bound_estimator_.apply_correction(correction.declarations);
+    // No proof of the carried interval holds under a wider envelope.
+    correct_estimate(correction.is_envelope_wider ? corrected_servers.set() : corrected_servers,
+                     now);
   }
 
-  bool retract_exchanges(std::size_t server_index, CounterTime counter) override {
-    const auto shifts = rollback_.roll_back_to(counter, settings_.envelope);
-    if (!shifts) {
-      return false;
+  void retract_exchanges(std::size_t server_index, CounterTime counter) override {
+    const std::optional<BoundSnapshot> before = bound_estimator_.get_snapshot();
+    bound_estimator_.retract_exchanges(server_index, counter);
+    const std::optional<BoundSnapshot> after = bound_estimator_.get_snapshot();
+    if (!before || !after) {
+      point_estimator_.handle_counter_discontinuity();
+      return;
     }
-    point_estimator_.widen_limits_by({to_microseconds(shifts->high), -to_microseconds(shifts->low)},
+    const TimeInterval hull = before->time.extend_to(after->time);
+    point_estimator_.widen_limits_by({to_microseconds(hull.high - before->time.high),
+                                      to_microseconds(before->time.low - hull.low)},
                                      counter);
-    return bound_estimator_.retract_limits(server_index, *shifts);
   }
 
   void require_full_quorum() override { bound_estimator_.require_full_quorum(); }
@@ -120,10 +125,29 @@ class FeedForwardEstimator final : public Estimator {
   }
 
  private:
+  /// Call after a replay. `corrected_servers` now have a larger error.
+  void correct_estimate(std::bitset<kMaxServerCount> corrected_servers, CounterTime now) {
+    if (!bound_estimator_.get_snapshot()) {
+      point_estimator_.handle_counter_discontinuity();
+    } else if (settings_.use_route_floors) {
+      // The carried interval rests on proofs that can be older than the window.
+      std::vector<std::optional<MinDelays>> min_delays(settings_.server_count);
+      for (std::size_t index = 0; index < min_delays.size(); ++index) {
+        if (!corrected_servers[index]) {
+          min_delays[index] = bound_estimator_.get_min_delays(index);
+        }
+      }
+      constexpr double kMaxMarginUs = 500;
+      if (const auto [late_us, early_us] = point_estimator_.widen_limits(min_delays, now);
+          !(late_us <= kMaxMarginUs && early_us <= kMaxMarginUs)) {
+        point_estimator_.handle_counter_discontinuity();
+      }
+    }
+  }
+
   EstimatorSettings settings_;
   bool is_route_compensated_ = false;
   BoundEstimator bound_estimator_;
-  BoundRollback rollback_;
   point::PointEstimator point_estimator_;
   std::uint64_t contradiction_count_ = 0;
 };

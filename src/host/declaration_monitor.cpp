@@ -105,7 +105,8 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
   }
   if (round_trip < path.min_delays.forward + path.min_delays.reverse) [[unlikely]] {
     path.is_residence_suspicion |= path.state == DeclarationState::kTrusted && !has_conflict;
-    return handle_short_round_trip(exchange);
+    handle_short_round_trip(exchange);
+    return DeclarationAction::kNone;
   }
   path.min_round_trip = std::min(path.min_round_trip, round_trip);
   // The server of an ignored declaration is honest again, so its conflict counts only once.
@@ -121,7 +122,7 @@ DeclarationAction DeclarationMonitor::check_exchange(const Exchange& exchange) {
                                                  : DeclarationAction::kNone;
 }
 
-DeclarationAction DeclarationMonitor::handle_short_round_trip(const Exchange& exchange) {
+void DeclarationMonitor::handle_short_round_trip(const Exchange& exchange) {
   const CounterTime now = exchange.counter_receive;
   Path& path = paths_[exchange.server_index];
   path.short_round_trip_counter = now;
@@ -137,14 +138,13 @@ DeclarationAction DeclarationMonitor::handle_short_round_trip(const Exchange& ex
                      now);
   };
   if (!exceeds_liar_count(is_refuted)) {
-    return DeclarationAction::kNone;
+    return;
   }
   for (std::size_t index = 0; index < paths_.size(); ++index) {
     if (paths_[index].state == DeclarationState::kSuspect && is_refuted(index)) {
       set_state(paths_[index], DeclarationState::kDisproved);
     }
   }
-  return DeclarationAction::kWithdrawBound;
 }
 
 bool DeclarationMonitor::compare_with_bound(const Exchange& exchange, Duration round_trip) {

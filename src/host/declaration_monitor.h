@@ -16,9 +16,6 @@ namespace curlew {
 /// What the host must do before it passes a checked exchange to the estimator.
 enum class DeclarationAction : std::uint8_t {
   kNone,
-  /// More declarations are disproved within kLiarWindow than servers may lie, so the bound may rest
-  /// on them.
-  kWithdrawBound,
   /// More paths exclude the proved bound than servers may lie.
   kReportContradiction,
 };
@@ -115,7 +112,7 @@ class DeclarationMonitor {
   /// Returns the longest time that `exchange` can have spent on the network.
   [[nodiscard]] Duration get_max_round_trip(const Exchange& exchange) const;
   /// Disproves the declaration if no liar can have caused that, and otherwise makes it suspect.
-  [[nodiscard]] DeclarationAction handle_short_round_trip(const Exchange& exchange);
+  void handle_short_round_trip(const Exchange& exchange);
   /// Returns whether `exchange` excludes the proved bound only because of its declared delays.
   bool compare_with_bound(const Exchange& exchange, Duration round_trip);
   void set_state(Path& path, DeclarationState state);

@@ -117,23 +117,17 @@ Host::Host(const HostSettings& settings, const LoadedCalibrations& calibrations,
   }
   state_->pending_rejection_message = describe_rejected_state(calibrations, plan, is_restored);
   state_->is_load_pending = calibrations.is_pending;
-  const auto is_saved_since = [&](CounterTicks counter) {
-    return plan.is_same_counter_run && counter <= now &&
-           plan.calibration->saved_counter >=
-               state_->timekeeper.get_scale().to_counter_time(counter);
-  };
-  const bool has_unknown_page_settings =
-      settings.page_settings_counter && !is_saved_since(*settings.page_settings_counter);
-  if (has_unknown_page_settings &&
-      !is_saved_since(page_writer.get_newest_segment().start_counter)) {
-    state_->timekeeper.withdraw_bound();
-  } else if (plan.is_same_counter_run && plan.calibration->envelope) {
+  if (plan.is_same_counter_run && plan.calibration->envelope) {
     // Version 1 has no envelope, and no addresses to compare.
     const Calibration& saved = *plan.calibration;
-    state_->check_assumptions({saved.servers, saved.tolerated_liar_count, *saved.envelope});
+    state_->check_assumptions({saved.servers, saved.tolerated_liar_count, *saved.envelope},
+                              state_->saved_state_indexes);
   }
-  if (has_unknown_page_settings) {
-    // A calibration that is newer than the page describes its own bound, but not the page's.
+  if (const std::optional<CounterTicks> counter = settings.page_settings_counter;
+      counter && !(plan.is_same_counter_run && *counter <= now &&
+                   plan.calibration->saved_counter >=
+                       state_->timekeeper.get_scale().to_counter_time(*counter))) {
+    // The calibration has the settings of its own bound, but not those of the page.
     state_->timekeeper.start_withdrawal();
   }
   if (!settings.use_route_floors) {

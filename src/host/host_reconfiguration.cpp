@@ -26,15 +26,15 @@ BoundAssumptions Host::State::get_assumptions() const {
           settings.envelope};
 }
 
-void Host::State::change_identity(const auto& change, bool is_correction) {
+void Host::State::change_identity(const auto& change) {
   const BoundAssumptions previous = get_assumptions();
-  if (const StateIndexes state_indexes = change();
-      previous.needs_reconfiguration(identities, state_indexes)) {
+  const StateIndexes state_indexes = change();
+  if (previous.needs_reconfiguration(identities, state_indexes)) {
     timekeeper.reconfigure(settings, identities.get_votes(), state_indexes);
   }
   apply_identities();
   update_duplicate_alarm();
-  if (check_assumptions(previous, is_correction)) {
+  if (check_assumptions(previous, state_indexes)) {
     poll_scheduler.start_burst(timekeeper.get_counter_time());
   }
 }
@@ -61,21 +61,14 @@ void Host::State::apply_identities() {
   restore_declarations();
 }
 
-bool Host::State::check_assumptions(const BoundAssumptions& previous, bool is_correction) {
-  const Withdrawal withdrawal = previous.find_withdrawal(get_assumptions());
-  if (withdrawal.vote_count == 0) {
+bool Host::State::check_assumptions(const BoundAssumptions& previous,
+                                    const StateIndexes& state_indexes) {
+  if (previous.is_implied_by(get_assumptions(), state_indexes)) {
     return false;
   }
   save_scheduler.request_early_save();
-  if (withdrawal_counter.add_votes(withdrawal.vote_count, timekeeper.get_counter_time()) >
-      previous.tolerated_liar_count) {
-    timekeeper.withdraw_bound();
-    return true;
-  }
-  if (is_correction) {
-    timekeeper.widen_bound(withdrawal.corrected_servers);
-  }
-  return is_correction;
+  timekeeper.apply_correction(settings, settings.envelope.exceeds(previous.envelope));
+  return true;
 }
 
 void Host::set_server_lookup(std::size_t server_index, const LookupResult& lookup,
@@ -87,19 +80,13 @@ void Host::set_server_lookup(std::size_t server_index, const LookupResult& looku
 
 void Host::set_server_lookups(std::span<const LookupResult> lookups, CounterTicks now) {
   bool has_changed = false;
-  // A lookup that precedes the server's first exchange completes a start or a reload.
-  bool is_correction = false;
   for (std::size_t index = 0; index < lookups.size(); ++index) {
-    if (!lookups[index].addresses.empty() &&
-        lookups[index] != get_server_identities()[index].lookup) {
-      const ServerState& server = state_->servers.get_server(index);
-      has_changed = true;
-      is_correction |= server.exchange_count == server.exchange_count_at_reload.value_or(0);
-    }
+    has_changed |= !lookups[index].addresses.empty() &&
+                   lookups[index] != get_server_identities()[index].lookup;
   }
   if (has_changed) {
     state_->advance_counter(now);
-    state_->change_identity([&] { return state_->identities.set_lookups(lookups); }, is_correction);
+    state_->change_identity([&] { return state_->identities.set_lookups(lookups); });
   }
 }
 
@@ -134,8 +121,7 @@ void Host::reconfigure(const HostSettings& settings, CounterTicks now) {
     return;
   }
   state.next_review = counter_time + State::kFirstReviewDelay;
-  state.withdrawal_counter = {};
-  state.check_assumptions(previous);
+  state.check_assumptions(previous, state_indexes);
   if (!settings.use_route_floors) {
     state.timekeeper.withdraw_carried_answers();
   }

@@ -71,14 +71,13 @@ struct Host::State {
   StateIndexes assign_servers();
   [[nodiscard]] BoundAssumptions get_assumptions() const;
   /// Calls `change`, which changes `identities` and returns StateIndexes.
-  void change_identity(const auto& change, bool is_correction = false);
+  void change_identity(const auto& change);
   void expire_destinations(CounterTime now);
   void update_duplicate_alarm();
   void apply_identities();
-  /// Widens or ends the bound if it may rest on something that no longer holds. If the operator
-  /// made the change, a few withdrawn votes can be the last step of a larger correction. Returns
-  /// whether the page's answers must be replaced.
-  bool check_assumptions(const BoundAssumptions& previous, bool is_correction = true);
+  /// Corrects the bound and replaces the page's answers, unless `previous` still holds. Returns
+  /// whether it did. `state_indexes` refer to `previous`.
+  bool check_assumptions(const BoundAssumptions& previous, const StateIndexes& state_indexes);
 
   // Defined in host_declarations.cpp.
   /// Call after the timekeeper is created or reconfigured, and after a change of address.
@@ -114,7 +113,6 @@ struct Host::State {
   AlarmSet alarms;
   Timekeeper timekeeper;
   std::optional<CounterTime> last_save_end;
-  WithdrawalCounter withdrawal_counter;
   /// Unset until the first distrust record is written.
   std::optional<bool> is_contradiction_recorded;
   /// Whether the latest save moved the ceiling too far for the previous generation to replace it.

@@ -60,18 +60,15 @@ class Timekeeper {
   void reconfigure(const HostSettings& settings, const VoteTable& votes,
                    const StateIndexes& state_indexes);
 
-  /// Acquires the bound again, and keeps the rate. The page's answers end at the next estimate, or
-  /// after the update timeout.
-  void withdraw_bound();
-  /// Ends the page's answers as withdraw_bound() does, but keeps the estimator's bound.
+  /// The page's answers end at the next estimate, or after the update timeout.
   void start_withdrawal();
   /// Undoes the effect of the server's exchanges from `counter` on, or else ends the answers that
   /// may rest on them. The page changes at once.
   void retract_exchanges(std::size_t server_index, CounterTime counter);
-  /// Widens the bound to what the servers other than `corrected_servers` support, or withdraws it
-  /// if they support too little. The page's answers end as in withdraw_bound().
-  void widen_bound(ServerMask corrected_servers);
-  /// Ends the page's answers as withdraw_bound() does, if they are route_compensated.
+  /// Replays the bound under the declarations of `settings`. The page's answers end as in
+  /// start_withdrawal(). Call it after the states of the declarations are restored.
+  void apply_correction(const HostSettings& settings, bool is_envelope_wider);
+  /// Ends the page's answers as start_withdrawal() does, if they are route_compensated.
   void withdraw_carried_answers();
 
   /// Whether there has been no bound since a contradiction, of this process or an earlier one.

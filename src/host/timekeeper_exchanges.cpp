@@ -83,24 +83,20 @@ void Timekeeper::confirm_bound(const Exchange& exchange) {
 
 /// Leaves only usable minimum delays in `exchange`.
 void Timekeeper::check_declaration(Exchange& exchange) {
-  switch (declaration_monitor_.check_exchange(exchange)) {
-    case DeclarationAction::kNone:
-      break;
-    case DeclarationAction::kWithdrawBound:
-      discard_bound();
-      start_withdrawal();
-      exchange_deadline_ = now_;
-      break;
-    case DeclarationAction::kReportContradiction:
-      ++earlier_contradiction_count_;
-      handle_contradiction();
-      discard_bound();
-      estimator_->require_full_quorum();
-      withhold_time(ServiceLimit::kContradiction);
-      exchange_deadline_ = now_;
-      break;
+  const MinDelays previous = declaration_monitor_.get_usable_delays(exchange.server_index);
+  if (declaration_monitor_.check_exchange(exchange) == DeclarationAction::kReportContradiction) {
+    ++earlier_contradiction_count_;
+    handle_contradiction();
+    discard_bound();
+    estimator_->require_full_quorum();
+    withhold_time(ServiceLimit::kContradiction);
+    exchange_deadline_ = now_;
   }
   exchange.min_delays = declaration_monitor_.get_usable_delays(exchange.server_index);
+  // The estimator replays its window without the declaration, and the page must follow.
+  if (exchange.min_delays == MinDelays{} && previous != MinDelays{}) [[unlikely]] {
+    start_withdrawal();
+  }
 }
 
 void Timekeeper::review_declarations() {

@@ -54,20 +54,10 @@ void Timekeeper::reconfigure(const HostSettings& settings, const VoteTable& vote
   }
 }
 
-void Timekeeper::withdraw_bound() {
-  declaration_monitor_.forget_proved_bound();
-  discard_bound();
-  start_withdrawal();
-}
-
 void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter) {
-  // The reply to a timestamped copy takes one round trip. A liar could send one at any later time.
-  constexpr Duration kMaxDuplicateAge = std::chrono::seconds{5};
-  if (now_ - counter > kMaxDuplicateAge) {
-    return;
-  }
   declaration_monitor_.forget_proved_bound();
-  if (estimator_->retract_exchanges(server_index, counter)) {
+  estimator_->retract_exchanges(server_index, counter);
+  if (has_bound()) {
     update_page();
     return;
   }
@@ -78,19 +68,19 @@ void Timekeeper::retract_exchanges(std::size_t server_index, CounterTime counter
   }
 }
 
-void Timekeeper::widen_bound(ServerMask corrected_servers) {
-  std::vector<std::optional<MinDelays>> min_delays(votes_.vote_indexes.size());
-  for (std::size_t index = 0; index < min_delays.size(); ++index) {
-    if (!corrected_servers[index]) {
-      min_delays[index] = declaration_monitor_.get_usable_delays(index);
-    }
+void Timekeeper::apply_correction(const HostSettings& settings, bool is_envelope_wider) {
+  Correction correction{.is_envelope_wider = is_envelope_wider};
+  for (std::size_t index = 0; index < settings.servers.size(); ++index) {
+    const ServerSettings& server = settings.servers[index];
+    correction.declarations.push_back(
+        {declaration_monitor_.get_usable_delays(index), server.max_error, server.healthy_state});
   }
-  if (estimator_->widen_bound(min_delays, now_)) {
-    declaration_monitor_.forget_proved_bound();
-    start_withdrawal();
-  } else {
-    withdraw_bound();
+  estimator_->apply_correction(correction, now_);
+  declaration_monitor_.forget_proved_bound();
+  if (!has_bound()) {
+    discard_bound();
   }
+  start_withdrawal();
 }
 
 void Timekeeper::withdraw_carried_answers() {

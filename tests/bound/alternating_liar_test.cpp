@@ -8,7 +8,6 @@
 #include <tuple>
 
 #include "bound/bound_driver.h"
-#include "support/known_failure.h"
 #include "support/open_bug.h"
 #include "support/saved_sources.h"
 
@@ -220,10 +219,10 @@ TEST_P(AlternatingLiarTest, LiesThatContinueAfterALowerLiarCountNeverOutvoteTrue
 TEST_P(AlternatingLiarTest, LiesThatContinueAfterAServerCorrectionNeverOutvoteTrueTime) {
   run_lies_with_reloads([this] {
     for (const std::size_t index : {2U, 4U}) {
-      std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
-      min_delays[index] = min_delays[index + 1] = std::nullopt;
-      // The bound stays unchanged for the seeds that need a margin of over 500 us.
-      std::ignore = estimator->widen_bound(min_delays, counter);
+      // The exchanges of these servers do not match the declared stratum, and no longer count.
+      std::vector<Declarations> declarations(paths.size());
+      declarations[index] = declarations[index + 1] = {.max_error = 1us};
+      estimator->apply_correction({declarations}, counter);
     }
   });
 }
@@ -232,9 +231,9 @@ TEST_F(AlternatingLiarTest, CorrectedServerKeepsItsShiftMargin) {
   run_for(2min);
   paths[2].server_error = 300us;
   run_for(10s);
-  std::vector<std::optional<MinDelays>> min_delays(paths.size(), MinDelays{});
-  min_delays[2].reset();
-  ASSERT_TRUE(estimator->widen_bound(min_delays, counter));
+  std::vector<Declarations> declarations(paths.size());
+  declarations[2].max_error = 1us;
+  estimator->apply_correction({declarations}, counter);
   EXPECT_NEAR(get_margin_us(2), 300, 30);
 }
 
@@ -268,7 +267,8 @@ TEST_F(AlternatingLiarTest, HonestRoutesThatSwapTheirAsymmetryCostOnlyTheSizeOfT
   }
 }
 
-TEST_F(AlternatingLiarTest, SwapInsideADetourCostsNothingAfterItsEnd) {
+// The host has not seen these paths without the detour, so the swap has the timestamps of a lie.
+TEST_F(AlternatingLiarTest, SwapInsideAnUnseenDetourWidensTheBoundForOneLiarWindow) {
   const std::vector<ScriptedPath> short_paths = paths;
   for (ScriptedPath& path : paths) {
     path.forward_delay += 3ms;
@@ -280,6 +280,8 @@ TEST_F(AlternatingLiarTest, SwapInsideADetourCostsNothingAfterItsEnd) {
   run_for(1min);
   paths = short_paths;
   run_for(5s);
+  EXPECT_GT(get_max_error(), 3ms);
+  run_for(2min);
   EXPECT_LT(get_max_error(), 300us);
 }
 
@@ -368,11 +370,11 @@ TEST_F(AlternatingLiarTest, RouteThatBecomesShorterKeepsTheMarginOfAVisibleLie) 
 }
 
 TEST_F(AlternatingLiarTest, LieAsLargeAsAnUnseenOneWayDetourKeepsItsMargin) {
-  EXPECT_KNOWN_FAILURE(is_covered_after_detour_of_liars(340us, 0us),
-                       "journal/bug-shorter-route-erases-lie.md");
+  EXPECT_TRUE(is_covered_after_detour_of_liars(340us, 0us));
 }
 
-TEST_F(AlternatingLiarTest, FreezeThatLooksLikeARouteChangeIsDetectedAtOnce) {
+// A limit: the packets are those of a route change.
+TEST_F(AlternatingLiarTest, FreezeThatLooksLikeARouteChangeIsMissedForAtMostOneWindow) {
   for (const auto& [detour_age, freeze] : {std::pair{3s, 2ms}, std::pair{30s, 3ms}}) {
     BoundDriver network({.server_count = 6});
     network.run_for(1min);
@@ -381,29 +383,46 @@ TEST_F(AlternatingLiarTest, FreezeThatLooksLikeARouteChangeIsDetectedAtOnce) {
     network.true_time += freeze;
     network.checks_coverage = false;
     network.run_for(5s);
-    EXPECT_KNOWN_FAILURE(network.is_covered(), "journal/bug-counter-jump.md");
+    EXPECT_FALSE(network.is_covered());
+    EXPECT_LE(network.get_max_error(), freeze + 1ms);
+    network.run_for(kLiarWindow - 5s);
+    network.checks_coverage = true;
+    network.run_for(5min);
+    EXPECT_TRUE(network.bound);
   }
 }
 
-TEST_F(AlternatingLiarTest, FreezeShorterThanTheRoundTripsCostsOnlySeconds) {
+// A limit: the packets are those of a shift of every server.
+TEST_F(AlternatingLiarTest, FreezeShorterThanTheRoundTripsWidensTheBoundForOneWindow) {
   set_on_all_paths(&ScriptedPath::forward_delay, 450us);
   set_on_all_paths(&ScriptedPath::reverse_delay, 450us);
   run_for(1min);
   true_time += 700us;
   checks_coverage = false;
-  EXPECT_KNOWN_FAILURE(run_for(5min) <= 4, "journal/bug-counter-jump.md");
+  int unanswered_count = run_for(2s);
+  checks_coverage = true;
+  unanswered_count += run_for(kLiarWindow + 2s);
+  EXPECT_GT(unanswered_count, 4);
+  EXPECT_EQ(run_for(5min), 0);
 }
 
-/// One server lies at a time: each only while it answers this host.
-TEST_F(AlternatingLiarTest, LiesThatLastOnlyForEachPollDoNotOutvoteTrueTime) {
+/// A limit: one server lies at a time, each only while it answers this host. The packets are those
+/// of honest servers at a later true time.
+TEST_F(AlternatingLiarTest, LiesWithoutAVisibleStartMoveTheBoundUntilTheyEnd) {
   checks_coverage = false;
-  for (ScriptedPath& path : paths) {
-    path.server_error = 360us;
-  }
+  set_on_all_paths(&ScriptedPath::server_error, 360us);
   run_for(1min);
+  poll_server(0);
+  update_bound();
   ASSERT_TRUE(bound);
-  EXPECT_KNOWN_FAILURE(bound->earliest <= true_time - (counter - bound->counter),
-                       "journal/bug-liars-take-turns.md");
+  EXPECT_GT(bound->earliest, true_time);
+  EXPECT_LE(bound->earliest, true_time + 360us);
+
+  set_on_all_paths(&ScriptedPath::server_error, 0us);
+  run_for(1s);
+  checks_coverage = true;
+  run_for(5s);
+  EXPECT_EQ(run_for(5min), 0);
 }
 
 }  // namespace

@@ -35,20 +35,28 @@ TEST_F(AddressChangeTest, RemovalOfOneEntryKeepsTheAnswers) {
   EXPECT_EQ(unanswered_probe_count, 0);
 }
 
-TEST_F(AddressChangeTest, AnswersEndOnlyWhenMoreMachinesLeaveThanMayLie) {
-  for (const std::size_t server_index : {5U, 4U}) {
+TEST_F(AddressChangeTest, AnswersEndOnlyWhenNoMoreMachinesRemainThanMayLie) {
+  for (const std::size_t server_index : {5U, 4U, 3U}) {
     remove_polled_address(server_index);
     run_for(5s);
   }
   EXPECT_EQ(unanswered_probe_count, 0);
-  remove_polled_address(3);
+  remove_polled_address(2);
   run_for(2s);
   EXPECT_FALSE(read_clock().has_time());
 }
 
-TEST_F(AddressChangeTest, AnswersEndWhenTwoPolledAddressesAreOneMachine) {
+TEST_F(AddressChangeTest, TwoPolledAddressesOfOneMachineCountOnceInTheEarlierExchanges) {
+  for (const std::size_t server_index : {5U, 4U, 3U}) {
+    remove_polled_address(server_index);
+  }
+  run_for(2s);
+  ASSERT_TRUE(read_clock().has_time());
   const std::vector<ServerIdentity>& identities = host->get_server_identities();
   settings.servers[0].lookup.addresses = {identities[0].address, identities[1].address};
+  for (const std::size_t server_index : {5U, 4U, 3U}) {
+    settings.servers[server_index].lookup = identities[server_index].lookup;
+  }
   host->reconfigure(settings, read_counter());
   run_for(2s);
   EXPECT_FALSE(read_clock().has_time());

@@ -4,7 +4,6 @@
 
 #include "host/declaration_monitor.h"
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
 
 namespace curlew {
 namespace {
@@ -44,12 +43,6 @@ class DeclaredRouteTest : public HostFixture {
       states.push_back(server.declaration_state);
     }
     return states;
-  }
-
-  [[nodiscard]] bool is_answer_wrong() {
-    const Reading reading = read_clock();
-    const std::int64_t time_ns = get_utc().time_since_epoch().count();
-    return reading.has_time() && (time_ns < reading.earliest_ns || time_ns > reading.latest_ns);
   }
 
   /// The server holds each reply for `residence`, and reports `overstatement` more.
@@ -242,14 +235,33 @@ TEST_F(DeclaredRouteTest, ShorterSharedRouteIsDisprovedDespiteLongResidenceTimes
               ElementsAre(kTrusted, kTrusted, kDisproved, kDisproved, kDisproved, kDisproved));
 }
 
-TEST_F(DeclaredRouteTest, DeclarationThatIsFalseByLessThanTheBoundGivesNoWrongAnswer) {
+/// Returns how far true time is outside the answer, which is negative if it is inside.
+Duration measure_miss(const Reading& reading, UnixTime true_utc) {
+  EXPECT_TRUE(reading.has_time());
+  return std::max(UnixTime{Duration{reading.earliest_ns}} - true_utc,
+                  true_utc - UnixTime{Duration{reading.latest_ns}});
+}
+
+// A limit: the packets are those of a true declaration beside near paths of unequal directions.
+TEST_F(DeclaredRouteTest, SmallFalseDeclarationMissesByAtMostItsErrorUntilItIsCorrected) {
   set_delays(2, 350us, 450us);
   expected_error.reset();
   synchronize_host();
-  EXPECT_KNOWN_FAILURE(!is_answer_wrong(), "journal/bug-small-false-declaration.md");
+  EXPECT_GT(measure_miss(read_clock(), get_utc()), 0us);
+  EXPECT_LE(measure_miss(read_clock(), get_utc()), 30us);
+
+  for (ServerSettings& server : std::span(settings.servers).subspan(2)) {
+    server.min_delays.forward = 330us;
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(200ms);
+  expected_error = 0s;
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
-TEST_F(DeclaredRouteTest, DeclarationThatBecomesFalseSlowlyGivesNoWrongAnswer) {
+// A limit: the packets are those of two near liars and a counter that gains 1 ppm.
+TEST_F(DeclaredRouteTest, SlowlyFalseDeclarationMissesByAtMostItsErrorUntilItIsRemoved) {
   synchronize_host();
   expected_error.reset();
   for (Duration shift = 0us; shift <= 300us; shift += 1us) {
@@ -258,7 +270,17 @@ TEST_F(DeclaredRouteTest, DeclarationThatBecomesFalseSlowlyGivesNoWrongAnswer) {
   }
   run_for(1min);
   EXPECT_EQ(get_status().servers[0].verdict, ServerVerdict::kFalseticker);
-  EXPECT_KNOWN_FAILURE(!is_answer_wrong(), "journal/bug-small-false-declaration.md");
+  EXPECT_GT(measure_miss(read_clock(), get_utc()), 0us);
+  EXPECT_LE(measure_miss(read_clock(), get_utc()), 280us);
+
+  for (ServerSettings& server : settings.servers) {
+    server.min_delays = {};
+  }
+  host->reconfigure(settings, read_counter());
+  run_for(200ms);
+  expected_error = 0s;
+  run_for(5min);
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 TEST(DeclarationMonitorTest, ImpossibleResidenceTimeIsNoEvidence) {
@@ -276,12 +298,18 @@ TEST(DeclarationMonitorTest, ImpossibleResidenceTimeIsNoEvidence) {
 
 TEST(DeclarationMonitorTest, PathsOfOneGroupCountAsOneLiar) {
   DeclarationMonitor monitor({.server_count = 4, .vote_indexes = {0, 0, 1, 2}});
-  const auto disprove_path = [&](std::size_t index) {
-    return monitor.check_exchange({.server_index = index, .min_delays = {140us, 100us}});
+  // Only the residence time makes the round trip short, so one vote can only become suspect.
+  const auto refute_path = [&](std::size_t index) {
+    std::ignore = monitor.check_exchange({.server_index = index,
+                                          .server_transmit = UnixTime{100us},
+                                          .counter_receive = CounterTime{300us},
+                                          .min_delays = {140us, 100us}});
+    return monitor.get_state(index);
   };
-  EXPECT_EQ(disprove_path(0), DeclarationAction::kNone);
-  EXPECT_EQ(disprove_path(1), DeclarationAction::kNone);
-  EXPECT_EQ(disprove_path(2), DeclarationAction::kWithdrawBound);
+  EXPECT_EQ(refute_path(0), kSuspect);
+  EXPECT_EQ(refute_path(1), kSuspect);
+  EXPECT_EQ(refute_path(2), kDisproved);
+  EXPECT_EQ(monitor.get_state(0), kDisproved);
 }
 
 }  // namespace

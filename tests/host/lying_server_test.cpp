@@ -1,7 +1,6 @@
 #include <random>
 
 #include "host/world/host_fixture.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -241,8 +240,7 @@ TEST_F(LongPollRestartTest, KeepsTheServedGeneration) {
 }
 
 TEST_F(LongPollRestartTest, KeepsAGenerationSavedWithinItsBasicLifetime) {
-  EXPECT_OPEN_BUG(measure_restart_growth_ppb(180s + 100ms), testing::Lt(kMaxGrowthPpb),
-                  testing::Lt(100'000), "journal/bug-restart-expires-served-generation.md");
+  EXPECT_LT(measure_restart_growth_ppb(180s + 100ms), kMaxGrowthPpb);
 }
 
 }  // namespace

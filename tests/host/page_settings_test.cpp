@@ -75,21 +75,33 @@ TEST_F(PageSettingsTest, SeveralChangesWithinOneSaveIntervalKeepTheBound) {
   expect_continuous_answers();
 }
 
-TEST_F(PageSettingsTest, RestartAfterACorrectionOfAllServersEndsTheAnswers) {
+TEST_F(PageSettingsTest, RestartAfterACorrectionOfAllServersServesTheUndeclaredBound) {
   stop_servers(6);
+  // Each path takes 100 us in each direction.
+  ASSERT_GT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc() - 115us);
   declare_delays(6, 0us);
   reload_settings();
   restart_host(kUnknownCounter);
   run_for(1600ms);
-  EXPECT_FALSE(read_clock().has_time());
+  ASSERT_TRUE(read_clock().has_time());
+  EXPECT_LT(UnixTime{Duration{read_clock().earliest_ns}}, get_utc() - 125us);
 }
 
-TEST_F(PageSettingsTest, CalibrationThatIsOlderThanThePageEndsTheAnswers) {
+TEST_F(PageSettingsTest, CalibrationThatIsOlderThanThePageReplacesItsAnswers) {
   disk.set_fault_mode(sim::DiskFaultMode::kFull);
+  declare_delays(6, 95us);
+  for (TestServer& server : servers) {
+    server.forward_delay -= 3ms;
+  }
+  reload_settings();
   run_for(3s);
+  ASSERT_LT(read_clock().get_bound_ns(), 50'000);
+  stop_servers(6);
+  declare_delays(6, 20us);
   restart_host(kUnknownCounter);
   run_for(1600ms);
-  EXPECT_FALSE(read_clock().has_time());
+  EXPECT_GT(read_clock().get_bound_ns(), 95'000);
+  expect_continuous_answers();
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // The host sends each request twice, and only the later copy has a NIC transmit timestamp.
 
 #include "host/world/host_fixture.h"
-#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -170,9 +169,7 @@ TEST_F(RequestCopyTest, DuplicateOfTheFirstRequestKeepsTheAnswers) {
   ASSERT_EQ(unanswered_probe_count, 0);
   deliver_duplicate(duplicate);
   run_for(5s);
-  // The probes are 20 ms apart.
-  EXPECT_OPEN_BUG(unanswered_probe_count, testing::Eq(0), testing::Le(5),
-                  "journal/bug-first-duplicate-ends-answers.md");
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 TEST_F(RequestCopyTest, CopiesFromTheStartMakeNoAnswerWrong) {

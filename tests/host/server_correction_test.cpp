@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "host/world/host_fixture.h"
-#include "support/known_failure.h"
+#include "support/open_bug.h"
 
 namespace curlew {
 namespace {
@@ -266,10 +266,14 @@ TEST_P(ServerCorrectionTest, BoundWidensOnceToWhatTheRemainingServersProve) {
   synchronize_host();
   start_detour();
   replace_server(2);
+  // A restart has only the saved exchanges. The last one is up to a poll interval older.
+  const double age_s = (GetParam() ? to_seconds(get_status().last_save_age.value()) : 0) + 2.5;
   apply_settings();
   run_for(1500ms);
   ASSERT_TRUE(read_clock().has_time());
-  EXPECT_LT(read_clock().get_bound_ns(), 350'000);
+  // The remaining servers prove 235 us, which limits the rate to 9.7 ppm, plus 0.1 ppm/s.
+  EXPECT_GT(read_clock().get_bound_ns(), 235'000);
+  EXPECT_LT(read_clock().get_bound_ns(), 235'000 + (10'000 + 50 * age_s) * age_s);
 }
 
 TEST_P(ServerCorrectionTest, ErrorOfAThirdLiarEndsAfterAnOutageOfTheHonestServers) {
@@ -326,7 +330,9 @@ TEST_P(ServerCorrectionTest, ReplacementOfAllServersInADetour) {
   }
   apply_settings();
   run_for(1min);
-  EXPECT_KNOWN_FAILURE(read_clock().has_time(), "journal/bug-large-change-in-detour.md");
+  EXPECT_OPEN_BUG(get_status().limit, testing::Eq(ServiceLimit::kNone),
+                  testing::Eq(ServiceLimit::kBoundTooWide),
+                  "journal/bug-large-change-in-detour.md");
 }
 
 TEST_F(HostFixture, FailoverToAnotherAddressKeepsTheRouteThroughADetour) {

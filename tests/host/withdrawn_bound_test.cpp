@@ -177,7 +177,7 @@ TEST_P(CorrectedSettingsTest, FalseMaxErrorIsRaised) {
   expect_correction_without_gap();
 }
 
-TEST_P(CorrectedSettingsTest, WrongAnswersEndWithoutAnyReply) {
+TEST_P(CorrectedSettingsTest, WrongAnswersAreCorrectedWithoutAnyReply) {
   add_liars(2);
   settings.tolerated_liars = 0;
   serve_wrong_time();
@@ -185,18 +185,21 @@ TEST_P(CorrectedSettingsTest, WrongAnswersEndWithoutAnyReply) {
   stop_servers(6);
   apply_settings();
   run_for(1600ms);
-  EXPECT_FALSE(read_clock().has_time());
   expected_error = 0s;
+  run_for(1s);
   apply_settings();
   run_for(10s);
 }
 
-TEST_P(CorrectedSettingsTest, WiderEnvelopeDiscardsTheRateLimits) {
+TEST_P(CorrectedSettingsTest, WiderEnvelopeAppliesToTheEarlierExchanges) {
   synchronize_host();
-  settings.envelope.rate_change_limit_ppb_per_s *= 2;
+  settings.envelope.rate_change_limit_ppb_per_s *= 4;
   apply_settings();
-  run_for(100ms);
-  EXPECT_GT(read_clock().rate_bound_ppb, 400'000);
+  run_for(300ms);
+  // A bound of width w limits the rate to sqrt(2 w a), which is 28.7 ppm for 1,030 us.
+  EXPECT_GT(read_clock().rate_bound_ppb, 28'000);
+  EXPECT_LT(read_clock().rate_bound_ppb, 40'000);
+  EXPECT_EQ(unanswered_probe_count, 0);
 }
 
 TEST_P(CorrectedSettingsTest, TwoWithdrawnDeclarationsKeepTheHoldover) {

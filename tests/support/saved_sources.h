@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <tuple>
 #include <vector>
 
 #include "estimator/bound/saved_state.h"
@@ -16,11 +15,7 @@ inline std::vector<SavedSource> decode_saved_sources(
   point::PointEstimator({.server_count = 6}, {})
       .restore_state(
           reader, {.saved_server_indexes = {0, 1, 2, 3, 4, 5}, .format_version = format_version});
-  if (reader.read_number<std::uint8_t>() == 0) {
-    return {};
-  }
-  std::ignore = read_snapshot(reader);
-  return read_sources(reader, format_version);
+  return read_saved_bound(reader, format_version).value_or(SavedBound{}).sources;
 }
 
 }  // namespace curlew

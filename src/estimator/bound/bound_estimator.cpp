@@ -1,10 +1,10 @@
 #include "estimator/bound/bound_estimator.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
-#include "common/field_codec.h"
-#include "estimator/bound/fault_model.h"
+#include "estimator/bound/saved_state.h"
 
 namespace curlew {
 namespace {
@@ -18,135 +18,263 @@ constexpr Duration kReacquisitionDelay = std::chrono::seconds{2};
 
 }  // namespace
 
+void BoundEstimator::weaken_delays(const Exchange& exchange) {
+  min_delays_[exchange.server_index] = exchange.min_delays;
+  if (window_) {
+    ExchangeLog log = window_->get_log();
+    log.limit_min_delays(exchange.server_index, exchange.min_delays);
+    replace_log(std::move(log));
+  }
+}
+
 void BoundEstimator::add_exchange(const Exchange& exchange) {
-  if (!has_state_for(exchange.counter_receive)) {
+  const std::size_t index = exchange.server_index;
+  min_delays_[index] = exchange.min_delays;
+  if (!has_window_for(exchange.counter_receive)) [[unlikely]] {
     start_acquisition(exchange.counter_receive);
   }
-  const CounterTime now =
-      std::max(exchange.counter_receive, causal_->get_served_bound().get_counter());
+  const CounterTime now = std::max(exchange.counter_receive, window_->get_bound().get_counter());
   if (exchange.counter_send < std::max(min_counter_send_, now - kLimitReplacementAge)) {
     return;
   }
-  const MinDelays previous = std::exchange(min_delays_[exchange.server_index], exchange.min_delays);
-  if (exchange.min_delays.forward < previous.forward ||
-      exchange.min_delays.reverse < previous.reverse) {
-    causal_->discard_source_limits(exchange.server_index);
-  }
-  if (correction_check_) [[unlikely]] {
-    correction_check_->add_exchange(exchange, causal_->get_served_bound().get_integrator());
-  }
-  if (!causal_->add_exchange(exchange)) {
+  log_exchange(exchange, now);
+  if (monitors_[index].is_marked(now) && has_too_many_marks(now)) [[unlikely]] {
     handle_contradiction(now);
   }
 }
 
-std::optional<Bound> BoundEstimator::update_bound(CounterTime now,
-                                                  std::span<const Duration> shortest_round_trips) {
-  if (!has_state_for(now)) {
+void BoundEstimator::log_exchange(const Exchange& exchange, CounterTime now) {
+  const std::size_t index = exchange.server_index;
+  const CausalBound& bound = window_->get_bound();
+  SourceMonitor& monitor = monitors_[index];
+  first_exchange_counter_ = first_exchange_counter_.value_or(exchange.counter_receive);
+  const bool had_fresh_quorum = votes_.has_quorum(
+      [&](std::size_t other) { return now < monitors_[other].get_fresh_until(); });
+  const auto [is_consistent, width] =
+      monitor.check_exchange(exchange, bound.get_limits(index), bound.get_integrator());
+  if (!is_consistent) [[unlikely]] {
+    window_->reset_server(index);
+  }
+  if (width) [[likely]] {
+    window_->add_exchange({exchange, *width});
+  }
+  if (!had_fresh_quorum) [[unlikely]] {
+    resumption_deadline_ = monitor.get_fresh_until();
+  }
+  if (bound.get_verdict(index) == SourceVerdict::kFalseticker) [[unlikely]] {
+    const std::optional<BoundSnapshot> snapshot = bound.get_snapshot();
+    const std::optional<TimeInterval> interval = bound.get_source_interval(index, now);
+    if (snapshot && interval &&
+        interval->overlaps_with(
+            snapshot->time.advance_by(bound.get_integrator().get_increment(now)))) {
+      monitor.explain_mark();
+    }
+  }
+}
+
+// Marked servers vote with limits that their shifts have widened, so the others must give a bound.
+bool BoundEstimator::has_too_many_marks(CounterTime now) const {
+  const auto is_marked = [&](std::size_t index) { return monitors_[index].is_marked(now); };
+  if (!votes_.has_quorum(is_marked)) {
+    return false;
+  }
+  const bool is_resuming = now < resumption_deadline_;
+  const bool is_too_wide =
+      !is_resuming && !settings_.use_route_floors && window_->get_bound().has_excessive_margin();
+  return is_too_wide || votes_.has_quorum([&](std::size_t index) {
+    return monitors_[index].has_unexplained_mark(now);
+  }) || !votes_.has_quorum([&](std::size_t index) {
+    return !is_marked(index) && (is_resuming || now < monitors_[index].get_fresh_until());
+  });
+}
+
+VoteRound BoundEstimator::prepare_round(CounterTime now) {
+  VoteRound round{.counter = now, .liar_count = votes_.get_liar_count()};
+  const Duration timeout = needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout;
+  round.needs_full_quorum =
+      !get_snapshot() && now - first_exchange_counter_.value_or(now) < timeout;
+  std::bitset<kMaxServerCount> retracting_servers;
+  for (std::size_t index = 0; index < monitors_.size(); ++index) {
+    retracting_servers[index] = monitors_[index].has_retracted(now);
+    if (monitors_[index].has_shifted(now)) [[unlikely]] {
+      round.margins.resize(monitors_.size());
+      round.margins[index] = monitors_[index].get_margin(now);
+    }
+  }
+  // A server that the current limits outvote has started a lie, on which no earlier bound rests.
+  if (retracting_servers.count() > round.liar_count &&
+      window_->get_bound().has_agreeing_quorum(retracting_servers, now)) [[unlikely]] {
+    round.discards_prior = true;
+    std::ranges::for_each(monitors_, &SourceMonitor::clear_retraction);
+  }
+  return round;
+}
+
+std::optional<Bound> BoundEstimator::update_bound(CounterTime now) {
+  if (!has_window_for(now)) {
     start_acquisition(now);
   }
-  const CounterTime served_start = causal_->get_served_start();
-  const bool is_consistent = causal_->update_limits(now);
-  if (correction_check_ && is_consistent) [[unlikely]] {
-    if (causal_->get_served_start() != served_start) {
-      correction_check_->discard_limits();
-    }
-    verify_bound(shortest_round_trips);
+  bool is_consistent = window_->close_round(prepare_round(now));
+  const CounterTime fresh_until = find_fresh_until();
+  // In holdover, the window still ends at the last quorum.
+  if (is_consistent && (fresh_until >= now || !get_snapshot()) &&
+      now - window_->get_log().get_window_start() >= kLiarWindow) {
+    is_consistent = window_->limit_length(
+        compute_window_length(settings_.envelope, find_quorum_poll_interval(now)));
   }
-  const std::optional<BoundSnapshot> causal = get_snapshot();
-  if (!is_consistent || (causal && !kSupportedTimes.contains(causal->time.high))) {
+  if (!is_consistent) {
     handle_contradiction(now);
-    return std::nullopt;
   }
-  if (!causal) {
+  const std::optional<BoundSnapshot> snapshot = get_snapshot();
+  if (!snapshot) {
     return std::nullopt;
   }
   is_contradicted_ = needs_full_quorum_ = false;
+  return make_bound(*snapshot, fresh_until);
+}
 
-  return Bound{.counter = now,
-               .earliest = causal->time.low,
-               .latest = causal->time.high,
-               .min_rate = to_rate(causal->drift.high),
-               .max_rate = to_rate(causal->drift.low),
-               .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
-               .fresh_until = causal_->get_served_bound().get_fresh_until()};
+std::optional<Bound> BoundEstimator::find_undeclared_bound() {
+  const std::optional<BoundSnapshot> snapshot =
+      get_snapshot() ? window_->find_undeclared_snapshot() : std::nullopt;
+  return snapshot ? std::optional(make_bound(*snapshot, find_fresh_until())) : std::nullopt;
+}
+
+Bound BoundEstimator::make_bound(const BoundSnapshot& snapshot, CounterTime fresh_until) const {
+  return {.counter = snapshot.counter,
+          .earliest = snapshot.time.low,
+          .latest = snapshot.time.high,
+          .min_rate = to_rate(snapshot.drift.high),
+          .max_rate = to_rate(snapshot.drift.low),
+          .rate_change_limit_ppb_per_s = settings_.envelope.rate_change_limit_ppb_per_s,
+          .fresh_until = fresh_until};
+}
+
+bool BoundEstimator::can_narrow_bound(const Interval<Duration>& margins) const {
+  const std::optional<BoundSnapshot> snapshot = get_snapshot();
+  if (!snapshot) {
+    return false;
+  }
+  const CausalBound& bound = window_->get_bound();
+  std::array<TimeInterval, kMaxServerCount> limits;
+  for (std::size_t index = 0; index < monitors_.size(); ++index) {
+    limits[index] = bound.get_limits(index)
+                        .get_interval(snapshot->counter, bound.get_integrator().get_integral())
+                        .value_or(snapshot->time);
+    if (monitors_[index].has_shifted(snapshot->counter)) [[unlikely]] {
+      limits[index] =
+          widen_by_offsets(limits[index], monitors_[index].get_margin(snapshot->counter));
+    }
+  }
+  return votes_.has_quorum([&](std::size_t index) {
+    return limits[index].low > snapshot->time.low + margins.low;
+  }) || votes_.has_quorum([&](std::size_t index) {
+    return limits[index].high < snapshot->time.high - margins.high;
+  });
+}
+
+CounterTime BoundEstimator::find_fresh_until() const {
+  std::array<CounterTime, kMaxServerCount> deadlines{};
+  for (std::size_t index = 0; index < monitors_.size(); ++index) {
+    CounterTime& deadline = deadlines[votes_.get_vote_index(index)];
+    deadline = window_->get_bound().get_verdict(index) == SourceVerdict::kAccepted
+                   ? select_max(deadline, monitors_[index].get_fresh_until())
+                   : deadline;
+  }
+  // Insertion into a descending list of the latest deadlines, without data-dependent branches.
+  std::array<CounterTime, get_tolerated_liar_count(kMaxServerCount) + 1> latest{};
+  for (CounterTime deadline : std::span(deadlines).first(votes_.get_vote_count())) {
+    for (std::size_t rank = 0; rank <= votes_.get_liar_count(); ++rank) {
+      const CounterTime stored = latest[rank];
+      latest[rank] = std::max(stored, deadline);
+      deadline = std::min(stored, deadline);
+    }
+  }
+  return latest[votes_.get_liar_count()];
+}
+
+Duration BoundEstimator::find_quorum_poll_interval(CounterTime now) const {
+  return round_to_duration(votes_.find_honest_limit([&](std::size_t index) {
+    const SourceMonitor& monitor = monitors_[index];
+    return to_nanoseconds(now <= monitor.get_fresh_until() ? monitor.get_poll_interval()
+                                                           : kMaxIntegrationStep);
+  }));
 }
 
 void BoundEstimator::handle_counter_discontinuity() {
-  causal_.reset();
+  window_.reset();
   min_counter_send_ = {};
 }
 
 void BoundEstimator::reconfigure(const EstimatorSettings& settings,
                                  const StateIndexes& state_indexes) {
-  const bool has_same_envelope = settings.envelope == settings_.envelope;
+  const bool has_fewer_liars = settings.get_liar_count() < votes_.get_liar_count();
   settings_ = settings;
+  votes_ = VoteMap(settings);
   min_delays_ = select_states(min_delays_, state_indexes, settings.server_count);
-  if (!causal_) {
+  if (!window_) {
     return;
   }
-  causal_->reconfigure(settings, state_indexes);
-  const std::optional<BoundSnapshot> snapshot = get_snapshot();
-  if (snapshot ? !VoteMap(settings).has_saved_quorum(state_indexes) : !has_same_envelope) {
-    causal_.reset();
-  } else if (!has_same_envelope) {
-    // The servers' limits are relative to integrals of the old envelope.
-    causal_ = StaggeredBound(settings, causal_->save_generations(),
-                             causal_->get_served_bound().save_sources());
+  monitors_ = select_states(monitors_, state_indexes, settings.server_count);
+  ExchangeLog log = window_->get_log();
+  log.select_servers(state_indexes, settings.server_count);
+  if (!votes_.has_saved_quorum(state_indexes)) {
+    log.inherited_bounds.clear();
   }
-  if (correction_check_ && snapshot) {
-    correction_check_.emplace(settings, snapshot->counter);
+  // The limits so far can include as many lies as were tolerated so far.
+  for (std::size_t index = 0; has_fewer_liars && index < settings.server_count; ++index) {
+    log.reset_server(index);
+    monitors_[index] =
+        SourceMonitor(monitors_[index].save_source(window_->get_bound().get_counter()));
+  }
+  replace_log(std::move(log));
+}
+
+std::bitset<kMaxServerCount> BoundEstimator::apply_correction(
+    std::span<const Declarations> declarations) {
+  std::ranges::transform(declarations, min_delays_.begin(), &Declarations::min_delays);
+  if (!window_) {
+    return {};
+  }
+  ExchangeLog log = window_->get_log();
+  const std::bitset<kMaxServerCount> corrected_servers = log.weaken_declarations(declarations);
+  replace_log(std::move(log));
+  return corrected_servers;
+}
+
+void BoundEstimator::retract_exchanges(std::size_t server_index, CounterTime counter) {
+  if (window_) {
+    ExchangeLog log = window_->get_log();
+    log.remove_exchanges(server_index, counter);
+    monitors_[server_index].forget_last_exchange();
+    replace_log(std::move(log));
   }
 }
 
-bool BoundEstimator::widen_bound(const Interval<Duration>& shifts,
-                                 std::span<const std::optional<MinDelays>> min_delays,
-                                 CounterTime now) {
-  if (!get_snapshot()) {
-    return false;
-  }
-  causal_->widen_limits(shifts);
-  correction_check_.emplace(settings_, now);
-  for (std::size_t index = 0; index < min_delays.size(); ++index) {
-    if (!min_delays[index]) {
-      causal_->reset_source(index);
-    }
-  }
-  return true;
-}
-
-bool BoundEstimator::retract_limits(std::size_t server_index, const Interval<Duration>& shifts) {
-  if (!get_snapshot()) {
-    return false;
-  }
-  causal_->widen_limits(shifts);
-  causal_->discard_source_limits(server_index);
-  return true;
-}
-
-void BoundEstimator::verify_bound(std::span<const Duration> shortest_round_trips) {
-  const auto [shifts, is_final] = correction_check_->check_bound(
-      get_snapshot()->time, causal_->get_served_bound().get_integrator(), shortest_round_trips);
-  causal_->widen_limits(shifts);
-  if (is_final) {
-    correction_check_.reset();
+void BoundEstimator::replace_log(ExchangeLog log) {
+  const bool had_bound = get_snapshot().has_value();
+  window_ = BoundWindow::replay_log(std::move(log), settings_);
+  needs_full_quorum_ |= !window_;
+  if (had_bound && !get_snapshot()) {
+    first_exchange_counter_.reset();
   }
 }
 
 void BoundEstimator::require_full_quorum() {
   if (!get_snapshot()) {
     needs_full_quorum_ = true;
-    causal_.reset();
+    window_.reset();
   }
 }
 
-bool BoundEstimator::has_state_for(CounterTime counter) const {
-  return causal_ && counter - causal_->get_served_bound().get_counter() <= kMaxIntegrationStep;
+bool BoundEstimator::has_window_for(CounterTime counter) const {
+  return window_ && counter - window_->get_bound().get_counter() <= kMaxIntegrationStep;
 }
 
 void BoundEstimator::start_acquisition(CounterTime counter) {
-  correction_check_.reset();
-  causal_.emplace(settings_, counter, needs_full_quorum_ ? kLiarWindow : kFirstRoundTimeout);
+  window_.emplace(settings_, counter);
+  monitors_.assign(settings_.server_count, {});
+  first_exchange_counter_.reset();
+  resumption_deadline_ = {};
 }
 
 void BoundEstimator::handle_contradiction(CounterTime counter) {
@@ -157,47 +285,43 @@ void BoundEstimator::handle_contradiction(CounterTime counter) {
 }
 
 void BoundEstimator::save_state(ByteWriter& writer) const {
-  const std::optional<BoundSnapshot> causal = get_snapshot();
-  writer.write_number<std::uint8_t>(causal ? 1 : 0);
-  if (causal) {
-    write_snapshot(writer, *causal);
-    write_sources(writer, causal_->get_served_bound().save_sources());
-    FieldEncoder{writer}(needs_verification());
-    write_generations(writer, causal_->save_generations());
+  std::optional<SavedBound> saved;
+  if (const std::optional<BoundSnapshot> snapshot = get_snapshot()) {
+    saved = {.log = window_->make_compact_log()};
+    for (const SourceMonitor& monitor : monitors_) {
+      saved->sources.push_back(monitor.save_source(snapshot->counter));
+    }
   }
+  write_saved_bound(writer, saved);
 }
 
 bool BoundEstimator::restore_state(ByteReader& reader, const RestoreContext& context) {
-  if (context.format_version == 1) {
-    return true;
-  }
-  // In version 2, a count of 2 announces a second layer after the causal one. It is not read.
-  const auto layer_count = reader.read_number<std::uint8_t>();
-  reader.require_valid(layer_count <= (context.format_version == 2 ? 2 : 1));
-  if (layer_count == 0) {
+  std::optional<SavedBound> saved = read_saved_bound(reader, context.format_version);
+  if (!saved || !context.is_same_boot || saved->get_counter() > context.now ||
+      !votes_.has_saved_quorum(context.saved_server_indexes)) {
     return !reader.has_failed();
   }
-  const BoundSnapshot causal = read_snapshot(reader);
-  std::vector<SavedSource> saved_sources;
-  bool is_unverified = false;
-  std::vector<SavedGeneration> generations{{causal.counter, causal}};
-  if (context.format_version >= 4) {
-    saved_sources = read_sources(reader, context.format_version);
-    FieldDecoder{reader}(is_unverified);
-    generations = read_generations(reader, causal);
+  const std::size_t server_count = settings_.server_count;
+  monitors_.clear();
+  for (const SavedSource& source :
+       select_states(saved->sources, context.saved_server_indexes, server_count)) {
+    monitors_.emplace_back(source);
   }
-  if (reader.has_failed()) {
-    return false;
+  // A quorum of marks would have been a contradiction, unless their lies were outvoted.
+  if (votes_.has_quorum(
+          [&](std::size_t index) { return monitors_[index].is_marked(saved->get_counter()); })) {
+    std::ranges::for_each(monitors_, &SourceMonitor::explain_mark);
   }
-  if (context.is_same_boot && causal.counter <= context.now &&
-      VoteMap(settings_).has_saved_quorum(context.saved_server_indexes)) {
-    causal_.emplace(
-        settings_, generations,
-        select_states(saved_sources, context.saved_server_indexes, settings_.server_count));
-    if (is_unverified) {
-      correction_check_.emplace(settings_, context.now);
+  ExchangeLog& log = saved->log;
+  log.select_servers(context.saved_server_indexes, server_count);
+  // The monitors lack the widths with which they could compare new exchanges to the saved ones.
+  log.open_round.reset_servers.set();
+  for (const VoteRound& round : log.rounds) {
+    for (const auto& [exchange, unused_width] : round.exchanges) {
+      min_delays_[exchange.server_index] = exchange.min_delays;
     }
   }
+  replace_log(std::move(log));
   return true;
 }
 
@@ -208,21 +332,24 @@ EstimatorDiagnostics BoundEstimator::get_diagnostics(CounterTime now) const {
   if (is_contradicted_) {
     diagnostics.acquisition_state = AcquisitionState::kContradiction;
   }
-  if (!has_state_for(now)) {
+  if (!has_window_for(now)) {
     return diagnostics;
   }
+  const CausalBound& bound = window_->get_bound();
   if (get_snapshot()) {
     diagnostics.acquisition_state = AcquisitionState::kAcquired;
-    diagnostics.bound_terms = causal_->get_served_bound().get_terms(now);
+    diagnostics.bound_terms = bound.get_terms(now);
   }
   for (std::size_t index = 0; index < settings_.server_count; ++index) {
     SourceDiagnostics& source = diagnostics.sources[index];
-    source.verdict = causal_->get_served_bound().get_verdict(index);
-    if (const std::optional<TimeInterval> interval =
-            causal_->get_served_bound().get_source_interval(index, now)) {
+    source.verdict = bound.get_verdict(index);
+    if (source.verdict != SourceVerdict::kFalseticker && is_self_contradictory(index)) {
+      source.verdict = SourceVerdict::kSelfContradictory;
+    }
+    if (const std::optional<TimeInterval> interval = bound.get_source_interval(index, now)) {
       source.earliest = interval->low;
       source.latest = interval->high;
-      source.shift_margin = causal_->get_served_bound().get_shift_margin(index, now);
+      source.shift_margin = monitors_[index].get_margin(now).get_width();
     }
   }
   return diagnostics;

@@ -5,88 +5,108 @@
 #include <span>
 #include <vector>
 
-#include "estimator/bound/correction_check.h"
-#include "estimator/bound/staggered_bound.h"
+#include "estimator/bound/bound_window.h"
+#include "estimator/bound/source_monitor.h"
 #include "estimator/estimator.h"
 
 namespace curlew {
 
-/// The worst-case layer of the estimator, described in docs/reference/bound.md. It never reads the
-/// estimate. Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
+/// The worst-case layer of the estimator, described in docs/reference/bound.md. It decides what
+/// enters the window's log, and when the window moves or starts again. It never reads the estimate.
+/// Methods have the contracts of Estimator, and counter values are in [0, 2^62) ns.
 class BoundEstimator {
  public:
   explicit BoundEstimator(const EstimatorSettings& settings)
-      : settings_(settings), min_delays_(settings.server_count) {}
+      : settings_(settings), votes_(settings), min_delays_(settings.server_count) {}
+
+  /// Whether `exchange` declares less than an earlier one of its server did. weaken_delays() must
+  /// then precede add_exchange().
+  [[nodiscard]] bool has_weaker_delays(const Exchange& exchange) const {
+    const MinDelays& previous = min_delays_[exchange.server_index];
+    return exchange.min_delays.forward < previous.forward ||
+           exchange.min_delays.reverse < previous.reverse;
+  }
+
+  /// Applies the delays of `exchange` to the earlier exchanges of its server.
+  void weaken_delays(const Exchange& exchange);
 
   void add_exchange(const Exchange& exchange);
 
   /// Returns the bound at `now`, or std::nullopt before a quorum and after a contradiction.
-  /// `shortest_round_trips` is for CorrectionCheck, and is read only if needs_verification().
-  [[nodiscard]] std::optional<Bound> update_bound(
-      CounterTime now, std::span<const Duration> shortest_round_trips = {});
+  [[nodiscard]] std::optional<Bound> update_bound(CounterTime now);
 
-  [[nodiscard]] bool needs_verification() const { return correction_check_.has_value(); }
+  [[nodiscard]] std::optional<Bound> find_undeclared_bound();
 
-  [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const {
-    return causal_ && causal_->get_served_bound().can_narrow_bound(margins);
-  }
+  [[nodiscard]] bool can_narrow_bound(const Interval<Duration>& margins) const;
 
   /// Also discards the rate limits: a migration or a new calibration by the kernel changes the
   /// counter's frequency, and the nominal limits suffice for a bound from one round of replies.
   void handle_counter_discontinuity();
 
-  /// The bound is discarded unless more of its votes remain than may lie.
   void reconfigure(const EstimatorSettings& settings, const StateIndexes& state_indexes);
-
-  /// Moves the ends outward by `shifts`, and discards the limits of the servers without
-  /// `min_delays`. Later updates also widen the bound to what the servers then prove.
-  /// Returns false if there is no bound.
-  [[nodiscard]] bool widen_bound(const Interval<Duration>& shifts,
-                                 std::span<const std::optional<MinDelays>> min_delays,
-                                 CounterTime now);
-
-  /// Moves the ends outward by `shifts`, which undo the limits of one server, and discards those.
-  /// Returns false if there is no bound.
-  [[nodiscard]] bool retract_limits(std::size_t server_index, const Interval<Duration>& shifts);
-
+  /// Returns the servers whose logged exchanges now have a larger error, or no longer count.
+  std::bitset<kMaxServerCount> apply_correction(std::span<const Declarations> declarations);
+  void retract_exchanges(std::size_t server_index, CounterTime counter);
   void require_full_quorum();
 
   void save_state(ByteWriter& writer) const;
 
-  /// State from another boot or from other servers is validated and then ignored. State of
-  /// format version 1 is not read, because it can be wrong.
+  /// State from another boot is validated and then ignored.
   [[nodiscard]] bool restore_state(ByteReader& reader, const RestoreContext& context);
 
   /// Leaves the baseline and the local rate unset.
   [[nodiscard]] EstimatorDiagnostics get_diagnostics(CounterTime now) const;
 
+  /// Returns the bound as of the last update, after any replay since.
+  [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
+    return window_ ? window_->get_bound().get_snapshot() : std::nullopt;
+  }
+
+  [[nodiscard]] const MinDelays& get_min_delays(std::size_t server_index) const {
+    return min_delays_[server_index];
+  }
+
+  /// Unset until the first counter value is known.
+  [[nodiscard]] const std::optional<BoundWindow>& get_window() const { return window_; }
+
   /// Whether the server's own exchanges of the last kLiarWindow prove that it has lied.
   [[nodiscard]] bool is_self_contradictory(std::size_t server_index) const {
-    return causal_ && causal_->get_served_bound().is_marked(server_index);
+    return window_ && monitors_[server_index].is_marked(window_->get_bound().get_counter());
   }
 
   /// Contradictions with no bound in between count once. add_exchange() can raise the count.
   [[nodiscard]] std::uint64_t get_contradiction_count() const { return contradiction_count_; }
 
  private:
-  /// Whether causal_ exists and is recent enough to be evaluated at `counter`.
-  [[nodiscard]] bool has_state_for(CounterTime counter) const;
-  [[nodiscard]] std::optional<BoundSnapshot> get_snapshot() const {
-    return causal_ ? causal_->get_served_bound().get_snapshot() : std::nullopt;
-  }
+  /// Whether window_ exists and is recent enough to be evaluated at `counter`.
+  [[nodiscard]] bool has_window_for(CounterTime counter) const;
   void start_acquisition(CounterTime counter);
-  void verify_bound(std::span<const Duration> shortest_round_trips);
   void handle_contradiction(CounterTime counter);
+  /// Replays `log`. If it contradicts the settings, the acquisition starts again, and needs the
+  /// full quorum.
+  void replace_log(ExchangeLog log);
+  void log_exchange(const Exchange& exchange, CounterTime now);
+  [[nodiscard]] VoteRound prepare_round(CounterTime now);
+  [[nodiscard]] bool has_too_many_marks(CounterTime now) const;
+  /// Returns the counter value until which more agreeing servers are fresh than may lie.
+  [[nodiscard]] CounterTime find_fresh_until() const;
+  /// Returns the shortest interval at which more fresh servers are polled than may lie.
+  [[nodiscard]] Duration find_quorum_poll_interval(CounterTime now) const;
+  [[nodiscard]] Bound make_bound(const BoundSnapshot& snapshot, CounterTime fresh_until) const;
 
   EstimatorSettings settings_;
-  /// Of each server's last exchange.
+  VoteMap votes_;
+  std::optional<BoundWindow> window_;
+  /// By server index, while `window_` is set.
+  std::vector<SourceMonitor> monitors_;
+  /// By server index. No logged exchange has larger ones.
   std::vector<MinDelays> min_delays_;
-  /// Unset until the first counter value is known.
-  std::optional<StaggeredBound> causal_;
   /// Exchanges that were sent before this counter value are ignored.
   CounterTime min_counter_send_;
-  /// Set from widen_bound() until its final verdict. If `causal_` is set too, it has a snapshot.
-  std::optional<CorrectionCheck> correction_check_;
+  /// Of the current acquisition.
+  std::optional<CounterTime> first_exchange_counter_;
+  /// After a start, a pause or an outage, no server counts as silent before this counter value.
+  CounterTime resumption_deadline_;
   bool is_contradicted_ = false;
   /// Until the next bound.
   bool needs_full_quorum_ = false;

@@ -13,12 +13,6 @@ class BoundHistory {
   /// `counter` never decreases.
   void add_bound(CounterTime counter, const TimeInterval& bound);
 
-  void widen_bounds(const Interval<Duration>& shifts) {
-    for (Entry& entry : entries_) {
-      entry.bound = entry.bound.advance_by(shifts);
-    }
-  }
-
   /// Returns `drift`, narrowed by the slopes from each stored bound to
   /// `bound`, which is valid at the integrator's counter value. Empty after a contradiction.
   [[nodiscard]] DriftInterval measure_drift(const TimeInterval& bound, DriftInterval drift,

@@ -43,11 +43,6 @@ class DriftIntegrator {
   /// Replaces the drift limits and discards what earlier limits implied about the baseline.
   void reset_drift(const DriftInterval& drift);
 
-  void widen_drift(double drift_margin) {
-    drift_ = drift_.widen_by(drift_margin);
-    baseline_ = baseline_.widen_by(drift_margin);
-  }
-
   /// Returns the lower and upper integrals at `counter`, which may precede get_counter().
   [[nodiscard]] Interval<Duration> get_integral(CounterTime counter) const {
     return integral_.advance_by(get_increment(counter));
@@ -64,12 +59,6 @@ class DriftIntegrator {
     return Interval<Duration>{elapsed + Duration{static_cast<Duration::rep>(mean.low * seconds)},
                               elapsed + Duration{static_cast<Duration::rep>(mean.high * seconds)}}
         .widen_by(Duration{1});
-  }
-
-  /// Returns the normalized limits that causality gives if the server's timestamps are exact.
-  [[nodiscard]] TimeInterval normalize_exchange(const Exchange& exchange) const {
-    return {exchange.server_transmit - get_integral(exchange.counter_receive).low,
-            exchange.server_receive - get_integral(exchange.counter_send).high};
   }
 
   /// Returns limits on the drift at get_counter(), given that true time gained `gain_ns` on the

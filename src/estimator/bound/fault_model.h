@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimator/bound/interval.h"
 #include "estimator/exchange.h"
 
 namespace curlew {
@@ -21,6 +22,11 @@ inline constexpr Duration kMinRetractedShift = std::chrono::microseconds{20};
 /// those limits, and is not used. After this time, the bound has outgrown a lie of its own width
 /// anyway.
 inline constexpr Duration kRetractionWindow = std::chrono::seconds{30};
+
+/// The range of Exchange timestamps, with a margin for widened limits. The difference of two such
+/// times fits in a Duration.
+inline constexpr TimeInterval kSupportedTimes =
+    TimeInterval{UnixTime{}, UnixTime{kTimestampLimit}}.widen_by(Duration{1LL << 56});
 
 /// Returns the largest error of the timestamps in `exchange` if its server is honest.
 [[nodiscard]] constexpr Duration get_max_honest_error(const Exchange& exchange) {

@@ -1,8 +1,9 @@
 #include "estimator/bound/saved_state.h"
 
 #include <algorithm>
+#include <utility>
 
-#include "common/field_codec.h"
+#include "common/tagged_codec.h"
 
 namespace curlew {
 
@@ -11,76 +12,200 @@ void visit_fields(MaybeConst<BoundSnapshot> auto& snapshot, auto& visitor) {
           snapshot.drift.high);
 }
 
-void visit_fields(MaybeConst<SavedSource> auto& source, auto& visitor) {
-  visitor(source.mark_expiry, source.shifts.margin, source.shifts.min_width, source.shifts.expiry,
-          source.steady_width);
+void visit_fields(MaybeConst<InheritedBound> auto& bound, auto& visitor) {
+  visitor(bound.start, bound.snapshot);
 }
 
-void write_snapshot(ByteWriter& writer, const BoundSnapshot& snapshot) {
-  FieldEncoder{writer}(snapshot);
+void visit_tagged_fields(MaybeConst<Interval<Duration>> auto& margin, auto&& visitor) {
+  visitor(1, margin.low);
+  visitor(2, margin.high);
 }
 
-BoundSnapshot read_snapshot(ByteReader& reader) {
-  // A counter at half of its nominal frequency has this drift.
-  constexpr DriftInterval kSupportedDrifts{-1e9, 1e9};
-  constexpr Interval<CounterTime> kSupportedCounters{
-      {}, CounterTime{kSupportedTimes.high.time_since_epoch()}};
-  BoundSnapshot snapshot;
-  FieldDecoder{reader}(snapshot);
-  // A liar's shifts can widen a bound beyond this range, which contains true time.
-  snapshot.time = snapshot.time.intersect_with(kSupportedTimes);
-  reader.require_valid(kSupportedCounters.contains(snapshot.counter) &&
-                       kSupportedDrifts.contains(snapshot.drift.low) &&
-                       kSupportedDrifts.contains(snapshot.drift.high) &&
-                       !snapshot.time.is_empty() && !snapshot.drift.is_empty());
-  return snapshot;
+void visit_tagged_fields(MaybeConst<AdvertisedError> auto& error, auto&& visitor) {
+  visitor(1, error.root_distance);
+  visitor(2, error.reference_age_s);
+  visitor(3, error.reference_id);
+  visitor(4, error.stratum);
+  visitor(5, error.is_local_reference);
+  visitor(6, error.is_fed_by_curlew);
 }
 
-void write_sources(ByteWriter& writer, const std::vector<SavedSource>& sources) {
-  FieldEncoder{writer}(sources);
-}
-
-std::vector<SavedSource> read_sources(ByteReader& reader, std::uint32_t format_version) {
-  // A liar can cause any duration, and must not make the state unreadable.
-  const auto limit_duration = [](Duration& duration) {
-    duration = std::clamp<Duration>(duration, {}, std::chrono::days{1});
+/// Visits `value` as its difference from `base`, which is shorter. Both directions wrap around.
+template <typename Time>
+void visit_relative_time(std::uint32_t tag, Time& value, std::remove_const_t<Time> base,
+                         auto& visitor) {
+  const auto subtract_from_base = [base](std::int64_t operand_ns) {
+    return static_cast<std::int64_t>(static_cast<std::uint64_t>(base.time_since_epoch().count()) -
+                                     static_cast<std::uint64_t>(operand_ns));
   };
-  FieldDecoder decoder(reader);
-  std::vector<SavedSource> sources;
-  decoder.decode_elements([&] {
-    SavedSource& source = sources.emplace_back();
-    format_version >= 5 ? decoder(source) : decoder(source.mark_expiry);
-    limit_duration(source.shifts.margin);
-    limit_duration(source.shifts.min_width);
-    if (source.steady_width) {
-      limit_duration(*source.steady_width);
-    }
-  });
-  return sources;
-}
-
-void write_generations(ByteWriter& writer, std::span<const SavedGeneration> generations) {
-  FieldEncoder{writer}(generations.front().start,
-                       static_cast<FixedWidthFormat::ElementCount>(generations.size() - 1));
-  for (const auto& [start, snapshot] : generations.subspan(1)) {
-    FieldEncoder{writer}(start, snapshot);
+  std::int64_t difference_ns = subtract_from_base(value.time_since_epoch().count());
+  visitor(tag, difference_ns);
+  if constexpr (!std::is_const_v<Time>) {
+    value = Time{Duration{subtract_from_base(difference_ns)}};
   }
 }
 
-std::vector<SavedGeneration> read_generations(ByteReader& reader, const BoundSnapshot& first) {
+void visit_tagged_fields(MaybeConst<LoggedExchange> auto& logged, auto&& visitor) {
+  auto& exchange = logged.exchange;
+  visitor(1, exchange.server_index);
+  visitor(2, exchange.counter_receive);
+  visit_relative_time(3, exchange.counter_send, exchange.counter_receive, visitor);
+  visitor(4, exchange.server_transmit);
+  visit_relative_time(5, exchange.server_receive, exchange.server_transmit, visitor);
+  visitor(6, exchange.root_distance);
+  visitor(7, exchange.min_delays.forward);
+  visitor(8, exchange.min_delays.reverse);
+  visitor(9, exchange.advertised_error);
+}
+
+void visit_tagged_fields(MaybeConst<VoteRound> auto& round, auto&& visitor) {
+  auto reset_mask = static_cast<std::uint32_t>(round.reset_servers.to_ulong());
+  visitor(1, reset_mask);
+  if constexpr (!std::is_const_v<std::remove_reference_t<decltype(round)>>) {
+    round.reset_servers = reset_mask;
+  }
+  visitor(2, round.exchanges);
+  visitor(3, round.counter);
+  visitor(4, round.liar_count);
+  visitor(5, round.needs_full_quorum);
+  visitor(6, round.discards_prior);
+  visitor(7, round.margins);
+}
+
+void visit_tagged_fields(MaybeConst<SavedSource> auto& source, auto&& visitor) {
+  visitor(1, source.mark_expiry);
+  visitor(2, source.shifts.margin);
+  visitor(3, source.shifts.expiry);
+  visitor(4, source.steady_width);
+  visitor(5, source.poll_interval);
+}
+
+void visit_tagged_fields(MaybeConst<SavedBound> auto& saved, auto&& visitor) {
+  visitor(1, saved.log.start);
+  visitor(2, saved.log.inherited_bounds);
+  visitor(3, saved.log.rounds);
+  visitor(4, saved.log.lookahead_round_count);
+  visitor(5, saved.sources);
+}
+
+namespace {
+
+/// Reads the layout of versions 2 to 5.
+std::optional<SavedBound> read_saved_interval(ByteReader& reader, std::uint32_t format_version) {
+  // In version 2, a count of 2 announces a second layer after the causal one. It is not read.
+  const auto layer_count = reader.read_number<std::uint8_t>();
+  reader.require_valid(layer_count <= (format_version == 2 ? 2 : 1));
+  if (layer_count == 0) {
+    return std::nullopt;
+  }
   FieldDecoder decoder(reader);
-  const auto read_start = [&](CounterTime min_start) {
-    CounterTime start;
-    decoder(start);
-    reader.require_valid(min_start <= start && start <= first.counter);
-    return start;
+  InheritedBound first;
+  decoder(first.snapshot);
+  first.start = first.snapshot.counter;
+  SavedBound saved{.log = {.start = first.start}};
+  bool is_unverified = false;
+  if (format_version >= 4) {
+    decoder.decode_elements([&] {
+      SavedSource& source = saved.sources.emplace_back();
+      decoder(source.mark_expiry);
+      if (Duration unused_width{}; format_version == 5) {
+        decoder(source.shifts.margin, unused_width, source.shifts.expiry, source.steady_width);
+      }
+    });
+    decoder(is_unverified, first.start, saved.log.inherited_bounds);
+  }
+  saved.log.inherited_bounds.insert(saved.log.inherited_bounds.begin(), first);
+  // Such an interval still awaited the exchanges that check a correction of the settings.
+  if (is_unverified) {
+    saved.log.inherited_bounds.clear();
+  }
+  return saved;
+}
+
+bool is_valid_exchange(const Exchange& exchange, const Interval<CounterTime>& counters) {
+  constexpr Interval<Duration> kDelays{{}, std::chrono::seconds{1}};
+  constexpr TimeInterval kServerTimes{{}, UnixTime{kTimestampLimit}};
+  constexpr Interval<Duration> kErrors{{}, kRootDistanceLimit};
+  return exchange.server_index < kMaxServerCount &&
+         kServerTimes.contains(exchange.server_receive) &&
+         kServerTimes.contains(exchange.server_transmit) &&
+         kErrors.contains(exchange.root_distance) && counters.contains(exchange.counter_send) &&
+         counters.contains(exchange.counter_receive) &&
+         kDelays.contains(exchange.min_delays.forward) &&
+         kDelays.contains(exchange.min_delays.reverse) &&
+         (!exchange.advertised_error || kErrors.contains(exchange.advertised_error->root_distance));
+}
+
+bool is_valid_margin(const Interval<Duration>& margin) {
+  return margin.contains({}) && margin.low >= -kMaxShiftOffset && margin.high <= kMaxShiftOffset;
+}
+
+bool is_valid_log(const ExchangeLog& log) {
+  // A counter at half of its nominal frequency has this drift.
+  constexpr DriftInterval kSupportedDrifts{-1e9, 1e9};
+  constexpr Interval<CounterTime> kSupportedCounters{{}, CounterTime{kTimestampLimit}};
+  CounterTime previous;
+  const auto is_valid_bound = [&](const InheritedBound& bound) {
+    const auto& [counter, time, drift] = bound.snapshot;
+    return Interval<CounterTime>{std::exchange(previous, bound.start), counter}.contains(
+               bound.start) &&
+           counter == log.start && !time.is_empty() && !drift.is_empty() &&
+           kSupportedDrifts.contains(drift.low) && kSupportedDrifts.contains(drift.high);
   };
-  std::vector<SavedGeneration> generations{{read_start({}), first}};
-  decoder.decode_elements([&] {
-    generations.push_back({read_start(generations.back().start), read_snapshot(reader)});
-    reader.require_valid(generations.back().snapshot.counter == first.counter);
-  });
-  return generations;
+  const auto is_valid_round = [&](const VoteRound& round) {
+    const CounterTime begin = std::exchange(previous, round.counter);
+    return kSupportedCounters.contains(round.counter) && round.counter >= begin &&
+           round.counter - begin <= 2 * kMaxIntegrationStep && round.liar_count < kMaxServerCount &&
+           std::ranges::all_of(round.margins, is_valid_margin) &&
+           std::ranges::all_of(round.exchanges, [&](const LoggedExchange& logged) {
+             return is_valid_exchange(logged.exchange, {begin - kLiarWindow, round.counter});
+           });
+  };
+  if (!kSupportedCounters.contains(log.start) || log.lookahead_round_count > log.rounds.size() ||
+      !std::ranges::all_of(log.inherited_bounds, is_valid_bound)) {
+    return false;
+  }
+  previous = log.start;
+  return std::ranges::all_of(log.rounds, is_valid_round);
+}
+
+/// A liar can cause any of these values, and must not make the state unreadable.
+void clamp_values(SavedBound& saved) {
+  const auto clamp_duration = [](Duration& duration) {
+    duration = std::clamp<Duration>(duration, {}, std::chrono::days{1});
+  };
+  for (SavedSource& source : saved.sources) {
+    clamp_duration(source.shifts.margin);
+    clamp_duration(source.poll_interval);
+    if (source.steady_width) {
+      clamp_duration(*source.steady_width);
+    }
+  }
+  for (InheritedBound& bound : saved.log.inherited_bounds) {
+    bound.snapshot.time = bound.snapshot.time.intersect_with(kSupportedTimes);
+  }
+}
+
+}  // namespace
+
+void write_saved_bound(ByteWriter& writer, const std::optional<SavedBound>& saved) {
+  writer.write_string(saved ? TaggedEncoder::encode_message(*saved) : "");
+}
+
+std::optional<SavedBound> read_saved_bound(ByteReader& reader, std::uint32_t format_version) {
+  std::optional<SavedBound> saved;
+  if (format_version >= 6) {
+    if (const ByteView message = reader.read_sized_bytes(); !message.empty()) {
+      reader.require_valid(TaggedDecoder::decode_message(message, saved.emplace()));
+    }
+  } else if (format_version >= 2) {
+    saved = read_saved_interval(reader, format_version);
+  }
+  if (saved) {
+    clamp_values(*saved);
+    reader.require_valid(is_valid_log(saved->log));
+  }
+  return reader.has_failed() ? std::nullopt : saved;
 }
 
 }  // namespace curlew

@@ -22,30 +22,25 @@ inline constexpr Duration kMaxShiftOffset = std::chrono::years{140};
 struct SavedShifts {
   /// The server may be at either end of its earlier shifts, so this applies in both directions.
   Duration margin{};
-  Duration min_width{};
   CounterTime expiry;
 };
 
 /// Where a server's timestamps were before their recent shifts, relative to where they are now.
-/// A shift counts for one to two kLiarWindows, so that errors in its size do not add up.
+/// A shift counts for one to two kLiarWindows, so that errors in its size do not add up. No margin
+/// ends early: a lie as large as a one-way detour has the timestamps of that detour's reversal.
 class ShiftHistory {
  public:
   ShiftHistory() = default;
   explicit ShiftHistory(const SavedShifts& saved)
-      : min_width_(saved.min_width),
-        restored_margin_(saved.margin),
-        restored_expiry_(saved.expiry) {}
+      : restored_margin_(saved.margin), restored_expiry_(saved.expiry) {}
 
   [[nodiscard]] SavedShifts save_shifts(CounterTime counter) const {
     return {std::max(get_observed_offsets(counter).get_width(), get_restored_margin(counter)),
-            min_width_, get_expiry()};
+            get_expiry()};
   }
 
-  /// `min_width` is the lowest width since the direction that the shift shortens last gained delay.
   /// `wait` is how far the width of the exchange that showed the shift exceeds the route's floor.
-  void add_shift(Duration shift, Duration wait, Duration min_width, CounterTime counter) {
-    min_width_ =
-        counter < std::max(expiry_, restored_expiry_) ? std::min(min_width_, min_width) : min_width;
+  void add_shift(Duration shift, Duration wait, CounterTime counter) {
     if (counter >= period_end_) {
       previous_offsets_ = counter < expiry_ ? offsets_ : Interval<Duration>{};
       offsets_ = {};
@@ -90,33 +85,6 @@ class ShiftHistory {
 
   void finalize_last_shift() { max_refinement_ = {}; }
 
-  /// Removes a margin that was a one-way detour's change of direction, once that detour ends: the
-  /// width and the opposite limit then move by the whole margin. A partial match may be a lie.
-  /// `tightening` is how far each limit of the exchange has moved inward.
-  void add_width(Duration width, const Interval<Duration>& tightening) {
-    if (const Duration decrease = min_width_ - width; decrease >= kMinRetractedShift) {
-      const auto is_detour = [decrease](Duration value) {
-        const Duration tolerance = kMinRetractedShift + decrease / 8;
-        return decrease - tolerance < value && value < decrease + tolerance;
-      };
-      for (Interval<Duration>* offsets : {&offsets_, &previous_offsets_}) {
-        if (is_detour(tightening.high) && is_detour(-offsets->low)) {
-          *offsets = {{}, std::max(offsets->high, Duration{})};
-          finalize_last_shift();
-        }
-        if (is_detour(tightening.low) && is_detour(offsets->high)) {
-          *offsets = {std::min(offsets->low, Duration{}), {}};
-          finalize_last_shift();
-        }
-      }
-      if (is_detour(restored_margin_) &&
-          (is_detour(tightening.low) || is_detour(tightening.high))) {
-        restored_margin_ = {};
-      }
-    }
-    min_width_ = std::min(min_width_, width);
-  }
-
   [[nodiscard]] bool has_shifts(CounterTime counter) const { return counter < get_expiry(); }
 
   [[nodiscard]] Interval<Duration> get_offsets(CounterTime counter) const {
@@ -152,7 +120,6 @@ class ShiftHistory {
   Duration max_refinement_{};
   Interval<Duration> unconfirmed_offsets_;
   CounterTime unconfirmed_expiry_;
-  Duration min_width_{};
   CounterTime period_end_;
   CounterTime expiry_;
   Duration restored_margin_{};

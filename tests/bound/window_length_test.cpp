@@ -1,11 +1,10 @@
-// No exchange affects the proved bound for longer than a generation's lifetime.
+// No exchange affects the proved bound for longer than the window's length.
 
 #include <gtest/gtest.h>
 
 #include "bound/bound_driver.h"
-#include "estimator/bound/fault_model.h"
+#include "estimator/bound/bound_estimator.h"
 #include "estimator/bound/saved_state.h"
-#include "estimator/bound/staggered_bound.h"
 
 namespace curlew {
 namespace {
@@ -22,10 +21,22 @@ void run_hidden_lie(BoundDriver& network, Duration slope) {
   network.set_on_all_paths(&ScriptedPath::server_error, 0us);
 }
 
+Duration get_window_length(const BoundEstimator& bound, const ScriptedNetwork& network) {
+  return network.counter - bound.get_window().value().get_log().get_window_start();
+}
+
+void run_bound(BoundEstimator& bound, ScriptedNetwork& network, Duration duration) {
+  for (const Duration end = network.elapsed + duration; network.elapsed < end;) {
+    network.run_second([&](const Exchange& exchange) { bound.add_exchange(exchange); },
+                       [&] { std::ignore = bound.update_bound(network.counter); });
+  }
+  EXPECT_EQ(bound.get_contradiction_count(), 0);
+}
+
 struct PollResult {
   /// The share of the seconds after the first 10 minutes in which the bound was over 2 ms wide.
   double unanswered_share = 0;
-  /// The highest age of the served generation.
+  /// The highest length of the window.
   Duration max_age{};
 };
 
@@ -37,8 +48,7 @@ PollResult run_polls(const std::vector<Duration>& poll_intervals, Duration queue
   constexpr Duration kDuration = 4h;
   ScriptedNetwork network(poll_intervals.size());
   network.set_on_all_paths(&ScriptedPath::queue_mean, queue_mean);
-  StaggeredBound bound({.server_count = poll_intervals.size(), .vote_indexes = vote_indexes},
-                       network.counter, Duration{});
+  BoundEstimator bound({.server_count = poll_intervals.size(), .vote_indexes = vote_indexes});
   std::vector<Duration> next_polls(poll_intervals.size());
   PollResult result;
   for (Duration elapsed{}; elapsed < kDuration; elapsed += 1s) {
@@ -52,27 +62,29 @@ PollResult run_polls(const std::vector<Duration>& poll_intervals, Duration queue
                             std::uniform_real_distribution{0.8, 1.2}(network.random));
       Exchange exchange = network.make_exchange(index).value();
       exchange.poll_interval = poll_intervals[index];
-      EXPECT_TRUE(std::bernoulli_distribution{loss_probability}(network.random) ||
-                  bound.add_exchange(exchange));
+      if (!std::bernoulli_distribution{loss_probability}(network.random)) {
+        bound.add_exchange(exchange);
+      }
     }
-    EXPECT_TRUE(bound.update_limits(network.counter));
-    const std::optional<BoundSnapshot> snapshot = bound.get_served_bound().get_snapshot();
+    std::ignore = bound.update_bound(network.counter);
+    const std::optional<BoundSnapshot> snapshot = bound.get_snapshot();
     EXPECT_TRUE(!snapshot || snapshot->time.contains(network.true_time));
     if (elapsed >= kWarmup && (!snapshot || snapshot->time.get_width() > 2ms)) {
       result.unanswered_share += 1 / to_seconds(kDuration - kWarmup);
     }
-    result.max_age = std::max(result.max_age, network.counter - bound.get_served_start());
+    result.max_age = std::max(result.max_age, get_window_length(bound, network));
     network.advance_time(next_second - network.true_time);
   }
+  EXPECT_EQ(bound.get_contradiction_count(), 0);
   return result;
 }
 
-TEST(StaggeredBoundTest, LongPollIntervalsWithIndependentPhasesKeepTheAnswers) {
+TEST(WindowLengthTest, LongPollIntervalsWithIndependentPhasesKeepTheAnswers) {
   EXPECT_LT(run_polls(std::vector<Duration>(6, 16s), 300us, 0.3).unanswered_share, 0.01);
   EXPECT_LT(run_polls(std::vector<Duration>(6, 64s)).unanswered_share, 0.01);
 }
 
-TEST(StaggeredBoundTest, SilentSecondPathsDoNotShortenTheLifetime) {
+TEST(WindowLengthTest, SilentSecondPathsDoNotShortenTheLifetime) {
   const std::vector<std::size_t> vote_indexes{0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 4, 5};
   std::vector<Duration> poll_intervals(6, 16s);
   poll_intervals.resize(12, 0s);
@@ -83,7 +95,7 @@ TEST(StaggeredBoundTest, SilentSecondPathsDoNotShortenTheLifetime) {
   EXPECT_LT(run_polls(poll_intervals, 300us, 0, vote_indexes).max_age, kLiarWindow);
 }
 
-TEST(StaggeredBoundTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {
+TEST(WindowLengthTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {
   for (const auto& [honest_interval, expected_lifetime] :
        {std::pair{1s, 180s}, {5s, 180s}, {16s, 576s}, {64s, 720s}, {128s, 720s}}) {
     for (const Duration liar_interval : {0s, 1s, 64s, 1024s}) {
@@ -95,32 +107,32 @@ TEST(StaggeredBoundTest, PollIntervalsOfLiarsDoNotChangeTheLifetime) {
   }
 }
 
-TEST(StaggeredBoundTest, ThreeLiarsCannotExtendTheLifetimeWhileAQuorumHasShortPollIntervals) {
+TEST(WindowLengthTest, ThreeLiarsCannotExtendTheLifetimeWhileAQuorumHasShortPollIntervals) {
   EXPECT_LT(run_polls({64s, 64s, 64s, 1s, 1s, 1s}).max_age, kLiarWindow);
 }
 
-TEST(StaggeredBoundTest, RestartKeepsALongLifetimeForOneLiarWindow) {
+TEST(WindowLengthTest, RestartKeepsALongWindowUntilAQuorumIsPolledMoreOften) {
   ScriptedNetwork network;
   const EstimatorSettings settings{.server_count = 6};
-  StaggeredBound bound(settings, network.counter, Duration{});
-  const auto run_for = [&](Duration duration) {
-    for (const Duration end = network.elapsed + duration; network.elapsed < end;) {
-      network.run_second(
-          [&](const Exchange& exchange) { EXPECT_TRUE(bound.add_exchange(exchange)); },
-          [&] { EXPECT_TRUE(bound.update_limits(network.counter)); });
-    }
-  };
+  BoundEstimator bound(settings);
   network.poll_interval = 64s;
-  run_for(1h);
-  bound = StaggeredBound(settings, bound.save_generations(), {});
+  run_bound(bound, network, 1h);
+  Bytes state;
+  ByteWriter writer(state);
+  bound.save_state(writer);
+  bound = BoundEstimator(settings);
+  ByteReader reader(state);
+  ASSERT_TRUE(bound.restore_state(reader, {true, network.counter, {0, 1, 2, 3, 4, 5}}));
+  for (int second = 0; second < 180; ++second) {
+    run_bound(bound, network, 1s);
+    ASSERT_GT(get_window_length(bound, network), 7min) << second;
+  }
   network.poll_interval = 1s;
-  run_for(1min);
-  EXPECT_GT(network.counter - bound.get_served_start(), 7min);
-  run_for(2min + 1s);
-  EXPECT_LT(network.counter - bound.get_served_start(), kLiarWindow + 1s);
+  run_bound(bound, network, 1min);
+  EXPECT_LT(get_window_length(bound, network), kLiarWindow + 1s);
 }
 
-TEST(StaggeredBoundTest, RampingLieOfAllServersEndsWithTheLiarWindow) {
+TEST(WindowLengthTest, RampingLieOfAllServersEndsWithTheLiarWindow) {
   for (const Duration slope : {-40us, -22us, 22us, 40us}) {
     for (const bool has_restarts : {false, true}) {
       SCOPED_TRACE(testing::Message() << slope.count() << " ns/s, restarts: " << has_restarts);
@@ -136,7 +148,7 @@ TEST(StaggeredBoundTest, RampingLieOfAllServersEndsWithTheLiarWindow) {
   }
 }
 
-TEST(StaggeredBoundTest, RestartInAnOutageKeepsTheHoldoverAtAnyPhaseOfTheGenerations) {
+TEST(WindowLengthTest, RestartInAnOutageKeepsTheHoldoverAtAnyPhaseOfTheGenerations) {
   for (Duration uptime = 5min; uptime < 6min; uptime += 7s) {
     BoundDriver network({.server_count = 6});
     network.run_for(uptime);
@@ -146,7 +158,7 @@ TEST(StaggeredBoundTest, RestartInAnOutageKeepsTheHoldoverAtAnyPhaseOfTheGenerat
   }
 }
 
-TEST(StaggeredBoundTest, SteadierOscillatorKeepsItsLongerHoldover) {
+TEST(WindowLengthTest, SteadierOscillatorKeepsItsLongerHoldover) {
   for (const OscillatorEnvelope& envelope :
        {OscillatorEnvelope{.rate_change_limit_ppb_per_s = 1},
         OscillatorEnvelope{.max_baseline_deviation = Rate{100}}}) {
@@ -157,7 +169,7 @@ TEST(StaggeredBoundTest, SteadierOscillatorKeepsItsLongerHoldover) {
   }
 }
 
-TEST(StaggeredBoundTest, SlowPollsKeepTheAnswers) {
+TEST(WindowLengthTest, SlowPollsKeepTheAnswers) {
   BoundDriver network({.server_count = 6});
   network.run_for(5min);
   network.poll_interval = 32s;
@@ -168,33 +180,31 @@ TEST(StaggeredBoundTest, SlowPollsKeepTheAnswers) {
   EXPECT_EQ(network.run_for(1h), 0);
 }
 
-TEST(StaggeredBoundTest, LowerLiarCountKeepsTheLifetimeOfSlowPolls) {
+TEST(WindowLengthTest, LowerLiarCountKeepsTheLifetimeOfSlowPolls) {
   EstimatorSettings settings{.server_count = 6};
   BoundDriver network(settings);
   network.poll_interval = 16s;
-  StaggeredBound bound(settings, network.counter, Duration{});
-  for (int second = 0; second < 1'800; ++second) {
-    network.run_second([&](const Exchange& exchange) { EXPECT_TRUE(bound.add_exchange(exchange)); },
-                       [&] { EXPECT_TRUE(bound.update_limits(network.counter)); });
-  }
-  ASSERT_TRUE(bound.update_limits(network.counter));
-  const CounterTime expected_start = bound.get_served_start();
+  BoundEstimator bound(settings);
+  run_bound(bound, network, 30min);
+  ASSERT_TRUE(bound.update_bound(network.counter));
+  const Duration expected_length = get_window_length(bound, network);
   settings.tolerated_liars = 1;
   bound.reconfigure(settings, {0, 1, 2, 3, 4, 5});
-  ASSERT_TRUE(bound.update_limits(network.counter));
-  EXPECT_EQ(bound.get_served_start(), expected_start);
+  ASSERT_TRUE(bound.update_bound(network.counter));
+  EXPECT_EQ(get_window_length(bound, network), expected_length);
 }
 
-TEST(StaggeredBoundTest, RejectsSavedGenerationsThatAreOutOfOrder) {
+TEST(WindowLengthTest, RejectsInheritedBoundsThatAreOutOfOrder) {
   const auto is_valid = [](Duration start, Duration next_start, Duration next_counter) {
-    const BoundSnapshot first{.counter = CounterTime{100s}};
-    const std::vector<SavedGeneration> generations{
-        {CounterTime{start}, first}, {CounterTime{next_start}, {CounterTime{next_counter}}}};
+    const ExchangeLog log{
+        .start = CounterTime{100s},
+        .inherited_bounds = {{CounterTime{start}, {CounterTime{100s}}},
+                             {CounterTime{next_start}, {CounterTime{next_counter}}}}};
     Bytes bytes;
     ByteWriter writer(bytes);
-    write_generations(writer, generations);
+    write_saved_bound(writer, SavedBound{log});
     ByteReader reader(bytes);
-    return read_generations(reader, first).size() == 2 && !reader.has_failed();
+    return read_saved_bound(reader, kCalibrationVersion).has_value();
   };
   EXPECT_TRUE(is_valid(10s, 40s, 100s));
   EXPECT_FALSE(is_valid(-1s, 40s, 100s));

@@ -1,0 +1,124 @@
+#include "estimator/bound/bound_window.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace curlew {
+namespace {
+
+/// Limits the effect of too many liars, who can lengthen their poll intervals with RATE codes.
+constexpr Duration kMaxLearningTime = std::chrono::minutes{12};
+
+/// The window moves by this fraction of its length at a time.
+constexpr int kWindowStepCount = 8;
+
+/// At the default length, the merged rounds are as far apart as the entries of BoundHistory.
+constexpr double kRoundSpacingShare = 13.0 / to_seconds(kLiarWindow);
+
+/// Limits the log's size while the window does not move.
+constexpr std::size_t kMaxNewRoundCount = 256;
+
+}  // namespace
+
+Duration compute_window_length(const OscillatorEnvelope& envelope, Duration poll_interval) {
+  // The time in which the oscillator can drift as far as the default one in kLiarWindow.
+  constexpr double kWindowS = to_seconds(kLiarWindow);
+  constexpr double kDriftNs =
+      OscillatorEnvelope{}.rate_change_limit_ppb_per_s * kWindowS * kWindowS / 2;
+  const double holdover_s =
+      std::max({kWindowS, std::sqrt(2 * kDriftNs / envelope.rate_change_limit_ppb_per_s),
+                kDriftNs / (2 * envelope.max_baseline_deviation.ppb)});
+  // The drift limits need this many polls. Intervals of up to 5 s stay within kLiarWindow.
+  constexpr int kPollCount = 36;
+  return std::max(
+      round_to_duration(1e9 * std::min(holdover_s, to_seconds(kMaxIntegrationStep))),
+      std::min(kPollCount * std::min(poll_interval, kMaxLearningTime), kMaxLearningTime));
+}
+
+std::optional<BoundWindow> BoundWindow::replay_log(ExchangeLog log,
+                                                   const EstimatorSettings& settings) {
+  std::optional<CausalBound> bound = CausalBound::replay_log(log, settings);
+  if (!bound) {
+    return std::nullopt;
+  }
+  BoundWindow window(settings, log.start);
+  window.replayed_round_count_ = log.rounds.size();
+  window.log_ = std::move(log);
+  window.bound_ = std::move(*bound);
+  return window;
+}
+
+bool BoundWindow::close_round(VoteRound round) {
+  VoteRound& open_round = log_.open_round;
+  round.reset_servers = std::exchange(open_round.reset_servers, {});
+  round.exchanges = open_round.exchanges;
+  open_round.exchanges.clear();
+  return bound_.close_round(log_.rounds.emplace_back(std::move(round))) &&
+         (log_.rounds.size() - replayed_round_count_ < kMaxNewRoundCount ||
+          move_window(log_.get_window_start()));
+}
+
+bool BoundWindow::limit_length(Duration length) {
+  const CounterTime expiry = bound_.get_counter() - length;
+  if (log_.get_window_start() > expiry) {
+    return true;
+  }
+  // The start is a multiple of the step, so it does not depend on when a quorum allowed a move.
+  const Duration step = length / kWindowStepCount;
+  return move_window(expiry + step - expiry.time_since_epoch() % step);
+}
+
+bool BoundWindow::move_window(CounterTime min_start) {
+  ExchangeLog log = log_;
+  log.move_window(min_start);
+  compact_log(log, std::nullopt);
+  std::optional<BoundWindow> moved = replay_log(std::move(log), settings_);
+  if (!moved) {
+    return false;
+  }
+  if (const std::optional<BoundSnapshot> current = bound_.get_snapshot()) {
+    const std::optional<BoundSnapshot> next = moved->bound_.get_snapshot();
+    if (!next) {
+      return true;
+    }
+    // Inside the fault model, both hold the true time and the true drift.
+    if (!next->time.overlaps_with(current->time) || !next->drift.overlaps_with(current->drift)) {
+      return false;
+    }
+  }
+  *this = std::move(*moved);
+  return true;
+}
+
+void BoundWindow::compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const {
+  const Duration min_length = compute_window_length(settings_.envelope, {});
+  log.compact_rounds(round_to_duration(kRoundSpacingShare * to_nanoseconds(min_length)),
+                     std::max(min_length, kMaxLearningTime), drift);
+}
+
+ExchangeLog BoundWindow::make_compact_log() const {
+  ExchangeLog log = log_;
+  log.open_round = {};
+  compact_log(log, bound_.get_integrator().get_drift());
+  return log;
+}
+
+std::optional<BoundSnapshot> BoundWindow::find_undeclared_snapshot() {
+  const std::size_t round_count = log_.rounds.size();
+  if (undeclared_round_count_ == 0) {
+    if (!log_.has_declaration()) {
+      return bound_.get_snapshot();
+    }
+    ExchangeLog closed_log = log_;
+    closed_log.open_round = {};
+    undeclared_bound_ = CausalBound::replay_log(closed_log, settings_, DeclarationUse::kIgnored);
+  } else if (undeclared_bound_ && !undeclared_bound_->add_rounds(
+                                      std::span(log_.rounds).subspan(undeclared_round_count_))) {
+    undeclared_bound_.reset();
+  }
+  undeclared_round_count_ = round_count;
+  return undeclared_bound_ ? undeclared_bound_->get_snapshot() : std::nullopt;
+}
+
+}  // namespace curlew

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+
+#include "estimator/bound/causal_bound.h"
+
+namespace curlew {
+
+/// Returns for how long an exchange can affect the bound, if more servers than may lie are polled
+/// at least once in `poll_interval`.
+[[nodiscard]] Duration compute_window_length(const OscillatorEnvelope& envelope,
+                                             Duration poll_interval);
+
+/// The log of the last window and its bound.
+///
+/// Invariant: get_bound() equals CausalBound::replay_log(get_log(), get_settings()). New inputs go
+/// to both, and every other change of the log or the settings is followed by a replay.
+class BoundWindow {
+ public:
+  BoundWindow(const EstimatorSettings& settings, CounterTime start)
+      : settings_(settings), log_{.start = start}, bound_(settings, start) {}
+
+  /// Returns std::nullopt if `log` contradicts the fault model of `settings`.
+  [[nodiscard]] static std::optional<BoundWindow> replay_log(ExchangeLog log,
+                                                             const EstimatorSettings& settings);
+
+  void reset_server(std::size_t server_index) {
+    log_.reset_server(server_index);
+    bound_.reset_server(server_index);
+  }
+
+  void add_exchange(const LoggedExchange& logged) {
+    bound_.add_exchange(log_.open_round.exchanges.emplace_back(logged));
+  }
+
+  /// Votes with the fields of `round` from `counter` on. This function and the next return false
+  /// after a contradiction, and the object must then be replaced.
+  [[nodiscard]] bool close_round(VoteRound round);
+
+  /// Shortens the window if it has reached `length` at the last vote, unless that ends the bound.
+  [[nodiscard]] bool limit_length(Duration length);
+
+  /// Returns the closed rounds, merged as far as the bound permits.
+  [[nodiscard]] ExchangeLog make_compact_log() const;
+
+  /// Returns the result of the last vote without any declaration. It replays only the rounds that
+  /// are new since the last call.
+  [[nodiscard]] std::optional<BoundSnapshot> find_undeclared_snapshot();
+
+  [[nodiscard]] const EstimatorSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const ExchangeLog& get_log() const { return log_; }
+  [[nodiscard]] const CausalBound& get_bound() const { return bound_; }
+
+ private:
+  void compact_log(ExchangeLog& log, const std::optional<DriftInterval>& drift) const;
+  /// Replaces the log by a compacted one that starts at `min_start` or later.
+  [[nodiscard]] bool move_window(CounterTime min_start);
+
+  EstimatorSettings settings_;
+  ExchangeLog log_;
+  CausalBound bound_;
+  std::size_t replayed_round_count_ = 0;
+  /// Has the first `undeclared_round_count_` rounds. If there are any, unset means a contradiction.
+  std::optional<CausalBound> undeclared_bound_;
+  std::size_t undeclared_round_count_ = 0;
+};
+
+}  // namespace curlew

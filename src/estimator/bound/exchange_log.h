@@ -1,0 +1,110 @@
+#pragma once
+
+#include <bitset>
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "estimator/bound/interval.h"
+#include "estimator/estimator.h"
+
+namespace curlew {
+
+/// Limits on true time and on drift at one counter value.
+struct BoundSnapshot {
+  CounterTime counter;
+  TimeInterval time;
+  DriftInterval drift;
+
+  bool operator==(const BoundSnapshot&) const = default;
+};
+
+/// An interval from a calibration of versions 2 to 5, which have no exchanges.
+struct InheritedBound {
+  /// It rests on no exchange that was sent before this counter value.
+  CounterTime start;
+  BoundSnapshot snapshot;
+};
+
+struct LoggedExchange {
+  /// Has the weakest declarations that its server has had since it arrived.
+  Exchange exchange;
+  /// The lowest width of it and of the later exchanges that it stands for. No vote reads it.
+  Duration min_width{};
+};
+
+/// The inputs of one vote.
+struct VoteRound {
+  /// The servers whose limits from earlier rounds no longer count.
+  std::bitset<kMaxServerCount> reset_servers;
+  /// Since the previous round, in the order of their arrival.
+  std::vector<LoggedExchange> exchanges;
+  CounterTime counter;
+  /// The number that was tolerated at `counter`. A later, lower one does not apply to this round.
+  std::size_t liar_count = 0;
+  /// Whether a first bound needs the agreement of all votes but `liar_count`.
+  bool needs_full_quorum = false;
+  /// Whether the previous bound may rest on limits that their servers have taken back.
+  bool discards_prior = false;
+  /// The shift margins by server index; empty if no server has shifted.
+  std::vector<Interval<Duration>> margins;
+};
+
+/// Everything on which the bound rests, apart from the settings. Removing an exchange or a round
+/// only removes evidence, so the bound of any such part holds too.
+struct ExchangeLog {
+  /// The window: returns the counter value before which no exchange affects the bound.
+  [[nodiscard]] CounterTime get_window_start() const {
+    return inherited_bounds.empty() ? start : inherited_bounds.front().start;
+  }
+
+  /// Whether the bound may rest on a `min_delay` or a `max_error`.
+  [[nodiscard]] bool has_declaration() const;
+
+  /// Removes the server's exchanges from the open round, and those of earlier rounds from its vote.
+  void reset_server(std::size_t server_index);
+
+  /// Removes the server's exchanges that were sent at or after `counter`.
+  void remove_exchanges(std::size_t server_index, CounterTime counter);
+
+  /// Applies `min_delays` to each of the server's exchanges that has larger ones.
+  void limit_min_delays(std::size_t server_index, const MinDelays& min_delays);
+
+  /// Applies whatever is weaker in `declarations`, which are by server index. A stronger one does
+  /// not apply to earlier exchanges, because the path or the server may have changed in between.
+  /// Returns the servers with an exchange whose error has risen, or that no longer counts.
+  std::bitset<kMaxServerCount> weaken_declarations(std::span<const Declarations> declarations);
+
+  /// Renumbers the servers, and removes the exchanges of those that `state_indexes` lacks.
+  void select_servers(const StateIndexes& state_indexes, std::size_t server_count);
+
+  /// Removes whatever precedes `min_start`.
+  void move_window(CounterTime min_start);
+
+  /// Merges rounds until they are `spacing` apart. The spacing is smaller near the first and the
+  /// last round, and grows from `max_span` after `start` on. A merged round keeps each exchange
+  /// that gives its server's tightest limit under some drift, so no server affects the choice for
+  /// another. With `drift`, it keeps only the tightest ones under those limits.
+  void compact_rounds(Duration spacing, Duration max_span,
+                      const std::optional<DriftInterval>& drift);
+
+  CounterTime start;
+  /// Oldest first, and all at the counter value `start`. Only the first one is in use.
+  std::vector<InheritedBound> inherited_bounds;
+  /// Oldest first.
+  std::vector<VoteRound> rounds;
+  /// Has only `reset_servers` and `exchanges`, because its vote has not taken place.
+  VoteRound open_round;
+  /// A replay first learns the drift limits at `start` from this many rounds.
+  std::size_t lookahead_round_count = 0;
+};
+
+/// Whether the limits of `exchange` rest on a declaration.
+[[nodiscard]] inline bool is_declared(const Exchange& exchange) {
+  return exchange.min_delays != MinDelays{} ||
+         (exchange.advertised_error &&
+          exchange.advertised_error->root_distance != exchange.root_distance);
+}
+
+}  // namespace curlew
