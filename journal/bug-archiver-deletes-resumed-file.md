@@ -1,5 +1,7 @@
 # An archiver deleted the events of a child that had resumed the file
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the review of the documentation, which only warned of it.
 
 **Symptom:** The parent closed a non-rotating file, and an archiver copied it. The child then resumed the file and

@@ -1,5 +1,7 @@
 # A child that continued a series did not restore the continuation mark
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the writer and merge fixes.
 
 **Symptom:** A copied series that lacked the child's file gave 100 of 200 events and no warning.

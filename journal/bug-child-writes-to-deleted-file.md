@@ -1,5 +1,7 @@
 # A child confirmed events in a resumed file that had been deleted
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the writer and merge fixes, as a lead.
 
 **Symptom:** The parent closed its file, the child resumed it, and the parent's archiver deleted it. The child's `close`

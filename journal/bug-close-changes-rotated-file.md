@@ -1,4 +1,6 @@
-# Closing a writer changes one byte of a file that was already rotated out (open)
+# Closing a writer changes one byte of a file that was already rotated out
+
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): the open file takes the last block. The test is `RotatesByAgeOnlyAfterAnEventAndNeverChangesAFinishedFile`.
 
 **Found by:** the model tester of the writer and merge fixes, as a lead.
 

@@ -1,5 +1,7 @@
 # `close` confirmed events that no process had synced
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** A worker appended one event, the maximum age passed, and the parent's `close` succeeded. A power loss then

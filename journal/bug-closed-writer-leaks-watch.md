@@ -1,5 +1,7 @@
 # Each closed stamp file left an inotify watch
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester who audited the fixes.
 
 **Symptom:** Root with umask 027 kept one writer open and closed 2,000 others, which left 2,001 watches. At the user's limit,

@@ -1,5 +1,7 @@
 # After `fork`, the process that appended first got `EBUSY`
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** The parent appended, then the child, and the parent's events were dropped in 20 of 20 runs. Its `close` reported that.

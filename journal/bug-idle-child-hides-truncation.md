@@ -1,5 +1,7 @@
 # An idle child finished the file of a killed parent
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the writer and merge fixes, as a lead.
 
 **Symptom:** The parent's buffered events were lost, but the file looked complete.

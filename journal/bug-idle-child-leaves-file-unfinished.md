@@ -1,5 +1,7 @@
 # After daemon(3), closing an idle writer left its file unfinished
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** `close` returned 0, but the file had no end record and was not synced.

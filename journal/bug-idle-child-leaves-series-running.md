@@ -1,5 +1,7 @@
 # An idle child's `close` leaves the series marked as running
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of stamp files and the audit.
 
 **Symptom:** The parent rotates by age after `fork` and calls `_exit`. The child's `close` succeeds, but `merge` warns that later

@@ -1,5 +1,7 @@
 # A multiprocessing worker lost its buffered events at exit
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** A worker appended 100 events and returned. None was written, and the parent closed the file as complete.

@@ -1,5 +1,7 @@
 # An idle parent's exit ended the writer of its child
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of data.
 
 **Symptom:** After `if os.fork(): sys.exit()`, 1,000 appends succeeded and were lost, and the file looked complete.

@@ -1,5 +1,7 @@
 # A parent that ends while it finishes a rotated file leaves no end record
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the second model tester of the library's fixes.
 
 **Symptom:** With eight writers and `daemon()` timed near their rotation by age, 5 of 805 trials left a file without its end record.

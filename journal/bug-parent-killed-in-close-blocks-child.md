@@ -1,5 +1,7 @@
 # A parent that is killed inside `close` gives its child `EBUSY`
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of stamp files and the audit.
 
 **Symptom:** In 20 of 300 timed kills of a parent with a non-rotating writer, the child, which was the only appender, got `EBUSY`,

@@ -1,5 +1,7 @@
 # Leaving `with multiprocessing.Pool()` lost the workers' buffers
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** 6 of 20 runs lost events of tasks that had returned.

@@ -1,5 +1,7 @@
 # One pool worker's stalled disk blocked the results of all workers
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the fixes to stamp files.
 
 **Symptom:** No worker returned a result during the stall. If the stalled worker was killed, `terminate()` hung. The fix

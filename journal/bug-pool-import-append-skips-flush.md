@@ -1,5 +1,7 @@
 # A spawned pool worker that appended during import lost its buffer
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the fixes to stamp files.
 
 **Symptom:** With `spawn` or `forkserver`, 5 to 10 of 25 runs silently lost events of tasks that had returned.

@@ -1,5 +1,7 @@
 # A power loss just after a rotation cuts the rotated file
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a file has its final name only once it is durable. The test is `StalledSyncDelaysTheFinalNameButNotTheNextEvents`.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** In 636 random shutdowns under load, 26 rotated files were cut, always the newest. One had none of its 500,000 events,

@@ -1,5 +1,7 @@
 # A child's second `fork` gives the first appender `EBUSY`
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the second model tester of the library's fixes.
 
 **Symptom:** The parent appends. Its child then forks a helper and appends before the parent's timed write, within 20 ms. In 10 of 10

@@ -1,5 +1,7 @@
 # `setuid` before a daemonizing `fork` gave the child `EBUSY`
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester who checked the fixes of the tools.
 
 **Symptom:** Root opened a non-rotating writer with umask 027, changed its user, and forked. After the parent's exit, the child's

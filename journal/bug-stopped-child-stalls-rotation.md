@@ -1,5 +1,7 @@
 # A child that was stopped in its exit stalled its parent's writer
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** An idle child got SIGSTOP in the `fsync` of its exit. The parent stopped at its second rotation, and a kill lost 2,702 of 3,000 events.

@@ -1,5 +1,7 @@
 # A child in another time namespace rotated at the wrong age
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md): a forked child can no longer use the writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** With a negative offset, the child wrote 1 file in place of 6. A positive offset rotated early.

@@ -2,7 +2,7 @@
 
 This is the writer's part of L-4, from reading the documents. It is a limit, and breaks no promise: `append_stamp` only accepts an
 event. `flush_file` confirms it against a crash of the process, and `close_file` against a power loss, and no confirmed event is lost.
-`docs/merge.md` now says so.
+`docs/library.md` says so.
 
 Confirming each append needs a system call, which cannot keep up with 2 million events a second, or a mapped file, whose page faults
 wait for the disk and raise `SIGBUS` when it is full (see `stamp-writer.md`).

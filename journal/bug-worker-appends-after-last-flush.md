@@ -1,5 +1,7 @@
 # A `multiprocessing` worker lost the events that it appended during its shutdown
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** A forked worker exited with 0 and stored 0 of 1,000 events: on Python 3.11 if a thread first imported `curlew` after

@@ -1,5 +1,7 @@
 # A `multiprocessing` worker did not sync its last rotated file
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** One of three finished files was never synced, although the worker ended normally.

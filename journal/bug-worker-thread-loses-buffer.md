@@ -1,5 +1,7 @@
 # A multiprocessing worker lost the events that its threads appended last
 
+**Status:** Closed by [stamp-format-3](stamp-format-3.md), which removed the `multiprocessing` hooks: a worker closes its own writer. `test_stamp_writer_fork.py` replaces the tests below.
+
 **Found by:** the model tester of the writer and merge fixes.
 
 **Symptom:** A worker whose target left a non-daemon thread running wrote 0 of 100 events, and exited with 0.

@@ -1,5 +1,7 @@
 # A writer kept its process alive after `pthread_exit` in main
 
+**Status:** A limit since [stamp-format-3](stamp-format-3.md): the library no longer calls `exit`. The test is `test_process_ends_once_its_last_thread_has_closed_the_writers`.
+
 **Found by:** the model tester of the clients.
 
 **Symptom:** The process stayed after its last application thread had ended, and ignored SIGTERM.

@@ -1,5 +1,7 @@
 # An inherited writer closed and wrote the child's own files
 
+**Status:** A limit since [stamp-format-3](stamp-format-3.md): closing the descriptors of a writer is documented misuse. The checks before each use remain.
+
 **Found by:** the model tester of the writer's second fixes.
 
 **Symptom:** A child called `closerange`, created its own writers, and closed the inherited one. One of its writers then wrote all 1,000 events into an unrelated file, and its close succeeded.

@@ -26,4 +26,4 @@ scripts/install-packages.sh build test ci
 mapfile -t all_tests < <(grep -rhoP --include=CMakeLists.txt 'curlew_add_test\(\K\w+' tests)
 run_sanitized_tests sanitize-address "${all_tests[@]}"
 # stream_test is left out: TSan cannot see the synchronization inside Debian's libtbb.
-run_sanitized_tests sanitize-thread client_test daemon_test server_test simulate_test store_test
+run_sanitized_tests sanitize-thread client_test daemon_test server_test simulate_test stamp_writer_test store_test

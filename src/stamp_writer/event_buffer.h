@@ -11,7 +11,10 @@ class ClockFollower;
 
 /// An event as the application's thread stores it.
 struct BufferedEvent {
-  enum class Source : std::uint16_t {
+  /// The following events carry the rest of a larger count.
+  static constexpr std::uint32_t kMaxRefusedCount = (1U << 30) - 1;
+
+  enum class Source : std::uint32_t {
     kStamp,
     kCurrentCounter,   ///< Read in the append, after every earlier load.
     kCapturedCounter,  ///< Given by the caller.
@@ -31,8 +34,8 @@ struct BufferedEvent {
   std::uint64_t event_id;
   Detail detail;
   std::uint32_t clock_id;  ///< Of a stamp that is an unchanged read; otherwise 0.
-  Source source;
-  std::uint16_t refused_count;  ///< Of the events that were refused directly before this one.
+  Source source : 2;
+  std::uint32_t refused_count : 30;  ///< Of the events that were refused directly before this one.
 };
 static_assert(sizeof(BufferedEvent) == 32);
 

@@ -123,8 +123,8 @@ int EventWriter::reserve_and_push(std::uint64_t value, std::uint64_t event_id,
     refused_event_ = event;
     return ENOBUFS;
   }
-  event.refused_count =
-      static_cast<std::uint16_t>(std::min<std::uint64_t>(unrecorded_refused_count_, UINT16_MAX));
+  constexpr std::uint64_t kMaxCount = BufferedEvent::kMaxRefusedCount;
+  event.refused_count = std::min(unrecorded_refused_count_, kMaxCount) & kMaxCount;
   unrecorded_refused_count_ -= event.refused_count;
   buffer_.reserve_space(unrecorded_refused_count_ == 0 ? free_count : 1);
   buffer_.push_event(event);

@@ -163,12 +163,19 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
   }
   std::shared_ptr<StampOutputFile> synced_file;
   std::uint64_t synced_size = 0;
+  // A disk that is full only while the writer is idle must not fail the writer. The rest of a
+  // progress block that could not be written precedes the next write.
+  bool is_written = false;
   run_write([&] {
-    if (std::exchange(has_unsynced_blocks_, false)) {
+    is_written = catch_error_number([this] { file_->write_bytes({}); }) == 0;
+    if (is_written && std::exchange(has_unsynced_blocks_, false)) {
       synced_file = file_;
       synced_size = encoder_->get_file_size();
     }
   });
+  if (!is_written) {
+    return;
+  }
   publish_finished_files();
   if (synced_file) {
     synced_file->sync_file();
@@ -180,7 +187,7 @@ void FileSeries::record_progress(std::int64_t watermark_ns) {
       }
       watermark_ns_ = std::max(watermark_ns_, watermark_ns);
       encoder_->raise_progress(synced_file == file_ ? synced_size : 0, watermark_ns_);
-      append_block({});
+      catch_error_number([this] { append_block({}); });
     }
   });
 }
@@ -206,6 +213,7 @@ void FileSeries::finish_series() {
   publish_finished_files();
   run_write([this] {
     // A reader of the growing file can then use every event as soon as it sees the last block.
+    file_->write_bytes({});
     file_->sync_file();
     encoder_->raise_progress(encoder_->get_file_size(), watermark_ns_);
     finish_file(BlockKind::kEndOfSeries);

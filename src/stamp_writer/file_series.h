@@ -15,8 +15,8 @@ namespace curlew {
 
 /// The files of one writer: a single one, or numbered ones if `options` asks for rotation. The
 /// files only grow, and a finished one never changes. Thread-safe. A slow sync does not delay
-/// writes. Every function may block, and throws std::system_error on a failure. Once a write has
-/// failed, which can leave part of a block, every later one fails too.
+/// writes. Every function may block, and throws std::system_error on a failure. Once a write of
+/// events has failed, every later write fails too.
 class FileSeries {
  public:
   /// Creates the first file. A failure leaves no file behind. `request_publication` asks another

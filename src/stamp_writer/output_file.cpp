@@ -29,12 +29,13 @@ std::uint64_t StampOutputFile::get_file_number() const {
   return rotated_name_ ? rotated_name_->file_number : stamp_format::FileHeader::kNoFileNumber;
 }
 
-void StampOutputFile::write_bytes(stamp_format::Bytes bytes) const {
-  while (!bytes.empty()) {
-    const ssize_t size =
-        TEMP_FAILURE_RETRY(::write(descriptor_.get_number(), bytes.data(), bytes.size()));
+void StampOutputFile::write_bytes(const std::vector<std::byte>& bytes) {
+  unwritten_bytes_.insert(unwritten_bytes_.end(), bytes.begin(), bytes.end());
+  while (!unwritten_bytes_.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(
+        ::write(descriptor_.get_number(), unwritten_bytes_.data(), unwritten_bytes_.size()));
     check_call(size >= 0);
-    bytes = bytes.subspan(size);
+    unwritten_bytes_.erase(unwritten_bytes_.begin(), unwritten_bytes_.begin() + size);
   }
 }
 

@@ -3,8 +3,9 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <vector>
 
-#include "stamp_format/headers.h"
+#include "stamp_format/records.h"
 #include "stamp_writer/file_numbers.h"
 
 namespace curlew {
@@ -18,7 +19,8 @@ class StampOutputFile {
 
   [[nodiscard]] std::uint64_t get_file_number() const;
 
-  void write_bytes(stamp_format::Bytes bytes) const;
+  /// Appends the bytes that a failure of the previous call left unwritten, and then `bytes`.
+  void write_bytes(const std::vector<std::byte>& bytes);
 
   /// Makes the written bytes and the file's name durable. Once it has failed it always fails,
   /// because the kernel reports a lost write only once.
@@ -36,6 +38,7 @@ class StampOutputFile {
   std::optional<RotatedFileName> rotated_name_;
   OwnedDescriptor directory_;  ///< Empty without read permission, which a sync needs.
   OwnedDescriptor descriptor_;
+  std::vector<std::byte> unwritten_bytes_;
 
   std::mutex sync_mutex_;  ///< Guards the members after it.
   OwnedDescriptor number_descriptor_;

@@ -241,6 +241,25 @@ TEST_F(StampWriterTest, ReportsABackgroundWriteErrorAndLeavesNoEmptyFile) {
   EXPECT_EQ(decode_path(path).status, DecodeStatus::kTruncated);
 }
 
+TEST_F(StampWriterTest, SurvivesADiskThatIsFullOnlyWhileItIsIdle) {
+  ASSERT_FALSE(writer.create_file(path));
+  append_time(9);
+  ASSERT_FALSE(writer.flush_file());
+  {
+    // On a stalled machine, the progress block can precede the limit.
+    const std::uint64_t max_size = file_size(path) + 50;
+    const FileSizeLimit limit(max_size);
+    std::ignore = wait_until([&] {
+      return file_size(path) == max_size || decode_path(path).blocks.back().header.event_count == 0;
+    });
+    std::this_thread::sleep_for(600ms);
+  }
+  EXPECT_FALSE(append_time(10));
+  EXPECT_FALSE(writer.close_file());
+  EXPECT_THAT(read_event_ids(), ElementsAre(9, 10));
+  EXPECT_EQ(decode_path(path).status, DecodeStatus::kOk);
+}
+
 TEST_F(StampWriterTest, CreateFileReportsTheErrorOfThePreviousFileAndContinues) {
   ASSERT_FALSE(writer.create_file(path));
   append_time(10);
