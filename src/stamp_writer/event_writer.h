@@ -50,8 +50,8 @@ class EventWriter {
 #if defined(__x86_64__)
     // The checks come first, so that only the stores wait for the counter.
     if (clock.is_counter_tsc() && can_push_counter(clock)) [[likely]] {
-      buffer_.push_event(
-          {Tsc::read_ticks(), event_id, {.clock = producer_clock_}, 0, Source::kCurrentCounter});
+      buffer_.push_event(BufferedEvent{
+          Tsc::read_ticks(), event_id, {.clock = producer_clock_}, 0, Source::kCurrentCounter});
       return 0;
     }
 #endif
@@ -62,8 +62,8 @@ class EventWriter {
   [[gnu::always_inline]] int append_captured_event(const Clock& clock, std::uint64_t event_id,
                                                    std::uint64_t counter) {
     if (counter != 0 && can_push_counter(clock)) [[likely]] {
-      buffer_.push_event(
-          {counter, event_id, {.clock = producer_clock_}, 0, Source::kCapturedCounter});
+      buffer_.push_event(BufferedEvent{
+          counter, event_id, {.clock = producer_clock_}, 0, Source::kCapturedCounter});
       return 0;
     }
     return counter != 0 ? append_counter(clock, counter, Source::kCapturedCounter, event_id)
@@ -97,7 +97,7 @@ class EventWriter {
     if (!can_push_event()) [[unlikely]] {
       return reserve_and_push(value, event_id, detail, source, clock_id);
     }
-    buffer_.push_event({value, event_id, detail, clock_id, source});
+    buffer_.push_event(BufferedEvent{value, event_id, detail, clock_id, source});
     return 0;
   }
   int reserve_and_push(std::uint64_t value, std::uint64_t event_id, BufferedEvent::Detail detail,
