@@ -1,4 +1,6 @@
-# A restore enlarges the log, and delays a failover that follows at once (open)
+# A restore enlarges the log, and delays a failover that follows at once
+
+**Closed** by [the majority store](majority-store.md). There is no archive and no failover: `test_commits_need_two_stores_and_the_others_catch_up_during_the_run` in `tests/system/test_results_majority.py`.
 
 - **Found by** the model tester of the store's fixes.
 - **Shows as** up to 2.8 GiB in one node's directory, and 105 s without commits, when the primary is killed after a restore of 360 MiB.

@@ -1,4 +1,6 @@
-# A read is confirmed while the only node with some batches is down (open)
+# A read is confirmed while the only node with some batches is down
+
+**Closed** by [the majority store](majority-store.md). A read that lacks a store now says so and fails: `test_store_that_lost_batches_hides_none_while_their_other_copy_is_down` in `tests/system/test_results_majority.py`.
 
 - **Found by** the model developer of [the confirmation of reads](bug-store-read-before-repair.md).
 - **Shows as** an absent or incomplete run after all of these: the third node missed the batches, the primary failed, and the new primary

@@ -1,4 +1,6 @@
-# Another run under the same id takes the key of a lost row (open)
+# Another run under the same id takes the key of a lost row
+
+**Closed** by [the majority store](majority-store.md). The key now has a random identifier of the shard's start: `test_run_that_reuses_the_id_of_a_hidden_run_replaces_no_batch` in `tests/system/test_results_majority.py`.
 
 - **Found by** the model developer who tried to [recreate a lost table](bug-store-spread-catalog-page.md).
 - **Shows as** an acknowledged batch that never returns to the table, in 3 of 3 trials with a zeroed table. The archives keep both batches.

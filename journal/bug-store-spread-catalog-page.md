@@ -1,4 +1,6 @@
-# Commits stop if every node's catalog loses a result table (open)
+# Commits stop if every node's catalog loses a result table
+
+**Closed** by [the majority store](majority-store.md). No page is copied between stores: `test_damage_to_one_of_two_copies_loses_no_batch` in `tests/system/test_results_damage.py`.
 
 - **Found by** the model developer of [the check for stale catalogs](bug-store-stale-catalog-page.md), by reading. The test deletes the catalog row.
 - **Shows as** failing commits and reads. No batch is lost: a new cluster can load the archives.

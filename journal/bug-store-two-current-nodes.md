@@ -1,6 +1,8 @@
 # Two current nodes do not resume commits after one of them restarts
 
-**Open.** Found by the model tester of the store's recovery. The asynchronous standby is down, and the synchronous one
+**Closed** by [the majority store](majority-store.md). Any two stores now acknowledge: `test_store_that_lost_batches_hides_none_while_their_other_copy_is_down` in `tests/system/test_results_majority.py`.
+
+Found by the model tester of the store's recovery. The asynchronous standby is down, and the synchronous one
 restarts with its disk intact. Nothing is acknowledged until the third node runs. 0.4.0 resumed within 10 s. No batch is lost.
 
 ## Cause
