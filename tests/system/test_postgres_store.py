@@ -20,7 +20,6 @@ from recorded_runs import (
     start_recording,
 )
 
-POOL_SIZE = 4
 SELECT_STANDBY_WAITS = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
 
@@ -37,22 +36,20 @@ def build_unprivileged_command(*command: object) -> list[str]:
 
 @contextlib.contextmanager
 def start_pooler(cluster: Cluster) -> Iterator[str]:
-    """Yields the URL of a PgBouncer in front of node 0, which rotates through several sessions."""
+    """Yields the URL of a PgBouncer in front of node 0, which resets each session after use."""
     installer = SOURCE_DIRECTORY / "scripts/install-packages.sh"
     run_program(installer, "postgres-pooler", "unpacked-postgres-pooler").check_returncode()
     port, path = find_free_port(socket.SOCK_STREAM), cluster.directory / "pooler.ini"
     path.write_text(
         f"[databases]\ncurlew = host={cluster.get_data_directory(0)} port={cluster.ports[0]}"
         f" user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {port}\n"
-        "unix_socket_dir =\nauth_type = any\npool_mode = transaction\nserver_round_robin = 1\n"
+        "unix_socket_dir =\nauth_type = any\npool_mode = transaction\n"
+        "server_reset_query_always = 1\n"
     )
     url = f"postgresql://postgres@127.0.0.1:{port}/curlew"
     user_options = ["--user=nobody"] if os.geteuid() == 0 else []
     with start_program(SOURCE_DIRECTORY / "build/tools/usr/sbin/pgbouncer", *user_options, path):
         wait_until(lambda: run_program(PSQL, url, "-c", "").returncode == 0, "the pooler")
-        command = [str(PSQL), url, "-c", "SELECT pg_sleep(1)"]
-        for client in [subprocess.Popen(command) for _ in range(POOL_SIZE)]:
-            assert client.wait() == 0
         yield url
 
 

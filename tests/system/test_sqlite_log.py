@@ -72,7 +72,7 @@ def test_nearly_full_disk_with_small_blocks_raises_no_sigbus(tmp_path: Path) -> 
     script = """
         mkdir disk; truncate -s 16m image; mkfs.ext4 -q -m 0 -b 1024 image; mount -o loop image disk
         cd disk
-        for free_kib in 32 40 48 56; do
+        for free_kib in $(seq 8 8 56); do
           rm -f curlew* filler; cp ../curlew-results.db .
           for attempt in 1 2; do cat /dev/zero >>filler || sync -f .; done
           truncate -s -${free_kib}K filler; sync -f .
@@ -81,5 +81,5 @@ def test_nearly_full_disk_with_small_blocks_raises_no_sigbus(tmp_path: Path) -> 
     command = ("/usr/bin/unshare", "--mount", "bash", "-ec", script, SYNTHETIC_BENCH)
     result = run_program(*command, cwd=tmp_path)
     exit_codes = list(map(int, result.stdout.split()))
-    assert len(exit_codes) == 4, result.stderr
+    assert len(exit_codes) == 7, result.stderr
     assert 128 + signal.SIGBUS not in exit_codes
